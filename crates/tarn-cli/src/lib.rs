@@ -1,0 +1,1 @@
+//! The tarn command and its launcher.

@@ -1,0 +1,34 @@
+//! The control store: one record that changes only by compare-and-swap, and a notice board for coordinators.
+
+use crate::Result;
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The control record, in two halves because the large one seldom changes and the small one changes at every cut.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    /// How many swaps there have been. At 0 both halves are empty.
+    pub version: u64,
+    /// Who runs what.
+    pub assignment: Bytes,
+    /// The last complete cut, and the like.
+    pub progress: Bytes,
+}
+
+/// Where a job's assignment is kept. Reads and swaps are linearizable, and durable once confirmed.
+#[async_trait]
+pub trait ControlStore: Send + Sync {
+    /// The record as it is now.
+    async fn read(&self) -> Result<Stored>;
+
+    /// If the record is at `version`, replaces its progress, and its assignment if one is given, raises the version
+    /// by one and returns true. Otherwise changes nothing and returns false.
+    async fn swap(&self, version: u64, assignment: Option<Bytes>, progress: Bytes) -> Result<bool>;
+
+    /// Posts how to reach the coordinator called `name`, in place of whatever was posted under that name.
+    async fn announce(&self, name: &str, notice: Bytes) -> Result<()>;
+
+    /// Every coordinator's latest notice, in order of name. Some of them may be long dead.
+    async fn notices(&self) -> Result<Vec<Bytes>>;
+}

@@ -1,0 +1,108 @@
+//! Input: partitioned streams that give the same messages each time they are read from the same offset.
+
+use crate::Result;
+use async_trait::async_trait;
+use bytes::Bytes;
+use std::ops::Range;
+
+/// A key and a value, as they are in a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Message<'a> {
+    /// Decides the partition, and so which messages keep their order.
+    pub key: Option<&'a [u8]>,
+    /// A null value is an empty one.
+    pub value: &'a [u8],
+}
+
+/// Where a job's sources read.
+#[async_trait]
+pub trait Input: Send + Sync {
+    /// How many partitions the stream has now. The number may grow.
+    async fn partitions(&self, stream: &str) -> Result<u32>;
+
+    /// The oldest offset that a partition still holds. A job that has never read the partition starts there.
+    async fn first_offset(&self, stream: &str, partition: u32) -> Result<u64>;
+
+    /// Starts reading a partition at `offset`.
+    fn read(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader>;
+
+    /// Shows outside tools how far the job has read, as `(partition, next offset)`. Tarn never reads it back.
+    async fn publish_offsets(&self, _stream: &str, _offsets: &[(u32, u64)]) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// A place in one partition. It reads ahead by a bounded amount at most, and may be dropped at any moment.
+#[async_trait]
+pub trait Reader: Send {
+    /// Waits for the next messages, for as long as the partition is quiet. Only durable, committed ones are given.
+    ///
+    /// After [`Unavailable`](crate::Error::Unavailable) the reader is still at the same offset. If what it needs has
+    /// been deleted, the error is [`Fatal`](crate::Error::Fatal).
+    async fn next(&mut self) -> Result<Batch>;
+}
+
+/// Consecutive messages of one partition, pointing into the buffer that they arrived in. Offsets may skip numbers.
+#[derive(Clone, Debug, Default)]
+pub struct Batch {
+    buffer: Bytes,
+    entries: Vec<Entry>,
+    end: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Entry {
+    offset: u64,
+    key: Option<Range<u32>>,
+    value: Range<u32>,
+}
+
+impl Batch {
+    /// An empty batch whose messages will point into `buffer`.
+    pub fn new(buffer: Bytes) -> Batch {
+        Batch { buffer, entries: Vec::new(), end: 0 }
+    }
+
+    /// Adds the message at `offset`, given as ranges of the buffer.
+    pub fn push(&mut self, offset: u64, key: Option<Range<u32>>, value: Range<u32>) {
+        self.entries.push(Entry { offset, key, value });
+        self.end = offset + 1;
+    }
+
+    /// Notes that the offsets below `end` hold nothing more to read, as after a transaction's marker.
+    pub fn skip_to(&mut self, end: u64) {
+        self.end = self.end.max(end);
+    }
+
+    /// The offset at which the next batch starts.
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    /// How many messages it has.
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Whether it only skips offsets.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// The memory that it holds on to.
+    pub fn size_bytes(&self) -> usize {
+        self.buffer.len() + self.entries.len() * size_of::<Entry>()
+    }
+
+    /// The offset of the message at `index`.
+    pub fn offset(&self, index: usize) -> u64 {
+        self.entries[index].offset
+    }
+
+    /// The message at `index`.
+    pub fn message(&self, index: usize) -> Message<'_> {
+        let slice = |range: &Range<u32>| &self.buffer[range.start as usize..range.end as usize];
+        let entry = &self.entries[index];
+        Message { key: entry.key.as_ref().map(slice), value: slice(&entry.value) }
+    }
+}

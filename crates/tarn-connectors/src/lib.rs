@@ -1,0 +1,17 @@
+//! Everything durable that Tarn leans on and does not own: input, output, the ledger and the control store.
+//!
+//! Each is a trait here, and each kind of server implements those that it can. Calls are made on a Tokio runtime.
+//! A call never hangs for good: it ends in bounded time, with [`Error::Unavailable`] if need be, and the caller
+//! decides whether to try again.
+
+mod control;
+mod error;
+mod input;
+mod ledger;
+mod output;
+
+pub use control::{ControlStore, Stored};
+pub use error::{Error, Result};
+pub use input::{Batch, Input, Message, Reader};
+pub use ledger::{Ledger, LedgerMark};
+pub use output::{JobIdentity, Output, Position, StreamId, Writer, Written, partition_of};

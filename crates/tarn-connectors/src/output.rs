@@ -1,0 +1,107 @@
+//! Output: transactions that readers see whole or not at all, each of which records how far its sink has come.
+
+use crate::{Message, Result};
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tarn_protocol::{Role, Tick};
+
+/// An output stream's place in [`JobIdentity::outputs`].
+pub type StreamId = u16;
+
+/// The job on whose behalf a store is used. Two instances share no ledger entry, fence or position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobIdentity {
+    /// The job's name.
+    pub name: String,
+    /// Drawn at random when the job first starts, and kept in the control store.
+    pub instance: u64,
+    /// The streams that its sinks write, numbered by this list.
+    pub outputs: Vec<String>,
+    /// How many tasks it has.
+    pub tasks: u32,
+}
+
+/// What a sink's last transaction recorded beside its messages (rule 4). The default is "nothing committed".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// How many of the sink's frames are committed.
+    pub count: u64,
+    /// The frontier that allowed the transaction.
+    pub frontier: Tick,
+}
+
+/// Where a job's sinks write.
+#[async_trait]
+pub trait Output: Send + Sync {
+    /// Checks that the control store and this store remember the same job, before a rollback trusts either.
+    ///
+    /// A job that is `new` is refused if another instance of it has committed to the same streams: its control store
+    /// was lost, and it would write everything twice. One that is not new is refused if its earlier claim is gone.
+    async fn claim(&self, new: bool) -> Result<()>;
+
+    /// Fences the task's earlier writers, settles any transaction that they left open, and then reads the position.
+    ///
+    /// A store may refuse an incarnation older than one that it has seen, or may let the last caller win. The
+    /// protocol is safe with either. A rollback's coordinator calls this too, and drops the writer.
+    async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)>;
+
+    /// Makes connections and learns whatever else a later `open` or `commit` would wait for. It fences nobody.
+    async fn warm_up(&self) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// The right to commit one task's output, until someone else opens it.
+#[async_trait]
+pub trait Writer: Send {
+    /// Commits the messages in `frames`, which [`Written::append`] filled, and `position`, in one transaction.
+    /// Messages of one stream and key keep their order.
+    ///
+    /// After any error the writer is spent, and only [`Output::open`] can tell whether the transaction happened.
+    async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()>;
+}
+
+/// A message on its way to an output stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Written<'a> {
+    /// Where it goes.
+    pub stream: StreamId,
+    /// What goes there.
+    pub message: Message<'a>,
+}
+
+/// A key length that stands for "no key".
+const NO_KEY: u32 = u32::MAX;
+
+impl<'a> Written<'a> {
+    /// Adds this message to a sink's frame: stream, key length, value length, key, value.
+    pub fn append(self, frame: &mut Vec<u8>) {
+        let Message { key, value } = self.message;
+        frame.extend_from_slice(&self.stream.to_le_bytes());
+        frame.extend_from_slice(&key.map_or(NO_KEY, |key| key.len() as u32).to_le_bytes());
+        frame.extend_from_slice(&(value.len() as u32).to_le_bytes());
+        frame.extend_from_slice(key.unwrap_or_default());
+        frame.extend_from_slice(value);
+    }
+
+    /// Takes the first message off a frame. Gives `None`, and leaves `frame` alone, if no whole one is there.
+    pub fn take(frame: &mut &'a [u8]) -> Option<Written<'a>> {
+        let (stream, rest) = frame.split_first_chunk()?;
+        let (key_len, rest) = rest.split_first_chunk()?;
+        let (value_len, rest) = rest.split_first_chunk()?;
+        let key_len = Some(u32::from_le_bytes(*key_len)).filter(|len| *len != NO_KEY);
+        let (key, rest) = rest.split_at_checked(key_len.unwrap_or(0) as usize)?;
+        let (value, rest) = rest.split_at_checked(u32::from_le_bytes(*value_len) as usize)?;
+        *frame = rest;
+        Some(Written { stream: u16::from_le_bytes(*stream), message: Message { key: key_len.map(|_| key), value } })
+    }
+}
+
+/// Which of `count` partitions, or tasks, a key belongs to.
+///
+/// It is the choice that Kafka's Java producer makes. Using it for tasks as well means that a task which writes by
+/// its own key touches few partitions, and just one when the counts are equal.
+pub fn partition_of(key: &[u8], count: u32) -> u32 {
+    (murmur2::murmur2(key, murmur2::KAFKA_SEED) & 0x7fff_ffff) % count
+}

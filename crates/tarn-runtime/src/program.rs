@@ -1,0 +1,148 @@
+//! What the runtime needs from a job. The typed API implements it; from here down, records are only bytes.
+//!
+//! A task advances in steps. Everything that a step may depend on is in its [`StepInput`] or its [`State`], so the
+//! same call serves a live step and its replay, and the stages cannot tell which it is.
+
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tarn_connectors::Message;
+use tarn_protocol::{Topology, Vertex, VertexId};
+use tarn_state::State;
+
+/// A job, ready to run.
+pub trait Program: Send + Sync {
+    /// The job's shape when its vertices have `parallelism` tasks unless they ask for another number.
+    fn plan(&self, parallelism: u32) -> Plan;
+
+    /// Called once when a worker starts, inside the Tokio runtime, so that service clients can connect early.
+    fn warm_up(&self);
+
+    /// Makes the stages of one primary. Standbys run no user code, so they never call this.
+    fn instantiate(&self, setting: TaskSetting) -> Box<dyn Stages>;
+}
+
+/// A job's shape, with the names that people know it by. Every process of a job must have the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The job's name.
+    pub name: String,
+    /// Its runs of fused stages, each after its upstreams.
+    pub vertices: Vec<PlannedVertex>,
+    /// The streams that its sinks write, numbered by this list.
+    pub outputs: Vec<String>,
+}
+
+/// A run of fused stages.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlannedVertex {
+    /// The stages' names, each after those that feed it.
+    pub stages: Vec<String>,
+    /// The stream that it reads, if it is a source.
+    pub source: Option<String>,
+    /// Its place in the graph.
+    pub shape: Vertex,
+}
+
+impl Plan {
+    /// The plan without its names.
+    pub fn topology(&self) -> Topology {
+        Topology::new(self.vertices.iter().map(|vertex| vertex.shape.clone()).collect())
+    }
+
+    /// The streams that its sources read.
+    pub fn inputs(&self) -> impl Iterator<Item = &str> {
+        self.vertices.iter().filter_map(|vertex| vertex.source.as_deref())
+    }
+}
+
+/// Which task is being made, and what it may use.
+#[derive(Clone)]
+pub struct TaskSetting {
+    /// What [`Program::plan`] gave.
+    pub plan: Arc<Plan>,
+    /// The task's vertex.
+    pub vertex: VertexId,
+    /// Its index among that vertex's tasks.
+    pub index: u32,
+    /// Where lookups run.
+    pub runtime: tokio::runtime::Handle,
+    /// Call this, from any thread, when [`Stages::has_answers`] becomes true. It is cheap.
+    pub wake: Arc<dyn Fn() + Send + Sync>,
+}
+
+/// One primary's user code, with its timers and its unanswered lookups. It stays on the thread that made it.
+///
+/// The runtime calls `restore`, then `run` for each step of the inherited log, then `go_live`, and from then on `run`
+/// and `cut` as it pleases. After an error it calls nothing more.
+pub trait Stages {
+    /// Picks up from a cut: `memo` is what [`cut`](Stages::cut) gave, or empty when the job is new.
+    fn restore(&mut self, memo: &[u8], state: &mut State) -> Result<(), Failure>;
+
+    /// Replay is over: start the lookups that are still unanswered. Until now no service may be called.
+    fn go_live(&mut self);
+
+    /// Whether it can take more records. False while too many wait for lookups, which pushes back.
+    fn has_room(&self) -> bool;
+
+    /// The earliest clock reading at which a step would fire a timer.
+    fn next_timer_us(&self) -> Option<u64>;
+
+    /// Whether some lookup has been answered, or has timed out, since the last `take_answers`.
+    fn has_answers(&self) -> bool;
+
+    /// Those answers, compactly encoded for the decision log; empty if there are none. The next step is given them.
+    fn take_answers(&mut self) -> Vec<u8>;
+
+    /// Takes one step. Given the same state and input, it must write the same bytes to `output`.
+    fn run(&mut self, input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure>;
+
+    /// Rule 5: puts into `state` whatever belongs there and is not yet, and returns the rest of what it would need in
+    /// order to go on from here. That memo is sent whole at every cut, so it should hold only what is in flight.
+    fn cut(&mut self, state: &mut State) -> Result<Vec<u8>, Failure>;
+}
+
+/// All that a step may depend on, beside state.
+#[derive(Clone, Copy, Default)]
+pub struct StepInput<'a> {
+    /// The step's one clock reading, in microseconds since 1970. Timers that are due by it fire before any record.
+    pub clock_us: u64,
+    /// Fresh randomness, from which all of the step's random words are drawn.
+    pub seed: u64,
+    /// What [`Stages::take_answers`] gave.
+    pub answers: &'a [u8],
+    /// For a source, the messages to process, in order.
+    pub messages: &'a [Message<'a>],
+    /// For any other task, the frames to process, in order, each with the vertex that sent it. A frame is exactly
+    /// what one step of one upstream task put in its channel to this task.
+    pub frames: &'a [(VertexId, &'a [u8])],
+}
+
+/// What a step makes. The runtime hands it over with every buffer empty.
+#[derive(Debug, Default)]
+pub struct StepOutput {
+    /// One buffer for each consumer, numbered as in [`Topology::consumers`].
+    pub channels: Vec<Vec<u8>>,
+    /// Messages to commit, as [`Written::append`](tarn_connectors::Written::append) lays them out.
+    pub sink: Vec<u8>,
+    /// For each stage of the vertex, in the plan's order, a byte of a hash over a sample of what it emitted, or 0.
+    /// The checksum of the whole output shows *that* a replay differs; these point to the stage (rule 12).
+    pub witnesses: Vec<u8>,
+    /// How many records came in, for the metrics.
+    pub records: u64,
+}
+
+/// Why a task cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// The job's code failed or panicked. It would do so again on a standby, so the job stops.
+    #[error("stage \"{stage}\" failed: {reason}")]
+    Stage {
+        /// The stage's name.
+        stage: String,
+        /// What it said.
+        reason: String,
+    },
+    /// This worker's disk failed. The worker exits, and standbys take over.
+    #[error(transparent)]
+    State(#[from] tarn_state::Error),
+}

@@ -1,0 +1,1 @@
+//! Exactly-once stream processing that recovers in moments.
