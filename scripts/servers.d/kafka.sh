@@ -1,0 +1,100 @@
+# Kafka from Maven Central, in KRaft mode. Every member is both a broker and a controller. Part of ../servers.
+
+kafka_version=${TARN_KAFKA_VERSION:-4.4.0}
+kafka_jars=$home/kafka-$kafka_version
+
+kafka_default_port() { echo 19092; }
+
+kafka_install() {
+    command -v java > /dev/null || apt_install default-jre-headless
+    if [ -d "$kafka_jars" ]; then return; fi
+    command -v mvn > /dev/null || apt_install maven
+    echo "servers: fetching Kafka $kafka_version"
+    mvn -B -q -f "$scripts/servers.d/pom.xml" -Dkafka.version="$kafka_version" \
+        dependency:copy-dependencies -DoutputDirectory="$kafka_jars.partial"
+    mv "$kafka_jars.partial" "$kafka_jars"
+}
+
+kafka_tool() {
+    java -XX:TieredStopAtLevel=1 -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp "$kafka_jars/*" "$@"
+}
+
+kafka_properties() {
+    local replicas=$count in_sync=$((count / 2 + 1)) listeners voters
+    listeners=PLAINTEXT://$(endpoint "$1")
+    if $secure; then listeners+=,SASL_SSL://$(endpoint "$1" 2); fi
+    voters=$(for voter in $(seq "$count"); do echo "$voter@$(endpoint "$voter" 1)"; done | paste -sd,)
+    cat << END
+process.roles=broker,controller
+node.id=$1
+controller.quorum.voters=$voters
+controller.listener.names=CONTROLLER
+listeners=$listeners,CONTROLLER://$(endpoint "$1" 1)
+advertised.listeners=$listeners
+listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_SSL:SASL_SSL
+log.dirs=data
+auto.create.topics.enable=false
+num.partitions=8
+default.replication.factor=$replicas
+min.insync.replicas=$in_sync
+offsets.topic.replication.factor=$replicas
+offsets.topic.num.partitions=6
+transaction.state.log.replication.factor=$replicas
+transaction.state.log.min.isr=$in_sync
+transaction.state.log.num.partitions=6
+group.initial.rebalance.delay.ms=0
+log.segment.delete.delay.ms=1000
+socket.send.buffer.bytes=-1
+socket.receive.buffer.bytes=-1
+END
+    if $secure; then kafka_secure_properties; fi
+    printf '%s\n' "${settings[@]}"
+}
+
+kafka_secure_properties() {
+    local modules=org.apache.kafka.common.security listener=listener.name.sasl_ssl
+    cat << END
+ssl.keystore.type=PEM
+ssl.keystore.location=$dir/kafka-tls/broker.pem
+sasl.enabled.mechanisms=PLAIN,SCRAM-SHA-256,SCRAM-SHA-512
+$listener.plain.sasl.jaas.config=$modules.plain.PlainLoginModule required \\
+    user_admin="admin-secret" user_guest="guest-secret";
+$listener.scram-sha-256.sasl.jaas.config=$modules.scram.ScramLoginModule required;
+$listener.scram-sha-512.sasl.jaas.config=$modules.scram.ScramLoginModule required;
+authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+super.users=User:admin;User:ANONYMOUS
+END
+}
+
+# Makes a CA, and one certificate for all the brokers' addresses.
+kafka_certify() (
+    mkdir -p "$dir/kafka-tls" && cd "$dir/kafka-tls"
+    exec 9> lock
+    flock 9
+    if [ -f broker.pem ]; then return; fi
+    local new=(openssl req -x509 -days 365 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256)
+    "${new[@]}" -subj /CN=tarn-test-ca -keyout ca.key -out ca.pem
+    "${new[@]}" -subj /CN=tarn-test-broker -keyout broker.key -out broker.crt -CA ca.pem -CAkey ca.key \
+        -addext basicConstraints=CA:FALSE -addext "subjectAltName=IP:${addresses//,/,IP:}"
+    cat broker.key broker.crt > broker.pem
+)
+
+kafka_launch() {
+    local users=() user bits
+    if $secure; then
+        kafka_certify >> log 2>&1
+        for user in admin guest; do
+            for bits in 256 512; do users+=(--add-scram "SCRAM-SHA-$bits=[name=$user,password=$user-secret]"); done
+        done
+    fi
+    kafka_properties "$1" > server.properties
+    if [ ! -f data/meta.properties ]; then
+        kafka_tool kafka.tools.StorageTool format -t dGFybi10ZXN0LWthZmthMA -c server.properties "${users[@]}" >> log 2>&1
+    fi
+    launch java "-Xmx$heap" -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -cp "$kafka_jars/*" \
+        -Dorg.slf4j.simpleLogger.showDateTime=true -Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS \
+        -Dorg.slf4j.simpleLogger.defaultLogLevel=warn -Dorg.slf4j.simpleLogger.log.kafka.server.KafkaRaftServer=info \
+        kafka.Kafka server.properties
+}
+
+kafka_ready() { grep -q 'Kafka Server started' "$(folder "$1")/log"; }
