@@ -1,0 +1,77 @@
+//! The commands that every job's binary has.
+
+use crate::program::Program;
+use crate::settings::{Given, Settings};
+use crate::{coordinator, worker};
+use anyhow::{Context, Result};
+use rustix::process::{Signal, getpid, kill_process};
+use std::io::{self, IsTerminal, Write};
+use std::process::ExitCode;
+use std::sync::Arc;
+use tracing_subscriber::EnvFilter;
+
+/// What a job's binary is asked to be.
+#[derive(Clone, Debug, clap::Subcommand)]
+pub enum Command {
+    /// Run one worker
+    Worker(Given),
+    /// Run one coordinator
+    Coordinator(Given),
+    /// Print the job's plan as JSON
+    Describe(Given),
+}
+
+/// Carries out `command` for `program`. A failure is explained on standard error.
+pub fn run(command: Command, program: Arc<dyn Program>) -> ExitCode {
+    let outcome = match command {
+        Command::Worker(given) => prepare(&given).and_then(|settings| worker::run(settings, program)),
+        Command::Coordinator(given) => prepare(&given).and_then(|settings| coordinator::run(settings, program)),
+        Command::Describe(given) => describe(&given, program.as_ref()),
+    };
+    exit_code(outcome)
+}
+
+/// Explains a failure on standard error, with its causes and without a stack trace.
+pub fn exit_code(outcome: Result<()>) -> ExitCode {
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    // If standard error is closed, there is nobody left to tell.
+    let _ = writeln!(io::stderr(), "error: {error:#}");
+    ExitCode::FAILURE
+}
+
+/// Sends logs to standard error, as filtered by `TARN_LOG`, and lets the process open as many files as it may.
+pub fn set_up_process() {
+    let filter = EnvFilter::try_from_env("TARN_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    // A job that has set up its own logging keeps it.
+    let _ = logs.with_ansi(io::stderr().is_terminal()).log_internal_errors(false).try_init();
+
+    let files = rustix::process::Resource::Nofile;
+    let limit = rustix::process::getrlimit(files);
+    if let Err(error) = rustix::process::setrlimit(files, rustix::process::Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!("cannot raise the limit on open files: {error}");
+    }
+}
+
+fn describe(given: &Given, program: &dyn Program) -> Result<()> {
+    let plan = program.plan(given.resolve()?.parallelism);
+    Ok(writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&plan)?)?)
+}
+
+fn prepare(given: &Given) -> Result<Settings> {
+    let settings = given.resolve()?;
+    set_up_process();
+    if settings.exit_with_stdin {
+        let watcher = std::thread::Builder::new().name("launcher-watch".into());
+        watcher.spawn(exit_with_stdin).context("cannot start a thread")?;
+    }
+    Ok(settings)
+}
+
+/// The launcher holds the other end of standard input, and the kernel closes it however the launcher ends.
+fn exit_with_stdin() {
+    let _ = io::copy(&mut io::stdin(), &mut io::sink());
+    tracing::warn!("the launcher is gone; exiting");
+    // An orderly exit would run RocksDB's static destructors under threads that still use them.
+    let _ = kill_process(getpid(), Signal::KILL);
+}

@@ -1,0 +1,194 @@
+//! Every setting, defined once for a job's binary and for `tarn run`.
+//!
+//! A setting has one name, spelled `cut-interval` in the TOML file, `TARN_CUT_INTERVAL` as a variable and
+//! `--cut-interval` as a flag. Flags win over variables, and variables over the file. All three are read by the
+//! parsers below, so they accept the same values and give the same errors.
+
+mod given;
+mod values;
+
+pub use given::Given;
+pub use values::{Advertised, KafkaOption};
+
+use anyhow::{Result, ensure};
+use clap::builder::NonEmptyStringValueParser;
+use clap::{Parser, ValueEnum, value_parser};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// The settings of one process, each within its range and all consistent. [`Given::resolve`] makes them.
+#[derive(Clone, Debug, Parser)]
+#[command(about = None, long_about = None)]
+pub struct Settings {
+    /// How many workers to wait for at the start; `tarn run` starts this many, by default to suit the machine
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=10_000), default_value = "2")]
+    #[arg(default_value_ifs([("tolerate", "0", "1"), ("tolerate", "2", "3"), ("tolerate", "3", "4")]))]
+    #[arg(hide_default_value = true)]
+    pub workers: u32,
+
+    /// Tasks for each run of fused stages; by default 4, and for `tarn run` the number of workers
+    #[arg(long, value_name = "P", value_parser = value_parser!(u32).range(1..=4096), default_value = "4")]
+    #[arg(hide_default_value = true)]
+    pub parallelism: u32,
+
+    /// How many hosts may fail together without a rollback; each task has this many standbys
+    #[arg(long, value_name = "F", value_parser = value_parser!(u32).range(0..=3), default_value = "1")]
+    pub tolerate: u32,
+
+    /// The time between durable checkpoints
+    #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "30s")]
+    pub checkpoint_interval: Duration,
+
+    /// The time between refreshes of the standbys; never more than the checkpoint interval
+    #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "200ms")]
+    pub cut_interval: Duration,
+
+    /// How much of a task's decision log its frames may carry
+    #[arg(long, value_name = "MODE", default_value = "bounded")]
+    pub carry: Carry,
+
+    /// The time between the coordinator's ticks, and so between commits of output
+    #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "10ms")]
+    pub tick_interval: Duration,
+
+    /// The time for which a worker gathers records before it processes and sends them
+    #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "2ms")]
+    pub flush_interval: Duration,
+
+    /// How long a process may be silent before it is taken for dead
+    #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "500ms")]
+    pub silence: Duration,
+
+    /// A worker's memory budget; by default 1GiB, and for `tarn run` a share of the machine's
+    #[arg(long = "memory", value_name = "SIZE", value_parser = values::size, default_value = "1GiB")]
+    #[arg(hide_default_value = true)]
+    pub memory_bytes: u64,
+
+    /// How fast a worker sends state to new standbys
+    #[arg(long = "rebuild-rate", value_name = "SIZE/s", value_parser = values::rate, default_value = "200MiB/s")]
+    pub rebuild_bytes_per_second: u64,
+
+    /// The folder that this process keeps its files in
+    #[arg(long, default_value = "./tarn-data")]
+    pub dir: PathBuf,
+
+    /// Where to serve HTTP; by default nowhere, and for `tarn run` 127.0.0.1:7070
+    #[arg(long, value_name = "ADDR", value_parser = values::address)]
+    pub http: Option<SocketAddr>,
+
+    /// Kafka's brokers, separated by commas, for input, output and the ledger
+    #[arg(long, value_name = "BROKERS", value_parser = NonEmptyStringValueParser::new())]
+    pub kafka: Option<String>,
+
+    /// An option of the Kafka client, such as for TLS or SASL; repeat the flag, or put one on each line
+    #[arg(long = "kafka-option", value_name = "KEY=VALUE", value_delimiter = '\n', hide_env_values = true)]
+    pub kafka_options: Vec<KafkaOption>,
+
+    /// etcd's endpoints, separated by commas, for the control store
+    #[arg(long, value_name = "ENDPOINTS", value_delimiter = ',', value_parser = NonEmptyStringValueParser::new())]
+    pub etcd: Vec<String>,
+
+    /// Where checkpoints go: a folder that every process sees, or s3://bucket/prefix
+    #[arg(long, value_name = "URL", value_parser = NonEmptyStringValueParser::new())]
+    pub checkpoints: Option<String>,
+
+    /// For `tarn run`: refuse input to a stream of which the job has this many messages yet to read
+    #[arg(long, value_name = "MESSAGES", value_parser = value_parser!(u64).range(1..), default_value = "50000000")]
+    pub backlog_limit: u64,
+
+    /// For `tarn run`: refuse input while the disk has less than this free
+    #[arg(long = "disk-reserve", value_name = "SIZE", value_parser = values::size, default_value = "512MiB")]
+    pub disk_reserve_bytes: u64,
+
+    /// This process's name; by default the machine's name and the process id
+    #[arg(long, value_parser = NonEmptyStringValueParser::new(), default_value = default_name())]
+    #[arg(hide_default_value = true)]
+    pub name: String,
+
+    /// The label shared by processes that may fail together; by default the machine's name
+    #[arg(long, value_name = "LABEL", value_parser = NonEmptyStringValueParser::new(), default_value = machine_name())]
+    #[arg(hide_default_value = true)]
+    pub host: String,
+
+    /// Where to listen for the job's other processes; port 0 picks a free one
+    #[arg(long, value_name = "ADDR", value_parser = values::address, default_value = "127.0.0.1:0")]
+    pub listen: SocketAddr,
+
+    /// How the others reach this process, if not at the address that it listens on
+    #[arg(long, value_name = "HOST[:PORT]")]
+    pub advertise: Option<Advertised>,
+
+    /// The address of the launcher's store, which serves whatever Kafka and etcd do not
+    #[arg(long, value_name = "ADDR", value_parser = values::address)]
+    pub local: Option<SocketAddr>,
+
+    /// Exit when standard input closes, as it does when the launcher dies
+    #[arg(long, hide = true, action = clap::ArgAction::Set, default_value = "false")]
+    pub exit_with_stdin: bool,
+}
+
+/// How much of a task's decision log its frames may carry (rule 2).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Carry {
+    /// What standbys have not acknowledged, within a budget; beyond it, frames wait
+    Bounded,
+    /// Nothing: every frame waits for the standbys
+    Pessimistic,
+    /// The whole log, to every consumer
+    Classic,
+}
+
+/// Below this a worker could not hold one round's buffers.
+const MEMORY_BYTES_MIN: u64 = 16 << 20;
+
+impl Settings {
+    /// The `host:port` that others should dial, given the address that `listen` turned out to be.
+    pub fn advertised(&self, bound: SocketAddr) -> String {
+        match &self.advertise {
+            Some(advertised) => format!("{}:{}", advertised.host, advertised.port.unwrap_or(bound.port())),
+            None => bound.to_string(),
+        }
+    }
+
+    /// Checks what no single value can show.
+    fn checked(mut self) -> Result<Settings> {
+        let Settings { workers, tolerate, silence, tick_interval, flush_interval, listen, .. } = self;
+        ensure!(
+            workers > tolerate,
+            "tolerate = {tolerate} needs a task and its standbys on {} different workers, but workers = {workers}; \
+             raise --workers or lower --tolerate",
+            tolerate + 1
+        );
+        ensure!(
+            silence >= 3 * tick_interval.max(flush_interval),
+            "silence = {silence:?} would take healthy processes for dead; make it at least three times both \
+             tick-interval ({tick_interval:?}) and flush-interval ({flush_interval:?})"
+        );
+        ensure!(
+            self.memory_bytes >= MEMORY_BYTES_MIN,
+            "memory = {} bytes is too little for a worker; give it at least {}MiB",
+            self.memory_bytes,
+            MEMORY_BYTES_MIN >> 20
+        );
+        ensure!(
+            !listen.ip().is_unspecified() || self.advertise.is_some(),
+            "listen = {listen} is not an address that others can dial; say which is with --advertise"
+        );
+        ensure!(
+            self.kafka_options.is_empty() || self.kafka.is_some(),
+            "kafka-option is set but kafka is not; name the brokers with --kafka"
+        );
+        // A checkpoint is a cut too.
+        self.cut_interval = self.cut_interval.min(self.checkpoint_interval);
+        Ok(self)
+    }
+}
+
+fn machine_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+fn default_name() -> String {
+    format!("{}-{}", machine_name(), std::process::id())
+}

@@ -1,0 +1,140 @@
+//! What `GET /status` says. Outside scripts read it, so fields may be added but not renamed.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// A job as its leading coordinator sees it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Status {
+    /// What the job is doing.
+    pub state: JobState,
+    /// Why it failed, if it has.
+    pub error: Option<String>,
+    /// Whether every task has all its standbys, ready to take over.
+    pub protected: bool,
+    /// How often standbys have taken over from a failure.
+    pub takeovers: u64,
+    /// How often the whole job has gone back to a checkpoint.
+    pub rollbacks: u64,
+    /// How often tasks have moved without a failure.
+    pub handovers: u64,
+    /// The assignment's epoch.
+    pub epoch: u32,
+    /// How many checkpoints have completed.
+    pub checkpoints: u64,
+    /// The workers that are up.
+    pub workers: Vec<WorkerStatus>,
+    /// The leader and its spares.
+    pub coordinators: Vec<CoordinatorStatus>,
+    /// The latest recoveries, oldest first.
+    pub recoveries: Vec<Recovery>,
+    /// How many commits by fenced sinks the launcher's store has refused since it started. Only `tarn run` knows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refused_commits: Option<u64>,
+}
+
+/// What a job is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum JobState {
+    /// Waiting for workers, or for their tasks to go live for the first time.
+    #[default]
+    Starting,
+    /// Every task is live.
+    Running,
+    /// A standby or a spare coordinator is taking over.
+    Recovering,
+    /// Every task is restoring the last checkpoint and replaying the ledger.
+    RollingBack,
+    /// Stopped for the reason in [`Status::error`].
+    Failed,
+}
+
+/// One worker.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    /// Its name.
+    pub name: String,
+    /// The failure domain that it is in.
+    pub host: String,
+    /// Its process id, on its own machine.
+    pub pid: u32,
+    /// Its primaries and standbys.
+    pub tasks: Vec<TaskStatus>,
+    /// Totals and gauges, by name.
+    pub counters: BTreeMap<String, u64>,
+}
+
+/// A worker's part in one task.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskStatus {
+    /// The stages that are fused in the task.
+    pub stages: Vec<String>,
+    /// Which partition of those stages it is.
+    pub index: u32,
+    /// What the worker does for it.
+    pub role: TaskRole,
+    /// The epoch at which the worker was given that role.
+    pub incarnation: u32,
+}
+
+/// What a worker does for a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum TaskRole {
+    /// Runs it.
+    Primary,
+    /// Holds its state and decisions, ready to take over.
+    Standby,
+    /// Is copying its state, to become a standby.
+    Joining,
+}
+
+/// One coordinator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoordinatorStatus {
+    /// Its name.
+    pub name: String,
+    /// Its process id, on its own machine.
+    pub pid: u32,
+    /// Whether it leads; the others are spares.
+    pub leader: bool,
+}
+
+/// One recovery, finished or not.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// Such as `takeover`, `rollback` or `handover`.
+    pub kind: String,
+    /// What set it off, in words.
+    pub cause: String,
+    /// How many tasks got a new primary.
+    pub tasks: u32,
+    /// When it began.
+    pub at_unix_ms: u64,
+    /// What has happened since, in order.
+    pub timeline: Vec<Milestone>,
+}
+
+/// A moment in a [`Recovery`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Milestone {
+    /// What happened.
+    pub event: String,
+    /// How long after the recovery began.
+    pub ms: u64,
+}
+
+impl fmt::Display for JobState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            JobState::Starting => "starting",
+            JobState::Running => "running",
+            JobState::Recovering => "recovering",
+            JobState::RollingBack => "rolling back",
+            JobState::Failed => "failed",
+        })
+    }
+}

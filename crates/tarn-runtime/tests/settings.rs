@@ -1,0 +1,84 @@
+//! Settings from flags and files. Variables are tested through `tarn`, in processes of their own.
+
+use clap::Parser;
+use std::time::Duration;
+use tarn_runtime::settings::{Carry, Given, Settings};
+
+#[derive(Parser)]
+struct Line {
+    #[command(flatten)]
+    given: Given,
+}
+
+fn resolve(flags: &str, file: &str) -> Result<Settings, String> {
+    let config = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&config, file).unwrap();
+    let words = ["job", "--config", config.path().to_str().unwrap()].into_iter().chain(flags.split_whitespace());
+    let line = Line::try_parse_from(words).map_err(|error| error.to_string())?;
+    line.given.resolve().map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn the_defaults_keep_one_standby() {
+    let settings = resolve("", "").unwrap();
+    assert_eq!((settings.tolerate, settings.workers, settings.carry), (1, 2, Carry::Bounded));
+    assert_eq!(settings.checkpoint_interval, Duration::from_secs(30));
+}
+
+#[test]
+fn a_flag_wins_over_the_file_and_the_file_over_a_default() {
+    let settings = resolve("--silence 2s", "silence = '1s'\ntolerate = 2\nmemory = '2GiB'").unwrap();
+    assert_eq!(settings.silence, Duration::from_secs(2));
+    assert_eq!((settings.tolerate, settings.workers, settings.memory_bytes), (2, 3, 2 << 30));
+}
+
+#[test]
+fn a_file_may_give_lists_and_tables() {
+    let file = "kafka = ['a:1', 'b:2']\netcd = ['c:3', 'd:4']\n[kafka-option]\nsasl.password = 'se,cr=et'\nx = 1";
+    let settings = resolve("", file).unwrap();
+    assert_eq!(settings.kafka.as_deref(), Some("a:1,b:2"));
+    assert_eq!(settings.etcd, ["c:3", "d:4"]);
+    let options: Vec<_> = settings.kafka_options.iter().map(|option| (&*option.key, &*option.value)).collect();
+    assert_eq!(options, [("sasl.password", "se,cr=et"), ("x", "1")]);
+    assert!(!format!("{settings:?}").contains("se,cr"), "a password must not reach a log");
+}
+
+#[test]
+fn cuts_are_never_rarer_than_checkpoints() {
+    assert_eq!(resolve("--checkpoint-interval 100ms", "").unwrap().cut_interval, Duration::from_millis(100));
+}
+
+#[test]
+fn the_advertised_port_defaults_to_the_bound_one() {
+    let advertised = |flags| resolve(flags, "").unwrap().advertised("127.0.0.1:9".parse().unwrap());
+    assert_eq!(advertised(""), "127.0.0.1:9");
+    assert_eq!(advertised("--advertise node7"), "node7:9");
+    assert_eq!(advertised("--advertise node7:80"), "node7:80");
+    assert_eq!(advertised("--advertise [fd00::7]"), "[fd00::7]:9");
+}
+
+#[test]
+fn every_bad_setting_is_refused_with_a_remedy() {
+    for (flags, file, expected) in [
+        ("--silence 500", "", "such as 200ms"),
+        ("--cut-interval 0s", "", "more than zero"),
+        ("--memory 1000000000", "", "such as 512MiB"),
+        ("--memory 1KiB", "", "at least 16MiB"),
+        ("--rebuild-rate 0B/s", "", "above zero"),
+        ("--tolerate 4", "", "0..=3"),
+        ("--workers 2 --tolerate 2", "", "raise --workers or lower --tolerate"),
+        ("--silence 10ms", "", "three times"),
+        ("--listen 0.0.0.0:1", "", "--advertise"),
+        ("--listen 7070", "", "such as 127.0.0.1:7070"),
+        ("--advertise a:b", "", "such as node7"),
+        ("--kafka-option a=b", "", "--kafka"),
+        ("--kafka k:1 --kafka-option a", "", "KEY=VALUE"),
+        ("", "tolerat = 1", "the nearest is \"tolerate\""),
+        ("", "silence = 500", "such as 200ms"),
+        ("", "carry = 'eager'", "pessimistic"),
+        ("", "silence = ", "line 1"),
+    ] {
+        let error = resolve(flags, file).unwrap_err();
+        assert!(error.contains(expected), "{flags}{file} gave: {error}");
+    }
+}
