@@ -1,9 +1,15 @@
 //! Keyed state, cuts and checkpoints.
 
-/// One task's rows.
-pub struct State;
+mod checkpoints;
+mod error;
+mod folder;
+mod sealed;
+mod snapshot;
+mod spool;
+mod state;
 
-/// A failure of the disk.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Error(String);
+pub use checkpoints::Checkpoints;
+pub use error::{Error, Result};
+pub use snapshot::{PendingSnapshot, Snapshot};
+pub use spool::Spool;
+pub use state::{Pool, Row, State, Stats};

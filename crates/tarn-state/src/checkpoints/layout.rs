@@ -1,0 +1,72 @@
+//! What objects are called, and what a part holds.
+
+use super::Checkpoints;
+use crate::error::Result;
+use crate::folder::random_word;
+use crate::sealed::unseal;
+use crate::snapshot::listing::Listed;
+use bytes::Bytes;
+use object_store::ObjectStoreExt;
+use object_store::path::Path as ObjectPath;
+use serde::{Deserialize, Serialize};
+use tarn_protocol::{Epoch, TaskId, Tick};
+
+pub(super) const PARTS: &str = "parts";
+pub(super) const FILES: &str = "files";
+
+/// One task's share of a checkpoint. It is written last, in one piece, so it exists only once it is whole.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Part {
+    pub task: TaskId,
+    pub tick: Tick,
+    pub meta: Bytes,
+    pub files: Vec<(Listed, Contents)>,
+}
+
+/// Where a file's bytes are.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Contents {
+    /// In the part, which spares a request.
+    Inline(Bytes),
+    /// In the object of this name under [`FILES`].
+    Object(String),
+}
+
+fn part_name(task: TaskId, tick: Tick) -> String {
+    format!("{:06}.{:08}.{}_{task}", tick.epoch.0, tick.span, tick.beat)
+}
+
+pub(super) fn fresh_file_name(task: TaskId, tick: Tick) -> String {
+    format!("{}_{:016x}", part_name(task, tick), random_word())
+}
+
+/// The checkpoint and the task for which a part or a file was written. `None` if the name is not one of ours.
+pub(super) fn parse_name(name: &str) -> Option<(Tick, TaskId)> {
+    let mut numbers = name.split(['.', '_', '#']).map(|number| number.parse().ok());
+    let mut next = || numbers.next().flatten();
+    Some((Tick { epoch: Epoch(next()?), span: next()?, beat: next()? }, TaskId(next()?)))
+}
+
+impl Checkpoints {
+    pub(super) fn part_path(&self, task: TaskId, tick: Tick) -> ObjectPath {
+        self.root.clone().join(PARTS).join(part_name(task, tick))
+    }
+
+    pub(super) fn file_path(&self, name: &str) -> ObjectPath {
+        self.root.clone().join(FILES).join(name)
+    }
+
+    pub(super) async fn read_part(&self, task: TaskId, tick: Tick) -> Result<Part> {
+        let path = self.part_path(task, tick);
+        let bytes = async { self.store.get(&path).await?.bytes().await }.await;
+        let bytes = bytes.map_err(|error| self.unreadable(&path, error))?;
+        let part: Part = unseal(&bytes).map_err(|fault| self.damaged(&path, fault))?;
+        if (part.task, part.tick) != (task, tick) {
+            return Err(self.damaged(&path, format!("belongs to task {} at tick {}", part.task, part.tick)));
+        }
+        match part.files.iter().find(|(listed, _)| !listed.has_plain_name()) {
+            Some((listed, _)) => Err(self.damaged(&path, format!("lists {:?}, not a plain file name", listed.name))),
+            None => Ok(part),
+        }
+    }
+}

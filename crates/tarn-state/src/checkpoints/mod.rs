@@ -1,0 +1,134 @@
+//! Snapshots in an object store.
+//!
+//! ```text
+//! JOB/INSTANCE/parts/TICK_TASK          a task's part of one checkpoint: its meta, small files and list of objects
+//! JOB/INSTANCE/files/TICK_TASK_RANDOM   one large file, named after the checkpoint that first needed it
+//! ```
+//!
+//! # Why pruning needs no lock
+//!
+//! Parts share an object **only within an epoch**. In an epoch a task has one primary, so all those parts come from
+//! one state, and a file that leaves a state never comes back. So if an object is older than a complete checkpoint
+//! and that checkpoint does not use it, no later one ever will, whoever is uploading and however late the pruning
+//! is. In a new epoch a file gets a new object, which the store copies from the old one if that is still there.
+
+mod download;
+mod layout;
+mod prune;
+mod upload;
+
+pub(crate) use upload::Copies;
+
+use crate::error::{Error, Result};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path as ObjectPath;
+use object_store::{ObjectStore, RetryConfig};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+
+/// Files move in pieces of this size. S3 takes none under 5 MiB.
+const PIECE_BYTES: u64 = 8 << 20;
+/// How many files move at once in each direction, over all tasks. Each has one piece in memory.
+const TRANSFERS_MAX: usize = 8;
+
+/// One job's checkpoints. Clones share their connections and their limits.
+#[derive(Clone, Debug)]
+pub struct Checkpoints {
+    store: Arc<dyn ObjectStore>,
+    /// What comes before an object's path in its address.
+    origin: Arc<str>,
+    root: ObjectPath,
+    /// Where `root` is, if the store is a folder.
+    folder: Option<PathBuf>,
+    uploads: Arc<Semaphore>,
+    /// Apart from `uploads`, so that a rollback never queues behind a checkpoint that it has voided.
+    downloads: Arc<Semaphore>,
+}
+
+impl Checkpoints {
+    /// `url` is a folder, `file:///folder` or `s3://bucket/prefix`, for which the `AWS_*` variables give the endpoint
+    /// and the keys. `instance` tells apart jobs that had the same name. Nothing is read or written yet.
+    pub fn new(url: &str, job: &str, instance: u64) -> Result<Checkpoints> {
+        Checkpoints::with_s3_settings(url, job, instance, AmazonS3Builder::from_env())
+    }
+
+    /// As [`new`](Checkpoints::new), with S3's settings given instead of read from variables.
+    pub fn with_s3_settings(url: &str, job: &str, instance: u64, s3: AmazonS3Builder) -> Result<Checkpoints> {
+        let refuse = |reason: &dyn std::fmt::Display| Error::Url { url: url.to_owned(), reason: reason.to_string() };
+        let root_under = |prefix: ObjectPath| prefix.join(job).join(format!("{instance:016x}"));
+        match url.split_once("://").unwrap_or(("file", url)) {
+            (_, "") => Err(refuse(&"it names no place")),
+            ("file", folder) => {
+                let folder = resolve(folder).map_err(|error| refuse(&error))?;
+                let root = root_under(ObjectPath::from_absolute_path(folder).map_err(|error| refuse(&error))?);
+                let store = LocalFileSystem::new().with_fsync(true);
+                let folder = store.path_to_filesystem(&root).map_err(|error| refuse(&error))?;
+                Ok(Checkpoints::on(store, "/", root, Some(folder)))
+            }
+            ("s3", place) => {
+                let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+                if bucket.is_empty() {
+                    return Err(refuse(&"it names no bucket"));
+                }
+                // The caller retries for as long as it makes sense, so give up early and let it say what is wrong.
+                let retry =
+                    RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
+                let store = s3.with_bucket_name(bucket).with_allow_http(true).with_retry(retry).build();
+                let root = root_under(ObjectPath::parse(prefix).map_err(|error| refuse(&error))?);
+                Ok(Checkpoints::on(store.map_err(|error| refuse(&error))?, &format!("s3://{bucket}/"), root, None))
+            }
+            (scheme, _) => Err(refuse(&format!("{scheme}:// is not supported"))),
+        }
+    }
+
+    fn on(store: impl ObjectStore, origin: &str, root: ObjectPath, folder: Option<PathBuf>) -> Checkpoints {
+        let limit = || Arc::new(Semaphore::new(TRANSFERS_MAX));
+        Checkpoints {
+            store: Arc::new(store),
+            origin: origin.into(),
+            root,
+            folder,
+            uploads: limit(),
+            downloads: limit(),
+        }
+    }
+
+    fn damaged(&self, object: &ObjectPath, reason: impl Into<String>) -> Error {
+        Error::Checkpoint { file: format!("{}{object}", self.origin), reason: reason.into() }
+    }
+
+    /// For a failure to read an object that should be there.
+    fn unreadable(&self, object: &ObjectPath, error: object_store::Error) -> Error {
+        match error {
+            object_store::Error::NotFound { .. } => self.damaged(object, "is missing"),
+            error => unavailable(error),
+        }
+    }
+}
+
+fn unavailable(error: object_store::Error) -> Error {
+    Error::Unavailable(error.to_string())
+}
+
+/// The absolute path of a folder that may not exist yet, without the `..` that object paths cannot have.
+fn resolve(folder: &str) -> std::io::Result<PathBuf> {
+    let mut resolved = PathBuf::new();
+    for component in std::path::absolute(folder)?.components() {
+        resolved.push(component);
+        resolved = resolved.canonicalize().unwrap_or(resolved);
+    }
+    Ok(resolved)
+}
+
+/// Runs work on the local disk off the async threads.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.unwrap_or_else(|stopped| Err(Error::Unavailable(stopped.to_string())))
+}
+
+/// The stretches in which a file of this size is moved.
+fn pieces(size_bytes: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
+    (0..size_bytes).step_by(PIECE_BYTES as usize).map(move |start| start..size_bytes.min(start + PIECE_BYTES))
+}

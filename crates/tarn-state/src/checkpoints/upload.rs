@@ -1,0 +1,144 @@
+//! Writing a task's part, and those of its files that the store lacks.
+
+use super::layout::{Contents, Part, fresh_file_name};
+use super::{Checkpoints, PIECE_BYTES, TRANSFERS_MAX, blocking, pieces, unavailable};
+use crate::error::{At, Error, Result};
+use crate::sealed::seal;
+use crate::snapshot::listing::Listed;
+use crate::snapshot::{Snapshot, SnapshotFile};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path as ObjectPath;
+use object_store::{MultipartUpload, ObjectStoreExt};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use tarn_protocol::{Epoch, TaskId, Tick};
+use tokio::sync::Mutex;
+
+/// Files up to this size go in the part itself, so that a small task's checkpoint is one request.
+const INLINE_BYTES_MAX: u64 = 64 << 10;
+
+/// The objects that have held one file. Locked while another is made, so that a file has one object in an epoch.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Copies(Arc<Mutex<Known>>);
+
+#[derive(Debug, Default)]
+struct Known {
+    /// The object that each series of parts uses.
+    shared: Vec<(Series, String)>,
+    /// The newest object. It may have been pruned since, so it is only ever a source to copy from.
+    latest: Option<ObjectPath>,
+}
+
+/// The parts that may share objects.
+#[derive(Debug, PartialEq)]
+struct Series {
+    origin: Arc<str>,
+    root: ObjectPath,
+    task: TaskId,
+    epoch: Epoch,
+}
+
+impl Copies {
+    /// For a file that came from `object`, if from any.
+    pub fn downloaded_from(object: Option<String>) -> Copies {
+        let latest = object.and_then(|object| ObjectPath::parse(object).ok());
+        Copies(Arc::new(Mutex::new(Known { shared: Vec::new(), latest })))
+    }
+}
+
+impl Checkpoints {
+    /// Stores `snapshot` and `meta` as the task's part of checkpoint `tick`, durably. Files that the store already
+    /// has are not sent again, so it is safe and cheap to repeat after a failure.
+    ///
+    /// Within an epoch, all of a task's snapshots must come from one state, with later snapshots at later ticks.
+    pub async fn upload(&self, task: TaskId, tick: Tick, snapshot: &Snapshot, meta: Bytes) -> Result<()> {
+        let files = snapshot.files().iter();
+        let uploads: Vec<_> = files.map(|file| self.upload_file(task, tick, file, snapshot.path_of(file))).collect();
+        let files = stream::iter(uploads).buffer_unordered(TRANSFERS_MAX).try_collect().await?;
+        let part = seal(&Part { task, tick, meta, files });
+        self.store.put(&self.part_path(task, tick), part.into()).await.map_err(unavailable)?;
+        Ok(())
+    }
+
+    async fn upload_file(
+        &self,
+        task: TaskId,
+        tick: Tick,
+        file: &SnapshotFile,
+        path: PathBuf,
+    ) -> Result<(Listed, Contents)> {
+        let listed = file.listed.clone();
+        if listed.size_bytes <= INLINE_BYTES_MAX {
+            return Ok((listed.clone(), Contents::Inline(read_whole(listed, path).await?)));
+        }
+        let series = Series { origin: self.origin.clone(), root: self.root.clone(), task, epoch: tick.epoch };
+        let mut known = file.copies.0.lock().await;
+        if let Some((_, name)) = known.shared.iter().find(|(other, _)| *other == series) {
+            return Ok((listed, Contents::Object(name.clone())));
+        }
+        let _turn = self.uploads.acquire().await;
+        let name = fresh_file_name(task, tick);
+        let object = self.file_path(&name);
+        let copied = match &known.latest {
+            Some(source) => self.store.copy(source, &object).await.is_ok(),
+            None => false,
+        };
+        if !copied {
+            self.send_file(&listed, path, &object).await?;
+        }
+        known.shared.push((series, name.clone()));
+        known.latest = Some(object);
+        Ok((listed, Contents::Object(name)))
+    }
+
+    async fn send_file(&self, listed: &Listed, path: PathBuf, object: &ObjectPath) -> Result<()> {
+        if listed.size_bytes <= PIECE_BYTES {
+            let bytes = read_whole(listed.clone(), path).await?;
+            return self.store.put(object, bytes.into()).await.map(drop).map_err(unavailable);
+        }
+        let mut upload = Unfinished(Some(self.store.put_multipart(object).await.map_err(unavailable)?));
+        let mut checksum = 0;
+        for range in pieces(listed.size_bytes) {
+            let path = path.clone();
+            let piece;
+            (piece, checksum) = blocking(move || {
+                let mut piece = vec![0; (range.end - range.start) as usize];
+                File::open(&path).and_then(|file| file.read_exact_at(&mut piece, range.start)).at(&path)?;
+                let checksum = crc32c::crc32c_append(checksum, &piece);
+                Ok((piece, checksum))
+            })
+            .await?;
+            upload.get().put_part(piece.into()).await.map_err(unavailable)?;
+        }
+        if checksum != listed.checksum {
+            return Err(Error::corrupt(&path));
+        }
+        upload.get().complete().await.map_err(unavailable)?;
+        upload.0 = None;
+        Ok(())
+    }
+}
+
+async fn read_whole(listed: Listed, path: PathBuf) -> Result<Bytes> {
+    blocking(move || listed.read(&path).map(Bytes::from)).await
+}
+
+/// Aborts a multipart upload that fails or is cancelled, since S3 would keep its pieces, unlisted, for ever.
+struct Unfinished(Option<Box<dyn MultipartUpload>>);
+
+impl Unfinished {
+    fn get(&mut self) -> &mut dyn MultipartUpload {
+        self.0.as_deref_mut().expect("the upload is unfinished")
+    }
+}
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        if let (Some(mut upload), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current()) {
+            runtime.spawn(async move { upload.abort().await });
+        }
+    }
+}

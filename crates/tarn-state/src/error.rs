@@ -1,0 +1,70 @@
+//! What can go wrong, sorted by what the caller should do about it.
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+
+/// This crate's results.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failure to keep, move or restore state.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The worker's own disk failed, is full or returned the wrong bytes. Stop the worker, so that standbys take over.
+    #[error("the local disk failed at {}: {reason}; free or replace it, and restart the worker", path.display())]
+    Disk {
+        /// The file or folder.
+        path: PathBuf,
+        /// What happened to it.
+        reason: String,
+    },
+    /// The object store did not serve a request. Try again.
+    #[error("the checkpoint store is unavailable: {0}")]
+    Unavailable(String),
+    /// A checkpoint is missing or corrupt. Trying again will not help.
+    #[error("checkpoint file {file} {reason}; put it back from a backup, or start the job afresh")]
+    Checkpoint {
+        /// The file's address.
+        file: String,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// A snapshot or a cut was broken off or damaged between two workers. Seed the standby again.
+    #[error("state did not arrive whole: {0}")]
+    Transfer(String),
+    /// A state was dropped before its snapshot was written. Nothing is broken.
+    #[error("the snapshot was abandoned, because its task has left this worker")]
+    Abandoned,
+    /// The address given for checkpoints cannot be used.
+    #[error("cannot keep checkpoints at \"{url}\": {reason}; give a folder, file:///folder or s3://bucket/prefix")]
+    Url {
+        /// What was given.
+        url: String,
+        /// Why it is of no use.
+        reason: String,
+    },
+}
+
+impl Error {
+    pub(crate) fn disk(path: &Path, reason: impl Display) -> Error {
+        Error::Disk { path: path.to_owned(), reason: reason.to_string() }
+    }
+
+    pub(crate) fn corrupt(path: &Path) -> Error {
+        Error::disk(path, "its contents do not match their checksum")
+    }
+
+    pub(crate) fn transfer(reason: impl Display) -> Error {
+        Error::Transfer(reason.to_string())
+    }
+}
+
+/// Blames a failure on a place on the local disk.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T>;
+}
+
+impl<T, E: Display> At<T> for Result<T, E> {
+    fn at(self, path: &Path) -> Result<T> {
+        self.map_err(|reason| Error::disk(path, reason))
+    }
+}

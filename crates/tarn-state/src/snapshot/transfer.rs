@@ -1,0 +1,63 @@
+//! A snapshot as a stream: `length:u32`, the sealed list of its files, then their bytes in that order.
+
+use super::Snapshot;
+use super::listing::{self, Listed, pump};
+use crate::error::{At, Error, Result};
+use crate::folder;
+use crate::sealed::{seal, unseal};
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::Path;
+
+/// Room for some 300,000 files.
+const LIST_BYTES_MAX: u32 = 8 << 20;
+
+impl Snapshot {
+    /// Writes the snapshot to a stream, to seed a new standby. Blocks.
+    pub fn send(&self, to: &mut impl Write) -> Result<()> {
+        let list = seal(&self.files().iter().map(|file| &file.listed).collect::<Vec<_>>());
+        to.write_all(&[&(list.len() as u32).to_le_bytes(), &list[..]].concat()).map_err(Error::transfer)?;
+        for file in self.files() {
+            let path = self.path_of(file);
+            let mut from = File::open(&path).at(&path)?;
+            let forward = |piece: &[u8]| to.write_all(piece).map_err(Error::transfer);
+            let checksum = pump(&mut from, file.listed.size_bytes, |error| Error::disk(&path, error), forward)?;
+            if checksum != file.listed.checksum {
+                return Err(Error::corrupt(&path));
+            }
+        }
+        to.flush().map_err(Error::transfer)
+    }
+
+    /// Reads exactly what [`send`](Snapshot::send) wrote into `dir`, replacing whatever was there, ready for
+    /// [`State::open`](crate::State::open). Blocks.
+    pub fn receive(from: &mut impl Read, dir: &Path) -> Result<()> {
+        let files = receive_list(from)?;
+        folder::create_empty(dir)?;
+        for listed in &files {
+            let path = dir.join(&listed.name);
+            let mut to = File::create(&path).at(&path)?;
+            let checksum = pump(from, listed.size_bytes, Error::transfer, |piece| to.write_all(piece).at(&path))?;
+            if checksum != listed.checksum {
+                return Err(Error::transfer(format!("file {} does not match its checksum", listed.name)));
+            }
+        }
+        listing::write(dir, &files.into_iter().map(|listed| (listed, None)).collect())
+    }
+}
+
+fn receive_list(from: &mut impl Read) -> Result<Vec<Listed>> {
+    let mut length = [0; 4];
+    from.read_exact(&mut length).map_err(Error::transfer)?;
+    let length = u32::from_le_bytes(length);
+    if length > LIST_BYTES_MAX {
+        return Err(Error::transfer(format!("the list of files claims {length} bytes, over {LIST_BYTES_MAX}")));
+    }
+    let mut list = vec![0; length as usize];
+    from.read_exact(&mut list).map_err(Error::transfer)?;
+    let files: Vec<Listed> = unseal(&list).map_err(|fault| Error::transfer(format!("the list of files {fault}")))?;
+    match files.iter().find(|listed| !listed.has_plain_name()) {
+        Some(listed) => Err(Error::transfer(format!("{:?} is not a plain file name", listed.name))),
+        None => Ok(files),
+    }
+}
