@@ -1,1 +1,74 @@
-//! Exactly-once stream processing that recovers in moments.
+//! Exactly-once stream processing that recovers in moments. This crate is what a job imports.
+//!
+//! A job reads streams, passes their records through named stages, and writes streams:
+//!
+//! ```
+//! use serde::{Deserialize, Serialize};
+//! use tarn::{Job, format::Json, testing::TestRun};
+//!
+//! #[derive(Clone, Serialize, Deserialize)]
+//! struct Sale {
+//!     shop: String,
+//!     cents: u64,
+//! }
+//!
+//! let job = Job::new("totals");
+//! job.source("read", "sales", Json)
+//!     .key_by(|sale: &Sale| sale.shop.clone())
+//!     .map_with_state("add", |sale, total: &mut u64, _| {
+//!         *total += sale.cents;
+//!         *total
+//!     })
+//!     .sink("totals", Json);
+//!
+//! // A job's binary hands the job to `tarn::main`. A test runs it in its own process, and may crash it.
+//! let mut run = TestRun::new(job, 4)?;
+//! run.send("sales", None, br#"{"shop": "quay", "cents": 250}"#);
+//! run.step()?;
+//! run.crash()?;
+//! run.send("sales", None, br#"{"shop": "quay", "cents": 100}"#);
+//! run.step()?;
+//! assert_eq!(run.take_text("totals"), ["250", "350"]);
+//! # Ok::<(), tarn::Error>(())
+//! ```
+//!
+//! Start at [`Job`], go on to [`Stream`] for the stages, and end at [`main`].
+//!
+//! # The one rule
+//!
+//! After a crash, a standby runs the last moments again and must make the same output. So a stage may depend only on
+//! its record, its state and its [`Context`]: take time from [`Context::now_us`], randomness from
+//! [`Context::random`], and the outside world from [`Stream::lookup`]. The order of a `HashMap` is random too, so use
+//! a `BTreeMap` in records and state. A replay that differs stops the job, and never commits a wrong answer.
+
+mod context;
+mod encoding;
+mod fault;
+mod flow;
+pub mod format;
+mod graph;
+mod job;
+mod keyed;
+mod launch;
+mod operators;
+mod pipe;
+mod service;
+mod step;
+mod stream;
+mod task;
+pub mod testing;
+
+pub use context::{Context, TimerContext};
+pub use either::Either;
+pub use encoding::Data;
+pub use job::{Job, PlanError};
+pub use launch::{NoArguments, main};
+pub use service::{CallId, Lookup, Outcome, Service};
+pub use stream::{Stream, Unkeyed};
+
+/// Any error of a format or a service.
+pub type Error = Box<dyn std::error::Error + Send + Sync>;
+
+#[cfg(feature = "mimalloc")]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

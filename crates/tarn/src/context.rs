@@ -1,0 +1,88 @@
+//! A stage's one door to time and chance. What comes through it is logged, and is the same in a replay.
+
+use crate::encoding::{Data, decode_key};
+use crate::operators::timers::Timers;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use rand_xoshiro::rand_core::RngCore;
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+use std::time::{Duration, SystemTime};
+
+/// What a stage may know beside its record and its state. `K` is the stream's key.
+pub struct Context<'a, K> {
+    clock_us: u64,
+    random: &'a mut Xoshiro256PlusPlus,
+    key: &'a [u8],
+    key_type: PhantomData<fn() -> K>,
+}
+
+impl<'a, K> Context<'a, K> {
+    #[inline]
+    pub(crate) fn new(clock_us: u64, random: &'a mut Xoshiro256PlusPlus, key: &'a [u8]) -> Self {
+        Context { clock_us, random, key, key_type: PhantomData }
+    }
+
+    /// The time, in microseconds since 1970. The clock is read once for each batch of records.
+    #[inline]
+    pub fn now_us(&self) -> u64 {
+        self.clock_us
+    }
+
+    /// The same reading as [`now_us`](Self::now_us).
+    pub fn now(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_micros(self.clock_us)
+    }
+
+    /// A fresh, uniformly random word. It is not fit for secrets.
+    #[inline]
+    pub fn random(&mut self) -> u64 {
+        self.random.next_u64()
+    }
+}
+
+impl<K: Data> Context<'_, K> {
+    /// The key of the record, or of the timer.
+    ///
+    /// # Panics
+    /// If the key's type cannot decode what it encoded.
+    pub fn key(&self) -> K {
+        decode_key(self.key).ok().expect("the key's type cannot decode what it encoded")
+    }
+}
+
+/// A [`Context`] that can also set timers, for [`process_with_timers`](crate::Stream::process_with_timers).
+pub struct TimerContext<'a, K> {
+    pub(crate) context: Context<'a, K>,
+    pub(crate) timers: &'a mut Timers,
+}
+
+impl<K> TimerContext<'_, K> {
+    /// Has the stage's timer function called for this key, once, when `delay` has passed.
+    ///
+    /// Every timer that is set fires. To call one off, note in the key's state that it no longer matters.
+    #[inline]
+    pub fn set_timer(&mut self, delay: Duration) {
+        let delay_us = u64::try_from(delay.as_nanos().div_ceil(1000)).unwrap_or(u64::MAX);
+        self.set_timer_at_us(self.now_us().saturating_add(delay_us));
+    }
+
+    /// Like [`set_timer`](Self::set_timer), for a time in microseconds since 1970.
+    #[inline]
+    pub fn set_timer_at_us(&mut self, due_us: u64) {
+        self.timers.set(due_us, self.context.key);
+    }
+}
+
+impl<'a, K> Deref for TimerContext<'a, K> {
+    type Target = Context<'a, K>;
+
+    fn deref(&self) -> &Context<'a, K> {
+        &self.context
+    }
+}
+
+impl<'a, K> DerefMut for TimerContext<'a, K> {
+    fn deref_mut(&mut self) -> &mut Context<'a, K> {
+        &mut self.context
+    }
+}

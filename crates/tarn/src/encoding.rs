@@ -1,0 +1,139 @@
+//! How records, keys and state become bytes: bincode, with integers at their full width and little-endian.
+
+use crate::fault::{Fault, Result};
+use bincode::Options;
+use serde::Serialize;
+use serde::de::{Deserialize, DeserializeOwned};
+use std::any::{TypeId, type_name};
+
+/// What a record, a key or a state must be: `#[derive(Clone, Serialize, Deserialize)]` is enough.
+///
+/// Between tasks and in state, values are kept in a compact form that has no field names. So whatever crosses a
+/// [`key_by`](crate::Stream::key_by) or is stored must do without serde's `flatten`, `tag`, `untagged` and
+/// `skip_serializing_if`, and without `serde_json::Value`.
+pub trait Data: Clone + Serialize + DeserializeOwned + 'static {}
+
+impl<T: Clone + Serialize + DeserializeOwned + 'static> Data for T {}
+
+/// Decoding is always from a slice, so a length that lies is found out before anything is allocated for it.
+fn options() -> impl Options {
+    bincode::DefaultOptions::new().with_fixint_encoding()
+}
+
+/// Appends `value` to `bytes`.
+#[inline]
+pub(crate) fn encode<T: Serialize>(value: &T, bytes: &mut Vec<u8>) -> Result<()> {
+    options().serialize_into(bytes, value).map_err(|error| unfit::<T>("encode", &error))
+}
+
+#[inline]
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    options().deserialize(bytes).map_err(|error| unfit::<T>("decode", &error))
+}
+
+/// Decodes over an old value, whose buffers are used again.
+#[inline]
+pub(crate) fn decode_over<T: DeserializeOwned>(bytes: &[u8], value: &mut T) -> Result<()> {
+    let mut decoder = bincode::Deserializer::from_slice(bytes, options());
+    Deserialize::deserialize_in_place(&mut decoder, value).map_err(|error| unfit::<T>("decode", &error))
+}
+
+#[cold]
+fn unfit<T>(verb: &str, error: &bincode::Error) -> Fault {
+    Fault::new(format!("cannot {verb} a {} ({error}); see tarn::Data for what its type may hold", type_name::<T>()))
+}
+
+/// Text and bytes are keys as they are, with no length in front. So they go to the task whose number is that of their
+/// partition, and come out of a sink as a reader expects them.
+fn is_plain_key<K: 'static>() -> bool {
+    [TypeId::of::<String>(), TypeId::of::<Vec<u8>>()].contains(&TypeId::of::<K>())
+}
+
+/// Replaces `bytes` with `key`.
+#[inline]
+pub(crate) fn encode_key<K: Data>(key: &K, bytes: &mut Vec<u8>) -> Result<()> {
+    bytes.clear();
+    encode(key, bytes)?;
+    if is_plain_key::<K>() {
+        bytes.drain(..size_of::<u64>());
+    }
+    Ok(())
+}
+
+pub(crate) fn decode_key<K: Data>(bytes: &[u8]) -> Result<K> {
+    if is_plain_key::<K>() { decode(&[&(bytes.len() as u64).to_le_bytes(), bytes].concat()) } else { decode(bytes) }
+}
+
+/// Appends a number, seven bits to a byte.
+#[inline]
+pub(crate) fn put_number(mut number: u64, bytes: &mut Vec<u8>) {
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
+}
+
+#[inline]
+pub(crate) fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+/// Appends `field` after its length.
+#[inline]
+pub(crate) fn put_field(field: &[u8], bytes: &mut Vec<u8>) {
+    put_number(field.len() as u64, bytes);
+    bytes.extend_from_slice(field);
+}
+
+#[inline]
+pub(crate) fn take_field<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = usize::try_from(take_number(bytes)?).ok()?;
+    bytes.split_off(..length)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key_bytes<K: Data + PartialEq>(key: K) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        assert!(encode_key(&key, &mut bytes).is_ok());
+        assert!(decode_key::<K>(&bytes).is_ok_and(|decoded| decoded == key));
+        bytes
+    }
+
+    #[test]
+    fn numbers_text_and_bytes_are_keys_in_their_plain_form() {
+        assert_eq!(key_bytes(258u64), [2, 1, 0, 0, 0, 0, 0, 0]);
+        assert_eq!(key_bytes("quay".to_owned()), b"quay");
+        assert_eq!(key_bytes(vec![1u8, 2]), [1, 2]);
+        assert_ne!(key_bytes(("a".to_owned(), "b".to_owned())), key_bytes(("ab".to_owned(), String::new())));
+    }
+
+    #[test]
+    fn a_length_that_lies_is_refused() {
+        let huge = (u64::MAX / 2).to_le_bytes();
+        assert!(decode::<String>(&huge).is_err());
+        assert!(decode::<Vec<u64>>(&huge).is_err());
+        assert!(decode_over(&huge, &mut vec![1u64]).is_err());
+        assert_eq!(take_field(&mut &[5, 1, 2][..]), None);
+    }
+
+    #[test]
+    fn numbers_of_every_width_come_back() {
+        for number in (0..64).map(|shift| u64::MAX >> shift).chain([0, 128]) {
+            let mut bytes = Vec::new();
+            put_number(number, &mut bytes);
+            assert_eq!(take_number(&mut &bytes[..]), Some(number));
+        }
+    }
+}

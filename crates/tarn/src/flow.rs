@@ -1,0 +1,97 @@
+//! Decides which vertex each stage runs in.
+//!
+//! A `key_by` or a `union` makes no vertex at once. It leaves a [`Flow`] that says how records must be routed, and
+//! the next stage places it. So streams that are keyed and then merged meet in one vertex, after one shuffle each.
+
+use crate::encoding::Data;
+use crate::graph::{Edge, Graph, Label, Port, Vertex};
+use crate::operators::merge::Merge;
+use crate::operators::shuffle::{Exit, Route};
+use std::cell::RefCell;
+use std::convert::identity;
+use tarn_protocol::VertexId;
+
+/// One place that a stream's records come from, and how they must travel if they leave it.
+#[derive(Clone)]
+pub(crate) struct Feed<T> {
+    pub port: Port<T>,
+    pub route: Route<T>,
+    /// The stage that made them.
+    pub stage: String,
+}
+
+/// The feeds of a stream. Its clones share them, so that it is shuffled once however many stages read it.
+pub(crate) struct Flow<T>(RefCell<Vec<Feed<T>>>);
+
+impl<T: Data> Flow<T> {
+    pub fn new(feeds: Vec<Feed<T>>) -> Flow<T> {
+        Flow(RefCell::new(feeds))
+    }
+
+    pub fn feeds(&self) -> Vec<Feed<T>> {
+        self.0.borrow().clone()
+    }
+
+    /// Brings all of the stream's records to one port.
+    pub fn place(&self, graph: &mut Graph) -> Feed<T> {
+        let vertex = meeting_place(graph, self.homes());
+        self.place_in(graph, vertex)
+    }
+
+    /// For each feed, the vertex that its records may stay in, if any.
+    pub fn homes(&self) -> Vec<Option<VertexId>> {
+        self.0.borrow().iter().map(|feed| feed.route.may_stay().then_some(feed.port.vertex)).collect()
+    }
+
+    /// Brings all of the stream's records to one port of `vertex`, which [`meeting_place`] chose.
+    pub fn place_in(&self, graph: &mut Graph, vertex: VertexId) -> Feed<T> {
+        let arrived: Vec<Feed<T>> = self.0.take().into_iter().map(|feed| feed.move_to(graph, vertex)).collect();
+        let joined = arrived.into_iter().reduce(|left, right| left.merge(graph, right, identity, identity));
+        let joined = joined.expect("a stream has a feed");
+        self.0.replace(vec![joined.clone()]);
+        joined
+    }
+}
+
+/// The vertex that all the records are in already and may stay in, or else a new one.
+pub(crate) fn meeting_place(graph: &mut Graph, homes: Vec<Option<VertexId>>) -> VertexId {
+    let shared_home = homes.into_iter().reduce(|one, other| one.filter(|_| one == other)).flatten();
+    shared_home.unwrap_or_else(|| graph.add_vertex(Vertex::default()))
+}
+
+impl<T: Data> Feed<T> {
+    fn move_to(self, graph: &mut Graph, vertex: VertexId) -> Feed<T> {
+        let Feed { port: departure, route, stage } = self;
+        let from = departure.vertex;
+        if from == vertex {
+            return Feed { port: departure, route, stage };
+        }
+        let arrival = Feed { port: graph.add_port(vertex), route: route.onward(), stage: stage.clone() };
+        let (port, edges) = (arrival.port, &mut graph.vertices[vertex.0].edges_in);
+        let edge = edges.iter().filter(|edge| edge.from == from).count();
+        edges.push(Edge { from, inlet: Box::new(move |wiring| Box::new(wiring.writer(port))) });
+        graph.add_node(from, Label::After(stage), move |wiring| {
+            Exit::new(wiring.reader(departure), route.clone(), wiring, vertex, edge)
+        });
+        arrival
+    }
+
+    /// Interleaves two feeds of one vertex.
+    pub fn merge<R: Data, U: Data>(
+        self,
+        graph: &mut Graph,
+        right: Feed<R>,
+        from_left: impl Fn(T) -> U + Copy + Send + Sync + 'static,
+        from_right: impl Fn(R) -> U + Copy + Send + Sync + 'static,
+    ) -> Feed<U> {
+        let (left, right, port) = (self.port, right.port, graph.add_port(self.port.vertex));
+        graph.add_node(port.vertex, Label::After(self.stage.clone()), move |wiring| Merge {
+            left: wiring.reader(left),
+            right: wiring.reader(right),
+            output: wiring.writer(port),
+            from_left,
+            from_right,
+        });
+        Feed { port, route: self.route.onward(), stage: self.stage }
+    }
+}

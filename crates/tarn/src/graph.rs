@@ -1,0 +1,167 @@
+//! A job as its description leaves it: vertices, each with the recipes for its tasks' operators.
+
+use crate::encoding::Data;
+use crate::operators::Operator;
+use crate::operators::shuffle::Inlet;
+use crate::pipe::{AnyPipe, Pipe, Reader};
+use crate::task::Task;
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::rc::Rc;
+use tarn_connectors::StreamId;
+use tarn_protocol::VertexId;
+use tarn_runtime::program::{Plan, PlannedVertex, Program, Stages, TaskSetting};
+
+/// Makes one task's copy of something.
+pub(crate) type Recipe<T> = Box<dyn Fn(&mut Wiring) -> Box<T> + Send + Sync>;
+
+#[derive(Default)]
+pub(crate) struct Graph {
+    pub name: String,
+    /// Each after its upstreams.
+    pub vertices: Vec<Vertex>,
+    pub outputs: Vec<String>,
+    /// What was wrong with the description. Kept for later, so that describing a job needs no `?` after each stage.
+    pub mistakes: Vec<String>,
+    pub warm_ups: Vec<Box<dyn Fn() + Send + Sync>>,
+    port_count: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Vertex {
+    pub source: Option<String>,
+    pub parallelism: Option<u32>,
+    pub sink: bool,
+    pub edges_in: Vec<Edge>,
+    /// Each after those that feed it.
+    pub nodes: Vec<Node>,
+}
+
+/// Brings one stream from an earlier vertex.
+pub(crate) struct Edge {
+    pub from: VertexId,
+    pub inlet: Recipe<dyn Inlet>,
+}
+
+pub(crate) struct Node {
+    pub label: Label,
+    pub operator: Recipe<dyn Operator>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Label {
+    /// A stage that the job named.
+    Stage(String),
+    /// Plumbing, such as a `key_by` or a sink. Its failures go by the name of the stage that feeds it.
+    After(String),
+}
+
+impl Label {
+    pub fn stage(&self) -> &str {
+        let (Label::Stage(stage) | Label::After(stage)) = self;
+        stage
+    }
+}
+
+/// Where a stream's records can be read: in each task of `vertex`, a pipe.
+pub(crate) struct Port<T> {
+    pub vertex: VertexId,
+    number: usize,
+    record_type: PhantomData<fn() -> T>,
+}
+
+impl<T> Clone for Port<T> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<T> Copy for Port<T> {}
+
+impl Graph {
+    pub fn add_vertex(&mut self, vertex: Vertex) -> VertexId {
+        self.vertices.push(vertex);
+        VertexId(self.vertices.len() - 1)
+    }
+
+    pub fn add_port<T>(&mut self, vertex: VertexId) -> Port<T> {
+        self.port_count += 1;
+        Port { vertex, number: self.port_count, record_type: PhantomData }
+    }
+
+    pub fn add_node<O: Operator + 'static>(
+        &mut self,
+        vertex: VertexId,
+        label: Label,
+        recipe: impl Fn(&mut Wiring) -> O + Send + Sync + 'static,
+    ) {
+        let operator: Recipe<dyn Operator> = Box::new(move |wiring| Box::new(recipe(wiring)));
+        self.vertices[vertex.0].nodes.push(Node { label, operator });
+    }
+
+    pub fn output_id(&mut self, stream: &str) -> StreamId {
+        let index = self.outputs.iter().position(|output| output == stream).unwrap_or_else(|| {
+            self.outputs.push(stream.to_owned());
+            self.outputs.len() - 1
+        });
+        index as StreamId
+    }
+}
+
+impl Vertex {
+    pub fn stages(&self) -> impl Iterator<Item = &str> {
+        self.nodes.iter().filter(|node| matches!(node.label, Label::Stage(_))).map(|node| node.label.stage())
+    }
+
+    fn plan(&self, default_parallelism: u32) -> PlannedVertex {
+        let mut upstreams: Vec<VertexId> = self.edges_in.iter().map(|edge| edge.from).collect();
+        upstreams.sort();
+        upstreams.dedup();
+        let mut stages: Vec<String> = self.stages().map(str::to_owned).collect();
+        if stages.is_empty() {
+            // It only passes records on, but people still need something to call it.
+            stages.extend(self.nodes.first().map(|node| format!("after {}", node.label.stage())));
+        }
+        let parallelism = self.parallelism.unwrap_or(default_parallelism);
+        let shape = tarn_protocol::Vertex { parallelism, upstreams, sink: self.sink };
+        PlannedVertex { stages, source: self.source.clone(), shape }
+    }
+}
+
+impl Program for Graph {
+    fn plan(&self, parallelism: u32) -> Plan {
+        let vertices = self.vertices.iter().map(|vertex| vertex.plan(parallelism)).collect();
+        Plan { name: self.name.clone(), vertices, outputs: self.outputs.clone() }
+    }
+
+    fn warm_up(&self) {
+        self.warm_ups.iter().for_each(|warm_up| warm_up());
+    }
+
+    fn instantiate(&self, setting: TaskSetting) -> Box<dyn Stages> {
+        Box::new(Task::new(Wiring { graph: self, setting, pipes: BTreeMap::new(), written: Vec::new() }))
+    }
+}
+
+/// Joins up the operators of one task as they are made.
+pub(crate) struct Wiring<'a> {
+    pub graph: &'a Graph,
+    pub setting: TaskSetting,
+    pipes: BTreeMap<usize, Rc<dyn Any>>,
+    /// The pipes of the operator that is being made.
+    pub written: Vec<Rc<dyn AnyPipe>>,
+}
+
+impl Wiring<'_> {
+    pub fn writer<T: Data>(&mut self, port: Port<T>) -> Rc<Pipe<T>> {
+        let pipe = Pipe::new();
+        self.pipes.insert(port.number, pipe.clone());
+        self.written.push(pipe.clone());
+        pipe
+    }
+
+    pub fn reader<T: Data>(&mut self, port: Port<T>) -> Reader<T> {
+        self.pipes[&port.number].clone().downcast::<Pipe<T>>().expect("a port has one type").reader()
+    }
+}

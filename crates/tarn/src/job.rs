@@ -1,0 +1,132 @@
+//! Where the description of a job starts, and where it is checked.
+
+use crate::encoding::Data;
+use crate::flow::Feed;
+use crate::format::{Decode, Rejected};
+use crate::graph::{Graph, Label, Port, Vertex};
+use crate::operators::shuffle::Route;
+use crate::operators::source::Source;
+use crate::stream::Stream;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+use tarn_runtime::program::Program;
+
+/// A row has this many slots for a vertex's stages, beside the one that the engine keeps.
+const VERTEX_STAGES_MAX: usize = 254;
+
+/// A graph of stages, from sources to sinks.
+///
+/// Every stage has a name of its own. Errors and metrics go by it, and so does the stage's state.
+pub struct Job {
+    graph: Rc<RefCell<Graph>>,
+}
+
+/// What is wrong with the description of a job.
+#[derive(Debug, thiserror::Error)]
+#[error("job \"{job}\" cannot run: {}", mistakes.join("; and "))]
+pub struct PlanError {
+    job: String,
+    mistakes: Vec<String>,
+}
+
+impl Job {
+    /// An empty job. Jobs that share servers must have different names.
+    pub fn new(name: impl Into<String>) -> Job {
+        let mut graph = Graph::default();
+        graph.name = name.into();
+        Job { graph: Rc::new(RefCell::new(graph)) }
+    }
+
+    /// Adds a stage that reads `stream`. A message that `format` cannot decode stops the job.
+    pub fn source<T: Data>(&self, name: &str, stream: &str, format: impl Decode<T>) -> Stream<T> {
+        self.add_source(name, stream, format, false).0
+    }
+
+    /// Like [`source`](Self::source), but the messages that `format` cannot decode come out as a second stream.
+    ///
+    /// ```
+    /// # use tarn::{Job, format::{Json, Raw}, testing::TestRun};
+    /// let job = Job::new("numbers");
+    /// let (numbers, rejects) = job.source_with_rejects::<u32>("read", "in", Json);
+    /// numbers.sink("out", Json);
+    /// rejects.sink("rejects", Raw);
+    ///
+    /// let mut run = TestRun::new(job, 1)?;
+    /// run.send("in", None, b"seven");
+    /// run.step()?;
+    /// assert_eq!(run.take_text("rejects"), ["seven"]);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn source_with_rejects<T: Data>(
+        &self,
+        name: &str,
+        stream: &str,
+        format: impl Decode<T>,
+    ) -> (Stream<T>, Stream<Rejected>) {
+        self.add_source(name, stream, format, true)
+    }
+
+    fn add_source<T: Data>(
+        &self,
+        name: &str,
+        stream: &str,
+        format: impl Decode<T>,
+        keeps_rejects: bool,
+    ) -> (Stream<T>, Stream<Rejected>) {
+        let graph = &mut *self.graph.borrow_mut();
+        let vertex = graph.add_vertex(Vertex { source: Some(stream.to_owned()), ..Vertex::default() });
+        let (records, rejects) = (graph.add_port(vertex), graph.add_port(vertex));
+        let (stream, format) = (stream.to_owned(), Arc::new(format));
+        graph.add_node(vertex, Label::Stage(name.to_owned()), move |wiring| Source {
+            stream: stream.clone(),
+            format: format.clone(),
+            records: wiring.writer(records),
+            rejects: wiring.writer(rejects),
+            keeps_rejects,
+        });
+        (self.stream_at(records, name), self.stream_at(rejects, name))
+    }
+
+    fn stream_at<T: Data>(&self, port: Port<T>, stage: &str) -> Stream<T> {
+        Stream::new(&self.graph, vec![Feed { port, route: Route::Forward, stage: stage.to_owned() }])
+    }
+
+    /// Checks the job, and gives it in the form that the runtime runs. [`main`](crate::main) does this for you.
+    pub fn build(self) -> Result<Arc<dyn Program>, PlanError> {
+        let mut graph = self.graph.take();
+        let mut mistakes = std::mem::take(&mut graph.mistakes);
+        check_stages(&graph, &mut mistakes);
+        check_streams(&graph, &mut mistakes);
+        if mistakes.is_empty() { Ok(Arc::new(graph)) } else { Err(PlanError { job: graph.name, mistakes }) }
+    }
+}
+
+fn check_stages(graph: &Graph, mistakes: &mut Vec<String>) {
+    let mut names = BTreeSet::new();
+    for stage in graph.vertices.iter().flat_map(Vertex::stages) {
+        if stage.is_empty() {
+            mistakes.push("a stage has an empty name, so give it one".to_owned());
+        } else if !names.insert(stage) {
+            mistakes.push(format!("two stages are named \"{stage}\", but state is found by name, so rename one"));
+        }
+    }
+    for stage in graph.vertices.iter().filter_map(|vertex| vertex.stages().nth(VERTEX_STAGES_MAX)) {
+        mistakes
+            .push(format!("stage \"{stage}\" has {VERTEX_STAGES_MAX} stages before it, so put a key_by among them"));
+    }
+}
+
+fn check_streams(graph: &Graph, mistakes: &mut Vec<String>) {
+    if graph.name.is_empty() {
+        mistakes.push("its name is empty, so give it one".to_owned());
+    }
+    if graph.outputs.is_empty() {
+        mistakes.push("it writes nothing, so end a stream with a sink".to_owned());
+    }
+    let inputs = graph.vertices.iter().filter_map(|vertex| vertex.source.as_ref());
+    if inputs.chain(&graph.outputs).any(String::is_empty) {
+        mistakes.push("a source or a sink has an empty stream name, so give it one".to_owned());
+    }
+}

@@ -1,0 +1,190 @@
+//! The stages that need a key: state, timers, lookups and reordering.
+
+use crate::context::{Context, TimerContext};
+use crate::encoding::Data;
+use crate::operators::lookup::LookupStage;
+use crate::operators::stateful::Stateful;
+use crate::service::{Lookup, Outcome, Service};
+use crate::stream::Stream;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+impl<T: Data, K: Data> Stream<T, K> {
+    /// Turns each record into another, with the state that this stage keeps for the record's key.
+    ///
+    /// A key's state starts as `S::default()`, and takes no room while it has that value: to delete it, put it back.
+    pub fn map_with_state<S: Data + Default, U: Data>(
+        self,
+        name: &str,
+        map: impl Fn(T, &mut S, &mut Context<K>) -> U + Send + Sync + 'static,
+    ) -> Stream<U, K> {
+        self.process(name, move |record, state, cx| [map(record, state, cx)])
+    }
+
+    /// Like [`map_with_state`](Self::map_with_state), but gives any number of records: an `Option`, a `Vec` or any
+    /// iterator.
+    pub fn process<S: Data + Default, I: IntoIterator<Item: Data>>(
+        self,
+        name: &str,
+        on_record: impl Fn(T, &mut S, &mut Context<K>) -> I + Send + Sync + 'static,
+    ) -> Stream<I::Item, K> {
+        self.process_with_timers(name, move |record, state, cx| on_record(record, state, cx), |_, _| None)
+    }
+
+    /// Like [`process`](Self::process), but may set timers, for which `on_timer` is called with the key's state.
+    ///
+    /// Timers go by the worker's clock. They fire in the order in which they are due, and never early.
+    ///
+    /// ```
+    /// # use std::time::Duration;
+    /// # use tarn::{Job, format::Json, testing::TestRun};
+    /// let job = Job::new("clicks");
+    /// job.source("read", "clicks", Json)
+    ///     .key_by(|page: &String| page.clone())
+    ///     .process_with_timers(
+    ///         "count-a-minute",
+    ///         |_, clicks: &mut u64, cx| {
+    ///             *clicks += 1;
+    ///             if *clicks == 1 {
+    ///                 cx.set_timer(Duration::from_secs(60));
+    ///             }
+    ///             None
+    ///         },
+    ///         |clicks, cx| Some((cx.key(), std::mem::take(clicks))),
+    ///     )
+    ///     .sink("counts", Json);
+    ///
+    /// let mut run = TestRun::new(job, 2)?;
+    /// run.send("clicks", None, br#""home""#);
+    /// run.send("clicks", None, br#""home""#);
+    /// run.step()?;
+    /// run.advance(Duration::from_secs(60));
+    /// run.step()?;
+    /// assert_eq!(run.take_text("counts"), [r#"["home",2]"#]);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn process_with_timers<S, U, I, J>(
+        self,
+        name: &str,
+        on_record: impl Fn(T, &mut S, &mut TimerContext<K>) -> I + Send + Sync + 'static,
+        on_timer: impl Fn(&mut S, &mut TimerContext<K>) -> J + Send + Sync + 'static,
+    ) -> Stream<U, K>
+    where
+        S: Data + Default,
+        U: Data,
+        I: IntoIterator<Item = U>,
+        J: IntoIterator<Item = U>,
+    {
+        let functions = Arc::new((on_record, on_timer));
+        self.add_stage(name, move |input, output, _| Stateful::new(input, output, functions.clone()))
+    }
+
+    /// Asks a service about each record for which `ask` gives a request, and has `finish` combine record and outcome.
+    ///
+    /// Calls overlap. A key's records leave in the order in which they came, and other keys' overtake them. Answers
+    /// are logged, so a replay makes no call.
+    ///
+    /// ```
+    /// # use tarn::{CallId, Job, Lookup, Outcome, Service, format::Json, testing::TestRun};
+    /// struct Names;
+    ///
+    /// impl Service for Names {
+    ///     type Request = u64;
+    ///     type Answer = String;
+    ///
+    ///     async fn call(&self, user: &u64, _: CallId) -> Result<String, tarn::Error> {
+    ///         Ok(format!("user {user}"))
+    ///     }
+    /// }
+    ///
+    /// let job = Job::new("names");
+    /// job.source("read", "users", Json)
+    ///     .key_by(|user: &u64| *user)
+    ///     .lookup("name", Lookup::new(Names), |user| Some(*user), |_, outcome| match outcome {
+    ///         Outcome::Answered(name) => name,
+    ///         Outcome::NotAsked | Outcome::TimedOut => "nobody".to_owned(),
+    ///     })
+    ///     .sink("names", Json);
+    ///
+    /// let mut run = TestRun::new(job, 2)?;
+    /// run.send("users", None, b"7");
+    /// run.step_until(|run| run.written("names") == 1)?;
+    /// assert_eq!(run.take_text("names"), [r#""user 7""#]);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn lookup<S: Service, U: Data>(
+        self,
+        name: &str,
+        lookup: Lookup<S>,
+        ask: impl Fn(&T) -> Option<S::Request> + Send + Sync + 'static,
+        finish: impl Fn(T, Outcome<S::Answer>) -> U + Send + Sync + 'static,
+    ) -> Stream<U, K> {
+        let (service, mut graph) = (lookup.service.clone(), self.graph.borrow_mut());
+        graph.mistakes.extend(lookup.mistake().map(|mistake| format!("in stage \"{name}\" {mistake}")));
+        graph.warm_ups.push(Box::new(move || service.warm_up()));
+        drop(graph);
+        let (stage, functions) = (name.to_owned(), Arc::new((ask, finish)));
+        self.add_stage(name, move |input, output, wiring| {
+            LookupStage::new(input, output, functions.clone(), &stage, lookup.clone(), &wiring.setting)
+        })
+    }
+
+    /// Releases each key's records in the order of their numbers, which run from `first` without gaps.
+    ///
+    /// This restores an order that another `key_by` has upset. A record waits, in state, until all that should come
+    /// before it have come. One whose number has been seen before is released too: nothing is dropped.
+    ///
+    /// ```
+    /// # use tarn::{Job, format::Json, testing::TestRun};
+    /// let job = Job::new("pages");
+    /// job.source("read", "in", Json).key_by(|_: &u64| ()).reorder("sort", 1, |page| *page).sink("out", Json);
+    ///
+    /// let mut run = TestRun::new(job, 1)?;
+    /// for page in ["2", "4", "1"] {
+    ///     run.send("in", None, page.as_bytes());
+    /// }
+    /// run.step()?;
+    /// assert_eq!(run.take_text("out"), ["1", "2"]);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn reorder(self, name: &str, first: u64, number_of: impl Fn(&T) -> u64 + Send + Sync + 'static) -> Self {
+        self.process(name, move |record, line: &mut Line<T>, _| {
+            let (next, others) = line.admit(record, |record| number_of(record).saturating_sub(first));
+            next.into_iter().chain(others)
+        })
+    }
+}
+
+/// One key's state in a `reorder`. Its records' places are counted from 0.
+#[derive(Clone, Serialize, Deserialize)]
+struct Line<T> {
+    next_place: u64,
+    /// In the order of their places, all of which are beyond `next_place`.
+    waiting: VecDeque<T>,
+}
+
+impl<T> Default for Line<T> {
+    fn default() -> Self {
+        Line { next_place: 0, waiting: VecDeque::new() }
+    }
+}
+
+impl<T> Line<T> {
+    /// Gives `record` back if its turn has come, with those that were waiting for it.
+    #[inline]
+    fn admit(&mut self, record: T, place_of: impl Fn(&T) -> u64) -> (Option<T>, Vec<T>) {
+        let place = place_of(&record);
+        if place > self.next_place {
+            self.waiting.insert(self.waiting.partition_point(|other| place_of(other) <= place), record);
+            return (None, Vec::new());
+        }
+        self.next_place = self.next_place.max(place + 1);
+        let mut released = Vec::new();
+        while let Some(other) = self.waiting.pop_front_if(|other| place_of(other) <= self.next_place) {
+            self.next_place = self.next_place.max(place_of(&other) + 1);
+            released.push(other);
+        }
+        (Some(record), released)
+    }
+}

@@ -1,0 +1,126 @@
+//! The `main` of a job's binary: `JOB-BINARY [job's arguments] worker|coordinator|describe [settings]`.
+
+use crate::job::Job;
+use clap::error::ErrorKind;
+use clap::{Arg, Args, FromArgMatches, Parser, Subcommand};
+use std::ffi::OsString;
+use std::process::ExitCode;
+use tarn_runtime::Command;
+
+/// A Tarn job
+#[derive(Parser)]
+pub struct NoArguments;
+
+/// Parses the command line, has `describe` make the job, and runs the process that was asked for.
+///
+/// `A` holds the job's own arguments, or is [`NoArguments`]. Every process of a job must be given the same ones.
+///
+/// ```no_run
+/// use tarn::{Job, format::Raw};
+///
+/// /// Copies a stream.
+/// #[derive(clap::Parser)]
+/// struct Arguments {
+///     #[arg(long)]
+///     from: String,
+/// }
+///
+/// fn main() -> std::process::ExitCode {
+///     tarn::main(|arguments: Arguments| {
+///         let job = Job::new("copy");
+///         job.source::<Vec<u8>>("read", &arguments.from, Raw).sink("copy", Raw);
+///         job
+///     })
+/// }
+/// ```
+pub fn main<A: Parser + Args>(describe: impl FnOnce(A) -> Job) -> ExitCode {
+    let (arguments, command) = parse(std::env::args_os().collect()).unwrap_or_else(|error| error.exit());
+    match describe(arguments).build() {
+        Ok(program) => tarn_runtime::run(command, program),
+        Err(error) => tarn_runtime::exit_code(Err(error.into())),
+    }
+}
+
+fn parse<A: Parser + Args>(mut words: Vec<OsString>) -> Result<(A, Command), clap::Error> {
+    let binary = words.first().map_or("JOB-BINARY".into(), |binary| binary.to_string_lossy());
+    let advice = format!("This is a Tarn job. To run it on this machine:\n\n  tarn run -- {binary} [job's arguments]");
+    let own = A::command();
+    let mut whole = Command::augment_subcommands(own.clone()).about(own.get_about().cloned().unwrap_or_default());
+    whole = whole.long_about(None).after_help(&advice);
+
+    let Some(position) = find_subcommand(&own, &words) else {
+        // Help and mistyped arguments come first.
+        whole.clone().mut_args(|argument| argument.required(false)).try_get_matches_from(&words)?;
+        return Err(clap::Error::raw(ErrorKind::MissingSubcommand, format!("no command was given\n\n{advice}\n")));
+    };
+    // With the subcommand in front, it makes no difference on which side of it the job's arguments were.
+    words[1..=position].rotate_right(1);
+    let settings = whole.find_subcommand(&words[1]).expect("it was found by its name").clone();
+    if let Some(name) = own.get_arguments().find_map(|argument| clash(argument, &settings)) {
+        let message = format!("the job's argument \"{name}\" is also one of Tarn's settings; rename it in the job\n");
+        return Err(clap::Error::raw(ErrorKind::ArgumentConflict, message));
+    }
+    let about = settings.get_about().cloned().unwrap_or_default();
+    let subcommand = A::augment_args(settings.next_help_heading("The job's arguments")).about(about).long_about(None);
+    let matches = clap::Command::new(own.get_name().to_owned()).subcommand(subcommand).try_get_matches_from(words)?;
+    let (_, arguments) = matches.subcommand().expect("the subcommand is the first word");
+    Ok((A::from_arg_matches(arguments)?, Command::from_arg_matches(&matches)?))
+}
+
+/// The first word that names a subcommand and is not the value of one of the job's options.
+fn find_subcommand(own: &clap::Command, words: &[OsString]) -> Option<usize> {
+    let wants_value = |word: &OsString| {
+        own.get_arguments().filter(|option| option.get_action().takes_values()).any(|option| {
+            option.get_long().is_some_and(|long| *word == *format!("--{long}"))
+                || option.get_short().is_some_and(|short| *word == *format!("-{short}"))
+        })
+    };
+    (1..words.len()).find(|&at| words[at].to_str().is_some_and(Command::has_subcommand) && !wants_value(&words[at - 1]))
+}
+
+fn clash<'a>(argument: &'a Arg, settings: &clap::Command) -> Option<&'a str> {
+    let same_flag = |setting: &Arg| argument.get_long().is_some() && setting.get_long() == argument.get_long();
+    let clashes = settings.get_arguments().any(|setting| setting.get_id() == argument.get_id() || same_flag(setting));
+    clashes.then(|| argument.get_id().as_str())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, Parser)]
+    struct Arguments {
+        #[arg(long)]
+        prefix: String,
+    }
+
+    fn parse_line<A: Parser + Args>(line: &str) -> Result<(A, Command), clap::Error> {
+        parse(line.split(' ').map(OsString::from).collect())
+    }
+
+    #[test]
+    fn the_jobs_arguments_may_stand_on_either_side_of_the_subcommand() {
+        for line in ["job --prefix worker describe --parallelism 2", "job describe --parallelism 2 --prefix worker"] {
+            let (arguments, command) = parse_line::<Arguments>(line).unwrap();
+            assert_eq!(arguments.prefix, "worker");
+            assert!(matches!(command, Command::Describe(_)));
+        }
+    }
+
+    #[test]
+    fn without_a_subcommand_it_says_how_to_run_the_job() {
+        for line in ["./job", "./job --prefix a", "./job --help"] {
+            assert!(parse_line::<Arguments>(line).unwrap_err().to_string().contains("tarn run -- ./job"));
+        }
+    }
+
+    #[test]
+    fn an_argument_that_is_also_a_setting_is_refused() {
+        #[derive(Debug, Parser)]
+        struct Clashing {
+            #[arg(long)]
+            dir: Option<String>,
+        }
+        assert!(parse_line::<Clashing>("job worker").unwrap_err().to_string().contains("\"dir\""));
+    }
+}

@@ -1,0 +1,187 @@
+//! The half of a lookup that calls the service, on the Tokio runtime, and gathers replies for the decision log.
+
+use crate::fault::{Result, panic_message};
+use crate::service::{CallId, Lookup, Service};
+use futures::channel::mpsc;
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tarn_runtime::program::TaskSetting;
+use tokio::task::JoinHandle;
+
+/// A service that is down makes every call time out. One line this often is enough to say so.
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(super) struct Call<R> {
+    pub number: u64,
+    pub id: CallId,
+    pub request: R,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Reply<A> {
+    Answered(A),
+    TimedOut,
+    /// The job's code broke. It travels as a reply because only a step can fail.
+    Failed(String),
+}
+
+impl<A: Serialize + DeserializeOwned> Reply<A> {
+    /// Appends replies to a step's answers. Sorted by call, each number is a small step from the one before.
+    pub fn put_all(mut replies: Vec<(u64, Reply<A>)>, answers: &mut Vec<u8>) {
+        replies.sort_unstable_by_key(|(call, _)| *call);
+        let mut previous = 0;
+        for (call, _) in &mut replies {
+            *call -= std::mem::replace(&mut previous, *call);
+        }
+        let encoded = postcard::to_stdvec(&replies).or_else(|error| {
+            let reason = format!("an answer cannot be encoded ({error}); see tarn::Data for what its type may hold");
+            postcard::to_stdvec(&vec![(0u64, Reply::<A>::Failed(reason))])
+        });
+        answers.extend(encoded.expect("text can be encoded"));
+    }
+
+    /// Takes what `put_all` appended off the front of a step's answers.
+    pub fn take_all(answers: &mut &[u8]) -> Result<Vec<(u64, Reply<A>)>> {
+        if answers.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut replies: Vec<(u64, Reply<A>)>;
+        (replies, *answers) = postcard::take_from_bytes(answers)?;
+        let mut previous = 0;
+        for (call, _) in &mut replies {
+            *call = call.wrapping_add(previous);
+            previous = *call;
+        }
+        Ok(replies)
+    }
+}
+
+/// Its queues need no bound of their own: each entry stands for a waiting record, and the stage bounds those.
+pub(super) struct Caller<S: Service> {
+    shared: Arc<Shared<S>>,
+    runtime: tokio::runtime::Handle,
+    /// None during replay.
+    live: Option<Live<S::Request>>,
+}
+
+struct Live<R> {
+    /// A step's calls go over together, so that the runtime is woken once.
+    queued: Vec<Call<R>>,
+    batches: mpsc::UnboundedSender<Vec<Call<R>>>,
+    driver: JoinHandle<()>,
+}
+
+struct Shared<S: Service> {
+    stage: String,
+    lookup: Lookup<S>,
+    replies: Mutex<Vec<(u64, Reply<S::Answer>)>>,
+    wake: Arc<dyn Fn() + Send + Sync>,
+    warned_at: Mutex<Option<Instant>>,
+}
+
+impl<S: Service> Caller<S> {
+    pub fn new(stage: &str, lookup: Lookup<S>, setting: &TaskSetting) -> Self {
+        let (replies, warned_at) = Default::default();
+        let shared = Shared { stage: stage.to_owned(), lookup, replies, wake: setting.wake.clone(), warned_at };
+        Caller { shared: Arc::new(shared), runtime: setting.runtime.clone(), live: None }
+    }
+
+    /// Ends replay. Calls that were queued before this are forgotten.
+    pub fn start(&mut self) {
+        let (batches, incoming) = mpsc::unbounded();
+        let shared = self.shared.clone();
+        let driver = self.runtime.spawn(async move {
+            let concurrency = shared.lookup.limits.concurrency;
+            incoming.flat_map(stream::iter).for_each_concurrent(concurrency, |call| shared.see_through(call)).await;
+        });
+        self.live = Some(Live { queued: Vec::new(), batches, driver });
+    }
+
+    pub fn queue(&mut self, call: Call<S::Request>) {
+        if let Some(live) = &mut self.live {
+            live.queued.push(call);
+        }
+    }
+
+    pub fn dispatch(&mut self) {
+        if let Some(live) = self.live.as_mut().filter(|live| !live.queued.is_empty()) {
+            // This fails only once the runtime has shut down, and the process with it.
+            let _ = live.batches.unbounded_send(std::mem::take(&mut live.queued));
+        }
+    }
+
+    pub fn fail(&self, call: u64, reason: String) {
+        self.shared.deliver(call, Reply::Failed(reason));
+    }
+
+    pub fn has_replies(&self) -> bool {
+        !self.shared.replies.lock().is_empty()
+    }
+
+    pub fn take_replies(&self) -> Vec<(u64, Reply<S::Answer>)> {
+        std::mem::take(&mut self.shared.replies.lock())
+    }
+}
+
+impl<R> Drop for Live<R> {
+    fn drop(&mut self) {
+        self.driver.abort();
+    }
+}
+
+impl<S: Service> Shared<S> {
+    async fn see_through(&self, call: Call<S::Request>) {
+        let mut last_error = None;
+        let attempts = AssertUnwindSafe(self.attempt_until_answered(&call, &mut last_error)).catch_unwind();
+        let reply = match tokio::time::timeout(self.lookup.limits.timeout, attempts).await {
+            Ok(Ok(answer)) => Reply::Answered(answer),
+            Ok(Err(panic)) => Reply::Failed(format!("its service panicked: {}", panic_message(&*panic))),
+            Err(_) => {
+                self.warn_of_timeout(last_error);
+                Reply::TimedOut
+            }
+        };
+        self.deliver(call.number, reply);
+    }
+
+    async fn attempt_until_answered(
+        &self,
+        call: &Call<S::Request>,
+        last_error: &mut Option<crate::Error>,
+    ) -> S::Answer {
+        let mut pause = self.lookup.limits.backoff_first;
+        loop {
+            match self.lookup.service.call(&call.request, call.id).await {
+                Ok(answer) => return answer,
+                Err(error) => *last_error = Some(error),
+            }
+            // Boxed, because every call's future would otherwise carry room for a timer that few of them need.
+            Box::pin(tokio::time::sleep(pause)).await;
+            pause = pause.saturating_mul(2).min(self.lookup.limits.backoff_max);
+        }
+    }
+
+    fn deliver(&self, call: u64, reply: Reply<S::Answer>) {
+        let mut replies = self.replies.lock();
+        replies.push((call, reply));
+        let is_first = replies.len() == 1;
+        drop(replies);
+        if is_first {
+            (self.wake)();
+        }
+    }
+
+    fn warn_of_timeout(&self, last_error: Option<crate::Error>) {
+        let mut warned_at = self.warned_at.lock();
+        if warned_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL) {
+            *warned_at = Some(Instant::now());
+            let cause = last_error.map_or("no answer".to_owned(), |error| error.to_string());
+            tracing::warn!(stage = self.stage, cause, "lookups are timing out");
+        }
+    }
+}

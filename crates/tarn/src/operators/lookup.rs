@@ -1,0 +1,188 @@
+//! A stage that waits for a service, and keeps each key's records in order meanwhile.
+//!
+//! This half is deterministic: it sees answers only as a step's logged input. The [`Caller`] makes the calls.
+
+use super::caller::{Call, Caller, Reply};
+use super::{Operator, Restore};
+use crate::encoding::{Data, decode, encode};
+use crate::fault::{Fault, Result, panic_message};
+use crate::pipe::{Pipe, Rank, Reader, Tag};
+use crate::service::{CallId, Lookup, Outcome, Service};
+use crate::step::{KeyBytes, Step};
+use foldhash::HashMap;
+use rand_xoshiro::rand_core::RngCore;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::sync::Arc;
+use tarn_runtime::program::TaskSetting;
+use tarn_state::State;
+
+pub(crate) struct LookupStage<T, U, S: Service, F, G> {
+    input: Reader<T>,
+    output: Rc<Pipe<U>>,
+    /// To ask, and to finish.
+    functions: Arc<(F, G)>,
+    lanes: Lanes<T, S::Answer>,
+    waiting_max: usize,
+    caller: Caller<S>,
+}
+
+/// The records that wait, in a lane for each key that has any. The front of a lane is always unanswered.
+struct Lanes<T, A> {
+    by_key: HashMap<KeyBytes, VecDeque<Waiting<T, A>>>,
+    /// The key of each unanswered call.
+    unanswered: HashMap<u64, KeyBytes>,
+    waiting_count: usize,
+    next_call: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Waiting<T, A> {
+    record: T,
+    /// The number of its call or, if it made none, of the last call before it. So numbers never fall along a lane,
+    /// and a call is the first with its number.
+    call: u64,
+    progress: Progress<A>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Progress<A> {
+    Asking(CallId),
+    Done(Outcome<A>),
+}
+
+impl<T, U, S: Service, F, G> LookupStage<T, U, S, F, G> {
+    pub fn new(
+        input: Reader<T>,
+        output: Rc<Pipe<U>>,
+        functions: Arc<(F, G)>,
+        stage: &str,
+        lookup: Lookup<S>,
+        setting: &TaskSetting,
+    ) -> Self {
+        let (by_key, unanswered) = Default::default();
+        let lanes = Lanes { by_key, unanswered, waiting_count: 0, next_call: 0 };
+        let waiting_max = lookup.limits.waiting_max;
+        LookupStage { input, output, functions, lanes, waiting_max, caller: Caller::new(stage, lookup, setting) }
+    }
+}
+
+impl<T, A> Lanes<T, A> {
+    fn join(&mut self, key: &[u8], waiting: Waiting<T, A>) {
+        if let Progress::Asking(_) = waiting.progress {
+            self.unanswered.insert(waiting.call, key.into());
+        }
+        self.by_key.entry(key.into()).or_default().push_back(waiting);
+        self.waiting_count += 1;
+    }
+
+    /// Notes the outcome of a call, and gives `leave` the records that it frees, in order, with their key.
+    fn settle(&mut self, call: u64, outcome: Outcome<A>, mut leave: impl FnMut(&[u8], T, Outcome<A>)) -> Result<()> {
+        let key = self.unanswered.remove(&call).ok_or_else(|| {
+            Fault::new("its log answers a call that it did not make; does a stage read a clock or a random source?")
+        })?;
+        let lane = self.by_key.get_mut(&key).expect("an unanswered call has a lane");
+        let position = lane.partition_point(|waiting| waiting.call < call);
+        lane[position].progress = Progress::Done(outcome);
+        while let Some(Waiting { record, progress: Progress::Done(outcome), .. }) =
+            lane.pop_front_if(|waiting| matches!(waiting.progress, Progress::Done(_)))
+        {
+            leave(&key, record, outcome);
+            self.waiting_count -= 1;
+        }
+        if lane.is_empty() {
+            self.by_key.remove(&key);
+        }
+        Ok(())
+    }
+}
+
+/// A stage's part of the memo: the next call's number, and the lanes in the order of their first calls.
+type Memo<Key, Lane> = (u64, Vec<(Key, Lane)>);
+
+impl<T: Data, U, S: Service, F, G> Operator for LookupStage<T, U, S, F, G>
+where
+    F: Fn(&T) -> Option<S::Request>,
+    G: Fn(T, Outcome<S::Answer>) -> U,
+{
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
+        let (ask, finish) = &*self.functions;
+        let (lanes, mut output) = (&mut self.lanes, self.output.write());
+
+        for (call, reply) in Reply::take_all(&mut step.input.answers)? {
+            let outcome = match reply {
+                Reply::Answered(answer) => Outcome::Answered(answer),
+                Reply::TimedOut => Outcome::TimedOut,
+                Reply::Failed(reason) => return Err(Fault::new(reason)),
+            };
+            lanes.settle(call, outcome, |key, record, outcome| {
+                output.push(Tag { rank: Rank::FIRST, key: step.keys.add(key) }, finish(record, outcome));
+            })?;
+        }
+        for (tag, record) in self.input.read() {
+            let key = step.keys.bytes(tag.key);
+            if let Some(request) = ask(&record) {
+                let id = CallId(u128::from(step.random.next_u64()) << 64 | u128::from(step.random.next_u64()));
+                self.caller.queue(Call { number: lanes.next_call, id, request });
+                lanes.join(key, Waiting { record, call: lanes.next_call, progress: Progress::Asking(id) });
+                lanes.next_call += 1;
+            } else if lanes.by_key.contains_key(key) {
+                let progress = Progress::Done(Outcome::NotAsked);
+                lanes.join(key, Waiting { record, call: lanes.next_call - 1, progress });
+            } else {
+                output.push(tag, finish(record, Outcome::NotAsked));
+            }
+        }
+        self.caller.dispatch();
+        Ok(())
+    }
+
+    fn restore(&mut self, from: Restore<'_>) -> Result<()> {
+        if from.memo.is_empty() {
+            return Ok(());
+        }
+        let (next_call, lanes): Memo<KeyBytes, Vec<Waiting<T, S::Answer>>> = decode(from.memo)?;
+        self.lanes.next_call = next_call;
+        for (key, lane) in lanes {
+            lane.into_iter().for_each(|waiting| self.lanes.join(&key, waiting));
+        }
+        Ok(())
+    }
+
+    fn cut(&mut self, _: &mut State) -> Result<Vec<u8>> {
+        let mut memo: Memo<_, _> = (self.lanes.next_call, self.lanes.by_key.iter().collect());
+        memo.1.sort_unstable_by_key(|(_, lane)| lane[0].call);
+        let mut bytes = Vec::new();
+        encode(&memo, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    fn go_live(&mut self) {
+        let mut waiting: Vec<_> = self.lanes.by_key.values().flatten().collect();
+        waiting.sort_unstable_by_key(|waiting| waiting.call);
+        self.caller.start();
+        for Waiting { record, call, progress } in waiting {
+            let Progress::Asking(id) = *progress else { continue };
+            match catch_unwind(AssertUnwindSafe(|| (self.functions.0)(record))) {
+                Ok(Some(request)) => self.caller.queue(Call { number: *call, id, request }),
+                Ok(None) => self.caller.fail(*call, "it asked about a record once, but not the second time".to_owned()),
+                Err(panic) => self.caller.fail(*call, format!("it panicked: {}", panic_message(&*panic))),
+            }
+        }
+        self.caller.dispatch();
+    }
+
+    fn has_room(&self) -> bool {
+        self.lanes.waiting_count < self.waiting_max
+    }
+
+    fn has_answers(&self) -> bool {
+        self.caller.has_replies()
+    }
+
+    fn take_answers(&mut self, answers: &mut Vec<u8>) {
+        Reply::put_all(self.caller.take_replies(), answers);
+    }
+}

@@ -1,0 +1,31 @@
+//! Interleaves two pipes by rank, which is the order in which their records arrived at the task.
+
+use super::Operator;
+use crate::encoding::Data;
+use crate::fault::Result;
+use crate::pipe::{Pipe, Reader};
+use crate::step::Step;
+use std::rc::Rc;
+
+pub(crate) struct Merge<L, R, U, F, G> {
+    pub left: Reader<L>,
+    pub right: Reader<R>,
+    pub output: Rc<Pipe<U>>,
+    pub from_left: F,
+    pub from_right: G,
+}
+
+impl<L: Data, R: Data, U, F: Fn(L) -> U, G: Fn(R) -> U> Operator for Merge<L, R, U, F, G> {
+    fn run(&mut self, _: &mut Step<'_>) -> Result<()> {
+        let (left, mut right) = (self.left.read(), self.right.read().peekable());
+        let mut output = self.output.write();
+        for (tag, record) in left {
+            while let Some((earlier, record)) = right.next_if(|(other, _)| other.rank < tag.rank) {
+                output.push(earlier, (self.from_right)(record));
+            }
+            output.push(tag, (self.from_left)(record));
+        }
+        right.for_each(|(tag, record)| output.push(tag, (self.from_right)(record)));
+        Ok(())
+    }
+}

@@ -1,0 +1,64 @@
+//! What stages are made of inside a task.
+//!
+//! Given the same state and the same step, an operator must do the same thing, whether it was restored a moment ago or
+//! has run for hours. So nothing here may depend on when cuts were taken, or on the order of a hash map.
+
+mod caller;
+pub(crate) mod lookup;
+pub(crate) mod merge;
+pub(crate) mod shuffle;
+pub(crate) mod sink;
+pub(crate) mod source;
+pub(crate) mod stateful;
+pub(crate) mod stateless;
+pub(crate) mod timers;
+mod values;
+
+use crate::fault::Result;
+use crate::step::Step;
+use crate::task::Slots;
+use tarn_state::State;
+
+/// The slot for the engine's own rows. No stage is given it, so their keys may equal a job's without harm.
+pub(crate) const ENGINE_SLOT: u8 = 0;
+
+/// One operator's share of [`Stages`](tarn_runtime::program::Stages), whose methods these mirror.
+pub(crate) trait Operator {
+    /// Turns the step's batch in each of its input pipes into one in each of its output pipes.
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()>;
+
+    fn restore(&mut self, _from: Restore<'_>) -> Result<()> {
+        Ok(())
+    }
+
+    /// Gives its part of the memo, which is empty if it has nothing outstanding.
+    fn cut(&mut self, _state: &mut State) -> Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+
+    fn go_live(&mut self) {}
+
+    fn has_room(&self) -> bool {
+        true
+    }
+
+    fn next_timer_us(&self) -> Option<u64> {
+        None
+    }
+
+    fn has_answers(&self) -> bool {
+        false
+    }
+
+    /// Appends exactly what its next `run` will take off the step's answers.
+    fn take_answers(&mut self, _answers: &mut Vec<u8>) {}
+}
+
+/// What a stage picks up from.
+pub(crate) struct Restore<'a> {
+    pub stage: &'a str,
+    /// What its `cut` gave.
+    pub memo: &'a [u8],
+    pub slots: &'a mut Slots,
+    pub state: &'a mut State,
+}

@@ -1,0 +1,177 @@
+//! Records on their way between tasks: an [`Exit`] puts them in frames, and an [`Entry`] takes them out.
+//!
+//! A frame is a run of `key, record`, each after its length. Only where several edges join the same two vertices does
+//! each also have `edge, rank` in front, from which the receiver restores the order that they had across edges.
+
+use super::Operator;
+use crate::encoding::{Data, decode, encode, put_field, put_number, take_field, take_number};
+use crate::fault::{Fault, Result};
+use crate::graph::Wiring;
+use crate::pipe::{Pipe, Rank, Reader, Tag};
+use crate::step::Step;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use tarn_connectors::partition_of;
+use tarn_protocol::VertexId;
+
+/// Replaces a buffer's contents with a record's encoded key.
+type KeyOf<T> = Arc<dyn Fn(&T, &mut Vec<u8>) -> Result<()> + Send + Sync>;
+
+/// Which task of the next vertex a record goes to.
+#[derive(Clone)]
+pub(crate) enum Route<T> {
+    /// It has no key. All of one task's records go to the same task, and so keep their order.
+    Forward,
+    /// That of the key which it has.
+    SameKey,
+    /// That of a new key.
+    NewKey(KeyOf<T>),
+}
+
+impl<T> Route<T> {
+    pub fn may_stay(&self) -> bool {
+        !matches!(self, Route::NewKey(_))
+    }
+
+    pub fn is_keyed(&self) -> bool {
+        !matches!(self, Route::Forward)
+    }
+
+    /// The route of the records that come of this one's.
+    pub fn onward<U>(&self) -> Route<U> {
+        if self.is_keyed() { Route::SameKey } else { Route::Forward }
+    }
+}
+
+pub(crate) struct Exit<T> {
+    input: Reader<T>,
+    route: Route<T>,
+    /// Its number among the edges to the same vertex, if there are several.
+    edge: Option<u64>,
+    first_channel: usize,
+    consumers: u32,
+    own_index: u32,
+    key: Vec<u8>,
+    record: Vec<u8>,
+}
+
+impl<T> Exit<T> {
+    pub fn new(input: Reader<T>, route: Route<T>, wiring: &Wiring<'_>, to: VertexId, edge: usize) -> Self {
+        let (from, planned) = (wiring.setting.vertex, &wiring.setting.plan.vertices);
+        let edges = wiring.graph.vertices[to.0].edges_in.iter().filter(|edge| edge.from == from).count();
+        let earlier = planned[..to.0].iter().filter(|vertex| vertex.shape.upstreams.contains(&from));
+        Exit {
+            input,
+            route,
+            edge: (edges > 1).then_some(edge as u64),
+            first_channel: earlier.map(|vertex| vertex.shape.parallelism as usize).sum(),
+            consumers: planned[to.0].shape.parallelism,
+            own_index: wiring.setting.index,
+            key: Vec::new(),
+            record: Vec::new(),
+        }
+    }
+}
+
+impl<T: Data> Operator for Exit<T> {
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
+        for (tag, record) in self.input.read().as_slice() {
+            let key = match &self.route {
+                Route::Forward | Route::SameKey => step.keys.bytes(tag.key),
+                Route::NewKey(key_of) => {
+                    key_of(record, &mut self.key)?;
+                    &self.key
+                }
+            };
+            let consumer = match self.route {
+                Route::Forward => self.own_index % self.consumers,
+                Route::SameKey | Route::NewKey(_) => partition_of(key, self.consumers),
+            };
+            let frame = &mut step.output.channels[self.first_channel + consumer as usize];
+            if let Some(edge) = self.edge {
+                put_number(edge, frame);
+                put_number(tag.rank.0, frame);
+            }
+            put_field(key, frame);
+            self.record.clear();
+            encode(record, &mut self.record)?;
+            put_field(&self.record, frame);
+        }
+        Ok(())
+    }
+}
+
+/// The receiving end of an edge.
+pub(crate) trait Inlet {
+    /// Decodes the records that came over it in this step.
+    fn fill(&self, arrivals: &[(Tag, &[u8])]) -> Result<()>;
+}
+
+impl<T: Data> Inlet for Rc<Pipe<T>> {
+    fn fill(&self, arrivals: &[(Tag, &[u8])]) -> Result<()> {
+        let mut output = self.write();
+        for (tag, record) in arrivals {
+            output.push(*tag, decode(record)?);
+        }
+        Ok(())
+    }
+}
+
+/// The first operator of every task but a source's.
+pub(crate) struct Entry {
+    inlets: Vec<Box<dyn Inlet>>,
+    /// For each upstream vertex, the inlets of its edges.
+    edges: BTreeMap<VertexId, Vec<usize>>,
+}
+
+impl Entry {
+    pub fn new(wiring: &mut Wiring<'_>) -> Entry {
+        let mut entry = Entry { inlets: Vec::new(), edges: BTreeMap::new() };
+        for edge in &wiring.graph.vertices[wiring.setting.vertex.0].edges_in {
+            entry.edges.entry(edge.from).or_default().push(entry.inlets.len());
+            entry.inlets.push((edge.inlet)(wiring));
+        }
+        entry
+    }
+
+    /// Gives `arrive` the inlet, key and bytes of each record of a frame, in the order in which they were made.
+    fn unpack<'a>(
+        &self,
+        from: VertexId,
+        mut frame: &'a [u8],
+        mut arrive: impl FnMut(usize, &'a [u8], &'a [u8]),
+    ) -> Option<()> {
+        let (inlets, frame) = (self.edges.get(&from)?, &mut frame);
+        if let [inlet] = inlets[..] {
+            while !frame.is_empty() {
+                arrive(inlet, take_field(frame)?, take_field(frame)?);
+            }
+            return Some(());
+        }
+        let mut records = Vec::new();
+        while !frame.is_empty() {
+            let inlet = *inlets.get(take_number(frame)? as usize)?;
+            records.push((take_number(frame)?, inlet, take_field(frame)?, take_field(frame)?));
+        }
+        records.sort_by_key(|(rank, ..)| *rank);
+        records.into_iter().for_each(|(_, inlet, key, record)| arrive(inlet, key, record));
+        Some(())
+    }
+}
+
+impl Operator for Entry {
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
+        let mut arrivals = vec![Vec::new(); self.inlets.len()];
+        let mut count = 0;
+        for &(from, frame) in step.input.frames {
+            let unpacked = self.unpack(from, frame, |inlet, key, record| {
+                arrivals[inlet].push((Tag { rank: Rank::of_input(count), key: step.keys.add(key) }, record));
+                count += 1;
+            });
+            unpacked.ok_or_else(|| Fault::new("it got a frame that it cannot read; run one binary on every worker"))?;
+        }
+        step.output.records = count;
+        self.inlets.iter().zip(&arrivals).try_for_each(|(inlet, arrivals)| inlet.fill(arrivals))
+    }
+}

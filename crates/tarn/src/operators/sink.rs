@@ -1,0 +1,33 @@
+//! Encodes records as messages for the runtime to commit.
+
+use super::Operator;
+use crate::encoding::Data;
+use crate::fault::{Fault, Result};
+use crate::format::{Draft, Encode};
+use crate::pipe::Reader;
+use crate::step::Step;
+use std::sync::Arc;
+use tarn_connectors::{StreamId, Written};
+
+pub(crate) struct Sink<T, F> {
+    pub input: Reader<T>,
+    pub keyed: bool,
+    pub id: StreamId,
+    pub stream: String,
+    pub format: Arc<F>,
+    pub draft: Draft,
+}
+
+impl<T: Data, F: Encode<T>> Operator for Sink<T, F> {
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
+        for (tag, record) in self.input.read().as_slice() {
+            self.draft.set_key(self.keyed.then(|| step.keys.bytes(tag.key)));
+            self.draft.value().clear();
+            self.format.encode(record, &mut self.draft).map_err(|error| {
+                Fault::new(format!("one of its records cannot be written to stream \"{}\": {error}", self.stream))
+            })?;
+            Written { stream: self.id, message: self.draft.message() }.append(&mut step.output.sink);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,229 @@
+//! One stage's timers, kept so that a cut carries only what has changed.
+//!
+//! Timers fire in the order of `(due_us, serial)`, which says nothing of how they are stored. They are stored in
+//! *runs*: byte strings of timers in that order, from which they fire off the front. A run is written to a row at
+//! the first cut that it lives to see, and never again; later cuts note only how far it has fired. So a timer crosses
+//! to the standbys once, and a timer with a fixed delay costs an append and no allocation.
+//!
+//! Time is only an argument here, so the same structure could follow a watermark.
+
+use super::ENGINE_SLOT;
+use crate::encoding::{put_field, take_field};
+use crate::fault::{Fault, Result};
+use crate::step::KeyBytes;
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use tarn_state::{Row, State};
+
+/// The size at which a run is closed.
+const RUN_BYTES: usize = 32 * 1024;
+
+/// A timer's place in the order of firing.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    due_us: u64,
+    serial: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Timers {
+    /// Tells this stage's rows from those of other stages.
+    owner: u8,
+    counts: Counts,
+    /// Takes each new timer that is due no sooner than its last.
+    open: Run,
+    open_until_us: u64,
+    /// Takes the other new timers, until a cut sorts them into runs.
+    strays: BinaryHeap<Reverse<(Turn, KeyBytes)>>,
+    /// By the turn of each one's next timer.
+    closed: BTreeMap<Turn, Run>,
+    /// The numbers of the stored runs that have fired out since the last cut.
+    spent: Vec<u32>,
+    /// The numbers below `counts.runs` that have no rows.
+    free: Vec<u32>,
+}
+
+/// The stage's part of the memo.
+#[derive(Default, Serialize, Deserialize)]
+struct Counts {
+    next_serial: u64,
+    /// Every stored run has a number below this.
+    runs: u32,
+}
+
+#[derive(Default)]
+struct Run {
+    bytes: Vec<u8>,
+    fired_bytes: usize,
+    /// The number that it is stored under, and the `fired_bytes` that is stored with it.
+    stored: Option<(u32, usize)>,
+}
+
+/// A stored run has two rows, so that a change to one does not send the other again.
+#[derive(Clone, Copy)]
+enum Part {
+    Timers,
+    FiredBytes,
+}
+
+impl Timers {
+    #[inline]
+    pub fn set(&mut self, due_us: u64, key: &[u8]) {
+        let turn = Turn { due_us, serial: self.counts.next_serial };
+        self.counts.next_serial += 1;
+        if due_us >= self.open_until_us {
+            self.append(turn, key)
+        } else {
+            self.strays.push(Reverse((turn, key.into())))
+        }
+    }
+
+    pub fn next_us(&self) -> Option<u64> {
+        self.next_turns().into_iter().flatten().min().map(|turn| turn.due_us)
+    }
+
+    /// Removes the timers that are due by `now_us`, up to `limit` of them, and gives `fired` their keys in order.
+    pub fn fire(&mut self, now_us: u64, mut limit: usize, mut fired: impl FnMut(&[u8])) {
+        let end = Turn { due_us: now_us, serial: u64::MAX };
+        while limit > 0 {
+            let [open, stray, closed] = self.next_turns().map(|turn| turn.map_or(end, |turn| turn.min(end)));
+            if open < stray.min(closed) {
+                self.open.fire_before(stray.min(closed), &mut limit, &mut fired);
+            } else if stray < closed {
+                self.strays.pop().inspect(|Reverse((_, key))| fired(key));
+                limit -= 1;
+            } else if let Some(mut run) = (closed < end).then(|| self.closed.remove(&closed)).flatten() {
+                let next_closed = self.closed.keys().next().map_or(end, |turn| *turn);
+                run.fire_before(next_closed.min(open).min(stray), &mut limit, &mut fired);
+                self.shelve(run);
+            } else {
+                break;
+            }
+        }
+    }
+
+    fn next_turns(&self) -> [Option<Turn>; 3] {
+        let stray = self.strays.peek().map(|Reverse((turn, _))| *turn);
+        [self.open.peek().map(|(turn, ..)| turn), stray, self.closed.keys().next().copied()]
+    }
+
+    #[inline]
+    fn append(&mut self, turn: Turn, key: &[u8]) {
+        self.open.bytes.extend_from_slice(&turn.due_us.to_le_bytes());
+        self.open.bytes.extend_from_slice(&turn.serial.to_le_bytes());
+        put_field(key, &mut self.open.bytes);
+        self.open_until_us = turn.due_us;
+        if self.open.bytes.len() >= RUN_BYTES {
+            self.close();
+        }
+    }
+
+    fn close(&mut self) {
+        let bytes = self.open.bytes[self.open.fired_bytes..].to_vec();
+        self.shelve(Run { bytes, ..Run::default() });
+        self.open.bytes.clear();
+        (self.open.fired_bytes, self.open_until_us) = (0, 0);
+    }
+
+    fn shelve(&mut self, run: Run) {
+        match run.peek() {
+            Some((turn, ..)) => drop(self.closed.insert(turn, run)),
+            None => self.spent.extend(run.stored.map(|(number, _)| number)),
+        }
+    }
+
+    /// Brings the rows up to date, and gives the stage's part of the memo.
+    pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
+        self.close();
+        while let Some(Reverse((turn, key))) = self.strays.pop() {
+            self.append(turn, &key);
+        }
+        self.close();
+
+        for number in self.spent.drain(..) {
+            for part in [Part::Timers, Part::FiredBytes] {
+                let row = part.row(self.owner, number, state)?;
+                state.clear(row, ENGINE_SLOT);
+            }
+            self.free.push(number);
+        }
+        for run in self.closed.values_mut() {
+            run.store(self.owner, state, || {
+                self.free.pop().unwrap_or_else(|| {
+                    self.counts.runs += 1;
+                    self.counts.runs - 1
+                })
+            })?;
+        }
+        if self.closed.is_empty() {
+            // Serials only order the timers that exist together, so with none left they may start again.
+            (self.counts, self.free) = Default::default();
+            return Ok(Vec::new());
+        }
+        Ok(postcard::to_stdvec(&self.counts)?)
+    }
+
+    pub fn restore(owner: u8, memo: &[u8], state: &mut State) -> Result<Timers> {
+        let counts = if memo.is_empty() { Counts::default() } else { postcard::from_bytes(memo)? };
+        let mut timers = Timers { owner, counts, ..Timers::default() };
+        for number in 0..timers.counts.runs {
+            match Run::load(owner, number, state)? {
+                Some(run) => timers.shelve(run),
+                None => timers.free.push(number),
+            }
+        }
+        Ok(timers)
+    }
+}
+
+impl Run {
+    /// The next timer's turn and key, and the bytes after it.
+    #[inline]
+    fn peek(&self) -> Option<(Turn, &[u8], &[u8])> {
+        let (due_us, rest) = self.bytes.get(self.fired_bytes..)?.split_first_chunk()?;
+        let (serial, mut rest) = rest.split_first_chunk()?;
+        let turn = Turn { due_us: u64::from_le_bytes(*due_us), serial: u64::from_le_bytes(*serial) };
+        Some((turn, take_field(&mut rest)?, rest))
+    }
+
+    fn fire_before(&mut self, end: Turn, limit: &mut usize, fired: &mut impl FnMut(&[u8])) {
+        while let Some((_, key, rest)) = self.peek().filter(|(turn, ..)| *turn < end && *limit > 0) {
+            fired(key);
+            self.fired_bytes = self.bytes.len() - rest.len();
+            *limit -= 1;
+        }
+    }
+
+    fn store(&mut self, owner: u8, state: &mut State, new_number: impl FnOnce() -> u32) -> Result<()> {
+        let (number, stored_fired_bytes) = self.stored.unwrap_or_else(|| (new_number(), 0));
+        if self.stored.is_none() {
+            let row = Part::Timers.row(owner, number, state)?;
+            state.set(row, ENGINE_SLOT, &self.bytes);
+        }
+        if self.fired_bytes != stored_fired_bytes {
+            let row = Part::FiredBytes.row(owner, number, state)?;
+            state.set(row, ENGINE_SLOT, &postcard::to_stdvec(&self.fired_bytes)?);
+        }
+        self.stored = Some((number, self.fired_bytes));
+        Ok(())
+    }
+
+    fn load(owner: u8, number: u32, state: &mut State) -> Result<Option<Run>> {
+        let (timers, fired) = (Part::Timers.row(owner, number, state)?, Part::FiredBytes.row(owner, number, state)?);
+        let Some(bytes) = state.get(timers, ENGINE_SLOT) else { return Ok(None) };
+        let fired_bytes = state.get(fired, ENGINE_SLOT).map_or(Ok(0), postcard::from_bytes)?;
+        let run = Run { bytes: bytes.to_vec(), fired_bytes, stored: Some((number, fired_bytes)) };
+        run.peek().ok_or_else(|| Fault::new("its stored timers are damaged"))?;
+        Ok(Some(run))
+    }
+}
+
+impl Part {
+    fn row(self, owner: u8, number: u32, state: &mut State) -> Result<Row> {
+        let key = [b"\xfftimers", &[owner, self as u8][..], &number.to_be_bytes()].concat();
+        let mut rows = Vec::new();
+        state.resolve(&[&key], &mut rows)?;
+        Ok(rows[0])
+    }
+}

@@ -1,0 +1,91 @@
+//! One stage's slot of each row, as typed values.
+//!
+//! A key that a step mentions once is decoded into a scratch value and written straight back. One that it mentions
+//! again stays decoded until the step ends, so a hot key costs one decoding a step however many records it has. No
+//! value is kept from one step to the next: what a stage sees is always what a standby would see.
+
+use crate::encoding::{Data, decode_over, encode};
+use crate::fault::Result;
+use crate::step::{Keys, Resolved};
+use tarn_state::{Row, State};
+
+#[derive(Default)]
+pub(super) struct Values<S> {
+    slot: Slot,
+    scratch: Option<S>,
+    /// By the key's number among the repeated ones: the row while its value is decoded, and the value.
+    repeated: Vec<(Option<Row>, S)>,
+}
+
+#[derive(Default)]
+struct Slot {
+    number: u8,
+    /// The encoding of the default value, which is what an empty slot stands for.
+    default: Vec<u8>,
+    buffer: Vec<u8>,
+}
+
+impl<S: Data + Default> Values<S> {
+    pub fn new(slot: u8) -> Result<Self> {
+        let mut slot = Slot { number: slot, ..Slot::default() };
+        encode(&S::default(), &mut slot.default)?;
+        Ok(Values { slot, scratch: None, repeated: Vec::new() })
+    }
+
+    pub fn begin_step(&mut self, keys: &Keys) {
+        // Spare values are kept for their buffers, but not so many that one great step holds memory for good.
+        let count = keys.repeated_count();
+        self.repeated.resize_with(self.repeated.len().clamp(count, 2 * count + 64), Default::default);
+    }
+
+    #[inline]
+    pub fn update(&mut self, state: &mut State, key: Resolved, change: impl FnOnce(&mut S)) -> Result<()> {
+        let (value, is_decoded) = match key.repeated {
+            None => (self.scratch.get_or_insert_default(), false),
+            Some(number) => {
+                let (row, value) = &mut self.repeated[number as usize];
+                (value, row.replace(key.row).is_some())
+            }
+        };
+        if !is_decoded {
+            self.slot.load(state, key.row, value)?;
+        }
+        change(value);
+        if key.repeated.is_none() {
+            self.slot.store(state, key.row, value)?;
+        }
+        Ok(())
+    }
+
+    pub fn end_step(&mut self, state: &mut State) -> Result<()> {
+        for (row, value) in &mut self.repeated {
+            if let Some(row) = row.take() {
+                self.slot.store(state, row, value)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Slot {
+    #[inline]
+    fn load<S: Data>(&self, state: &State, row: Row, value: &mut S) -> Result<()> {
+        decode_over(state.get(row, self.number).unwrap_or(&self.default), value)
+    }
+
+    /// Writes only what has changed, so that a stage which merely reads adds nothing to the next cut.
+    #[inline]
+    fn store<S: Data>(&mut self, state: &mut State, row: Row, value: &S) -> Result<()> {
+        self.buffer.clear();
+        encode(value, &mut self.buffer)?;
+        if self.buffer == state.get(row, self.number).unwrap_or(&self.default) {
+            return Ok(());
+        }
+        if self.buffer == self.default {
+            state.clear(row, self.number);
+        } else {
+            state.set(row, self.number, &self.buffer);
+        }
+        Ok(())
+    }
+}

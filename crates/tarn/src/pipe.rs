@@ -1,0 +1,117 @@
+//! The buffers between the operators of one task.
+//!
+//! In a step each operator runs once, in the order of the graph, over the whole batch that those before it left. That
+//! would lose the order of records which take different branches, so each record carries its [`Rank`].
+
+use crate::encoding::{Data, encode};
+use crate::step::KeyId;
+use std::any::Any;
+use std::cell::{Cell, RefCell, RefMut};
+use std::rc::Rc;
+use std::vec::Drain;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Where a record would come in its step if records went through the task one at a time. Ranks rise along each pipe.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank(pub u64);
+
+impl Rank {
+    /// For what timers and answers give rise to, which comes before any input.
+    pub const FIRST: Rank = Rank(0);
+
+    /// For the step's input at `index`. The low half is left to tell apart the records that it gives rise to.
+    #[inline]
+    pub fn of_input(index: u64) -> Rank {
+        Rank((index + 1) << 32)
+    }
+}
+
+/// What travels beside a record.
+#[derive(Clone, Copy)]
+pub(crate) struct Tag {
+    pub rank: Rank,
+    /// In a stream that has no key, an empty one.
+    pub key: KeyId,
+}
+
+pub(crate) struct Pipe<T> {
+    batch: RefCell<Vec<(Tag, T)>>,
+    readers: Cell<usize>,
+}
+
+/// A pipe of any type.
+pub(crate) trait AnyPipe: Any {
+    /// A hash of the batch's length and first record, or 0 if it is empty.
+    fn witness(&self, scratch: &mut Vec<u8>) -> u64;
+}
+
+impl<T: Data> AnyPipe for Pipe<T> {
+    fn witness(&self, scratch: &mut Vec<u8>) -> u64 {
+        let batch = self.batch.borrow();
+        let Some((_, first)) = batch.first() else { return 0 };
+        scratch.clear();
+        // A record that never leaves its task need not be encodable. What there is of it will do.
+        let _ = encode(first, scratch);
+        xxh3_64_with_seed(scratch, batch.len() as u64)
+    }
+}
+
+impl<T> Pipe<T> {
+    pub fn new() -> Rc<Pipe<T>> {
+        Rc::new(Pipe { batch: RefCell::default(), readers: Cell::new(0) })
+    }
+
+    /// Starts this step's batch.
+    pub fn write(&self) -> Writer<'_, T> {
+        let mut batch = self.batch.borrow_mut();
+        batch.clear();
+        Writer { batch, next_rank: Rank::FIRST }
+    }
+
+    /// Adds a reader. Readers must run in the order in which they were added.
+    pub fn reader(self: Rc<Self>) -> Reader<T> {
+        self.readers.update(|readers| readers + 1);
+        Reader { number: self.readers.get(), pipe: self, batch: Vec::new() }
+    }
+}
+
+pub(crate) struct Writer<'a, T> {
+    batch: RefMut<'a, Vec<(Tag, T)>>,
+    next_rank: Rank,
+}
+
+impl<T> Writer<'_, T> {
+    #[inline]
+    pub fn push(&mut self, tag: Tag, record: T) {
+        let rank = tag.rank.max(self.next_rank);
+        self.next_rank = Rank(rank.0 + 1);
+        self.batch.push((Tag { rank, ..tag }, record));
+    }
+
+    /// Pushes all that one record gave rise to.
+    #[inline]
+    pub fn extend(&mut self, tag: Tag, records: impl IntoIterator<Item = T>) {
+        for record in records {
+            self.push(tag, record);
+        }
+    }
+}
+
+pub(crate) struct Reader<T> {
+    pipe: Rc<Pipe<T>>,
+    number: usize,
+    batch: Vec<(Tag, T)>,
+}
+
+impl<T: Clone> Reader<T> {
+    /// This step's batch. The pipe's last reader gets the records themselves, and any other gets clones.
+    pub fn read(&mut self) -> Drain<'_, (Tag, T)> {
+        let mut written = self.pipe.batch.borrow_mut();
+        if self.number == self.pipe.readers.get() {
+            std::mem::swap(&mut self.batch, &mut written);
+        } else {
+            self.batch.extend_from_slice(&written);
+        }
+        self.batch.drain(..)
+    }
+}

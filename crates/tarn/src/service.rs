@@ -1,0 +1,125 @@
+//! What a job provides in order to ask the outside world, with [`Stream::lookup`](crate::Stream::lookup).
+
+use crate::Error;
+use crate::encoding::Data;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Something outside the job that answers requests. One value serves all of a worker's tasks.
+///
+/// Making one must not connect to anything: a coordinator makes it too, and never calls it.
+pub trait Service: Send + Sync + 'static {
+    /// What is asked.
+    type Request: Send + Sync + 'static;
+    /// What comes back. It goes into the decision log, so keep it small. A refusal that trying again would not change
+    /// belongs here too, and not among the errors.
+    type Answer: Data + Send;
+
+    /// Makes one attempt, on a Tokio runtime. After an error, the call is tried again until its timeout, when the
+    /// future is dropped.
+    fn call(&self, request: &Self::Request, id: CallId) -> impl Future<Output = Result<Self::Answer, Error>> + Send;
+
+    /// Called inside the Tokio runtime when a worker starts. Start connecting here, and a takeover need not wait for it.
+    fn warm_up(&self) {}
+}
+
+/// An idempotency key. No two records' calls share one, and a call that is repeated, after an error, a takeover or a
+/// rollback, has the one that it had before.
+///
+/// The exception is a call made in the last moments before a crash, by a step that no standby had heard of. That step
+/// is taken afresh, with new random words and so with new ids, and nothing that it did is ever committed. If a service
+/// must recognise even those calls, put something that identifies the record in the request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CallId(pub u128);
+
+impl fmt::Display for CallId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
+}
+
+/// How one record's lookup ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome<A> {
+    /// The record needed no call.
+    NotAsked,
+    /// The service answered.
+    Answered(A),
+    /// The whole timeout passed without an answer.
+    TimedOut,
+}
+
+/// A service, with the limits on calling it. They apply to each task by itself.
+#[must_use]
+pub struct Lookup<S> {
+    pub(crate) service: Arc<S>,
+    pub(crate) limits: Limits,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Limits {
+    pub timeout: Duration,
+    pub concurrency: usize,
+    pub waiting_max: usize,
+    pub backoff_first: Duration,
+    pub backoff_max: Duration,
+}
+
+impl<S> Clone for Lookup<S> {
+    fn clone(&self) -> Self {
+        Lookup { service: self.service.clone(), limits: self.limits }
+    }
+}
+
+impl<S: Service> Lookup<S> {
+    /// Calls `service` within the default limits.
+    pub fn new(service: S) -> Self {
+        let limits = Limits {
+            timeout: Duration::from_secs(10),
+            concurrency: 1024,
+            waiting_max: 16_384,
+            backoff_first: Duration::from_millis(5),
+            backoff_max: Duration::from_millis(500),
+        };
+        Lookup { service: Arc::new(service), limits }
+    }
+
+    /// How long a call may take, from its first attempt. It starts again at a takeover. The default is 10 s.
+    pub fn timeout(mut self, timeout: Duration) -> Self {
+        self.limits.timeout = timeout;
+        self
+    }
+
+    /// How many calls may be under way at once. The default is 1,024.
+    pub fn concurrency(mut self, calls: usize) -> Self {
+        self.limits.concurrency = calls;
+        self
+    }
+
+    /// How many records may be waiting, for a call or behind one, before the task stops taking more. The default is
+    /// 16,384.
+    pub fn waiting_max(mut self, records: usize) -> Self {
+        self.limits.waiting_max = records;
+        self
+    }
+
+    /// The pause after a call's first error, which doubles after each further one up to `max`. The defaults are 5 ms
+    /// and 500 ms.
+    pub fn backoff(mut self, first: Duration, max: Duration) -> Self {
+        (self.limits.backoff_first, self.limits.backoff_max) = (first, max);
+        self
+    }
+
+    pub(crate) fn mistake(&self) -> Option<String> {
+        let Limits { timeout, concurrency, waiting_max, backoff_first, backoff_max } = self.limits;
+        let limits = [
+            ("timeout", timeout.is_zero()),
+            ("concurrency", concurrency == 0),
+            ("waiting_max", waiting_max == 0),
+            ("backoff", backoff_first.min(backoff_max).is_zero()),
+        ];
+        limits.iter().find(|(_, is_zero)| *is_zero).map(|(limit, _)| format!("the lookup's {limit} is 0, so raise it"))
+    }
+}

@@ -1,0 +1,106 @@
+//! What the operators of a task share during one step.
+
+use crate::context::Context;
+use crate::fault::Result;
+use foldhash::HashMap;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use smallvec::SmallVec;
+use std::ops::Range;
+use tarn_runtime::program::{StepInput, StepOutput};
+use tarn_state::{Row, State};
+
+/// An encoded key that outlives a step. Short ones need no allocation.
+pub(crate) type KeyBytes = SmallVec<[u8; 24]>;
+
+pub(crate) struct Step<'a> {
+    /// Each lookup takes its own answers off the front of `input.answers`.
+    pub input: StepInput<'a>,
+    pub output: &'a mut StepOutput,
+    pub state: &'a mut State,
+    pub keys: &'a mut Keys,
+    pub random: Xoshiro256PlusPlus,
+}
+
+impl Step<'_> {
+    #[inline]
+    pub fn context<K>(&mut self, key: KeyId) -> Context<'_, K> {
+        Context::new(self.input.clock_us, &mut self.random, self.keys.bytes(key))
+    }
+}
+
+/// One mention of a key in a step. It travels beside a record, so that no stage encodes or hashes the key again.
+#[derive(Clone, Copy)]
+pub(crate) struct KeyId(u32);
+
+/// A key's place in state, and its number among the keys that the step mentions more than once, if it is one of them.
+#[derive(Clone, Copy)]
+pub(crate) struct Resolved {
+    pub row: Row,
+    pub repeated: Option<u32>,
+}
+
+/// The keys of one step.
+#[derive(Default)]
+pub(crate) struct Keys {
+    bytes: Vec<u8>,
+    spans: Vec<Range<usize>>,
+    /// As far as `resolve` has come.
+    resolved: Vec<Resolved>,
+    first_mentions: HashMap<Row, u32>,
+    repeated_count: u32,
+    new_rows: Vec<Row>,
+}
+
+impl Keys {
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.spans.clear();
+        self.resolved.clear();
+        self.first_mentions.clear();
+        self.repeated_count = 0;
+    }
+
+    #[inline]
+    pub fn add(&mut self, key: &[u8]) -> KeyId {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(key);
+        self.spans.push(start..self.bytes.len());
+        KeyId(self.spans.len() as u32 - 1)
+    }
+
+    #[inline]
+    pub fn bytes(&self, key: KeyId) -> &[u8] {
+        &self.bytes[self.spans[key.0 as usize].clone()]
+    }
+
+    /// Finds the rows of all keys added since the last call, together, so that their cache misses overlap.
+    pub fn resolve(&mut self, state: &mut State) -> Result<()> {
+        let new_spans = &self.spans[self.resolved.len()..];
+        if new_spans.is_empty() {
+            return Ok(());
+        }
+        let keys: Vec<&[u8]> = new_spans.iter().map(|span| &self.bytes[span.clone()]).collect();
+        state.resolve(&keys, &mut self.new_rows)?;
+        for row in self.new_rows.drain(..) {
+            let mention = self.resolved.len() as u32;
+            let first = *self.first_mentions.entry(row).or_insert(mention);
+            let repeated = self.resolved.get_mut(first as usize).map(|first| {
+                *first.repeated.get_or_insert_with(|| {
+                    self.repeated_count += 1;
+                    self.repeated_count - 1
+                })
+            });
+            self.resolved.push(Resolved { row, repeated });
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn resolved(&self, key: KeyId) -> Resolved {
+        self.resolved[key.0 as usize]
+    }
+
+    pub fn repeated_count(&self) -> usize {
+        self.repeated_count as usize
+    }
+}

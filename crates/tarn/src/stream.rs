@@ -1,0 +1,215 @@
+//! Streams, and the stages that any stream can have. Those that need a key are in `keyed`.
+
+use crate::context::Context;
+use crate::encoding::{Data, encode_key};
+use crate::flow::{Feed, Flow, meeting_place};
+use crate::format::Encode;
+use crate::graph::{Graph, Label, Port, Wiring};
+use crate::operators::Operator;
+use crate::operators::shuffle::Route;
+use crate::operators::sink::Sink;
+use crate::operators::stateless::{FlatMap, Split};
+use crate::pipe::{Pipe, Reader};
+use either::Either;
+use std::cell::RefCell;
+use std::marker::PhantomData;
+use std::rc::Rc;
+use std::sync::Arc;
+
+/// Records of type `T` on their way through a job. After [`key_by`](Self::key_by), each has a key of type `K`.
+///
+/// The stages between two `key_by`s run together in one task, and records keep their order through them. To feed
+/// several stages from one stream, clone it.
+#[must_use = "a stream's records go nowhere until it ends in a sink"]
+pub struct Stream<T, K = Unkeyed> {
+    pub(crate) graph: Rc<RefCell<Graph>>,
+    flow: Rc<Flow<T>>,
+    key_type: PhantomData<fn() -> K>,
+}
+
+/// Stands for the key of a stream that has none. For state, timers and lookups, call [`Stream::key_by`].
+pub enum Unkeyed {}
+
+impl<T, K> Clone for Stream<T, K> {
+    fn clone(&self) -> Self {
+        Stream { graph: self.graph.clone(), flow: self.flow.clone(), key_type: PhantomData }
+    }
+}
+
+impl<T: Data, K: 'static> Stream<T, K> {
+    /// Turns each record into another.
+    pub fn map<U: Data>(
+        self,
+        name: &str,
+        map: impl Fn(T, &mut Context<K>) -> U + Send + Sync + 'static,
+    ) -> Stream<U, K> {
+        self.flat_map(name, move |record, cx| [map(record, cx)])
+    }
+
+    /// Keeps the records for which `keep` is true.
+    pub fn filter(self, name: &str, keep: impl Fn(&T, &mut Context<K>) -> bool + Send + Sync + 'static) -> Self {
+        self.flat_map(name, move |record, cx| keep(&record, cx).then_some(record))
+    }
+
+    /// Turns each record into any number of others, given as an `Option`, a `Vec` or any iterator.
+    pub fn flat_map<I: IntoIterator<Item: Data>>(
+        self,
+        name: &str,
+        map: impl Fn(T, &mut Context<K>) -> I + Send + Sync + 'static,
+    ) -> Stream<I::Item, K> {
+        let map = Arc::new(map);
+        self.add_stage(name, move |input, output, _| FlatMap { input, output, map: map.clone(), key: PhantomData })
+    }
+
+    /// Sends each record to one of two streams. For a side output of any stage, have it emit an [`Either`], and split
+    /// that.
+    ///
+    /// ```
+    /// # use tarn::{Either, Job, format::Json, testing::TestRun};
+    /// let job = Job::new("amounts");
+    /// let (amounts, alerts) = job.source("read", "in", Json).split("check", |amount: i64, _| match amount {
+    ///     0.. => Either::Left(amount),
+    ///     _ => Either::Right(format!("{amount} is negative")),
+    /// });
+    /// amounts.sink("amounts", Json);
+    /// alerts.sink("alerts", Json);
+    ///
+    /// let mut run = TestRun::new(job, 1)?;
+    /// run.send("in", None, b"-3");
+    /// run.step()?;
+    /// assert_eq!(run.take_text("alerts"), [r#""-3 is negative""#]);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn split<L: Data, R: Data>(
+        self,
+        name: &str,
+        choose: impl Fn(T, &mut Context<K>) -> Either<L, R> + Send + Sync + 'static,
+    ) -> (Stream<L, K>, Stream<R, K>) {
+        let graph = &mut *self.graph.borrow_mut();
+        let feed = self.flow.place(graph);
+        let (input, choose) = (feed.port, Arc::new(choose));
+        let (left, right) = (graph.add_port(input.vertex), graph.add_port(input.vertex));
+        graph.add_node(input.vertex, Label::Stage(name.to_owned()), move |wiring| Split {
+            input: wiring.reader(input),
+            left: wiring.writer(left),
+            right: wiring.writer(right),
+            choose: choose.clone(),
+            key: PhantomData,
+        });
+        (self.after(&feed, name, left), self.after(&feed, name, right))
+    }
+
+    /// Gives each record a key, and sends all records with equal keys to one task.
+    ///
+    /// Records that come from the same task keep their order. Those from different tasks are taken as they arrive.
+    pub fn key_by<J: Data>(self, key_of: impl Fn(&T) -> J + Send + Sync + 'static) -> Stream<T, J> {
+        let route = Route::NewKey(Arc::new(move |record, bytes| encode_key(&key_of(record), bytes)));
+        let feeds = self.flow.feeds().into_iter().map(|feed| Feed { route: route.clone(), ..feed });
+        Stream::new(&self.graph, feeds.collect())
+    }
+
+    /// The records of both streams, in the order of their arrival.
+    ///
+    /// Two branches of one stream that join again keep the order that their records had before they parted.
+    ///
+    /// # Panics
+    /// If the streams belong to different jobs.
+    pub fn union(self, other: Self) -> Self {
+        assert!(Rc::ptr_eq(&self.graph, &other.graph), "a union needs two streams of the same job");
+        Stream::new(&self.graph, [self.flow.feeds(), other.flow.feeds()].concat())
+    }
+
+    /// Like [`union`](Self::union), for records of two types. The stage after it sees both with one state for a key.
+    ///
+    /// ```
+    /// # use tarn::{Either, Job, format::Json, testing::TestRun};
+    /// let job = Job::new("prices");
+    /// let prices = job.source("read-prices", "prices", Json).key_by(|(item, _): &(String, u32)| item.clone());
+    /// let orders = job.source("read-orders", "orders", Json).key_by(|item: &String| item.clone());
+    /// prices
+    ///     .merge(orders)
+    ///     .process("charge", |arrival, price: &mut u32, _| match arrival {
+    ///         Either::Left((_, new_price)) => {
+    ///             *price = new_price;
+    ///             None
+    ///         }
+    ///         Either::Right(_) => Some(*price),
+    ///     })
+    ///     .sink("charges", Json);
+    ///
+    /// let mut run = TestRun::new(job, 3)?;
+    /// run.send("prices", None, br#"["tea", 4]"#);
+    /// run.step()?;
+    /// run.send("orders", None, br#""tea""#);
+    /// run.step()?;
+    /// assert_eq!(run.take_text("charges"), ["4"]);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    ///
+    /// # Panics
+    /// If the streams belong to different jobs.
+    pub fn merge<R: Data>(self, other: Stream<R, K>) -> Stream<Either<T, R>, K> {
+        assert!(Rc::ptr_eq(&self.graph, &other.graph), "a merge needs two streams of the same job");
+        let graph = &mut *self.graph.borrow_mut();
+        let vertex = meeting_place(graph, [self.flow.homes(), other.flow.homes()].concat());
+        let (left, right) = (self.flow.place_in(graph, vertex), other.flow.place_in(graph, vertex));
+        Stream::new(&self.graph, vec![left.merge(graph, right, Either::Left, Either::Right)])
+    }
+
+    /// Runs this part of the job, from the last `key_by` or source to the next `key_by`, as `tasks` tasks, whatever the
+    /// job's parallelism is.
+    pub fn parallelism(self, tasks: u32) -> Self {
+        let mut graph = self.graph.borrow_mut();
+        let Feed { port, stage, .. } = self.flow.place(&mut graph);
+        let earlier = graph.vertices[port.vertex.0].parallelism.replace(tasks);
+        if tasks == 0 {
+            graph.mistakes.push(format!("the parallelism after stage \"{stage}\" is 0, so raise it"));
+        } else if let Some(earlier) = earlier.filter(|earlier| *earlier != tasks) {
+            graph.mistakes.push(format!(
+                "the stages around \"{stage}\" run together but ask for parallelism {earlier} and {tasks}, so choose one"
+            ));
+        }
+        drop(graph);
+        self
+    }
+
+    /// Writes each record to `stream`, exactly once. Its message has the record's key, unless `format` sets another.
+    pub fn sink(self, stream: &str, format: impl Encode<T>) {
+        let graph = &mut *self.graph.borrow_mut();
+        let Feed { port, route, stage } = self.flow.place(graph);
+        let (id, stream, format) = (graph.output_id(stream), stream.to_owned(), Arc::new(format));
+        graph.vertices[port.vertex.0].sink = true;
+        graph.add_node(port.vertex, Label::After(stage), move |wiring| Sink {
+            input: wiring.reader(port),
+            keyed: route.is_keyed(),
+            id,
+            stream: stream.clone(),
+            format: format.clone(),
+            draft: Default::default(),
+        });
+    }
+
+    pub(crate) fn new(graph: &Rc<RefCell<Graph>>, feeds: Vec<Feed<T>>) -> Self {
+        Stream { graph: graph.clone(), flow: Rc::new(Flow::new(feeds)), key_type: PhantomData }
+    }
+
+    /// Adds a stage with one input and one output.
+    pub(crate) fn add_stage<U: Data, O: Operator + 'static>(
+        self,
+        name: &str,
+        recipe: impl Fn(Reader<T>, Rc<Pipe<U>>, &Wiring) -> O + Send + Sync + 'static,
+    ) -> Stream<U, K> {
+        let graph = &mut *self.graph.borrow_mut();
+        let feed = self.flow.place(graph);
+        let (input, output) = (feed.port, graph.add_port(feed.port.vertex));
+        graph.add_node(input.vertex, Label::Stage(name.to_owned()), move |wiring| {
+            recipe(wiring.reader(input), wiring.writer(output), wiring)
+        });
+        self.after(&feed, name, output)
+    }
+
+    /// The stream that `stage` makes at `port` out of `input`.
+    fn after<U: Data>(&self, input: &Feed<T>, stage: &str, port: Port<U>) -> Stream<U, K> {
+        Stream::new(&self.graph, vec![Feed { port, route: input.route.onward(), stage: stage.to_owned() }])
+    }
+}
