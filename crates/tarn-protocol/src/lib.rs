@@ -1,7 +1,42 @@
 //! Tarn's rules as state machines without I/O, and its wire formats.
+//!
+//! There are two machines, [`Worker`] and [`Coordinator`]. Each is told the time and what has happened, and says what
+//! to do. Real processes and the simulator drive the same code. `docs/design.md` states the rules, and each lives in
+//! one place:
+//!
+//! | rule | home |
+//! | --- | --- |
+//! | 1. Ticks follow causality | `worker/gate.rs`, and `primary/stepping.rs` for a step's tick |
+//! | 2. Carry or wait | `primary/carry.rs` |
+//! | 3. Report a tick | `primary/report.rs` |
+//! | 4. Commit only final output | `primary/sink.rs` |
+//! | 5. Cuts need no barriers | `primary/cuts.rs` |
+//! | 6. A cut is complete | `coordinator/pulse.rs` |
+//! | 7. Takeover, and 8. Check, don't count | `primary/takeover.rs` |
+//! | 9. Rollback | `coordinator/roles.rs` |
+//! | 10. The ledger is fenced by seals | `log.rs` |
+//! | 11. Standbys join and leave in order | `coordinator/standbys.rs` |
+//! | 12. A replay that differs stops the job | `primary/stepping.rs` |
 
+mod assignment;
+mod config;
+pub mod coordinator;
+mod cut;
+mod flow;
+mod log;
+mod mark;
+pub mod message;
+mod primary;
+mod standby;
 mod topology;
+pub mod wire;
 mod words;
+pub mod worker;
 
+pub use assignment::{Assignment, Member, Move, Placement, Progress, Record, Seat};
+pub use config::{Carry, Config, Limits, Safeguard};
+pub use coordinator::Coordinator;
+pub use mark::Mark;
 pub use topology::{Topology, Vertex, VertexId};
-pub use words::{Epoch, Role, TaskId, Tick};
+pub use words::{CoordinatorId, Epoch, Role, TaskId, Tick, Time, WorkerId};
+pub use worker::Worker;

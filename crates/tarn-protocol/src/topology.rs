@@ -81,6 +81,12 @@ impl Topology {
         self.vertices[self.locate(task).0.0].upstreams.iter().flat_map(|vertex| self.tasks_of(*vertex)).collect()
     }
 
+    /// How many tasks send to `task`.
+    pub fn input_count(&self, task: TaskId) -> usize {
+        let upstreams = &self.vertices[self.locate(task).0.0].upstreams;
+        upstreams.iter().map(|vertex| self.vertices[vertex.0].parallelism as usize).sum()
+    }
+
     /// The tasks that `task` sends to, in ascending order. A task's *channels* are numbered by this list.
     pub fn consumers(&self, task: TaskId) -> Vec<TaskId> {
         self.downstreams(self.locate(task).0).flat_map(|vertex| self.tasks_of(vertex)).collect()

@@ -3,6 +3,17 @@
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
+/// A reading of one process's monotonic clock. Readings are never compared between processes.
+pub type Time = std::time::Duration;
+
+/// A worker, drawn at random when it starts: a restarted worker is a new worker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerId(pub u64);
+
+/// A coordinator, drawn at random when it starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CoordinatorId(pub u64);
+
 /// Counts changes of the assignment. A role's *incarnation* is the epoch at which it was appointed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch(pub u32);
@@ -57,6 +68,11 @@ impl Tick {
     /// Below every tick issued in `epoch`, and above those of earlier epochs.
     pub fn start_of(epoch: Epoch) -> Tick {
         Tick { epoch, span: 0, beat: 0 }
+    }
+
+    /// The tick just below this one. There is none below the start of an epoch, or below a cut.
+    pub fn before(self) -> Option<Tick> {
+        Some(Tick { beat: self.beat.checked_sub(1)?, ..self })
     }
 
     /// The cut that opens this tick's span, if there is one.

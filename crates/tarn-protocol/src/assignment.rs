@@ -1,0 +1,169 @@
+//! The record in the control store: who runs what, and how far the job has come.
+
+use crate::{CoordinatorId, Epoch, Role, TaskId, Tick, WorkerId};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// One version of the control store's record. The default is the empty store.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// Raised by every compare-and-swap.
+    pub version: u64,
+    /// The half that changes only with the epoch.
+    pub assignment: Arc<Assignment>,
+    /// The half that changes at every cut.
+    pub progress: Progress,
+}
+
+/// Who runs what during one epoch.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// Raised by every change.
+    pub epoch: Epoch,
+    /// The coordinator that issues this epoch's ticks.
+    pub leader: CoordinatorId,
+    /// Tells this run of the job from any other of the same name. It never changes.
+    pub instance: u64,
+    /// Describes the job's shape. A process with another description may not join.
+    pub job: String,
+    /// The workers that may hold roles, in order of id.
+    pub members: Vec<Member>,
+    /// Each task's copies. Empty until the job first starts.
+    pub tasks: Vec<Placement>,
+    /// The epoch of the last rollback. A job's first start is a rollback to nothing.
+    pub rollback: Epoch,
+    /// How many failures standbys have answered.
+    pub takeovers: u64,
+    /// How many times tasks have been moved on purpose.
+    pub handovers: u64,
+    /// How many times the job has rolled back, its first start aside.
+    pub rollbacks: u64,
+}
+
+/// A worker, as it introduces itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    /// This process.
+    pub id: WorkerId,
+    /// What people call it. A restarted worker keeps its name.
+    pub name: String,
+    /// Its failure domain.
+    pub host: String,
+    /// Where other workers reach it.
+    pub address: String,
+    /// Its process id on its own machine.
+    pub pid: u32,
+}
+
+/// Where one task's copies are. No two share a host.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The worker that runs it.
+    pub primary: WorkerId,
+    /// When that worker was appointed.
+    pub incarnation: Epoch,
+    /// Its standbys, joining ones included.
+    pub standbys: Vec<Seat>,
+    /// A move that is under way, for which it has one standby more than usual.
+    pub moving: Option<Move>,
+}
+
+/// A standby's appointment (rule 11).
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seat {
+    /// The worker that holds it.
+    pub worker: WorkerId,
+    /// When it began to copy state.
+    pub since: Epoch,
+    /// From when its primary waits on it. `None` while it is joining.
+    pub listed: Option<Epoch>,
+}
+
+/// A planned change of place, which is made once the task has a standby to spare.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Move {
+    /// The standby on this worker becomes the primary.
+    PrimaryTo(WorkerId),
+    /// The standby on this worker is dropped.
+    StandbyFrom(WorkerId),
+}
+
+/// What changes within an epoch.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The last complete cut; after a rollback, the checkpoint that it restores.
+    pub cut: Tick,
+    /// The last complete checkpoint.
+    pub checkpoint: Tick,
+    /// How many checkpoints have completed.
+    pub checkpoints: u64,
+    /// The tick through which the last rollback replays the ledger. `None` until it has fenced every sink.
+    pub target: Option<Tick>,
+    /// Whether any rollback has had a target, so that the job may have written something.
+    pub started: bool,
+    /// Why the job has stopped, if it has (rule 12).
+    pub halt: Option<String>,
+}
+
+impl Assignment {
+    /// A member, by id.
+    pub fn member(&self, worker: WorkerId) -> Option<&Member> {
+        self.members.binary_search_by_key(&worker, |member| member.id).ok().map(|index| &self.members[index])
+    }
+
+    /// Every task with its placement.
+    pub fn placements(&self) -> impl Iterator<Item = (TaskId, &Placement)> {
+        self.tasks.iter().enumerate().map(|(task, placement)| (TaskId(task as u32), placement))
+    }
+
+    /// Whether `role` is a task's present primary.
+    pub fn is_primary(&self, role: Role) -> bool {
+        self.tasks.get(role.task.index()).is_some_and(|placement| placement.incarnation == role.since)
+    }
+
+    pub(crate) fn share_host(&self, a: WorkerId, b: WorkerId) -> bool {
+        a == b || self.member(a).zip(self.member(b)).is_some_and(|(a, b)| a.host == b.host)
+    }
+}
+
+impl Placement {
+    /// The standby on `worker`.
+    pub fn seat(&self, worker: WorkerId) -> Option<&Seat> {
+        self.standbys.iter().find(|seat| seat.worker == worker)
+    }
+
+    /// Every worker that holds a copy.
+    pub fn workers(&self) -> impl Iterator<Item = WorkerId> {
+        self.standbys.iter().map(|seat| seat.worker).chain([self.primary])
+    }
+
+    /// The standbys that could take over, given the last complete cut.
+    pub fn promotable(&self, cut: Tick) -> impl Iterator<Item = &Seat> {
+        self.standbys.iter().filter(move |seat| seat.is_promotable(cut))
+    }
+
+    /// Whether the primary is about to be replaced on purpose.
+    pub(crate) fn is_handing_over(&self) -> bool {
+        matches!(self.moving, Some(Move::PrimaryTo(_)))
+    }
+}
+
+impl Seat {
+    /// Rule 11: a standby is promotable once a cut completes in the epoch that lists it, or a later one.
+    pub fn is_promotable(&self, cut: Tick) -> bool {
+        self.listed.is_some_and(|listed| listed <= cut.epoch)
+    }
+}
+
+impl Record {
+    /// Whether every task has `tolerate` promotable standbys.
+    pub fn is_protected(&self, tolerate: usize) -> bool {
+        let tasks = &self.assignment.tasks;
+        !tasks.is_empty() && tasks.iter().all(|task| task.promotable(self.progress.cut).count() >= tolerate)
+    }
+
+    /// Whether a cut has completed since the last rollback. Until then no takeover is possible.
+    pub fn has_cut(&self) -> bool {
+        self.progress.cut.epoch >= self.assignment.rollback
+    }
+}

@@ -1,0 +1,135 @@
+//! What can be set. Safety depends on none of it.
+
+use std::time::Duration;
+
+/// The protocol's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// f: how many hosts may fail together, and so how many standbys each task has.
+    pub tolerate: usize,
+    /// How many workers there should be. A start or a rollback waits a little for that many.
+    pub workers: usize,
+    /// When a frame may carry decisions instead of waiting for the standbys.
+    pub carry: Carry,
+    /// The time between ticks.
+    pub tick_interval: Duration,
+    /// The time between cuts, which bounds a takeover's replay.
+    pub cut_interval: Duration,
+    /// The time between checkpoints, which bounds a rollback's replay.
+    pub checkpoint_interval: Duration,
+    /// Silence for this long is taken for a failure. The other timeouts are multiples of it.
+    pub silence: Duration,
+    /// How much each task may hold.
+    pub limits: Limits,
+    /// A safeguard to leave out, so that the simulator can show that it is needed. Nothing else sets this.
+    pub without: Option<Safeguard>,
+}
+
+/// Rule 2's three settings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Carry {
+    /// Carry what the standbys have not acknowledged, if that is at most this share of the frames' payload.
+    Bounded {
+        /// The budget.
+        percent: u32,
+    },
+    /// Always wait for the standbys.
+    Pessimistic,
+    /// Carry the whole log to every consumer.
+    Classic,
+}
+
+/// Bounds on one task's queues. A task that reaches one takes no live step, which pushes back to the source.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Frames received and not yet processed, shared out as credit among the task's inputs.
+    pub input_bytes: usize,
+    /// Output that waits for credit, or for a consumer to come back.
+    pub unsent_bytes: usize,
+    /// Output that is not known to be consumed by a final step, or committed.
+    pub unconsumed_bytes: usize,
+    /// Consumed output that is kept in memory for a consumer's replay. More than this goes to the archive.
+    pub kept_bytes: usize,
+    /// Steps that the ledger or a standby has not confirmed.
+    pub unconfirmed_steps: u64,
+    /// Cuts that a standby has not confirmed.
+    pub unheld_bytes: usize,
+    /// The size at which messages are split. A larger frame travels alone.
+    pub message_bytes: usize,
+    /// The size at which a sink's transactions are split.
+    pub commit_bytes: usize,
+}
+
+/// The safeguards that the simulator takes away in turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Safeguard {
+    /// Rule 3: a tick is reported only once its steps are in the ledger.
+    LedgerGate,
+    /// Rule 2: a frame leaves only when its decisions will be on f other hosts.
+    CarryOrWait,
+    /// Rule 8: a takeover stands only if it reproduces all that its consumers received.
+    OrphanCheck,
+    /// Rules 1 and 7: messages from a replaced incarnation are refused.
+    Fence,
+    /// Rule 4: a sink checks that it is still the owner after it has fenced.
+    OwnerCheck,
+    /// Rule 5: a cut records the output that is not known to be consumed.
+    InFlightTail,
+    /// Rule 10: a new incarnation ends the log that it inherited with a seal.
+    Seal,
+}
+
+impl Config {
+    /// How long something may stay unacknowledged before the sender asks after it.
+    pub(crate) fn probe_after(&self) -> Duration {
+        self.silence / 2
+    }
+
+    /// How long an acknowledgement that nobody is waiting for may be put off, and how often timers are looked at.
+    pub(crate) fn sweep_interval(&self) -> Duration {
+        self.silence / 8
+    }
+
+    pub(crate) fn keeps(&self, safeguard: Safeguard) -> bool {
+        self.without != Some(safeguard)
+    }
+}
+
+impl Limits {
+    /// The credit of each channel into a task that has `inputs` of them.
+    pub(crate) fn credit_bytes(&self, inputs: usize) -> usize {
+        self.input_bytes / inputs.clamp(1, 128)
+    }
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            tolerate: 1,
+            workers: 1,
+            carry: Carry::Bounded { percent: 10 },
+            tick_interval: Duration::from_millis(10),
+            cut_interval: Duration::from_millis(200),
+            checkpoint_interval: Duration::from_secs(30),
+            silence: Duration::from_millis(500),
+            limits: Limits::default(),
+            without: None,
+        }
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        const MIB: usize = 1 << 20;
+        Limits {
+            input_bytes: 2 * MIB,
+            unsent_bytes: 4 * MIB,
+            unconsumed_bytes: 32 * MIB,
+            kept_bytes: 32 * MIB,
+            unconfirmed_steps: 10_000,
+            unheld_bytes: 64 * MIB,
+            message_bytes: 64 << 10,
+            commit_bytes: 8 * MIB,
+        }
+    }
+}

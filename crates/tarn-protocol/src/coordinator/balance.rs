@@ -1,0 +1,96 @@
+//! Spreads roles evenly again after a worker has come or gone, without ever leaving a task unprotected.
+//!
+//! A move first gives the task one standby more than it needs. Once all are promotable, one copy is let go: the old
+//! standby, or the primary, by a takeover that no failure caused.
+
+use super::load::Load;
+use super::roles::promote;
+use crate::{Assignment, Move, Placement, Tick, Topology, VertexId};
+
+/// Plans the moves that would even out primaries, or failing that standbys. Returns whether it planned any.
+pub(super) fn plan(next: &mut Assignment, topology: &Topology, tolerate: usize) -> bool {
+    let mut load = Load::of(next);
+    if next.tasks.iter().any(|placement| placement.moving.is_some()) || load.host_count() < tolerate + 2 {
+        return false;
+    }
+    plan_primaries(next, topology, &mut load) || plan_standbys(next, &mut load)
+}
+
+/// Tasks of one vertex cost about the same and those of different vertices do not, so it evens out each vertex first,
+/// and then the totals by moves that keep each vertex even.
+fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) -> bool {
+    let mut planned = false;
+    let mut counts = vec![vec![0usize; load.len()]; topology.vertices().len()];
+    for (task, placement) in next.placements() {
+        counts[topology.locate(task).0.0][load.index(placement.primary)] += 1;
+    }
+    for totals_too in [false, true] {
+        for (vertex, counts) in counts.iter_mut().enumerate() {
+            loop {
+                let rank = |index: &usize| (counts[*index], load.primaries[*index]);
+                let (Some(from), Some(to)) = ((0..load.len()).max_by_key(rank), (0..load.len()).min_by_key(rank))
+                else {
+                    return false;
+                };
+                let evens_totals = counts[from] > counts[to] && load.primaries[from] >= load.primaries[to] + 2;
+                if counts[from] < counts[to] + 2 && !(totals_too && evens_totals) {
+                    break;
+                }
+                let target = load.worker(to);
+                let can_move = |placement: &Placement| {
+                    placement.primary == load.worker(from)
+                        && placement.moving.is_none()
+                        && (placement.seat(target).is_some() || load.is_free_for(placement, to))
+                };
+                let movable = topology.tasks_of(VertexId(vertex)).filter(|task| can_move(&next.tasks[task.index()]));
+                // Other things being equal, the task that was displaced last goes back.
+                let Some(task) = movable.max_by_key(|task| next.tasks[task.index()].incarnation) else { break };
+                next.tasks[task.index()].moving = Some(Move::PrimaryTo(target));
+                (counts[from], counts[to]) = (counts[from] - 1, counts[to] + 1);
+                (load.primaries[from], load.primaries[to]) = (load.primaries[from] - 1, load.primaries[to] + 1);
+                planned = true;
+            }
+        }
+    }
+    planned
+}
+
+/// Each standby is a copy of state to make, so only a clear imbalance is worth mending.
+fn plan_standbys(next: &mut Assignment, load: &mut Load) -> bool {
+    const SLACK: usize = 3;
+    let mut planned = false;
+    for placement in &mut next.tasks {
+        let busiest = placement.standbys.iter().map(|seat| seat.worker).max_by_key(|w| load.standbys[load.index(*w)]);
+        let fewest = load.standbys.iter().copied().min().unwrap_or(0);
+        let Some(from) = busiest.filter(|from| load.standbys[load.index(*from)] >= fewest + SLACK) else { continue };
+        let Some(to) = load.best_for_standby(placement) else { continue };
+        let from_index = load.index(from);
+        if load.standbys[from_index] >= load.standbys[load.index(to)] + SLACK {
+            placement.moving = Some(Move::StandbyFrom(from));
+            placement.standbys.push(crate::Seat { worker: to, since: next.epoch, listed: None });
+            load.standbys[from_index] -= 1;
+            load.add_standby(placement.primary, to);
+            planned = true;
+        }
+    }
+    planned
+}
+
+/// Makes the moves that are ready, just as `cut` completes, when there is least to replay. Returns whether it made any.
+pub(super) fn finish(next: &mut Assignment, tolerate: usize, cut: Tick) -> bool {
+    let (mut moved, mut handed_over) = (false, false);
+    for placement in next.tasks.iter_mut().filter(|placement| placement.promotable(cut).count() > tolerate) {
+        match placement.moving.take() {
+            Some(Move::PrimaryTo(worker)) if placement.seat(worker).is_some_and(|seat| seat.is_promotable(cut)) => {
+                promote(placement, worker, next.epoch, cut);
+                handed_over = true;
+            }
+            Some(Move::StandbyFrom(worker)) => placement.standbys.retain(|seat| seat.worker != worker),
+            // A move was called off, and left a standby too many.
+            _ => placement.standbys.truncate(placement.standbys.len() - 1),
+        }
+        moved = true;
+    }
+    next.handovers += u64::from(handed_over);
+    moved
+}

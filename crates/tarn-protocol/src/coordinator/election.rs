@@ -1,0 +1,28 @@
+//! When a spare coordinator bids for the lead. The control store decides who wins.
+//!
+//! Workers are the witnesses. A spare that merely cannot hear the leader has learned nothing, and one that hears few
+//! workers would make a worse leader than the one that it deposed.
+
+use super::Coordinator;
+use crate::Time;
+
+/// In silences: how often a leader that hears any worker writes the record, even with nothing to say; and for how long
+/// it must have failed to before one worker's word is enough.
+pub(super) const RENEW_SILENCES: u32 = 2;
+const LAPSE_SILENCES: u32 = 6;
+
+impl Coordinator {
+    pub(super) fn should_bid(&self, now: Time) -> bool {
+        let assignment = &self.record.assignment;
+        // Workers need a moment to hear of a new leader.
+        if self.record.version > 0 && now < self.leader_seen_at + self.config.silence {
+            return false;
+        }
+        let orphans = || self.contacts.heard(now).filter(|(_, report)| report.orphaned);
+        let orphaned_members = orphans().filter(|(contact, _)| assignment.member(contact.member.id).is_some()).count();
+        let may_be_content = |id| self.contacts.get(id).is_none_or(|contact| !contact.reset);
+        let content = assignment.members.iter().filter(|member| may_be_content(member.id)).count() - orphaned_members;
+        let lapsed = now >= self.record_seen_at + self.config.silence * LAPSE_SILENCES;
+        orphans().count() > if lapsed { 0 } else { content }
+    }
+}

@@ -1,0 +1,128 @@
+//! Deciding that something has failed, and how long to hope before paying for a rollback.
+
+use super::{Change, Coordinator, roles};
+use crate::{Time, WorkerId};
+use std::collections::BTreeMap;
+
+/// In silences. A rollback costs far more than a takeover, so it waits longer for a silent worker to come back, and
+/// then a little for restarted ones, which would otherwise get no share of the job.
+const SILENT_BEFORE_ROLLBACK: u32 = 4;
+const WAIT_FOR_WORKERS: u32 = 2;
+const WAIT_FOR_WORKERS_AT_START: u32 = 20;
+/// How long a broken link may hold the job up before it is worth a rollback.
+const BROKEN_LINK_BEFORE_ROLLBACK: u32 = 120;
+
+/// Since when each trouble has lasted.
+#[derive(Default)]
+pub(super) struct Troubles {
+    needs_rollback: Option<Time>,
+    broken_link: Option<Time>,
+}
+
+/// What is wrong with the job.
+pub(super) enum Verdict {
+    Healthy,
+    /// Something is, but it is too soon to act.
+    Waiting,
+    Act(Change),
+}
+
+impl Coordinator {
+    pub(super) fn judge_failures(&mut self, now: Time) -> Verdict {
+        let assignment = self.record.assignment.clone();
+        let failed = self.contacts.failed(now, &assignment, 1);
+        let rollback_cause = if self.record.progress.halt.is_some() {
+            // A job that has stopped is tried again only once someone has restarted all its workers.
+            (failed.len() == assignment.members.len()).then(|| "the job was restarted".to_owned())
+        } else if assignment.tasks.is_empty() {
+            Some("the job is starting".to_owned())
+        } else if self.reports().any(|(_, report)| report.lost_decisions) {
+            Some("decisions were lost with more workers than are tolerated".to_owned())
+        } else if !failed.is_empty() && !roles::survives(&self.record, &failed) {
+            Some(format!("{}, which left a task with no standby", self.describe(&failed)))
+        } else {
+            None
+        };
+        let Some(cause) = rollback_cause else {
+            self.troubles.needs_rollback = None;
+            return match () {
+                () if self.record.progress.halt.is_some() => Verdict::Waiting,
+                () if !failed.is_empty() => Verdict::Act(self.take_over(&failed, self.describe(&failed))),
+                () => self.judge_links(now),
+            };
+        };
+        let since = *self.troubles.needs_rollback.get_or_insert(now);
+        let available = self.contacts.available(now).count();
+        if available == 0 {
+            self.troubles.needs_rollback = None;
+            return Verdict::Waiting;
+        }
+        let wait = if assignment.tasks.is_empty() { WAIT_FOR_WORKERS_AT_START } else { WAIT_FOR_WORKERS };
+        let has_workers = available >= self.config.workers || now >= since + self.config.silence * wait;
+        let may_return = self.contacts.failed(now, &assignment, SILENT_BEFORE_ROLLBACK).len() < failed.len();
+        if has_workers && !may_return { Verdict::Act(self.roll_back(now, cause)) } else { Verdict::Waiting }
+    }
+
+    /// Evicts one end of the links that workers say are broken: the end that is on most of them.
+    fn judge_links(&mut self, now: Time) -> Verdict {
+        let mut blame: BTreeMap<WorkerId, (usize, usize)> = BTreeMap::new();
+        for (witness, report) in self.reports() {
+            for &accused in report.unreachable.iter().filter(|id| self.record.assignment.member(**id).is_some()) {
+                blame.entry(witness).or_default().0 += 1;
+                let (links, accusers) = blame.entry(accused).or_default();
+                (*links, *accusers) = (*links + 1, *accusers + 1);
+            }
+        }
+        let Some(most) = blame.values().map(|(links, _)| *links).max() else {
+            self.troubles.broken_link = None;
+            return Verdict::Healthy;
+        };
+        // The first complaint may come from the culprit, so the others get a moment to speak.
+        let since = *self.troubles.broken_link.get_or_insert(now);
+        if now < since + self.config.sweep_interval() * 2 {
+            return Verdict::Waiting;
+        }
+        let evictions = |worker: WorkerId| self.contacts.get(worker).map_or(0, |contact| contact.evictions);
+        let suspects = blame.iter().filter(|(_, (links, _))| *links == most);
+        let suspects =
+            suspects.map(|(&id, (_, accusers))| (roles::survives(&self.record, &[id]), evictions(id), accusers, id));
+        let (survivable, _, _, culprit) = suspects.max().expect("someone has the most");
+        if !survivable && now < since + self.config.silence * BROKEN_LINK_BEFORE_ROLLBACK {
+            return Verdict::Waiting;
+        }
+        self.contacts.bar(now, culprit);
+        self.troubles.broken_link = None;
+        let cause = format!("{} stopped answering other workers", self.name(culprit));
+        match survivable {
+            true => Verdict::Act(self.take_over(&[culprit], cause)),
+            false if self.contacts.available(now).next().is_some() => Verdict::Act(self.roll_back(now, cause)),
+            false => Verdict::Waiting,
+        }
+    }
+
+    fn take_over(&self, failed: &[WorkerId], cause: String) -> Change {
+        let mut next = self.next_assignment();
+        roles::take_over(&mut next, failed, self.record.progress.cut);
+        Change { assignment: Some(next.into()), progress: self.record.progress.clone(), cause: Some(cause) }
+    }
+
+    fn roll_back(&mut self, now: Time, cause: String) -> Change {
+        let (mut next, mut progress) = (self.next_assignment(), self.record.progress.clone());
+        roles::roll_back(&mut next, &mut progress, &self.topology, self.contacts.available(now).cloned().collect());
+        self.troubles = Troubles::default();
+        Change { assignment: Some(next.into()), progress, cause: Some(cause) }
+    }
+
+    fn describe(&self, failed: &[WorkerId]) -> String {
+        const NAMES_MAX: usize = 4;
+        let fate = |id: WorkerId| if self.contacts.get(id).is_some_and(|c| c.reset) { "died" } else { "went silent" };
+        let mut parts: Vec<String> =
+            failed.iter().take(NAMES_MAX).map(|id| format!("{} {}", self.name(*id), fate(*id))).collect();
+        parts.extend((failed.len() > NAMES_MAX).then(|| format!("{} more failed", failed.len() - NAMES_MAX)));
+        parts.join(", ")
+    }
+
+    fn name(&self, worker: WorkerId) -> &str {
+        self.record.assignment.member(worker).map_or("a worker", |member| &member.name)
+    }
+}

@@ -1,0 +1,76 @@
+//! How roles are spread over the members, for choosing where the next one goes.
+
+use crate::{Assignment, Placement, WorkerId};
+use std::collections::BTreeMap;
+
+/// Counts of roles, by each member's place in the assignment.
+pub(super) struct Load {
+    workers: Vec<WorkerId>,
+    /// Members on one host have the same number here.
+    hosts: Vec<usize>,
+    pub primaries: Vec<usize>,
+    pub standbys: Vec<usize>,
+    /// How many standbys the second member holds for the first.
+    pairs: BTreeMap<(usize, usize), usize>,
+}
+
+impl Load {
+    pub fn of(assignment: &Assignment) -> Load {
+        let members = &assignment.members;
+        let mut numbers = BTreeMap::new();
+        let mut load = Load {
+            workers: members.iter().map(|member| member.id).collect(),
+            hosts: members.iter().enumerate().map(|(i, member)| *numbers.entry(&member.host).or_insert(i)).collect(),
+            primaries: vec![0; members.len()],
+            standbys: vec![0; members.len()],
+            pairs: BTreeMap::new(),
+        };
+        for placement in &assignment.tasks {
+            // A primary that has just failed is no longer a member.
+            if let Ok(primary) = load.workers.binary_search(&placement.primary) {
+                load.primaries[primary] += 1;
+                placement.standbys.iter().for_each(|seat| load.add_standby(placement.primary, seat.worker));
+            }
+        }
+        load
+    }
+
+    pub fn len(&self) -> usize {
+        self.workers.len()
+    }
+
+    pub fn worker(&self, index: usize) -> WorkerId {
+        self.workers[index]
+    }
+
+    pub fn index(&self, worker: WorkerId) -> usize {
+        self.workers.binary_search(&worker).expect("only members hold roles")
+    }
+
+    pub fn host_count(&self) -> usize {
+        self.hosts.iter().enumerate().filter(|(index, host)| index == *host).count()
+    }
+
+    pub fn add_standby(&mut self, primary: WorkerId, standby: WorkerId) {
+        let pair = (self.index(primary), self.index(standby));
+        self.standbys[pair.1] += 1;
+        *self.pairs.entry(pair).or_default() += 1;
+    }
+
+    /// Whether the member at `index` is on a host that has no copy of the task.
+    pub fn is_free_for(&self, placement: &Placement, index: usize) -> bool {
+        placement.workers().all(|worker| self.hosts[self.index(worker)] != self.hosts[index])
+    }
+
+    /// The best place for one more standby. One worker's standbys are scattered, so that when it fails the replay, the
+    /// extra load and the rebuilding are shared by many.
+    pub fn best_for_standby(&self, placement: &Placement) -> Option<WorkerId> {
+        let primary = self.index(placement.primary);
+        let taken: Vec<usize> = placement.workers().map(|worker| self.hosts[self.index(worker)]).collect();
+        let mut shared = vec![0; self.len()];
+        self.pairs.range((primary, 0)..(primary + 1, 0)).for_each(|((_, standby), count)| shared[*standby] = *count);
+        let free =
+            (1..self.len()).map(|step| (primary + step) % self.len()).filter(|i| !taken.contains(&self.hosts[*i]));
+        free.min_by_key(|index| (self.standbys[*index] + 2 * shared[*index], shared[*index])).map(|i| self.workers[i])
+    }
+}

@@ -1,0 +1,337 @@
+//! A coordinator. The leader issues ticks, computes the frontier, and changes the assignment by compare-and-swap.
+//!
+//! It holds nothing that is not in the control store or in the workers' next reports, so a spare can take over at any
+//! moment. A deposed leader keeps acting until it reads that it is not one, and does no harm: its swaps fail, and
+//! workers ignore its epoch.
+//!
+//! Its driver hands over what arrives, and calls [`Coordinator::poll`] at [`Coordinator::next_poll_at`] and after
+//! anything but a report. Then it performs each [`Action`].
+
+mod balance;
+mod contacts;
+mod election;
+mod failures;
+mod load;
+mod pulse;
+mod roles;
+mod standbys;
+
+use crate::message::{Beat, Order, Report};
+use crate::{Assignment, Config, CoordinatorId, Epoch, Member, Progress, Record, Role, Tick, Time, Topology, WorkerId};
+use contacts::Contacts;
+use failures::{Troubles, Verdict};
+use pulse::Pulse;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// Something for a coordinator's driver to do.
+#[derive(Debug)]
+pub enum Action {
+    /// Send this to every worker that is connected.
+    Broadcast(Order),
+    /// Send this to one.
+    Send(WorkerId, Order),
+    /// Read the control store, and answer with [`Coordinator::on_store`].
+    Read,
+    /// Store `record` if the control store is at the version before it. Answer with [`Coordinator::on_store`], giving
+    /// this record if that succeeded, and otherwise what a fresh read finds.
+    Swap {
+        /// The next version.
+        record: Record,
+        /// Whether its assignment differs from the last.
+        new_epoch: bool,
+        /// The failure that it answers, in words for people.
+        cause: Option<String>,
+    },
+    /// Rule 9: fence all these sinks, trying until it works, and answer with [`Coordinator::on_sinks_fenced`].
+    FenceSinks {
+        /// The rollback's epoch, which is every sink's new incarnation.
+        rollback: Epoch,
+        /// The sinks.
+        sinks: Vec<Role>,
+        /// Whether the job has never been able to write anything.
+        is_new: bool,
+    },
+    /// Note where the ledger ends, and if that works answer with [`Coordinator::on_ledger_marked`].
+    MarkLedger,
+    /// Rule 6: a checkpoint is complete, so older ones can go, and the ledger up to `mark`. Failing to is harmless.
+    Tidy {
+        /// The checkpoint.
+        checkpoint: Tick,
+        /// A mark that was given to [`Coordinator::on_ledger_marked`].
+        mark: Option<Vec<u64>>,
+    },
+}
+
+/// One coordinator's share of the protocol.
+pub struct Coordinator {
+    me: CoordinatorId,
+    job: String,
+    config: Config,
+    topology: Topology,
+    record: Record,
+    contacts: Contacts,
+    pulse: Pulse,
+    troubles: Troubles,
+    /// The highest frontier that any sink committed, for the rollback that has been asked about.
+    fencing: Option<(Epoch, Option<Tick>)>,
+    /// Whether the control store has yet to answer, and whether it ever has.
+    store_is_busy: bool,
+    has_read: bool,
+    store_asked_at: Option<Time>,
+    /// When the record, its epoch and its leader were last seen to change.
+    record_seen_at: Time,
+    epoch_seen_at: Time,
+    leader_seen_at: Time,
+    planned_at: Time,
+    polled_at: Time,
+    actions: VecDeque<Action>,
+}
+
+/// A record to propose.
+struct Change {
+    assignment: Option<Arc<Assignment>>,
+    progress: Progress,
+    cause: Option<String>,
+}
+
+impl Coordinator {
+    /// A spare that has read nothing. `job` describes the job, and is stored if this is the first to lead it.
+    pub fn new(me: CoordinatorId, job: String, config: Config, topology: Topology) -> Coordinator {
+        Coordinator {
+            me,
+            job,
+            contacts: Contacts::new(config.silence),
+            config,
+            topology,
+            record: Record::default(),
+            pulse: Pulse::default(),
+            troubles: Troubles::default(),
+            fencing: None,
+            store_is_busy: false,
+            has_read: false,
+            store_asked_at: None,
+            record_seen_at: Time::ZERO,
+            epoch_seen_at: Time::ZERO,
+            leader_seen_at: Time::ZERO,
+            planned_at: Time::ZERO,
+            polled_at: Time::ZERO,
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// The latest record that it has read.
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    /// Whether that record names it as the leader.
+    pub fn is_leader(&self) -> bool {
+        self.record.version > 0 && self.record.assignment.leader == self.me
+    }
+
+    /// Whether it leads, and every task has been live since it was appointed.
+    pub fn all_are_live(&self) -> bool {
+        self.is_leader() && self.pulse.all_are_live(&self.record.assignment)
+    }
+
+    /// Takes a worker's report.
+    pub fn on_report(&mut self, now: Time, from: &Member, report: Report) {
+        let (epoch, reported, is_leader) = (self.record.assignment.epoch, report.epoch, self.is_leader());
+        let contact = self.contacts.on_report(now, from, report);
+        if is_leader && reported < epoch && contact.told_at.is_none_or(|at| now >= at + self.config.probe_after()) {
+            contact.told_at = Some(now);
+            self.actions.push_back(Action::Send(from.id, Order::Assign(self.record.clone())));
+        }
+    }
+
+    /// Notes that a worker's connection was reset.
+    pub fn on_reset(&mut self, worker: WorkerId) {
+        self.contacts.on_reset(worker);
+    }
+
+    /// Takes the answer to a read or a swap: what the control store holds, or `None` if it could not be reached.
+    pub fn on_store(&mut self, now: Time, record: Option<Record>) {
+        self.store_is_busy = false;
+        let Some(record) = record else { return };
+        self.has_read = true;
+        if record.version > self.record.version {
+            self.adopt(now, record);
+        }
+    }
+
+    /// Takes the highest frontier that any sink had committed when it was fenced.
+    pub fn on_sinks_fenced(&mut self, rollback: Epoch, highest: Tick) {
+        if let Some((_, result)) = self.fencing.as_mut().filter(|(asked, _)| *asked == rollback) {
+            *result = Some(highest);
+        }
+    }
+
+    /// Takes a mark of where the ledger ends.
+    pub fn on_ledger_marked(&mut self, mark: Vec<u64>) {
+        self.pulse.on_marked(mark);
+    }
+
+    /// Asks for the job to be stopped, because the sinks of this rollback can never be fenced.
+    pub fn halt(&mut self, now: Time, rollback: Epoch, reason: String) {
+        let Record { assignment, progress, .. } = &self.record;
+        if self.is_leader() && !self.store_is_busy && assignment.rollback == rollback && progress.halt.is_none() {
+            let progress = Progress { halt: Some(reason), ..progress.clone() };
+            self.propose(now, Change { assignment: None, progress, cause: None });
+        }
+    }
+
+    /// When [`poll`](Coordinator::poll) is next due.
+    pub fn next_poll_at(&self) -> Time {
+        if self.is_leader() { self.pulse.next_beat_at() } else { self.polled_at + self.config.tick_interval * 2 }
+    }
+
+    /// Acts on the time, and on what has arrived.
+    pub fn poll(&mut self, now: Time) {
+        // One that was itself stalled accuses nobody.
+        if now >= std::mem::replace(&mut self.polled_at, now) + self.config.silence / 2 {
+            self.contacts.forgive_all(now);
+            self.leader_seen_at = now;
+        }
+        if self.is_leader() {
+            self.lead(now);
+        } else if self.has_read && !self.store_is_busy && self.should_bid(now) {
+            let progress = self.record.progress.clone();
+            self.propose(now, Change { assignment: Some(self.next_assignment().into()), progress, cause: None });
+        }
+        if !self.store_is_busy && self.store_asked_at.is_none_or(|at| now >= at + self.config.silence / 2) {
+            (self.store_is_busy, self.store_asked_at) = (true, Some(now));
+            self.actions.push_back(Action::Read);
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    fn lead(&mut self, now: Time) {
+        self.pulse.count_reports(&self.contacts);
+        if !self.store_is_busy
+            && let Some(change) = self.decide(now)
+        {
+            self.propose(now, change);
+        }
+        let Record { version, progress, .. } = &self.record;
+        if self.pulse.beat(now, &self.config, progress, !self.store_is_busy) {
+            let Pulse { tick, frontier, .. } = self.pulse;
+            let beat = Beat { tick, frontier, version: *version, progress: progress.clone() };
+            self.actions.push_back(Action::Broadcast(Order::Beat(beat)));
+        }
+        if self.pulse.mark_is_due(now, &self.config) {
+            self.actions.push_back(Action::MarkLedger);
+        }
+    }
+
+    /// What to store next, the most urgent first.
+    fn decide(&mut self, now: Time) -> Option<Change> {
+        let is_healthy = match self.judge_failures(now) {
+            Verdict::Act(change) => return Some(change),
+            verdict => matches!(verdict, Verdict::Healthy),
+        };
+        let mut progress = self.record.progress.clone();
+        progress.halt = progress.halt.or_else(|| self.reports().find_map(|(_, report)| report.halt.clone()));
+        if progress.target.is_none() && progress.halt.is_none() && !self.record.assignment.tasks.is_empty() {
+            progress.target = self.fence_sinks();
+            progress.started |= progress.target.is_some();
+        }
+        self.pulse.note_completions(&self.contacts, &mut progress);
+        let cut_completes = progress.cut != self.record.progress.cut;
+        let is_idle = self.pulse.is_settled() && progress.cut.epoch == self.record.assignment.epoch;
+        let may_plan = cut_completes || is_idle && now >= self.planned_at + self.config.sweep_interval();
+        let assignment = if is_healthy && may_plan { self.improve(now, cut_completes, progress.cut) } else { None };
+        let renew = now >= self.record_seen_at + self.config.silence * election::RENEW_SILENCES
+            && self.contacts.heard(now).next().is_some();
+        let changed = assignment.is_some() || progress != self.record.progress || renew;
+        changed.then_some(Change { assignment: assignment.map(Arc::new), progress, cause: None })
+    }
+
+    /// Rule 9: the target is the highest frontier that any sink committed, read once none of them can commit again.
+    fn fence_sinks(&mut self) -> Option<Tick> {
+        let rollback = self.record.assignment.rollback;
+        if self.fencing.is_none_or(|(asked, _)| asked != rollback) {
+            self.fencing = Some((rollback, None));
+            let sinks = self.topology.tasks().filter(|task| self.topology.is_sink(*task));
+            let sinks = sinks.map(|task| Role { task, since: rollback }).collect();
+            self.actions.push_back(Action::FenceSinks { rollback, sinks, is_new: !self.record.progress.started });
+        }
+        self.fencing?.1
+    }
+
+    /// The changes that can wait, gathered into one epoch: new members, new standbys, and moves.
+    fn improve(&mut self, now: Time, cut_completes: bool, cut: Tick) -> Option<Assignment> {
+        self.planned_at = now;
+        let Config { tolerate, workers, silence, .. } = self.config;
+        let (mut next, epoch, quiet) = (self.next_assignment(), self.record.assignment.epoch, now - self.epoch_seen_at);
+        let newcomers = self.contacts.available(now).filter(|member| next.member(member.id).is_none());
+        let newcomers: Vec<Member> = newcomers.cloned().collect();
+        let mut changed = !newcomers.is_empty();
+        next.members.extend(newcomers);
+        next.members.sort_by_key(|member| member.id);
+        changed |= cut_completes && balance::finish(&mut next, tolerate, cut);
+        changed |= standbys::list(&mut next, &self.contacts, epoch, quiet >= silence);
+        let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
+        if !changed && is_protected && self.record.is_protected(tolerate) && quiet >= silence * 2 {
+            changed = balance::plan(&mut next, &self.topology, tolerate);
+        }
+        // A worker that is being restarted is the best home for the standbys that are missing, so it gets a moment.
+        if changed || next.members.len() >= workers || quiet >= silence {
+            changed |= standbys::fill(&mut next, tolerate);
+        }
+        changed.then_some(next)
+    }
+
+    /// The members' reports that speak of this epoch.
+    fn reports(&self) -> impl Iterator<Item = (WorkerId, &Report)> {
+        let assignment = &self.record.assignment;
+        assignment
+            .members
+            .iter()
+            .filter_map(|member| Some((member.id, self.contacts.report(member.id, assignment.epoch)?)))
+    }
+
+    /// The present assignment as the start of the next.
+    fn next_assignment(&self) -> Assignment {
+        let mut next = Assignment::clone(&self.record.assignment);
+        if self.record.version == 0 {
+            (next.instance, next.job) = (self.me.0, self.job.clone());
+        }
+        Assignment { epoch: next.epoch.next(), leader: self.me, ..next }
+    }
+
+    fn propose(&mut self, now: Time, Change { assignment, progress, cause }: Change) {
+        let new_epoch = assignment.is_some();
+        let assignment = assignment.unwrap_or_else(|| self.record.assignment.clone());
+        let record = Record { version: self.record.version + 1, assignment, progress };
+        (self.store_is_busy, self.store_asked_at) = (true, Some(now));
+        self.actions.push_back(Action::Swap { record, new_epoch, cause });
+    }
+
+    /// Nothing is announced until it has been stored (rule 6), so this is the only place where the record changes.
+    fn adopt(&mut self, now: Time, record: Record) {
+        let old = std::mem::replace(&mut self.record, record);
+        let Record { assignment, progress, .. } = &self.record;
+        self.pulse.follow(now, &old, &self.record);
+        self.record_seen_at = now;
+        if assignment.leader != old.assignment.leader {
+            (self.leader_seen_at, self.troubles, self.fencing) = (now, Troubles::default(), None);
+        }
+        if assignment.epoch != old.assignment.epoch {
+            self.epoch_seen_at = now;
+            self.contacts.follow_assignment(now, assignment);
+            if self.is_leader() {
+                self.contacts.mark_all_told(now);
+                self.actions.push_back(Action::Broadcast(Order::Assign(self.record.clone())));
+            }
+        }
+        if self.is_leader() && progress.checkpoint > old.progress.checkpoint {
+            let mark = self.pulse.take_mark_before(progress.checkpoint);
+            self.actions.push_back(Action::Tidy { checkpoint: progress.checkpoint, mark });
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The leader's steady work: ticks, the frontier, cuts and checkpoints (rules 3 and 6).
+//!
+//! One cut is open at a time, and the next is not begun until it is stored as complete. So no task ever skips one, and
+//! when anything is slow, cuts grow rarer instead of piling up.
+
+use super::contacts::Contacts;
+use crate::message::Report;
+use crate::{Assignment, Config, Progress, Record, Tick, Time, WorkerId};
+use std::collections::{BTreeSet, VecDeque};
+
+/// How many times in a checkpoint interval the ledger's end is noted. A rollback reads this fraction more than it must.
+const LEDGER_MARKS: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct Pulse {
+    /// The last tick issued, and the frontier.
+    pub tick: Tick,
+    pub frontier: Tick,
+    next_beat_at: Time,
+    /// The workers that have primaries, whose reports are the ones that count.
+    runners: BTreeSet<WorkerId>,
+    open_cut: Option<Tick>,
+    cut_opened_at: Time,
+    /// A checkpoint whose cut is complete and whose parts are being uploaded.
+    uploading: Option<Tick>,
+    /// When the last checkpoint to complete began, and when the last one to begin did.
+    checkpoint_began_at: Time,
+    checkpoint_opened_at: Time,
+    /// Ends of the ledger, each with a tick that is above everything before that end.
+    marks: VecDeque<(Tick, Vec<u64>)>,
+    marked_at: Time,
+}
+
+impl Pulse {
+    pub fn follow(&mut self, now: Time, old: &Record, new: &Record) {
+        let (assignment, progress) = (&new.assignment, &new.progress);
+        if self.open_cut.is_some_and(|cut| cut == progress.cut) {
+            self.uploading = self.open_cut.take().filter(|cut| cut.is_checkpoint()).or(self.uploading);
+        }
+        if progress.checkpoint != old.progress.checkpoint || old.version == 0 {
+            let is_own = self.uploading.take() == Some(progress.checkpoint);
+            self.checkpoint_began_at = if is_own { self.checkpoint_opened_at } else { now };
+        }
+        if assignment.epoch == old.assignment.epoch {
+            return;
+        }
+        (self.tick, self.open_cut, self.next_beat_at) = (Tick::start_of(assignment.epoch), None, now);
+        self.runners = assignment.tasks.iter().map(|placement| placement.primary).collect();
+        // A new primary has no snapshot of an earlier cut.
+        self.uploading = self.uploading.filter(|cut| assignment.tasks.iter().all(|task| task.incarnation <= cut.epoch));
+        if assignment.rollback != old.assignment.rollback || assignment.leader != old.assignment.leader {
+            (self.frontier, self.uploading) = (Tick::ZERO, None);
+            self.marks.clear();
+        }
+    }
+
+    /// Whether every task has reported a tick of this epoch, and no cut is open: a good moment for a new epoch.
+    pub fn is_settled(&self) -> bool {
+        self.is_flowing() && self.open_cut.is_none()
+    }
+
+    fn is_flowing(&self) -> bool {
+        self.frontier.epoch == self.tick.epoch
+    }
+
+    pub fn next_beat_at(&self) -> Time {
+        self.next_beat_at
+    }
+
+    /// Rule 3: only ticks of this epoch count.
+    pub fn count_reports(&mut self, contacts: &Contacts) {
+        let own = |report: &Report| report.tick.filter(|tick| tick.epoch == self.tick.epoch);
+        self.frontier = self.frontier.max(self.lowest(contacts, own).unwrap_or_default());
+    }
+
+    /// Issues the next tick if it is time, and with it opens a cut if one is due and `may_open`.
+    pub fn beat(&mut self, now: Time, config: &Config, progress: &Progress, may_open: bool) -> bool {
+        if now < self.next_beat_at {
+            return false;
+        }
+        self.next_beat_at = (self.next_beat_at + config.tick_interval).max(now + config.tick_interval / 2);
+        self.tick.beat += 1;
+        let checkpoint_due = self.uploading.is_none() && now >= self.checkpoint_began_at + config.checkpoint_interval;
+        // Each epoch gets a cut at once: new standbys start from one, and become promotable by another.
+        let cut_due = now >= self.cut_opened_at + config.cut_interval || progress.cut.epoch < self.tick.epoch;
+        if may_open && self.is_settled() && (cut_due || checkpoint_due) {
+            self.tick = self.tick.next_span(checkpoint_due);
+            (self.open_cut, self.cut_opened_at) = (self.tick.cut(), now);
+            if checkpoint_due {
+                self.checkpoint_opened_at = now;
+            }
+        }
+        true
+    }
+
+    /// Rule 6: notes in `progress` the cut and the checkpoint that have become complete.
+    pub fn note_completions(&self, contacts: &Contacts, progress: &mut Progress) {
+        let all_reach = |cut: Tick, field: fn(&Report) -> Tick| self.lowest(contacts, |r| Some(field(r))) >= Some(cut);
+        if let Some(cut) = self.open_cut.filter(|cut| *cut <= self.frontier && all_reach(*cut, |r| r.cut_held)) {
+            progress.cut = cut;
+        }
+        if let Some(checkpoint) = self.uploading.filter(|cut| all_reach(*cut, |r| r.uploaded)) {
+            (progress.checkpoint, progress.checkpoints) = (checkpoint, progress.checkpoints + 1);
+        }
+    }
+
+    /// Whether every task has been live since it was appointed.
+    pub fn all_are_live(&self, assignment: &Assignment) -> bool {
+        let tasks = &assignment.tasks;
+        !tasks.is_empty() && tasks.iter().all(|task| task.incarnation <= self.frontier.epoch)
+    }
+
+    pub fn mark_is_due(&mut self, now: Time, config: &Config) -> bool {
+        let due = self.is_flowing() && now >= self.marked_at + config.checkpoint_interval / LEDGER_MARKS;
+        if due {
+            self.marked_at = now;
+        }
+        due
+    }
+
+    pub fn on_marked(&mut self, mark: Vec<u64>) {
+        // While checkpoints fail, the early marks are enough.
+        if self.marks.len() < 4 * LEDGER_MARKS as usize {
+            self.marks.push_back((self.tick, mark));
+        }
+    }
+
+    /// Rule 6: the latest mark before which the ledger holds nothing that follows a complete checkpoint.
+    pub fn take_mark_before(&mut self, checkpoint: Tick) -> Option<Vec<u64>> {
+        let count = self.marks.partition_point(|(tick, _)| *tick < checkpoint);
+        self.marks.drain(..count).next_back().map(|(_, mark)| mark)
+    }
+
+    /// The lowest of something over the reports that count, or `None` if any is missing.
+    fn lowest(&self, contacts: &Contacts, field: impl Fn(&Report) -> Option<Tick>) -> Option<Tick> {
+        self.runners.iter().map(|worker| field(contacts.report(*worker, self.tick.epoch)?)).min().flatten()
+    }
+}

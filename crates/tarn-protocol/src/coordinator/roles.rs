@@ -1,0 +1,50 @@
+//! The two answers to a failure: a takeover (rule 7), or else a rollback (rule 9).
+
+use super::load::Load;
+use crate::{Assignment, Epoch, Member, Placement, Progress, Record, Tick, Topology, WorkerId};
+
+/// Whether every task would still have a primary or a promotable standby.
+pub(super) fn survives(record: &Record, failed: &[WorkerId]) -> bool {
+    let stays = |worker: &WorkerId| !failed.contains(worker);
+    let has_copy =
+        |task: &Placement| stays(&task.primary) || task.promotable(record.progress.cut).any(|seat| stays(&seat.worker));
+    record.assignment.tasks.iter().all(has_copy)
+}
+
+/// Drops the `failed` workers, which the job [`survives`], and promotes standbys in place of their primaries.
+pub(super) fn take_over(next: &mut Assignment, failed: &[WorkerId], cut: Tick) {
+    next.members.retain(|member| !failed.contains(&member.id));
+    for placement in &mut next.tasks {
+        placement.standbys.retain(|seat| !failed.contains(&seat.worker));
+        // Plans were made for other members.
+        placement.moving = None;
+    }
+    let (mut load, mut promoted) = (Load::of(next), false);
+    for placement in next.tasks.iter_mut().filter(|placement| failed.contains(&placement.primary)) {
+        let candidates = placement.promotable(cut).map(|seat| load.index(seat.worker));
+        let chosen = candidates.min_by_key(|index| load.primaries[*index]).expect("the job survives this failure");
+        load.primaries[chosen] += 1;
+        promote(placement, load.worker(chosen), next.epoch, cut);
+        promoted = true;
+    }
+    next.takeovers += u64::from(promoted);
+}
+
+/// Only the standbys that are known to hold the cut stay. The others were copying from a primary that is now gone.
+pub(super) fn promote(placement: &mut Placement, worker: WorkerId, epoch: Epoch, cut: Tick) {
+    placement.standbys.retain(|seat| seat.worker != worker && seat.is_promotable(cut));
+    (placement.primary, placement.incarnation, placement.moving) = (worker, epoch, None);
+}
+
+/// Gives every task a new incarnation among `members`, and voids every standby and cut.
+pub(super) fn roll_back(next: &mut Assignment, progress: &mut Progress, topology: &Topology, members: Vec<Member>) {
+    let mut by_name: Vec<&Member> = members.iter().collect();
+    by_name.sort_by_key(|member| (member.name.len(), &member.name));
+    // Tasks are numbered vertex by vertex, so dealing them out in turn spreads each vertex evenly.
+    let deal =
+        |(_, member): (_, &&Member)| Placement { primary: member.id, incarnation: next.epoch, ..Default::default() };
+    next.tasks = topology.tasks().zip(by_name.iter().cycle()).map(deal).collect();
+    (next.members, next.rollback) = (members, next.epoch);
+    next.rollbacks += u64::from(progress.started);
+    (progress.cut, progress.target, progress.halt) = (progress.checkpoint, None, None);
+}

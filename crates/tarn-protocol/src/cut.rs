@@ -1,0 +1,69 @@
+//! What a cut holds beside keyed state, and the pieces in which cuts travel to standbys.
+
+use crate::{Epoch, Tick};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// One task as of a cut's tick, less its keyed state.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Cut {
+    pub tick: Tick,
+    /// How many steps came before it, and who chose the last of them.
+    pub offset: u64,
+    pub by: Epoch,
+    /// How many frames those steps took from each input.
+    pub taken: Vec<u64>,
+    /// One for each channel, and then one for the sink if there is one.
+    pub tails: Vec<Tail>,
+    /// What the driver needs in order to go on: source offsets, unanswered lookups and the like.
+    pub memo: Bytes,
+}
+
+/// The frames from `first` up to `end` of one channel: those not known to be consumed, or committed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tail {
+    pub first: u64,
+    pub end: u64,
+    /// The last of them. On the way to a standby it leaves out those that the previous cut had, so that a backlog
+    /// is not copied over and over just when the task is busiest.
+    pub frames: VecDeque<Bytes>,
+}
+
+impl Cut {
+    /// Fills in the frames that were left out because `previous` had them.
+    pub fn complete_from(&mut self, previous: Cut) {
+        for (tail, mut older) in self.tails.iter_mut().zip(previous.tails) {
+            let missing = (tail.end - tail.first) as usize - tail.frames.len();
+            assert!(missing == 0 || older.end == tail.first + missing as u64, "cut {} skips frames", self.tick);
+            for _ in 0..missing {
+                tail.frames.push_front(older.frames.pop_back().expect("the previous cut's tail is whole"));
+            }
+        }
+    }
+}
+
+/// An item in the flow of cuts from a primary to its standbys.
+///
+/// The flow never restarts, so an abandoned cut's changes simply come before the next one's (rule 6).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Piece {
+    /// Changes to keyed state, in the driver's own format.
+    Changes(Bytes),
+    /// A slice of the encoded cut that the preceding changes lead up to.
+    Cut {
+        /// The slice.
+        bytes: Bytes,
+        /// Whether it ends the cut.
+        last: bool,
+    },
+}
+
+impl Piece {
+    /// The size of its contents.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Piece::Changes(bytes) | Piece::Cut { bytes, .. } => bytes.len(),
+        }
+    }
+}

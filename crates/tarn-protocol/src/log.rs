@@ -1,0 +1,167 @@
+//! Decision logs: a primary's whole one, and the fragments of it that standbys, consumers and the ledger hold.
+
+use crate::flow::take_bytes;
+use crate::{Epoch, Tick};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+/// The decisions of one batch of a task's work.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    /// The incarnation that chose it.
+    pub by: Epoch,
+    /// When, in logical time.
+    pub tick: Tick,
+    /// For each frame that it consumed, in order, the input that it came from.
+    pub inputs: Vec<u32>,
+    /// The driver's own decisions: the clock, the seed, source offsets and lookup answers. Empty only in a seal.
+    pub choices: Bytes,
+    /// Of its output.
+    pub checksum: u32,
+    /// The driver's hints as to which stage is to blame if the checksum differs.
+    pub witnesses: Vec<u8>,
+}
+
+impl Step {
+    /// Rule 10: the empty step with which an incarnation ends the log that it inherited.
+    pub(crate) fn seal(by: Epoch) -> Step {
+        Step { by, tick: Tick::start_of(by), ..Step::default() }
+    }
+
+    pub(crate) fn is_seal(&self) -> bool {
+        self.choices.is_empty()
+    }
+
+    /// Roughly its size on the wire.
+    pub(crate) fn size_bytes(&self) -> usize {
+        13 + self.inputs.len() + self.choices.len() + self.witnesses.len()
+    }
+}
+
+/// Consecutive steps of one log.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Steps {
+    /// The offset of the first.
+    pub first: u64,
+    /// The steps.
+    pub steps: Vec<Arc<Step>>,
+}
+
+impl Steps {
+    pub(crate) fn end(&self) -> u64 {
+        self.first + self.steps.len() as u64
+    }
+
+    /// Roughly their size on the wire.
+    pub fn size_bytes(&self) -> usize {
+        self.steps.iter().map(|step| step.size_bytes()).sum()
+    }
+}
+
+/// A primary's log from its last complete cut on.
+#[derive(Debug, Default)]
+pub(crate) struct Log {
+    first: u64,
+    steps: VecDeque<Arc<Step>>,
+}
+
+impl Log {
+    pub fn starting_at(first: u64) -> Log {
+        Log { first, steps: VecDeque::new() }
+    }
+
+    pub fn first(&self) -> u64 {
+        self.first
+    }
+
+    pub fn end(&self) -> u64 {
+        self.first + self.steps.len() as u64
+    }
+
+    pub fn get(&self, offset: u64) -> Option<&Arc<Step>> {
+        self.steps.get(offset.checked_sub(self.first)? as usize)
+    }
+
+    /// The steps from `from` up to `to`, less any that it does not hold.
+    pub fn range(&self, from: u64, to: u64) -> impl Iterator<Item = &Arc<Step>> {
+        let index = |offset: u64| (offset.clamp(self.first, self.end()) - self.first) as usize;
+        self.steps.range(index(from.min(to))..index(to))
+    }
+
+    pub fn copy(&self, from: u64, to: u64) -> Steps {
+        Steps { first: from.max(self.first), steps: self.range(from, to).cloned().collect() }
+    }
+
+    /// About `limit_bytes` of steps from `from` on.
+    pub fn copy_bytes(&self, from: u64, limit_bytes: usize) -> Steps {
+        let steps = take_bytes(self.range(from, self.end()), limit_bytes, |step| step.size_bytes());
+        Steps { first: from.max(self.first), steps: steps.cloned().collect() }
+    }
+
+    pub fn push(&mut self, step: Step) {
+        self.steps.push_back(Arc::new(step));
+    }
+
+    pub fn drop_before(&mut self, offset: u64) {
+        self.steps.drain(..(offset - self.first) as usize);
+        self.first = offset;
+    }
+}
+
+/// Steps of one task, from any of its incarnations, with holes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fragments(BTreeMap<u64, Arc<Step>>);
+
+impl Fragments {
+    pub(crate) fn add(&mut self, steps: Steps) {
+        self.extend((steps.first..=u64::MAX).zip(steps.steps));
+    }
+
+    pub(crate) fn merge(&mut self, other: Fragments) {
+        self.extend(other.0);
+    }
+
+    /// Rule 10: of two steps at one offset, the newer incarnation's wins.
+    fn extend(&mut self, steps: impl IntoIterator<Item = (u64, Arc<Step>)>) {
+        for (offset, step) in steps {
+            let held = self.0.entry(offset).or_insert_with(|| step.clone());
+            if step.by > held.by {
+                *held = step;
+            }
+        }
+    }
+
+    /// One past the highest offset.
+    pub(crate) fn end(&self) -> u64 {
+        self.0.last_key_value().map_or(0, |(offset, _)| offset.saturating_add(1))
+    }
+
+    pub(crate) fn drop_before(&mut self, offset: u64) {
+        self.0 = self.0.split_off(&offset);
+    }
+
+    /// Drops the leading steps that are final, and so are held by every standby.
+    pub(crate) fn drop_final(&mut self, frontier: Tick) {
+        while let Some(entry) = self.0.first_entry().filter(|entry| entry.get().tick <= frontier) {
+            entry.remove();
+        }
+    }
+
+    /// Rule 10: the log that follows a cut at `offset` whose last step was chosen `by` some incarnation. It stops at
+    /// a hole, above `through`, or where the incarnation falls, since what follows a fall is a zombie's work.
+    ///
+    /// Also says whether it stopped at such a fall.
+    pub(crate) fn settle(mut self, offset: u64, mut by: Epoch, through: Tick) -> (Log, bool) {
+        let mut log = Log::starting_at(offset);
+        while let Some(step) = self.0.remove(&log.end()).filter(|step| step.tick <= through) {
+            if step.by < by {
+                return (log, true);
+            }
+            by = step.by;
+            log.steps.push_back(step);
+        }
+        (log, false)
+    }
+}

@@ -1,0 +1,167 @@
+//! Everything that workers and coordinators say to each other. Any of it may be lost, repeated or late.
+
+use crate::{Epoch, Progress, Record, Role, TaskId, Tick, WorkerId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use crate::cut::Piece;
+pub use crate::flow::Receipt;
+pub use crate::log::{Fragments, Step, Steps};
+
+/// From one worker to another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    /// Between two roles.
+    Letter(Letter),
+    /// Something has gone unacknowledged: is the link alive?
+    Ping,
+    /// It is.
+    Pong,
+}
+
+/// From a role of one task to a role of the same or another task.
+///
+/// The epoch names the incarnations at both ends: they are those of that epoch's assignment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Letter {
+    /// The sender's epoch.
+    pub epoch: Epoch,
+    /// The sender's task.
+    pub from: TaskId,
+    /// The receiver's task.
+    pub to: TaskId,
+    /// What it says, which also tells which end is a standby, if either.
+    pub body: Body,
+}
+
+/// What a letter says.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Body {
+    /// To a consumer: a channel's next frames. With none, it is a probe.
+    Frames(Frames),
+    /// To a producer: how far the consumer is.
+    Ack(Ack),
+    /// To a consumer, from a new incarnation: hand over what you hold (rule 7).
+    Ask,
+    /// To a producer that asked.
+    Answer {
+        /// The steps that were carried to the consumer.
+        carried: Fragments,
+        /// How many frames it has received or its log consumes, whichever is more.
+        needs: u64,
+    },
+    /// From a primary to one of its standbys.
+    ToStandby(ToStandby),
+    /// From a standby to its primary.
+    FromStandby(FromStandby),
+}
+
+/// Consecutive frames of one channel. A frame is what one step put in it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Frames {
+    /// The number of the first.
+    pub first: u64,
+    /// Their records.
+    pub payloads: Vec<Bytes>,
+    /// The tick of the step that made the last.
+    pub tick: Tick,
+    /// Decisions for the consumer to keep until they are final (rule 2).
+    pub carried: Option<Steps>,
+}
+
+/// A consumer's three counts of frames.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ack {
+    /// What has arrived.
+    pub receipt: Receipt,
+    /// Frames below this no longer count against the channel's credit.
+    pub credited: u64,
+    /// What final steps have consumed (rule 5).
+    pub consumed: u64,
+}
+
+/// What a primary tells a standby. A flow's `floor` is where it starts for a standby that has seen none of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToStandby {
+    /// More of the log. With no steps, it is a probe.
+    Steps {
+        /// Nothing below this offset is needed.
+        floor: u64,
+        /// The steps.
+        steps: Steps,
+    },
+    /// More of the flow of cuts. With no pieces, it is a probe.
+    Pieces {
+        /// Nothing below this number is needed.
+        floor: u64,
+        /// The number of the first.
+        first: u64,
+        /// The pieces.
+        pieces: Vec<Piece>,
+    },
+    /// From a fellow that has been promoted: hand over your log (rule 7).
+    Ask,
+}
+
+/// What a standby tells its primary.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromStandby {
+    /// How much of the log it holds.
+    Steps(Receipt),
+    /// How much of the flow of cuts it holds.
+    Pieces(Receipt),
+    /// Its log, for a fellow that asked.
+    Answer(Fragments),
+}
+
+/// From a worker to the coordinators: one report for all its tasks, which is also its heartbeat.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The epoch of the assignment that it follows. The next five fields speak of its roles in that one.
+    pub epoch: Epoch,
+    /// The highest tick that all its primaries report (rule 3), if they all report one.
+    pub tick: Option<Tick>,
+    /// The latest cut that the standbys of all its primaries hold.
+    pub cut_held: Tick,
+    /// The latest checkpoint whose parts all its primaries have uploaded.
+    pub uploaded: Tick,
+    /// Its joining standbys that have nearly caught up.
+    pub caught_up: Vec<Role>,
+    /// A takeover failed rule 8's check, so the job must roll back.
+    pub lost_decisions: bool,
+    /// Why the job must stop, if it must.
+    pub halt: Option<String>,
+    /// Members that have stopped answering it.
+    pub unreachable: Vec<WorkerId>,
+    /// It hears no leader. Spare coordinators act on this.
+    pub orphaned: bool,
+}
+
+impl Report {
+    /// For a worker with a primary that is not running.
+    pub(crate) fn vouch_for_nothing(&mut self) {
+        (self.tick, self.cut_held, self.uploaded) = (None, Tick::ZERO, Tick::ZERO);
+    }
+}
+
+/// From the leading coordinator to a worker.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    /// A record that the control store has accepted.
+    Assign(Record),
+    /// The next tick.
+    Beat(Beat),
+}
+
+/// A tick, and the news that travels with it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Beat {
+    /// The tick.
+    pub tick: Tick,
+    /// Steps at or below this are final.
+    pub frontier: Tick,
+    /// The version of the record that `progress` is from.
+    pub version: u64,
+    /// As the control store has it.
+    pub progress: Progress,
+}

@@ -1,0 +1,115 @@
+//! Rule 5: a task records a cut as its clock passes the cut's tick, with no barrier and no word from its neighbours.
+
+use super::replicas::Replicas;
+use super::{Phase, Primary};
+use crate::cut::{Cut, Piece, Tail};
+use crate::worker::Cx;
+use crate::{Mark, Safeguard, Tick, wire};
+use bytes::Bytes;
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub(super) struct Cuts {
+    /// Those that may yet complete, oldest first.
+    recorded: VecDeque<Recorded>,
+    /// Where each tail ended in the last cut that the standbys were sent.
+    sent_ends: Vec<u64>,
+    /// Those whose snapshots the driver keeps.
+    snapshots: Vec<Tick>,
+    /// The latest checkpoint whose part is in the object store.
+    pub uploaded: Tick,
+}
+
+/// What can go once a cut is complete, and how to tell that the standbys hold it.
+struct Recorded {
+    tick: Tick,
+    offset: u64,
+    tail_firsts: Vec<u64>,
+    pieces_end: u64,
+}
+
+impl Cuts {
+    pub fn none_recorded(&self) -> bool {
+        self.recorded.is_empty()
+    }
+
+    /// The latest cut that is not known to be complete and that every listed standby holds.
+    pub fn held_by(&self, replicas: &Replicas) -> Tick {
+        self.recorded.iter().rfind(|cut| replicas.hold(cut.pieces_end)).map_or(Tick::ZERO, |cut| cut.tick)
+    }
+}
+
+impl Primary {
+    /// Moves the clock on to `tick`, first recording the cut that lies between, if one does.
+    pub(super) fn advance(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), String> {
+        assert!(matches!(self.phase, Phase::Live), "a task takes no cut while it replays");
+        // A cut of an earlier epoch that this task has not recorded can never complete.
+        if let Some(cut) = tick.cut().filter(|cut| *cut > self.clock && cut.epoch == cx.assignment().epoch) {
+            self.record_cut(cx, cut)?;
+        }
+        self.clock = self.clock.max(tick);
+        Ok(())
+    }
+
+    fn record_cut(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), String> {
+        let changed = cx.driver.cut(self.role, self.replicas.any_fed())?;
+        changed.chunks.into_iter().for_each(|chunk| self.replicas.push(Piece::Changes(chunk)));
+        // A new standby's snapshot has those changes in it already, but it knows no earlier tail.
+        let seeds = self.replicas.start_feeding(tick);
+        if seeds {
+            self.cuts.sent_ends.clear();
+        }
+        let cut = self.describe(cx, tick, changed.memo, &self.cuts.sent_ends);
+        if seeds || tick.is_checkpoint() {
+            cx.driver.keep_snapshot(self.role, tick);
+            self.cuts.snapshots.push(tick);
+        }
+        if tick.is_checkpoint() {
+            // The upload need not wait for the cut to complete: the coordinator waits for both.
+            cx.driver.upload(self.role, tick, wire::encode(&self.describe(cx, tick, cut.memo.clone(), &[])));
+            self.release_snapshots(cx);
+        }
+        if self.replicas.any_fed() {
+            let mut bytes = wire::encode(&cut);
+            while !bytes.is_empty() {
+                let slice = bytes.split_to(bytes.len().min(cx.config().limits.message_bytes));
+                self.replicas.push(Piece::Cut { bytes: slice, last: bytes.is_empty() });
+            }
+            self.cuts.sent_ends = cut.tails.iter().map(|tail| tail.end).collect();
+        }
+        let tail_firsts = cut.tails.iter().map(|tail| tail.first).collect();
+        let pieces_end = self.replicas.pieces_end();
+        self.cuts.recorded.push_back(Recorded { tick, offset: self.offset, tail_firsts, pieces_end });
+        Ok(())
+    }
+
+    /// The task as it is now, for a reader that has each tail up to its number in `known_ends`.
+    fn describe(&self, cx: &Cx, tick: Tick, memo: Bytes, known_ends: &[u64]) -> Cut {
+        let logs = self.outlets.logs().chain(self.sink.iter().map(|sink| (sink.log(), 0)));
+        let tails = logs.enumerate().map(|(index, (log, consumed))| -> Tail {
+            let first = if cx.config().keeps(Safeguard::InFlightTail) { consumed } else { log.end() };
+            log.tail(first, known_ends.get(index).copied().unwrap_or(0))
+        });
+        Cut { tick, offset: self.offset, by: self.by, taken: self.inlets.taken(), tails: tails.collect(), memo }
+    }
+
+    /// Rule 6: once a cut is complete, drops the decisions before it and the frames before its tails.
+    pub fn follow_progress(&mut self, cx: &mut Cx) {
+        let complete = cx.progress().cut;
+        while let Some(cut) = self.cuts.recorded.pop_front_if(|cut| cut.tick <= complete) {
+            self.count_final(complete);
+            self.log.drop_before(cut.offset);
+            self.outlets.trim(cx, &cut.tail_firsts);
+        }
+        while self.cuts.recorded.pop_front_if(|cut| cut.tick.epoch < cx.assignment().epoch).is_some() {
+            cx.driver.mark(self.role.task, Mark::CutAbandoned);
+        }
+    }
+
+    /// Lets go of the snapshots that no joining standby needs.
+    pub(super) fn release_snapshots(&mut self, cx: &mut Cx) {
+        for cut in self.cuts.snapshots.extract_if(.., |cut| !self.replicas.needs_snapshot(*cut)) {
+            cx.driver.release_snapshot(self.role, cut);
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! The receiving ends of a task's channels.
+
+use super::sent_log::FRAME_OVERHEAD_BYTES;
+use crate::flow::{Inflow, take_bytes};
+use crate::log::Fragments;
+use crate::message::{Ack, Body, Frames};
+use crate::worker::Cx;
+use crate::{Epoch, Mark, TaskId, Tick};
+use bytes::Bytes;
+use std::collections::VecDeque;
+
+/// Acknowledging this much promptly is cheaper than having it copied into the producer's next cut.
+const PROMPT_ACK_BYTES: usize = 4 << 10;
+
+pub(super) struct Inlets {
+    task: TaskId,
+    credit_bytes: usize,
+    inlets: Vec<Inlet>,
+    /// The input of each queued frame, in order of arrival. It is kept only once the task is live.
+    arrivals: Option<VecDeque<u32>>,
+    /// The inputs whose acknowledgement should not wait for the sweep.
+    urgent: Vec<usize>,
+}
+
+#[derive(Default)]
+struct Inlet {
+    producer: TaskId,
+    incarnation: Epoch,
+    flow: Inflow,
+    /// Frames that have arrived and not been taken, each with its tick.
+    queue: VecDeque<(Tick, Bytes)>,
+    /// How many frames final steps have consumed.
+    consumed: u64,
+    /// How many the inherited log consumes, and how many its next step needs.
+    log_needs: u64,
+    step_needs: u64,
+    /// The producer's decisions that are not yet final (rule 2).
+    carried: Fragments,
+    /// Whether the producer has asked for them and awaits the answer.
+    asked: bool,
+    /// Whether the producer has news coming, and how many bytes were taken since it last had any.
+    untold: bool,
+    untold_bytes: usize,
+    urgent: bool,
+}
+
+impl Inlet {
+    fn taken(&self) -> u64 {
+        self.flow.received - self.queue.len() as u64
+    }
+}
+
+impl Inlets {
+    pub fn new(cx: &Cx, task: TaskId, taken: &[u64]) -> Inlets {
+        let inlet = |(input, producer)| {
+            let taken = taken.get(input).copied().unwrap_or(0);
+            Inlet { producer, flow: Inflow::starting_at(taken), consumed: taken, ..Inlet::default() }
+        };
+        let inlets: Vec<Inlet> = cx.shared.topology.producers(task).into_iter().enumerate().map(inlet).collect();
+        let credit_bytes = cx.config().limits.credit_bytes(inlets.len());
+        Inlets { task, credit_bytes, inlets, arrivals: None, urgent: Vec::new() }
+    }
+
+    pub fn taken(&self) -> Vec<u64> {
+        self.inlets.iter().map(Inlet::taken).collect()
+    }
+
+    /// Tells each producer that is new to this task where to start.
+    pub fn follow_assignment(&mut self, cx: &Cx) {
+        for input in 0..self.inlets.len() {
+            let inlet = &mut self.inlets[input];
+            let incarnation = cx.placement(inlet.producer).incarnation;
+            if incarnation != inlet.incarnation {
+                (inlet.incarnation, inlet.asked) = (incarnation, false);
+                self.hurry(input);
+            }
+        }
+    }
+
+    pub fn on_frames(&mut self, cx: &Cx, producer: TaskId, frames: Frames) {
+        let Some(input) = self.input_from(producer) else { return };
+        let inlet = &mut self.inlets[input];
+        let is_probe = frames.payloads.is_empty();
+        if let Some(repeats) = inlet.flow.accept(frames.first, frames.payloads.len()) {
+            if let Some(steps) = frames.carried {
+                inlet.carried.drop_final(cx.shared.frontier);
+                inlet.carried.add(steps);
+            }
+            for payload in frames.payloads.into_iter().skip(repeats) {
+                inlet.queue.push_back((frames.tick, payload));
+                self.arrivals.iter_mut().for_each(|arrivals| arrivals.push_back(input as u32));
+            }
+        }
+        inlet.untold = true;
+        if is_probe || inlet.flow.wants_resend() {
+            self.hurry(input);
+        }
+    }
+
+    /// Notes what an inherited step consumes.
+    pub fn count_inherited(&mut self, inputs: &[u32]) {
+        for input in inputs {
+            let inlet = &mut self.inlets[*input as usize];
+            inlet.log_needs = inlet.log_needs.max(inlet.taken()) + 1;
+        }
+    }
+
+    /// Whether a logged step's frames are all here. If not, it lends the credit for them.
+    pub fn has(&mut self, inputs: &[u32]) -> bool {
+        let mut sorted = inputs.to_vec();
+        sorted.sort_unstable();
+        let mut has_all = true;
+        for run in sorted.chunk_by(|a, b| a == b) {
+            let input = run[0] as usize;
+            let inlet = &mut self.inlets[input];
+            if inlet.queue.len() >= run.len() {
+                continue;
+            }
+            has_all = false;
+            let needs = inlet.taken() + run.len() as u64;
+            // The step may have been logged under larger limits, and then ordinary credit would never cover it.
+            if inlet.step_needs < needs && (!inlet.queue.is_empty() || inlet.untold_bytes > 0) {
+                inlet.step_needs = needs;
+                self.hurry(input);
+            }
+        }
+        has_all
+    }
+
+    pub fn go_live(&mut self) {
+        let queued = self.inlets.iter().enumerate();
+        let mut queued: Vec<(Tick, u32)> =
+            queued.flat_map(|(input, inlet)| inlet.queue.iter().map(move |(tick, _)| (*tick, input as u32))).collect();
+        queued.sort_unstable();
+        self.arrivals = Some(queued.into_iter().map(|(_, input)| input).collect());
+    }
+
+    pub fn has_arrivals(&self) -> bool {
+        self.arrivals.as_ref().is_some_and(|arrivals| !arrivals.is_empty())
+    }
+
+    /// Picks the earliest arrivals, about `room_bytes` of them, for a live step. Also gives their highest tick.
+    pub fn offer(&self, room_bytes: usize) -> (Vec<u32>, Tick) {
+        let Some(arrivals) = self.arrivals.as_ref().filter(|arrivals| room_bytes > 0 && !arrivals.is_empty()) else {
+            return (Vec::new(), Tick::ZERO);
+        };
+        let mut seen = vec![0u32; self.inlets.len()];
+        let frames = arrivals.iter().map(|&input| {
+            let index = &mut seen[input as usize];
+            *index += 1;
+            (input, &self.inlets[input as usize].queue[*index as usize - 1])
+        });
+        let mut highest = Tick::ZERO;
+        let chosen = take_bytes(frames, room_bytes, |(_, (_, payload))| payload.len());
+        let inputs = chosen.inspect(|(_, (tick, _))| highest = highest.max(*tick)).map(|(input, _)| input).collect();
+        (inputs, highest)
+    }
+
+    /// Takes the frames of a step, which [`has`](Inlets::has) or [`offer`](Inlets::offer) has vouched for.
+    pub fn take(&mut self, inputs: &[u32]) -> Vec<(TaskId, Bytes)> {
+        self.arrivals.iter_mut().for_each(|arrivals| drop(arrivals.drain(..inputs.len())));
+        let take_one = |input: &u32| {
+            let inlet = &mut self.inlets[*input as usize];
+            let (producer, (_, payload)) = (inlet.producer, inlet.queue.pop_front().expect("it was vouched for"));
+            inlet.untold = true;
+            inlet.untold_bytes += payload.len() + FRAME_OVERHEAD_BYTES;
+            if inlet.untold_bytes >= self.credit_bytes / 4 {
+                self.hurry(*input as usize);
+            }
+            (producer, payload)
+        };
+        inputs.iter().map(take_one).collect()
+    }
+
+    /// Notes what a step that has become final consumed.
+    pub fn count_final(&mut self, inputs: &[u32]) {
+        for &input in inputs {
+            let inlet = &mut self.inlets[input as usize];
+            inlet.consumed += 1;
+            inlet.untold = true;
+            if inlet.untold_bytes >= PROMPT_ACK_BYTES {
+                self.hurry(input as usize);
+            }
+        }
+    }
+
+    /// Notes that a new incarnation of `producer` has asked what this task holds.
+    pub fn on_ask(&mut self, producer: TaskId) {
+        if let Some(input) = self.input_from(producer) {
+            self.inlets[input].asked = true;
+        }
+    }
+
+    /// Rule 7. The steps stay here too, in case the one that asked is replaced in its turn.
+    pub fn answer_all_who_asked(&mut self, cx: &mut Cx) {
+        for inlet in self.inlets.iter_mut().filter(|inlet| inlet.asked) {
+            inlet.asked = false;
+            if inlet.log_needs > inlet.flow.received {
+                cx.driver.mark(self.task, Mark::LogNeedsMore);
+            }
+            let needs = inlet.log_needs.max(inlet.flow.received);
+            cx.tell(self.task, inlet.producer, Body::Answer { carried: inlet.carried.clone(), needs });
+        }
+    }
+
+    pub fn send_acks(&mut self, cx: &mut Cx) {
+        while let Some(input) = self.urgent.pop() {
+            let inlet = &mut self.inlets[input];
+            let credited = inlet.taken().max(inlet.step_needs);
+            let ack = Ack { receipt: inlet.flow.receipt(), credited, consumed: inlet.consumed };
+            (inlet.untold, inlet.untold_bytes, inlet.urgent) = (false, 0, false);
+            cx.tell(self.task, inlet.producer, Body::Ack(ack));
+        }
+    }
+
+    pub fn sweep(&mut self, cx: &Cx) {
+        for input in 0..self.inlets.len() {
+            self.inlets[input].carried.drop_final(cx.shared.frontier);
+            if self.inlets[input].untold {
+                self.hurry(input);
+            }
+        }
+    }
+
+    fn hurry(&mut self, input: usize) {
+        if !std::mem::replace(&mut self.inlets[input].urgent, true) {
+            self.urgent.push(input);
+        }
+    }
+
+    fn input_from(&self, producer: TaskId) -> Option<usize> {
+        self.inlets.binary_search_by_key(&producer, |inlet| inlet.producer).ok()
+    }
+}

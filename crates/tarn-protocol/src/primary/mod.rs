@@ -1,0 +1,205 @@
+//! A task's primary: it takes steps, logs them, and sends their output on when the rules allow.
+//!
+//! It begins from a cut and a log, which come from its standby self or from a checkpoint and the ledger. It replays
+//! that log, checks that nobody has seen more than the log explains, and only then makes decisions of its own.
+
+mod carry;
+mod cuts;
+mod inlets;
+mod outlets;
+mod replicas;
+mod report;
+mod sent_log;
+mod sink;
+mod stepping;
+mod takeover;
+
+use crate::cut::Cut;
+use crate::log::{Fragments, Log, Steps};
+use crate::message::{Body, FromStandby};
+use crate::worker::{Cx, Event};
+use crate::{Epoch, Mark, Role, TaskId, Tick, Time, WorkerId, wire};
+use bytes::Bytes;
+use cuts::Cuts;
+use inlets::Inlets;
+use outlets::Outlets;
+use replicas::Replicas;
+use sink::Sink;
+use takeover::Gathering;
+
+pub(crate) struct Primary {
+    pub role: Role,
+    phase: Phase,
+    log: Log,
+    /// How many steps have been run, and who chose the last of them.
+    offset: u64,
+    by: Epoch,
+    /// How many of those steps are known to be final.
+    final_offset: u64,
+    /// How much of the log has been given to the ledger, and how much it has confirmed.
+    to_ledger: u64,
+    in_ledger: u64,
+    /// No later step has a lower tick.
+    clock: Tick,
+    inlets: Inlets,
+    outlets: Outlets,
+    sink: Option<Sink>,
+    replicas: Replicas,
+    cuts: Cuts,
+}
+
+enum Phase {
+    /// Asking others what they hold of the log.
+    Gathering(Gathering),
+    Replaying {
+        /// How many frames each consumer said that it needs.
+        needs: Vec<u64>,
+        stepped_at: Time,
+    },
+    Live,
+    /// Rule 8's check failed.
+    LostDecisions,
+}
+
+impl Primary {
+    /// Rule 7: starts from a standby's cut and log, and sets about gathering the rest.
+    pub fn take_over(cx: &mut Cx, role: Role, cut: Cut, log: Fragments) -> Primary {
+        let mut primary = Primary::new(cx, role, cut);
+        primary.phase = Phase::Gathering(Gathering::new(log, primary.outlets.len(), cx.now));
+        primary
+    }
+
+    /// Rule 9: starts from a checkpoint, to replay the ledger through the target. Nobody has anything to be asked for.
+    pub fn roll_back(cx: &mut Cx, role: Role, part: Option<Bytes>, ledger: Vec<Bytes>) -> Result<Primary, String> {
+        let damaged = |what: &str, error| format!("task {}'s {what} is damaged: {error}", role.task);
+        let cut = part.map(|part| wire::decode(&part)).transpose().map_err(|error| damaged("checkpoint", error))?;
+        let mut steps = Fragments::default();
+        for entry in ledger {
+            steps.add(wire::decode(&entry).map_err(|error| damaged("ledger", error))?);
+        }
+        let mut primary = Primary::new(cx, role, cut.unwrap_or_default());
+        let target = cx.progress().target.expect("a restore starts only once there is a target");
+        let inherited_end = primary.settle(cx, steps, target, Vec::new());
+        // These steps are final and came from the ledger, so writing them again would add nothing.
+        (primary.to_ledger, primary.in_ledger) = (inherited_end, inherited_end);
+        if inherited_end > primary.offset {
+            cx.driver.mark(role.task, Mark::ReplaysLedger);
+        }
+        primary.follow_assignment(cx);
+        Ok(primary)
+    }
+
+    fn new(cx: &mut Cx, role: Role, cut: Cut) -> Primary {
+        let Cut { offset, by, taken, tails, memo, .. } = cut;
+        cx.driver.start(role, memo);
+        // The empty cut in which a job starts lists no inputs and no channels.
+        let mut tails = tails.into_iter().chain(std::iter::repeat_with(Default::default));
+        let outlets = Outlets::new(cx, role, &mut tails);
+        let is_sink = cx.shared.topology.is_sink(role.task);
+        Primary {
+            role,
+            phase: Phase::LostDecisions,
+            log: Log::starting_at(offset),
+            offset,
+            by,
+            final_offset: offset,
+            to_ledger: offset,
+            in_ledger: offset,
+            clock: Tick::start_of(role.since),
+            inlets: Inlets::new(cx, role.task, &taken),
+            outlets,
+            sink: tails.next().filter(|_| is_sink).map(|tail| Sink::open(cx, role, tail)),
+            replicas: Replicas::new(role.task),
+            cuts: Cuts::default(),
+        }
+    }
+
+    pub fn follow_assignment(&mut self, cx: &mut Cx) {
+        self.inlets.follow_assignment(cx);
+        let replaced = self.outlets.follow_assignment(cx);
+        self.replicas.follow_assignment(cx, self.log.first());
+        self.release_snapshots(cx);
+        self.ask_newcomers(cx, &replaced);
+    }
+
+    pub fn handle(&mut self, cx: &mut Cx, sender: WorkerId, from: TaskId, body: Body) {
+        match body {
+            Body::Frames(frames) => self.inlets.on_frames(cx, from, frames),
+            Body::Ack(ack) => self.outlets.on_ack(cx, from, ack),
+            Body::Ask => self.on_ask(cx, from),
+            Body::Answer { carried, needs } => self.on_consumer_answer(cx, from, carried, needs),
+            Body::FromStandby(FromStandby::Answer(log)) => self.on_fellow_answer(cx, sender, log),
+            Body::FromStandby(FromStandby::Steps(receipt)) => self.replicas.on_steps_receipt(sender, receipt),
+            Body::FromStandby(FromStandby::Pieces(receipt)) => self.replicas.on_pieces_receipt(sender, receipt),
+            Body::ToStandby(_) => {}
+        }
+    }
+
+    pub fn on_event(&mut self, cx: &mut Cx, event: Event) {
+        match event {
+            Event::Uploaded(_, checkpoint) => self.cuts.uploaded = self.cuts.uploaded.max(checkpoint),
+            Event::Unarchived { channel, first, frames, .. } => self.outlets.on_unarchived(cx, channel, first, frames),
+            event => {
+                if let Some(sink) = &mut self.sink {
+                    sink.on_event(cx, event);
+                }
+            }
+        }
+    }
+
+    /// Takes a step or a few, and sends what is ready. Returns whether there is more to do at once, or else why the
+    /// job must stop.
+    pub fn poll(&mut self, cx: &mut Cx) -> Result<bool, String> {
+        self.finish_gathering(cx);
+        let busy = match self.phase {
+            Phase::Replaying { .. } => self.replay(cx)?,
+            Phase::Live => self.work(cx)?,
+            Phase::Gathering(_) => false,
+            Phase::LostDecisions => return Ok(false),
+        };
+        self.pass_on(cx)?;
+        Ok(busy)
+    }
+
+    fn pass_on(&mut self, cx: &mut Cx) -> Result<(), String> {
+        self.count_final(cx.shared.frontier);
+        self.replicas.send_steps(cx, &self.log);
+        self.outlets.send(cx, &carry::Rule::new(cx, self.role.task, &self.log, &self.replicas));
+        self.inlets.send_acks(cx);
+        self.replicas.send_pieces(cx);
+        self.outlets.shed(cx, self.cuts.none_recorded() && !cx.shared.record.has_cut());
+        self.sink.as_mut().map_or(Ok(()), |sink| sink.commit(cx))
+    }
+
+    /// Rule 5: a consumer acknowledges only what final steps consumed, so it never takes that back.
+    fn count_final(&mut self, frontier: Tick) {
+        for step in self.log.range(self.final_offset, self.offset).take_while(|step| step.tick <= frontier) {
+            self.inlets.count_final(&step.inputs);
+            self.final_offset += 1;
+        }
+    }
+
+    /// Sends what has been put off, and asks after what is overdue.
+    pub fn sweep(&mut self, cx: &mut Cx) {
+        self.inlets.sweep(cx);
+        self.outlets.sweep(cx);
+        self.replicas.sweep(cx);
+        self.ask_again_if_overdue(cx);
+    }
+
+    /// The steps that the ledger has not been given, in runs that any store will take.
+    pub fn take_for_ledger(&mut self) -> Vec<Steps> {
+        const ENTRY_BYTES: usize = 256 << 10;
+        let mut runs = Vec::new();
+        while self.to_ledger < self.log.end() {
+            let run = self.log.copy_bytes(self.to_ledger, ENTRY_BYTES);
+            self.to_ledger = run.end();
+            runs.push(run);
+        }
+        runs
+    }
+
+    pub fn on_in_ledger(&mut self, end: u64) {
+        self.in_ledger = self.in_ledger.max(end);
+    }
+}

@@ -1,0 +1,297 @@
+//! The sending ends of a task's channels.
+//!
+//! A frame is *unsent*, then *unconsumed*, and then *kept* until a complete cut shows that no replay can need it.
+//! Kept frames move to the driver's archive when there are too many, so only a replay ever reads the disk.
+
+use super::carry::{Rule, Verdict};
+use super::sent_log::{FRAME_OVERHEAD_BYTES, SentLog};
+use crate::cut::Tail;
+use crate::flow::{Outflow, take_bytes};
+use crate::message::{Ack, Body, Frames};
+use crate::worker::Cx;
+use crate::{Epoch, Mark, Role, TaskId, Tick};
+use bytes::Bytes;
+use std::collections::VecDeque;
+
+pub(super) struct Outlets {
+    role: Role,
+    outlets: Vec<Outlet>,
+    /// The channels that may have something to send, so that a round never visits them all.
+    active: Vec<usize>,
+    pub sizes: Sizes,
+}
+
+/// Bytes held, over one channel or all.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sizes {
+    pub unsent: usize,
+    /// Includes the unsent.
+    pub unconsumed: usize,
+    kept: usize,
+}
+
+struct Outlet {
+    consumer: TaskId,
+    credit_bytes: usize,
+    log: SentLog,
+    /// What final steps have consumed. It holds across the consumer's incarnations.
+    consumed: u64,
+    /// Frames below this are gone. Those from here up to the log's first are in the archive.
+    floor: u64,
+    active: bool,
+    peer: Peer,
+}
+
+/// What is known of one incarnation of the consumer.
+#[derive(Default)]
+struct Peer {
+    incarnation: Epoch,
+    /// Whether it has said where it is. Until then nothing is sent.
+    located: bool,
+    flow: Outflow,
+    /// How much of this task's log it has been sent.
+    carried_end: u64,
+    /// The frames that count against its credit, with their sizes, and the sum of those.
+    owed: VecDeque<(u64, usize)>,
+    owed_bytes: usize,
+    credited: u64,
+    unarchiving: bool,
+}
+
+impl Outlets {
+    pub fn new(cx: &Cx, role: Role, tails: impl Iterator<Item = Tail>) -> Outlets {
+        let topology = &cx.shared.topology;
+        let outlet = |(consumer, tail): (TaskId, Tail)| Outlet {
+            consumer,
+            credit_bytes: cx.config().limits.credit_bytes(topology.input_count(consumer)),
+            consumed: tail.first,
+            floor: tail.first,
+            log: SentLog::from_tail(tail),
+            active: false,
+            peer: Peer::default(),
+        };
+        let outlets: Vec<_> = topology.consumers(role.task).into_iter().zip(tails).map(outlet).collect();
+        let sizes = outlets.iter().fold(Sizes::default(), |all, outlet| all.replace(Sizes::default(), outlet.sizes()));
+        Outlets { role, outlets, active: Vec::new(), sizes }
+    }
+
+    pub fn len(&self) -> usize {
+        self.outlets.len()
+    }
+
+    pub fn consumer(&self, channel: usize) -> TaskId {
+        self.outlets[channel].consumer
+    }
+
+    pub fn channel_to(&self, consumer: TaskId) -> Option<usize> {
+        self.outlets.binary_search_by_key(&consumer, |outlet| outlet.consumer).ok()
+    }
+
+    /// Each channel's sent log, with the first frame that is not known to be consumed.
+    pub fn logs(&self) -> impl Iterator<Item = (&SentLog, u64)> {
+        self.outlets.iter().map(|outlet| (&outlet.log, outlet.consumed))
+    }
+
+    /// Starts afresh with each consumer that is new to this task, and returns their channels.
+    pub fn follow_assignment(&mut self, cx: &mut Cx) -> Vec<usize> {
+        let is_new = |outlet: &Outlet| cx.placement(outlet.consumer).incarnation != outlet.peer.incarnation;
+        let replaced: Vec<usize> = (0..self.len()).filter(|channel| is_new(&self.outlets[*channel])).collect();
+        for &channel in &replaced {
+            let incarnation = cx.placement(self.consumer(channel)).incarnation;
+            self.change(channel, |outlet| outlet.peer = Peer { incarnation, ..Peer::default() });
+            // In a rollback it may have spoken while this task was still restoring.
+            if self.role.since == incarnation {
+                self.outlets[channel].probe(cx, self.role.task);
+            }
+        }
+        replaced
+    }
+
+    pub fn push(&mut self, channel: usize, payload: Bytes, tick: Tick, log_end: u64) {
+        self.change(channel, |outlet| outlet.log.push(payload, tick, log_end));
+    }
+
+    pub fn on_ack(&mut self, cx: &mut Cx, consumer: TaskId, ack: Ack) {
+        let Some(channel) = self.channel_to(consumer) else { return };
+        let peer = &self.outlets[channel].peer;
+        if ack.receipt.resend && peer.flow.sent > ack.receipt.received {
+            cx.driver.mark(self.role.task, Mark::Resent);
+        }
+        self.change(channel, |outlet| {
+            outlet.consumed = outlet.consumed.max(ack.consumed);
+            outlet.peer.on_ack(ack);
+        });
+    }
+
+    pub fn on_unarchived(&mut self, cx: &mut Cx, channel: usize, first: u64, payloads: Vec<Bytes>) {
+        let task = self.role.task;
+        self.change(channel, |outlet| {
+            outlet.peer.unarchiving = false;
+            if outlet.peer.located && outlet.peer.flow.sent == first && !payloads.is_empty() {
+                // Final steps consumed these, so their ticks and decisions no longer matter.
+                outlet.transmit(cx, task, Frames { first, payloads, ..Frames::default() });
+            }
+        });
+    }
+
+    /// Sends whatever credit and rule 2 allow.
+    pub fn send(&mut self, cx: &mut Cx, rule: &Rule) {
+        let role = self.role;
+        for channel in std::mem::take(&mut self.active) {
+            let outlet = &mut self.outlets[channel];
+            let before = outlet.sizes();
+            outlet.active = outlet.send(cx, role, channel, rule);
+            self.sizes = self.sizes.replace(before, outlet.sizes());
+            self.active.extend(outlet.active.then_some(channel));
+        }
+    }
+
+    /// Rule 6: drops the frames before a complete cut's tails.
+    pub fn trim(&mut self, cx: &mut Cx, firsts: &[u64]) {
+        let archived = self.outlets.iter().any(|outlet| outlet.floor < outlet.log.first());
+        for (channel, &first) in firsts.iter().enumerate().take(self.len()) {
+            self.change(channel, |outlet| {
+                outlet.floor = outlet.floor.max(first);
+                outlet.log.drop_before(first);
+            });
+        }
+        if archived {
+            cx.driver.trim_archive(self.role, &firsts[..self.len()]);
+        }
+    }
+
+    /// Frees memory when too many frames are kept. They are `needless` if no takeover could start from before them.
+    pub fn shed(&mut self, cx: &mut Cx, needless: bool) {
+        if self.sizes.kept <= cx.config().limits.kept_bytes {
+            return;
+        }
+        if needless {
+            let consumed: Vec<u64> = self.logs().map(|(log, consumed)| consumed.min(log.end())).collect();
+            return self.trim(cx, &consumed);
+        }
+        let role = self.role;
+        for channel in 0..self.len() {
+            self.change(channel, |outlet| {
+                let first = outlet.log.first();
+                let frames: Vec<Bytes> = outlet.log.take_before(outlet.consumed).collect();
+                if !frames.is_empty() {
+                    cx.driver.archive(role, channel, first, frames);
+                }
+            });
+        }
+    }
+
+    pub fn sweep(&mut self, cx: &mut Cx) {
+        for outlet in &mut self.outlets {
+            let waiting = !outlet.peer.located || outlet.consumed.min(outlet.peer.flow.acked) < outlet.log.end();
+            if outlet.peer.flow.probe_is_due(cx.now, waiting, cx.config().probe_after()) {
+                outlet.probe(cx, self.role.task);
+                cx.doubt(cx.placement(outlet.consumer).primary);
+            }
+        }
+    }
+
+    /// Changes one channel, keeping the totals and the active list true.
+    fn change(&mut self, channel: usize, change: impl FnOnce(&mut Outlet)) {
+        let outlet = &mut self.outlets[channel];
+        let before = outlet.sizes();
+        change(outlet);
+        self.sizes = self.sizes.replace(before, outlet.sizes());
+        if !outlet.active && outlet.peer.flow.sent < outlet.log.end() {
+            outlet.active = true;
+            self.active.push(channel);
+        }
+    }
+}
+
+impl Sizes {
+    fn replace(self, old: Sizes, new: Sizes) -> Sizes {
+        Sizes {
+            unsent: self.unsent - old.unsent + new.unsent,
+            unconsumed: self.unconsumed - old.unconsumed + new.unconsumed,
+            kept: self.kept - old.kept + new.kept,
+        }
+    }
+}
+
+impl Outlet {
+    fn sizes(&self) -> Sizes {
+        let unconsumed = self.log.bytes_from(self.consumed);
+        let unsent = self.log.bytes_from(self.consumed.max(self.peer.flow.sent));
+        Sizes { unsent, unconsumed, kept: self.log.bytes_from(0) - unconsumed }
+    }
+
+    /// Returns whether frames are left waiting for the standbys. Any other wait ends with a message on this channel.
+    fn send(&mut self, cx: &mut Cx, role: Role, channel: usize, rule: &Rule) -> bool {
+        while self.peer.located && self.peer.owed_bytes < self.credit_bytes && self.peer.flow.sent < self.log.end() {
+            let (first, room_bytes) = (self.peer.flow.sent, self.credit_bytes - self.peer.owed_bytes);
+            if first < self.log.first() {
+                // Below the floor, what is known of the consumer is out of date, and a probe will mend that.
+                if first >= self.floor && !std::mem::replace(&mut self.peer.unarchiving, true) {
+                    cx.driver.mark(role.task, Mark::ReadArchive);
+                    cx.driver.unarchive(role, channel, first, room_bytes);
+                }
+                return false;
+            }
+            let limit_bytes = room_bytes.min(cx.config().limits.message_bytes);
+            let carrying = self.next_frames(cx, rule, rule.reach(cx, self.consumer), limit_bytes);
+            let Some(frames) = carrying.or_else(|| self.next_frames(cx, rule, rule.stable(), limit_bytes)) else {
+                return true;
+            };
+            if let Some(carried) = &frames.carried {
+                self.peer.carried_end = carried.end();
+                cx.driver.mark(role.task, Mark::Carried);
+            }
+            self.transmit(cx, role.task, frames);
+        }
+        false
+    }
+
+    /// The next frames that were made within the first `reach` steps, if rule 2 lets them go.
+    fn next_frames(&self, cx: &Cx, rule: &Rule, reach: u64, limit_bytes: usize) -> Option<Frames> {
+        let first = self.peer.flow.sent;
+        let next = || {
+            let within = self.log.from(first).take_while(|sent| sent.log_end <= reach);
+            take_bytes(within, limit_bytes, |sent| sent.payload.len() + FRAME_OVERHEAD_BYTES)
+        };
+        let (last, payload_bytes) = (next().last()?, next().map(|sent| sent.payload.len()).sum());
+        let Verdict::Go(carried) = rule.judge(cx, self.peer.carried_end, last.log_end, payload_bytes) else {
+            return None;
+        };
+        Some(Frames { first, payloads: next().map(|sent| sent.payload.clone()).collect(), tick: last.tick, carried })
+    }
+
+    fn transmit(&mut self, cx: &mut Cx, from: TaskId, frames: Frames) {
+        let peer = &mut self.peer;
+        for payload in &frames.payloads {
+            if peer.flow.sent >= peer.credited {
+                peer.owed.push_back((peer.flow.sent, payload.len() + FRAME_OVERHEAD_BYTES));
+                peer.owed_bytes += payload.len() + FRAME_OVERHEAD_BYTES;
+            }
+            peer.flow.sent += 1;
+        }
+        cx.tell(from, self.consumer, Body::Frames(frames));
+    }
+
+    fn probe(&self, cx: &mut Cx, from: TaskId) {
+        cx.tell(from, self.consumer, Body::Frames(Frames { first: self.peer.flow.sent, ..Frames::default() }));
+    }
+}
+
+impl Peer {
+    fn on_ack(&mut self, ack: Ack) {
+        self.located = true;
+        self.flow.on_receipt(ack.receipt);
+        self.credited = self.credited.max(ack.credited);
+        if ack.receipt.resend {
+            // The decisions that those frames carried were lost with them.
+            self.carried_end = 0;
+        }
+        while let Some((_, bytes)) = self.owed.pop_back_if(|(number, _)| *number >= self.flow.sent) {
+            self.owed_bytes -= bytes;
+        }
+        while let Some((_, bytes)) = self.owed.pop_front_if(|(number, _)| *number < self.credited) {
+            self.owed_bytes -= bytes;
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Rule 4: a sink commits only the frames of final steps, with their count and the frontier, in one fenced transaction.
+//!
+//! Some stores let whoever fences last win, even a zombie. So a sink writes only if the control store still named it
+//! *after* it fenced, and one that finds itself fenced asks whether it is still the owner, and if so starts over.
+
+use super::sent_log::SentLog;
+use crate::cut::Tail;
+use crate::flow::take_bytes;
+use crate::worker::{Cx, Event};
+use crate::{Mark, Role, Safeguard, Tick};
+use bytes::Bytes;
+
+pub(super) struct Sink {
+    role: Role,
+    /// The frames that are not known to be committed.
+    log: SentLog,
+    phase: Phase,
+    /// The count that this incarnation found, and the number of frames that its inherited log explains.
+    found: Option<u64>,
+    inherited: Option<u64>,
+    has_committed: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    /// Reading the control store before fencing again, so as not to fence a rightful successor.
+    Doubting,
+    Fencing,
+    /// Reading the control store, having found this count.
+    Checking(u64),
+    /// This many frames are committed.
+    Idle(u64),
+    /// This many will be.
+    Committing(u64),
+}
+
+impl Sink {
+    pub fn open(cx: &mut Cx, role: Role, tail: Tail) -> Sink {
+        cx.driver.open_sink(role);
+        let log = SentLog::from_tail(tail);
+        Sink { role, log, phase: Phase::Fencing, found: None, inherited: None, has_committed: false }
+    }
+
+    pub fn log(&self) -> &SentLog {
+        &self.log
+    }
+
+    pub fn push(&mut self, payload: Bytes, tick: Tick) {
+        self.log.push(payload, tick, 0);
+    }
+
+    pub fn go_live(&mut self) {
+        self.inherited = Some(self.log.end());
+    }
+
+    pub fn on_event(&mut self, cx: &mut Cx, event: Event) {
+        self.phase = match (self.phase, event) {
+            (Phase::Fencing, Event::SinkOpened(_, count)) if cx.config().keeps(Safeguard::OwnerCheck) => {
+                cx.driver.read_owner(self.role);
+                Phase::Checking(count)
+            }
+            // The worker has followed the record that was read, so this role outlived it.
+            (Phase::Checking(count), Event::OwnerRead(..)) | (Phase::Fencing, Event::SinkOpened(_, count)) => {
+                self.found.get_or_insert(count);
+                Phase::Idle(count)
+            }
+            (Phase::Committing(count), Event::Committed(_)) => {
+                if !std::mem::replace(&mut self.has_committed, true) {
+                    cx.driver.mark(self.role.task, Mark::FirstCommit);
+                }
+                Phase::Idle(count)
+            }
+            (Phase::Committing(_), Event::CommitFailed(_)) => {
+                cx.driver.mark(self.role.task, Mark::SinkReopened);
+                cx.driver.read_owner(self.role);
+                Phase::Doubting
+            }
+            (Phase::Doubting, Event::OwnerRead(..)) => {
+                cx.driver.open_sink(self.role);
+                Phase::Fencing
+            }
+            (phase, _) => phase,
+        };
+    }
+
+    /// Starts a transaction if none is open and something is final.
+    pub fn commit(&mut self, cx: &mut Cx) -> Result<(), String> {
+        let Phase::Idle(committed) = self.phase else { return Ok(()) };
+        self.check_count(committed)?;
+        self.log.drop_before(committed);
+        let frontier = cx.shared.frontier;
+        let ready = self.log.from(committed).take_while(|sent| sent.tick <= frontier).map(|sent| sent.payload.clone());
+        let frames: Vec<Bytes> = take_bytes(ready, cx.config().limits.commit_bytes, Bytes::len).collect();
+        if !frames.is_empty() {
+            let count = committed + frames.len() as u64;
+            self.phase = Phase::Committing(count);
+            cx.driver.commit(self.role, frames, count, frontier);
+        }
+        Ok(())
+    }
+
+    /// Rule 12: a store that has forgotten something must stop the job, since going on would repeat or skip output.
+    fn check_count(&self, committed: u64) -> Result<(), String> {
+        let task = self.role.task;
+        if committed < self.log.first() {
+            return Err(format!(
+                "the output store has lost transactions that it confirmed: task {task} had committed {} batches, and \
+                 it now shows {committed}",
+                self.log.first()
+            ));
+        }
+        match self.found.zip(self.inherited) {
+            Some((found, inherited)) if found > inherited => Err(format!(
+                "the ledger has lost decisions that it confirmed: task {task} has committed {found} batches, and its \
+                 log explains only {inherited}"
+            )),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Taking steps. A live step and its replay run the same code, and differ only in where the decisions come from.
+
+use super::{Phase, Primary};
+use crate::Limits;
+use crate::log::Step;
+use crate::worker::{Cx, Made};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A replay yields to the worker's other tasks after this many steps, or this many messages' worth of output.
+const REPLAY_STEPS_MAX: usize = 64;
+const REPLAY_MESSAGES_MAX: usize = 8;
+
+impl Primary {
+    /// Takes one live step, if there is anything to do and room for the result. Returns whether frames are left over.
+    pub(super) fn work(&mut self, cx: &mut Cx) -> Result<bool, String> {
+        // Even a task that is idle or pushed back follows the ticks, so that the frontier never waits for it.
+        self.advance(cx, cx.shared.heard)?;
+        if self.is_pushed_back(cx) {
+            return Ok(false);
+        }
+        let room_bytes = cx.driver.room_bytes(self.role);
+        let (inputs, frames_tick) = self.inlets.offer(room_bytes);
+        // Rule 1: a step's tick is at least that of each frame that it consumes.
+        self.advance(cx, frames_tick)?;
+        let Some(choices) = cx.driver.choose(self.role, !inputs.is_empty()) else { return Ok(false) };
+        let mut made = cx.driver.run(self.role, &choices, &self.inlets.take(&inputs))?;
+        let (checksum, witnesses) = (checksum(&made), std::mem::take(&mut made.witnesses));
+        let step = Step { by: self.role.since, tick: self.clock, inputs, choices, checksum, witnesses };
+        assert!(!step.is_seal(), "a live step has decisions");
+        self.finish_step(&step, made);
+        self.log.push(step);
+        Ok(room_bytes > 0 && self.inlets.has_arrivals())
+    }
+
+    /// Replays a few steps of the inherited log. Returns whether it could go on at once.
+    pub(super) fn replay(&mut self, cx: &mut Cx) -> Result<bool, String> {
+        let mut made_bytes = 0;
+        for _ in 0..REPLAY_STEPS_MAX {
+            let Some(step) = self.log.get(self.offset).cloned() else {
+                self.finish_replay(cx);
+                return Ok(true);
+            };
+            if step.is_seal() {
+                self.finish_step(&step, Made::default());
+                continue;
+            }
+            if self.should_pause_replay(cx)
+                || !self.inlets.has(&step.inputs)
+                || !cx.driver.can_replay(self.role, &step.choices)
+            {
+                return Ok(false);
+            }
+            let made = cx.driver.run(self.role, &step.choices, &self.inlets.take(&step.inputs))?;
+            // Rule 12. The output has not left yet, and now never will.
+            if checksum(&made) != step.checksum {
+                return Err(cx.driver.blame(self.role, &step.witnesses, &made.witnesses));
+            }
+            made_bytes += made.sink.len() + made.frames.iter().map(|(_, frame)| frame.len()).sum::<usize>();
+            self.finish_step(&step, made);
+            if let Phase::Replaying { stepped_at, .. } = &mut self.phase {
+                *stepped_at = cx.now;
+            }
+            if made_bytes >= REPLAY_MESSAGES_MAX * cx.config().limits.message_bytes {
+                break;
+            }
+        }
+        Ok(true)
+    }
+
+    fn finish_step(&mut self, step: &Step, made: Made) {
+        (self.offset, self.by) = (self.offset + 1, step.by);
+        made.frames.into_iter().for_each(|(channel, frame)| self.outlets.push(channel, frame, step.tick, self.offset));
+        if !made.sink.is_empty() {
+            self.sink.as_mut().expect("only a sink makes output to commit").push(made.sink, step.tick);
+        }
+    }
+
+    fn is_pushed_back(&self, cx: &Cx) -> bool {
+        let Limits { unsent_bytes, unconsumed_bytes, unconfirmed_steps, unheld_bytes, .. } = cx.config().limits;
+        let uncommitted_bytes = self.sink.as_ref().map_or(0, |sink| sink.log().bytes_from(0));
+        self.outlets.sizes.unsent >= unsent_bytes
+            || self.outlets.sizes.unconsumed + uncommitted_bytes >= unconsumed_bytes
+            || self.log.end() - self.confirmed(cx.config()) >= unconfirmed_steps
+            || self.replicas.unheld_bytes >= unheld_bytes
+    }
+
+    /// Replay never blocks on its own output, since a consumer's replay may be waiting for a later frame. But a
+    /// rollback's sources would race a whole checkpoint interval ahead, so a backlog slows it to a step a tick.
+    fn should_pause_replay(&self, cx: &Cx) -> bool {
+        let Phase::Replaying { stepped_at, .. } = self.phase else { return false };
+        let config = cx.config();
+        self.outlets.sizes.unsent >= config.limits.unconsumed_bytes && cx.now < stepped_at + config.tick_interval
+    }
+}
+
+fn checksum(made: &Made) -> u32 {
+    let frames = made.frames.iter().map(|(channel, frame)| (*channel as u64 + 1, frame)).chain([(0, &made.sink)]);
+    frames.fold(0, |sum, (channel, frame)| xxh3_64_with_seed(frame, sum ^ channel)) as u32
+}

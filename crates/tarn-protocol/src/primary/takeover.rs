@@ -1,0 +1,146 @@
+//! Rules 7 and 8: a promoted standby gathers the log from everyone who may hold some of it, replays it, and then
+//! checks that no consumer has seen more than that log explains.
+//!
+//! Asking also fences. A letter is opened only by a worker that has read its epoch's assignment, and from then on that
+//! worker refuses the old incarnation.
+
+use super::{Phase, Primary, replicas};
+use crate::log::{Fragments, Step};
+use crate::message::{Body, ToStandby};
+use crate::worker::Cx;
+use crate::{Mark, Safeguard, TaskId, Tick, Time, WorkerId};
+
+pub(super) struct Gathering {
+    steps: Fragments,
+    /// Each consumer's answer. It stays good if the consumer is replaced, whose log cannot need more than it had.
+    needs: Vec<Option<u64>>,
+    fellows_answered: Vec<WorkerId>,
+    /// Whether anyone has been asked yet, and when the silent last were.
+    has_asked: bool,
+    asked_at: Time,
+}
+
+impl Gathering {
+    pub fn new(steps: Fragments, consumers: usize, now: Time) -> Gathering {
+        let needs = vec![None; consumers];
+        Gathering { steps, needs, fellows_answered: Vec::new(), has_asked: false, asked_at: now }
+    }
+
+    fn merge(&mut self, cx: &mut Cx, task: TaskId, steps: Fragments, if_longer: Mark) {
+        if steps.end() > self.steps.end() {
+            cx.driver.mark(task, if_longer);
+        }
+        self.steps.merge(steps);
+    }
+}
+
+impl Primary {
+    /// At a new assignment: asks everyone the first time, and later the consumers that were `replaced` unanswered.
+    pub(super) fn ask_newcomers(&mut self, cx: &mut Cx, replaced: &[usize]) {
+        let Phase::Gathering(gathering) = &mut self.phase else { return };
+        if !std::mem::replace(&mut gathering.has_asked, true) {
+            self.ask_the_silent(cx);
+            return;
+        }
+        for &channel in replaced.iter().filter(|channel| gathering.needs[**channel].is_none()) {
+            cx.driver.mark(self.role.task, Mark::AskedAgain);
+            cx.tell(self.role.task, self.outlets.consumer(channel), Body::Ask);
+        }
+    }
+
+    pub(super) fn ask_again_if_overdue(&mut self, cx: &mut Cx) {
+        let Phase::Gathering(gathering) = &mut self.phase else { return };
+        if cx.now >= gathering.asked_at + cx.config().probe_after() {
+            gathering.asked_at = cx.now;
+            self.ask_the_silent(cx).into_iter().for_each(|worker| cx.doubt(worker));
+        }
+    }
+
+    /// Returns the workers that were asked.
+    fn ask_the_silent(&self, cx: &mut Cx) -> Vec<WorkerId> {
+        let (task, (consumers, mut workers)) = (self.role.task, self.silent());
+        workers.iter().for_each(|fellow| replicas::tell(cx, task, *fellow, ToStandby::Ask));
+        for consumer in consumers {
+            cx.tell(task, consumer, Body::Ask);
+            workers.push(cx.placement(consumer).primary);
+        }
+        workers
+    }
+
+    /// The consumers, and the fellow standbys still listed, that have yet to answer.
+    fn silent(&self) -> (Vec<TaskId>, Vec<WorkerId>) {
+        let Phase::Gathering(gathering) = &self.phase else { return Default::default() };
+        let channels = (0..self.outlets.len()).filter(|channel| gathering.needs[*channel].is_none());
+        let fellows = self.replicas.steps_acked().map(|(_, worker)| worker);
+        let fellows = fellows.filter(|worker| !gathering.fellows_answered.contains(worker));
+        (channels.map(|channel| self.outlets.consumer(channel)).collect(), fellows.collect())
+    }
+
+    /// A consumer that is itself recovering answers only once it knows how much its own log consumes.
+    pub(super) fn on_ask(&mut self, cx: &mut Cx, producer: TaskId) {
+        self.inlets.on_ask(producer);
+        match self.phase {
+            Phase::Gathering(_) => cx.driver.mark(self.role.task, Mark::AnswerHeldBack),
+            _ => self.inlets.answer_all_who_asked(cx),
+        }
+    }
+
+    pub(super) fn on_consumer_answer(&mut self, cx: &mut Cx, consumer: TaskId, carried: Fragments, needs: u64) {
+        if let (Phase::Gathering(gathering), Some(channel)) = (&mut self.phase, self.outlets.channel_to(consumer)) {
+            gathering.needs[channel] = gathering.needs[channel].max(Some(needs));
+            gathering.merge(cx, self.role.task, carried, Mark::ExtendedByCarried);
+        }
+    }
+
+    pub(super) fn on_fellow_answer(&mut self, cx: &mut Cx, fellow: WorkerId, steps: Fragments) {
+        if let Phase::Gathering(gathering) = &mut self.phase {
+            gathering.fellows_answered.push(fellow);
+            gathering.merge(cx, self.role.task, steps, Mark::ExtendedByFellow);
+        }
+    }
+
+    pub(super) fn finish_gathering(&mut self, cx: &mut Cx) {
+        let all_answered = self.silent() == Default::default();
+        if all_answered && let Phase::Gathering(gathering) = &mut self.phase {
+            let (steps, needs) = (std::mem::take(&mut gathering.steps), gathering.needs.drain(..).flatten().collect());
+            self.settle(cx, steps, Tick::MAX, needs);
+        }
+    }
+
+    /// Takes the longest log that `steps` make, up to `through`, seals it, and starts to replay it.
+    /// Returns where the inherited part ends.
+    pub(super) fn settle(&mut self, cx: &mut Cx, steps: Fragments, through: Tick, needs: Vec<u64>) -> u64 {
+        let (task, (log, met_zombie)) = (self.role.task, steps.settle(self.offset, self.by, through));
+        self.log = log;
+        let end = self.log.end();
+        if met_zombie {
+            cx.driver.mark(task, Mark::StoppedAtZombieStep);
+        }
+        if self.log.range(0, end).any(|step| step.is_seal()) {
+            cx.driver.mark(task, Mark::InheritedSeal);
+        }
+        self.log.range(0, end).for_each(|step| self.inlets.count_inherited(&step.inputs));
+        if cx.config().keeps(Safeguard::Seal) {
+            self.log.push(Step::seal(self.role.since));
+        }
+        self.phase = Phase::Replaying { needs, stepped_at: cx.now };
+        cx.driver.mark(task, Mark::Settled);
+        self.inlets.answer_all_who_asked(cx);
+        end
+    }
+
+    /// Rule 8: the takeover stands if the log has reproduced all that the consumers need, however many hosts failed.
+    pub(super) fn finish_replay(&mut self, cx: &mut Cx) {
+        let Phase::Replaying { needs, .. } = &self.phase else { return };
+        let stands = self.outlets.logs().zip(needs).all(|((log, _), needs)| log.end() >= *needs);
+        if !stands && cx.config().keeps(Safeguard::OrphanCheck) {
+            self.phase = Phase::LostDecisions;
+            return cx.driver.mark(self.role.task, Mark::CheckFailed);
+        }
+        self.phase = Phase::Live;
+        self.inlets.go_live();
+        self.sink.iter_mut().for_each(|sink| sink.go_live());
+        cx.driver.go_live(self.role);
+        cx.driver.mark(self.role.task, Mark::WentLive);
+    }
+}

@@ -1,0 +1,109 @@
+//! A standby. It holds its task's last complete cut, later ones that may yet complete, and the log since.
+//! It runs no user code.
+
+use crate::cut::{Cut, Piece};
+use crate::flow::Inflow;
+use crate::log::Fragments;
+use crate::message::{Body, FromStandby, ToStandby};
+use crate::worker::Cx;
+use crate::{Epoch, Role, Tick, wire};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::mem::take;
+
+pub(crate) struct Standby {
+    pub role: Role,
+    /// Whether the driver has copied the state and nearly caught up.
+    pub caught_up: bool,
+    /// The cut that the driver's state is at, or will be once it has done all that it was told.
+    applied: Option<Cut>,
+    log: Fragments,
+    feed: Feed,
+}
+
+/// All that comes from one incarnation and is void if another takes over.
+#[derive(Default)]
+struct Feed {
+    from: Epoch,
+    steps: Inflow,
+    pieces: Inflow,
+    /// The cut that is arriving.
+    changes: Vec<Bytes>,
+    slices: Vec<u8>,
+    /// Whole cuts that are not known to be complete, each with the changes that lead up to it.
+    held: VecDeque<(Vec<Bytes>, Cut)>,
+}
+
+impl Standby {
+    pub fn new(role: Role) -> Standby {
+        Standby { role, caught_up: false, applied: None, log: Fragments::default(), feed: Feed::default() }
+    }
+
+    /// Rule 6: applies what has become complete. If the primary has been replaced, the rest never will be.
+    pub fn follow(&mut self, cx: &mut Cx) {
+        while let Some((changes, mut cut)) = self.feed.held.pop_front_if(|(_, cut)| cut.tick <= cx.progress().cut) {
+            changes.into_iter().for_each(|chunk| cx.driver.apply(self.role, chunk));
+            cut.complete_from(self.applied.take().expect("a cut is held only after the first"));
+            self.log.drop_before(cut.offset);
+            self.applied = Some(cut);
+        }
+        let from = cx.placement(self.role.task).incarnation;
+        if from != self.feed.from {
+            self.feed = Feed { from, ..Feed::default() };
+        }
+    }
+
+    /// What a new primary starts from, if this standby is at the cut that the assignment names.
+    pub fn into_inheritance(self, named: Tick) -> Option<(Cut, Fragments)> {
+        Some((self.applied.filter(|cut| cut.tick == named)?, self.log))
+    }
+
+    pub fn handle(&mut self, cx: &mut Cx, message: ToStandby) {
+        let reply = match message {
+            ToStandby::Steps { floor, steps } => {
+                let flow = &mut self.feed.steps;
+                flow.received = flow.received.max(floor);
+                if flow.accept(steps.first, steps.steps.len()).is_some() {
+                    self.log.add(steps);
+                }
+                FromStandby::Steps(flow.receipt())
+            }
+            ToStandby::Pieces { floor, first, pieces } => {
+                let flow = &mut self.feed.pieces;
+                flow.received = flow.received.max(floor);
+                if let Some(repeats) = flow.accept(first, pieces.len()) {
+                    pieces.into_iter().skip(repeats).for_each(|piece| self.take_piece(cx, piece));
+                    // One that is joining holds up no cut, so this one may be complete already.
+                    self.follow(cx);
+                }
+                FromStandby::Pieces(self.feed.pieces.receipt())
+            }
+            ToStandby::Ask => FromStandby::Answer(self.log.clone()),
+        };
+        let task = self.role.task;
+        cx.send(cx.placement(task).primary, task, task, Body::FromStandby(reply));
+    }
+
+    fn take_piece(&mut self, cx: &mut Cx, piece: Piece) {
+        match piece {
+            Piece::Changes(chunk) => self.feed.changes.push(chunk),
+            Piece::Cut { bytes, last } => {
+                self.feed.slices.extend_from_slice(&bytes);
+                if last {
+                    let cut = wire::decode(&take(&mut self.feed.slices)).expect("each slice came in a checked packet");
+                    self.hold(cx, cut);
+                }
+            }
+        }
+    }
+
+    fn hold(&mut self, cx: &mut Cx, cut: Cut) {
+        if self.applied.is_some() {
+            return self.feed.held.push_back((take(&mut self.feed.changes), cut));
+        }
+        // A new standby's flow starts at a cut for which its primary keeps a snapshot. That cut need never complete:
+        // any later one includes it, and a standby that is not yet promotable goes when its primary does.
+        cx.driver.copy_snapshot(self.role, cx.placement(self.role.task).primary, cut.tick);
+        self.applied = Some(cut);
+    }
+}

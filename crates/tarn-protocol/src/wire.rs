@@ -1,0 +1,105 @@
+//! How values become bytes. Everything that leaves a process is checksummed, so damage is refused, never believed.
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// Raised by any change to what processes send each other or store. Processes that differ refuse each other.
+pub const VERSION: u32 = 1;
+
+/// A packet's header: the length of its contents, then their CRC-32C.
+const HEADER_BYTES: usize = 8;
+
+/// Why bytes were refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    /// The length is more than the reader allows.
+    #[error("a packet claims to hold {length} bytes, and the limit is {limit}")]
+    TooLong {
+        /// What the header says.
+        length: usize,
+        /// What was allowed.
+        limit: usize,
+    },
+    /// The bytes end early, or go on after the packet.
+    #[error("a packet's length does not match its bytes")]
+    Length,
+    /// The bytes are damaged, or are not Tarn's.
+    #[error("a packet's checksum does not match")]
+    Checksum,
+    /// The bytes are whole but mean nothing.
+    #[error("a packet's contents cannot be decoded: {0}")]
+    Contents(postcard::Error),
+}
+
+/// A packet that is being written at the end of a buffer. It may hold any number of values.
+#[derive(Debug)]
+#[must_use = "a packet has no header until it is closed"]
+pub struct OpenPacket {
+    start: usize,
+}
+
+impl OpenPacket {
+    /// Starts a packet.
+    pub fn new(buffer: &mut Vec<u8>) -> OpenPacket {
+        let start = buffer.len();
+        buffer.extend_from_slice(&[0; HEADER_BYTES]);
+        OpenPacket { start }
+    }
+
+    /// Adds a value.
+    pub fn push(&self, buffer: &mut Vec<u8>, value: &impl Serialize) {
+        postcard::to_io(value, buffer).expect("Tarn's own types can always be encoded");
+    }
+
+    /// The size of its contents so far.
+    pub fn size_bytes(&self, buffer: &[u8]) -> usize {
+        buffer.len() - self.start - HEADER_BYTES
+    }
+
+    /// Writes its header.
+    pub fn close(self, buffer: &mut [u8]) {
+        let (header, contents) = buffer[self.start..].split_at_mut(HEADER_BYTES);
+        let length = u32::try_from(contents.len()).expect("a packet holds less than 4 GiB");
+        header[..4].copy_from_slice(&length.to_le_bytes());
+        header[4..].copy_from_slice(&crc32c::crc32c(contents).to_le_bytes());
+    }
+}
+
+/// Takes the first packet off `buffer` and gives its contents, or `None` if it has not all arrived.
+pub fn take_packet<'a>(buffer: &mut &'a [u8], limit: usize) -> Result<Option<&'a [u8]>, Malformed> {
+    let Some((length, rest)) = buffer.split_first_chunk() else { return Ok(None) };
+    let length = u32::from_le_bytes(*length) as usize;
+    if length > limit {
+        return Err(Malformed::TooLong { length, limit });
+    }
+    let Some((checksum, rest)) = rest.split_first_chunk() else { return Ok(None) };
+    let Some((contents, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+    if crc32c::crc32c(contents) != u32::from_le_bytes(*checksum) {
+        return Err(Malformed::Checksum);
+    }
+    *buffer = rest;
+    Ok(Some(contents))
+}
+
+/// Takes the next value off a packet's contents.
+pub fn take_value<T: DeserializeOwned>(contents: &mut &[u8]) -> Result<T, Malformed> {
+    let (value, rest) = postcard::take_from_bytes(contents).map_err(Malformed::Contents)?;
+    *contents = rest;
+    Ok(value)
+}
+
+/// One value as a packet of its own.
+pub fn encode(value: &impl Serialize) -> Bytes {
+    let mut buffer = Vec::new();
+    let packet = OpenPacket::new(&mut buffer);
+    packet.push(&mut buffer, value);
+    packet.close(&mut buffer);
+    buffer.into()
+}
+
+/// The reverse of [`encode`].
+pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, Malformed> {
+    let mut contents = take_packet(&mut bytes, usize::MAX)?.ok_or(Malformed::Length)?;
+    let value = take_value(&mut contents)?;
+    if bytes.is_empty() && contents.is_empty() { Ok(value) } else { Err(Malformed::Length) }
+}

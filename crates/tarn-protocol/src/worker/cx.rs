@@ -1,0 +1,73 @@
+//! The view of the world that a worker lends to one of its roles for the length of a call.
+
+use super::Driver;
+use super::links::Links;
+use crate::message::{Body, Letter, Message};
+use crate::{Assignment, Config, Placement, Progress, Record, TaskId, Tick, Time, Topology, WorkerId};
+use std::collections::VecDeque;
+
+/// What all of a worker's roles share.
+pub(crate) struct Shared {
+    pub me: WorkerId,
+    pub config: Config,
+    pub topology: Topology,
+    pub record: Record,
+    /// The highest tick heard from the coordinator.
+    pub heard: Tick,
+    /// Steps at or below this are final.
+    pub frontier: Tick,
+}
+
+/// Letters on their way out.
+#[derive(Default)]
+pub(crate) struct Post {
+    /// Those for roles on this same worker.
+    pub local: VecDeque<Letter>,
+    pub links: Links,
+}
+
+pub(crate) struct Cx<'a> {
+    pub now: Time,
+    pub shared: &'a Shared,
+    pub post: &'a mut Post,
+    pub driver: &'a mut dyn Driver,
+}
+
+impl<'a> Cx<'a> {
+    pub fn config(&self) -> &'a Config {
+        &self.shared.config
+    }
+
+    pub fn assignment(&self) -> &'a Assignment {
+        &self.shared.record.assignment
+    }
+
+    pub fn progress(&self) -> &'a Progress {
+        &self.shared.record.progress
+    }
+
+    pub fn placement(&self, task: TaskId) -> &'a Placement {
+        &self.assignment().tasks[task.index()]
+    }
+
+    pub fn send(&mut self, worker: WorkerId, from: TaskId, to: TaskId, body: Body) {
+        let letter = Letter { epoch: self.assignment().epoch, from, to, body };
+        if worker == self.shared.me {
+            self.post.local.push_back(letter);
+        } else {
+            self.driver.send(worker, Message::Letter(letter));
+        }
+    }
+
+    /// Sends to another task's primary.
+    pub fn tell(&mut self, from: TaskId, to: TaskId, body: Body) {
+        self.send(self.placement(to).primary, from, to, body);
+    }
+
+    /// Notes that `worker` is late with an answer, so that its link gets tested.
+    pub fn doubt(&mut self, worker: WorkerId) {
+        if worker != self.shared.me {
+            self.post.links.doubt(self.now, worker);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! What a worker needs from its surroundings: a network, its tasks' code and state, and the durable stores.
+//!
+//! No call may block. One that starts slow work says which [`Event`] ends it. The driver keeps trying until that work
+//! succeeds or its role is retired, and calls [`Worker::halt`](super::Worker::halt) if it never can.
+
+use crate::message::Message;
+use crate::{Mark, Record, Role, TaskId, Tick, WorkerId};
+use bytes::Bytes;
+
+/// A worker's hands.
+pub trait Driver {
+    /// Sends a message, or loses it.
+    fn send(&mut self, to: WorkerId, message: Message);
+
+    /// Notes that something happened to a task.
+    fn mark(&mut self, task: TaskId, mark: Mark);
+
+    /// A role has ended: drops its state, its snapshots and its archive, and gives up on its work.
+    fn retire(&mut self, role: Role);
+
+    /// Rule 9: loads a primary's part of a checkpoint, and reads its ledger. Ends in [`Event::Restored`].
+    /// [`Tick::ZERO`] is the empty checkpoint.
+    fn restore(&mut self, primary: Role, checkpoint: Tick);
+
+    /// Rule 7: a standby's state now belongs to a primary, and the standby's role has ended.
+    fn promote(&mut self, standby: Role, primary: Role);
+
+    /// After a restore or a promotion, makes the task's stages from a cut's memo. It is empty when the job is new.
+    fn start(&mut self, primary: Role, memo: Bytes);
+
+    /// Whether a logged step could be run now. It could not if, say, its source messages are still being fetched.
+    fn can_replay(&mut self, primary: Role, choices: &[u8]) -> bool;
+
+    /// Replay is over, so services may be called.
+    fn go_live(&mut self, primary: Role);
+
+    /// How many bytes of frames a live step could take now. One frame is given if this is not zero.
+    fn room_bytes(&mut self, primary: Role) -> usize;
+
+    /// Makes a live step's decisions, which must not be empty. Gives `None` if no frames are offered and there is
+    /// nothing else to do. Otherwise [`run`](Driver::run) follows at once.
+    fn choose(&mut self, primary: Role, frames_offered: bool) -> Option<Bytes>;
+
+    /// Runs a step, live or replayed, on frames that are each named by their producer. An error stops the job.
+    fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String>;
+
+    /// Rule 12: words for a replay whose output differs, given the witnesses that were logged and those just made.
+    fn blame(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> String;
+
+    /// Rule 5: records a cut. Changes since the last one are only given if they are `wanted`. An error stops the job.
+    fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String>;
+
+    /// Keeps a snapshot of the state as of the cut just recorded, until it is released.
+    fn keep_snapshot(&mut self, primary: Role, cut: Tick);
+
+    /// No standby will ask for this snapshot any more. An upload that has begun goes on.
+    fn release_snapshot(&mut self, primary: Role, cut: Tick);
+
+    /// Uploads a kept snapshot and `part`, giving up on any earlier upload. Ends in [`Event::Uploaded`].
+    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes);
+
+    /// Rule 11: gives a new standby the snapshot that its primary keeps. Ends in [`Event::CaughtUp`], once that and
+    /// nearly all the changes given since are applied.
+    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick);
+
+    /// Rule 6: applies a complete cut's changes to a standby's state, in order. It may do so later.
+    fn apply(&mut self, standby: Role, changes: Bytes);
+
+    /// Stores a channel's next frames, numbered from `first`. Only a consumer's replay could ever need them.
+    fn archive(&mut self, primary: Role, channel: usize, first: u64, frames: Vec<Bytes>);
+
+    /// Reads one or more archived frames from `first` on, about `limit_bytes` in all. Ends in [`Event::Unarchived`].
+    fn unarchive(&mut self, primary: Role, channel: usize, first: u64, limit_bytes: usize);
+
+    /// No frame of a channel below its number in `firsts` will be read again.
+    fn trim_archive(&mut self, primary: Role, firsts: &[u64]);
+
+    /// Appends entries to the ledger. Ends in [`Event::InLedger`].
+    fn write_ledger(&mut self, write: u64, entries: Vec<(TaskId, Bytes)>);
+
+    /// Rule 4: fences a sink's earlier writers and reads its count. Ends in [`Event::SinkOpened`].
+    fn open_sink(&mut self, primary: Role);
+
+    /// Reads the control store. Ends in [`Event::OwnerRead`].
+    fn read_owner(&mut self, primary: Role);
+
+    /// Rule 4: tries, once, to commit frames with their new total `count` and the `frontier`.
+    /// Ends in [`Event::Committed`] or [`Event::CommitFailed`].
+    fn commit(&mut self, primary: Role, frames: Vec<Bytes>, count: u64, frontier: Tick);
+}
+
+/// A step's output.
+#[derive(Debug, Default)]
+pub struct Made {
+    /// A frame for each channel that got any records, in ascending order of channel.
+    pub frames: Vec<(usize, Bytes)>,
+    /// A frame of messages to commit, or nothing.
+    pub sink: Bytes,
+    /// A few bytes, to be logged, by which [`Driver::blame`] can tell which stage differs.
+    pub witnesses: Vec<u8>,
+}
+
+/// The driver's share of a cut.
+#[derive(Debug, Default)]
+pub struct Changed {
+    /// Changes to keyed state, in chunks for [`Driver::apply`].
+    pub chunks: Vec<Bytes>,
+    /// The rest, for [`Driver::start`].
+    pub memo: Bytes,
+}
+
+/// The end of some slow work. One for a role that has been retired is ignored.
+#[derive(Debug)]
+pub enum Event {
+    /// The state is loaded.
+    Restored {
+        /// Whose.
+        primary: Role,
+        /// What was uploaded beside the snapshot; `None` for the empty checkpoint.
+        part: Option<Bytes>,
+        /// The task's ledger entries, in any order.
+        ledger: Vec<Bytes>,
+    },
+    /// A checkpoint's part is in the object store.
+    Uploaded(Role, Tick),
+    /// A new standby is ready to be listed.
+    CaughtUp(Role),
+    /// Frames have come back from the archive.
+    Unarchived {
+        /// Whose.
+        primary: Role,
+        /// Of which channel.
+        channel: usize,
+        /// The number of the first.
+        first: u64,
+        /// The frames; none if they were trimmed in the meantime.
+        frames: Vec<Bytes>,
+    },
+    /// The ledger has confirmed the write with this number.
+    InLedger(u64),
+    /// A sink is open, and has this many frames committed.
+    SinkOpened(Role, u64),
+    /// What the control store held at some moment after the sink asked.
+    OwnerRead(Role, Record),
+    /// The sink's transaction is committed.
+    Committed(Role),
+    /// The sink's transaction was fenced, or its outcome is unknown.
+    CommitFailed(Role),
+}

@@ -1,0 +1,49 @@
+//! Rule 1: which letters a worker may open.
+//!
+//! A letter waits until the worker has read the assignment of its epoch. By then the worker knows of every
+//! incarnation that the letter could be about, so fencing is one comparison: a role that was appointed after the letter
+//! was written is not the one that wrote it, nor the one that it was meant for.
+
+use crate::message::{Body, Letter};
+use crate::{Assignment, Epoch, TaskId, WorkerId};
+use std::collections::VecDeque;
+
+/// Credit bounds what well-behaved peers can send meanwhile. Letters beyond this are lost, and sent again.
+const HELD_LETTERS_MAX: usize = 1 << 14;
+
+/// Letters from epochs that the worker has not read.
+#[derive(Default)]
+pub(super) struct Gate {
+    held: VecDeque<(WorkerId, Letter)>,
+}
+
+impl Gate {
+    pub fn hold(&mut self, sender: WorkerId, letter: Letter) {
+        if self.held.len() < HELD_LETTERS_MAX {
+            self.held.push_back((sender, letter));
+        }
+    }
+
+    pub fn release(&mut self) -> VecDeque<(WorkerId, Letter)> {
+        std::mem::take(&mut self.held)
+    }
+}
+
+/// Whether the role that wrote a letter still exists.
+pub(super) fn sender_stands(assignment: &Assignment, sender: WorkerId, letter: &Letter) -> bool {
+    stands(assignment, letter.from, sender, matches!(letter.body, Body::FromStandby(_)), letter.epoch)
+}
+
+/// Whether the role that a letter was meant for still exists.
+pub(super) fn receiver_stands(assignment: &Assignment, me: WorkerId, letter: &Letter) -> bool {
+    stands(assignment, letter.to, me, matches!(letter.body, Body::ToStandby(_)), letter.epoch)
+}
+
+fn stands(assignment: &Assignment, task: TaskId, worker: WorkerId, standby: bool, written: Epoch) -> bool {
+    let Some(placement) = assignment.tasks.get(task.index()) else { return false };
+    if standby {
+        placement.seat(worker).is_some_and(|seat| seat.since <= written)
+    } else {
+        placement.primary == worker && placement.incarnation <= written
+    }
+}

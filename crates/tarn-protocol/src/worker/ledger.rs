@@ -1,0 +1,58 @@
+//! Writes the new steps of all a worker's primaries to the ledger together, once a tick.
+
+use super::Driver;
+use super::roles::Roles;
+use crate::{Role, Tick, wire};
+use std::collections::VecDeque;
+
+/// With more than this outstanding, steps wait and go in a larger write.
+const WRITES_MAX: usize = 4;
+
+#[derive(Default)]
+pub(super) struct LedgerWriter {
+    /// The tick that was heard when the last write was made.
+    written_at: Tick,
+    first: u64,
+    outstanding: VecDeque<Write>,
+}
+
+struct Write {
+    /// Where each primary's log ended.
+    ends: Vec<(Role, u64)>,
+    confirmed: bool,
+}
+
+impl LedgerWriter {
+    /// No tick can be reported before the next is heard, so writing any sooner would only make more writes.
+    pub fn poll(&mut self, heard: Tick, roles: &mut Roles, driver: &mut dyn Driver) {
+        if heard == self.written_at || self.outstanding.len() >= WRITES_MAX {
+            return;
+        }
+        self.written_at = heard;
+        let (mut ends, mut entries) = (Vec::new(), Vec::new());
+        for primary in roles.primaries_mut() {
+            let runs = primary.take_for_ledger();
+            ends.extend(runs.last().map(|run| (primary.role, run.end())));
+            entries.extend(runs.iter().map(|run| (primary.role.task, wire::encode(run))));
+        }
+        if !entries.is_empty() {
+            driver.write_ledger(self.first + self.outstanding.len() as u64, entries);
+            self.outstanding.push_back(Write { ends, confirmed: false });
+        }
+    }
+
+    /// Writes may be confirmed in any order, but a log is in the ledger only as far as it has no hole.
+    pub fn confirm(&mut self, write: u64, roles: &mut Roles) {
+        if let Some(write) = write.checked_sub(self.first).and_then(|index| self.outstanding.get_mut(index as usize)) {
+            write.confirmed = true;
+        }
+        while let Some(write) = self.outstanding.pop_front_if(|write| write.confirmed) {
+            self.first += 1;
+            for (role, end) in write.ends {
+                if let Some(primary) = roles.primary(role) {
+                    primary.on_in_ledger(end);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,264 @@
+//! A worker: it follows the assignment, runs primaries and standbys, and reports for them all.
+//!
+//! Its driver works in rounds. In each it hands over whatever has arrived, calls [`Worker::poll`], and sends the
+//! [`Worker::report`] to the leading coordinator if that has changed. It also sends the report to every coordinator
+//! several times in each [`silence`](Config::silence), and starts a round at least that often.
+
+mod cx;
+mod driver;
+mod gate;
+mod ledger;
+mod links;
+mod roles;
+
+pub(crate) use cx::Cx;
+pub use driver::{Changed, Driver, Event, Made};
+
+use crate::message::{Beat, Body, Letter, Message, Order, Report};
+use crate::primary::Primary;
+use crate::{Config, CoordinatorId, Mark, Record, Role, Safeguard, Tick, Time, Topology, WorkerId};
+use cx::{Post, Shared};
+use gate::Gate;
+use ledger::LedgerWriter;
+use roles::{Duty, Roles};
+
+/// One worker's share of the protocol.
+pub struct Worker {
+    shared: Shared,
+    post: Post,
+    roles: Roles,
+    gate: Gate,
+    ledger: LedgerWriter,
+    /// When the leader last spoke. `None` if it never has, or its connection has been reset since.
+    led_at: Option<Time>,
+    swept_at: Time,
+}
+
+impl Worker {
+    /// A worker that has no roles and has read no assignment.
+    pub fn new(me: WorkerId, config: Config, topology: Topology) -> Worker {
+        let (record, heard, frontier) = (Record::default(), Tick::ZERO, Tick::ZERO);
+        Worker {
+            shared: Shared { me, config, topology, record, heard, frontier },
+            post: Post::default(),
+            roles: Roles::default(),
+            gate: Gate::default(),
+            ledger: LedgerWriter::default(),
+            led_at: None,
+            swept_at: Time::ZERO,
+        }
+    }
+
+    /// The latest record that it has read.
+    pub fn record(&self) -> &Record {
+        &self.shared.record
+    }
+
+    /// Steps at or below this tick are final.
+    pub fn frontier(&self) -> Tick {
+        self.shared.frontier
+    }
+
+    /// Asks for the job to be stopped, because something that `primary` cannot do without is gone.
+    pub fn halt(&mut self, primary: Role, reason: String) {
+        let duty = self.roles.0.get_mut(&primary.task).filter(|duty| duty.role() == primary);
+        if let Some(duty @ (Duty::Restoring(_) | Duty::Primary(_))) = duty {
+            *duty = Duty::Halted(primary, reason);
+        }
+    }
+
+    /// Takes an order from a coordinator.
+    pub fn on_order(&mut self, now: Time, driver: &mut dyn Driver, order: Order) {
+        match order {
+            Order::Assign(record) => self.adopt(now, driver, record),
+            Order::Beat(beat) => self.on_beat(now, driver, beat),
+        }
+    }
+
+    /// Notes that the connection to a coordinator was reset.
+    pub fn on_coordinator_reset(&mut self, coordinator: CoordinatorId) {
+        if coordinator == self.shared.record.assignment.leader {
+            self.led_at = None;
+        }
+    }
+
+    /// Takes a message from another worker.
+    pub fn on_message(&mut self, now: Time, driver: &mut dyn Driver, sender: WorkerId, message: Message) {
+        self.post.links.heard_from(sender);
+        match message {
+            Message::Letter(letter) => self.open(now, driver, sender, letter),
+            Message::Ping => driver.send(sender, Message::Pong),
+            Message::Pong => {}
+        }
+    }
+
+    /// Takes the end of some slow work.
+    pub fn on_event(&mut self, now: Time, driver: &mut dyn Driver, event: Event) {
+        if let Event::OwnerRead(_, record) = &event {
+            // A sink that is no longer the owner ends here, with its role.
+            self.adopt(now, driver, record.clone());
+        }
+        let (roles, cx) = (&mut self.roles, &mut Cx { now, shared: &self.shared, post: &mut self.post, driver });
+        match event {
+            Event::InLedger(write) => self.ledger.confirm(write, roles),
+            Event::CaughtUp(role) => {
+                if let Some(Duty::Standby(standby)) = roles.0.get_mut(&role.task) {
+                    standby.caught_up |= standby.role == role;
+                }
+            }
+            Event::Restored { primary, part, ledger } => {
+                let duty = roles.0.get_mut(&primary.task);
+                let Some(duty) = duty.filter(|duty| matches!(duty, Duty::Restoring(role) if *role == primary)) else {
+                    return;
+                };
+                match Primary::roll_back(cx, primary, part, ledger) {
+                    Ok(primary) => *duty = Duty::Primary(Box::new(primary)),
+                    Err(reason) => *duty = Duty::Halted(primary, reason),
+                }
+            }
+            Event::Uploaded(role, _)
+            | Event::Unarchived { primary: role, .. }
+            | Event::SinkOpened(role, _)
+            | Event::OwnerRead(role, _)
+            | Event::Committed(role)
+            | Event::CommitFailed(role) => {
+                if let Some(primary) = roles.primary(role) {
+                    primary.on_event(cx, event);
+                }
+            }
+        }
+    }
+
+    /// Lets every primary take a step, and sends what is ready. Returns whether another round would find work at once.
+    pub fn poll(&mut self, now: Time, driver: &mut dyn Driver) -> bool {
+        if now >= self.swept_at + self.shared.config.sweep_interval() {
+            self.sweep(now, driver);
+        }
+        let mut busy = false;
+        let mut next = self.roles.0.keys().next().copied();
+        while let Some(task) = next {
+            if let Some(Duty::Primary(primary)) = self.roles.0.get_mut(&task) {
+                let role = primary.role;
+                match primary.poll(&mut Cx { now, shared: &self.shared, post: &mut self.post, driver }) {
+                    Ok(has_more) => busy |= has_more,
+                    Err(reason) => self.halt(role, reason),
+                }
+            }
+            while let Some(letter) = self.post.local.pop_front() {
+                self.open(now, driver, self.shared.me, letter);
+            }
+            next = self.roles.0.range(task..).nth(1).map(|(task, _)| *task);
+        }
+        self.ledger.poll(self.shared.heard, &mut self.roles, driver);
+        busy
+    }
+
+    /// What the coordinators should know now.
+    pub fn report(&self, now: Time) -> Report {
+        let Shared { config, record, heard, .. } = &self.shared;
+        let mut report = Report {
+            epoch: record.assignment.epoch,
+            tick: Some(*heard),
+            cut_held: Tick::MAX,
+            uploaded: Tick::MAX,
+            unreachable: self.post.links.unreachable(now, config.silence),
+            orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
+            ..Report::default()
+        };
+        for (task, duty) in &self.roles.0 {
+            match duty {
+                Duty::Primary(primary) => primary.add_to_report(config, &mut report),
+                Duty::Standby(standby) => {
+                    let seat = record.assignment.tasks[task.index()].seat(self.shared.me);
+                    let joining = seat.is_some_and(|seat| seat.listed.is_none());
+                    report.caught_up.extend((joining && standby.caught_up).then_some(standby.role));
+                }
+                Duty::Appointed(_) | Duty::Restoring(_) => report.vouch_for_nothing(),
+                Duty::Stranded(_) => {
+                    report.vouch_for_nothing();
+                    report.lost_decisions = true;
+                }
+                Duty::Halted(_, reason) => {
+                    report.vouch_for_nothing();
+                    report.halt.get_or_insert_with(|| reason.clone());
+                }
+            }
+        }
+        if record.progress.halt.is_some() {
+            report.vouch_for_nothing();
+        }
+        report
+    }
+
+    fn on_beat(&mut self, now: Time, driver: &mut dyn Driver, beat: Beat) {
+        let Shared { record, heard, frontier, .. } = &mut self.shared;
+        // Rule 1. A later epoch's assignment is on its way, since the leader sees this worker's epoch in its reports.
+        if beat.tick.epoch != record.assignment.epoch {
+            return;
+        }
+        self.led_at = Some(now);
+        *heard = beat.tick.max(*heard);
+        *frontier = beat.frontier.max(*frontier);
+        let record = Record { version: beat.version, assignment: record.assignment.clone(), progress: beat.progress };
+        self.adopt(now, driver, record);
+    }
+
+    fn adopt(&mut self, now: Time, driver: &mut dyn Driver, record: Record) {
+        if record.version <= self.shared.record.version {
+            return;
+        }
+        let old = std::mem::replace(&mut self.shared.record, record).assignment;
+        let Shared { record: Record { assignment, progress, .. }, frontier, .. } = &mut self.shared;
+        if assignment.rollback != old.rollback {
+            // Rule 9: what was final but never shown to a reader may now be chosen afresh.
+            *frontier = Tick::ZERO;
+        }
+        *frontier = progress.cut.max(progress.target.unwrap_or_default()).max(*frontier);
+        if assignment.leader != old.leader {
+            self.led_at = Some(now);
+        }
+        let (halted, new_epoch) = (progress.halt.is_some(), assignment.epoch != old.epoch);
+        let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
+        if halted {
+            return self.roles.retire_all(cx);
+        }
+        if new_epoch {
+            cx.post.links.forget_former_members(cx.assignment());
+            self.roles.follow_assignment(cx);
+        }
+        self.roles.follow_progress(cx);
+        if new_epoch {
+            self.gate.release().into_iter().for_each(|(sender, letter)| self.open(now, driver, sender, letter));
+        }
+    }
+
+    fn open(&mut self, now: Time, driver: &mut dyn Driver, sender: WorkerId, letter: Letter) {
+        let Shared { me, config, record: Record { assignment, .. }, .. } = &self.shared;
+        if letter.epoch > assignment.epoch {
+            driver.mark(letter.to, Mark::HeldForEpoch);
+            return self.gate.hold(sender, letter);
+        }
+        let sender_stands = gate::sender_stands(assignment, sender, &letter) || !config.keeps(Safeguard::Fence);
+        if !sender_stands || !gate::receiver_stands(assignment, *me, &letter) {
+            return driver.mark(letter.to, Mark::Fenced);
+        }
+        let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
+        match (self.roles.0.get_mut(&letter.to), letter.body) {
+            (Some(Duty::Standby(standby)), Body::ToStandby(message)) => standby.handle(cx, message),
+            (Some(Duty::Primary(primary)), body) => primary.handle(cx, sender, letter.from, body),
+            // One that is still restoring will speak first when it is done.
+            _ => {}
+        }
+    }
+
+    /// Looks at every timer. Nothing here is on the way of a record unless a message was lost.
+    fn sweep(&mut self, now: Time, driver: &mut dyn Driver) {
+        if now >= self.swept_at + self.shared.config.silence / 2 {
+            self.post.links.forgive_all();
+        }
+        self.swept_at = now;
+        let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
+        self.roles.primaries_mut().for_each(|primary| primary.sweep(cx));
+        self.post.links.ping(driver);
+    }
+}

@@ -1,0 +1,113 @@
+//! The roles that a worker holds, and how they follow the assignment.
+
+use super::Cx;
+use crate::primary::Primary;
+use crate::standby::Standby;
+use crate::{Mark, Role, TaskId};
+use std::collections::BTreeMap;
+
+/// What a worker is to one task.
+pub(super) enum Duty {
+    /// Appointed by a rollback that has not yet fenced every sink.
+    Appointed(Role),
+    /// Loading a checkpoint and the ledger.
+    Restoring(Role),
+    Primary(Box<Primary>),
+    Standby(Box<Standby>),
+    /// Promoted without the cut that the assignment names. Only a rollback can help.
+    Stranded(Role),
+    /// A primary that has found a reason to stop the job. The reason ends with the role, so a zombie's never counts.
+    Halted(Role, String),
+}
+
+impl Duty {
+    pub fn role(&self) -> Role {
+        match self {
+            Duty::Appointed(role) | Duty::Restoring(role) | Duty::Stranded(role) | Duty::Halted(role, _) => *role,
+            Duty::Primary(primary) => primary.role,
+            Duty::Standby(standby) => standby.role,
+        }
+    }
+}
+
+/// In order of task, which puts producers before their consumers.
+#[derive(Default)]
+pub(super) struct Roles(pub BTreeMap<TaskId, Duty>);
+
+impl Roles {
+    pub fn primary(&mut self, role: Role) -> Option<&mut Primary> {
+        match self.0.get_mut(&role.task) {
+            Some(Duty::Primary(primary)) if primary.role == role => Some(primary),
+            _ => None,
+        }
+    }
+
+    pub fn primaries_mut(&mut self) -> impl Iterator<Item = &mut Primary> {
+        self.0
+            .values_mut()
+            .filter_map(|duty| if let Duty::Primary(primary) = duty { Some(&mut **primary) } else { None })
+    }
+
+    pub fn retire_all(&mut self, cx: &mut Cx) {
+        std::mem::take(&mut self.0).values().for_each(|duty| cx.driver.retire(duty.role()));
+    }
+
+    /// Starts, promotes and ends roles to match a new assignment.
+    pub fn follow_assignment(&mut self, cx: &mut Cx) {
+        let me = cx.shared.me;
+        for (task, placement) in cx.assignment().placements() {
+            let is_primary = placement.primary == me;
+            let since =
+                if is_primary { Some(placement.incarnation) } else { placement.seat(me).map(|seat| seat.since) };
+            let wanted = since.map(|since| Role { task, since });
+            let duty = match (self.0.remove(&task), wanted) {
+                (Some(duty), Some(role)) if duty.role() == role => Some(duty),
+                (Some(Duty::Standby(standby)), Some(role)) if is_primary && role.since != cx.assignment().rollback => {
+                    Some(promote(cx, *standby, role))
+                }
+                (old, wanted) => {
+                    old.iter().for_each(|old| cx.driver.retire(old.role()));
+                    wanted.map(|role| appoint(cx, role, is_primary))
+                }
+            };
+            self.0.extend(duty.map(|duty| (task, duty)));
+        }
+        self.primaries_mut().for_each(|primary| primary.follow_assignment(cx));
+    }
+
+    /// Acts on a complete cut, or on a rollback's target.
+    pub fn follow_progress(&mut self, cx: &mut Cx) {
+        for duty in self.0.values_mut() {
+            match duty {
+                Duty::Appointed(role) if cx.progress().target.is_some() => {
+                    cx.driver.restore(*role, cx.progress().checkpoint);
+                    *duty = Duty::Restoring(*role);
+                }
+                Duty::Primary(primary) => primary.follow_progress(cx),
+                Duty::Standby(standby) => standby.follow(cx),
+                Duty::Appointed(_) | Duty::Restoring(_) | Duty::Stranded(_) | Duty::Halted(..) => {}
+            }
+        }
+    }
+}
+
+fn appoint(cx: &Cx, role: Role, is_primary: bool) -> Duty {
+    match is_primary {
+        true if role.since == cx.assignment().rollback => Duty::Appointed(role),
+        true => Duty::Stranded(role),
+        // Rule 11: a standby starts empty, whatever this worker held before.
+        false => Duty::Standby(Box::new(Standby::new(role))),
+    }
+}
+
+fn promote(cx: &mut Cx, mut standby: Standby, role: Role) -> Duty {
+    standby.follow(cx);
+    let former = standby.role;
+    let Some((cut, log)) = standby.into_inheritance(cx.progress().cut) else {
+        cx.driver.retire(former);
+        return Duty::Stranded(role);
+    };
+    cx.driver.promote(former, role);
+    cx.driver.mark(role.task, Mark::Promoted);
+    Duty::Primary(Box::new(Primary::take_over(cx, role, cut, log)))
+}
