@@ -8,6 +8,7 @@ mod control;
 mod error;
 mod input;
 mod ledger;
+pub mod local;
 mod output;
 
 pub use control::{ControlStore, Stored};

@@ -1,9 +1,9 @@
 //! Chooses each store from the settings. Nothing here connects: that waits for the first call.
 
 use crate::settings::Settings;
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 use std::sync::Arc;
-use tarn_connectors::{ControlStore, Input, JobIdentity, Ledger, Output};
+use tarn_connectors::{ControlStore, Input, JobIdentity, Ledger, Output, local};
 
 /// The control store of the job called `job_name`. Call it inside the Tokio runtime.
 pub fn control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn ControlStore>> {
@@ -28,10 +28,13 @@ impl Stores {
     }
 }
 
-fn local_control_store(_settings: &Settings, _job_name: &str) -> Result<Arc<dyn ControlStore>> {
-    bail!("the launcher's store is not built yet")
+fn local_control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn ControlStore>> {
+    let address = settings.local.context("there is no control store; give --etcd, or start the job with `tarn run`")?;
+    Ok(Arc::new(local::ControlClient::new(address, job_name)))
 }
 
-fn local_stores(_settings: &Settings, _job: JobIdentity) -> Result<Stores> {
-    bail!("the launcher's store is not built yet")
+fn local_stores(settings: &Settings, job: JobIdentity) -> Result<Stores> {
+    let address = settings.local.context("there are no streams; give --kafka, or start the job with `tarn run`")?;
+    let client = Arc::new(local::Client::new(address, job));
+    Ok(Stores { input: client.clone(), output: client.clone(), ledger: client })
 }

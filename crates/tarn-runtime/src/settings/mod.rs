@@ -93,6 +93,10 @@ pub struct Settings {
     #[arg(long, value_name = "URL", value_parser = NonEmptyStringValueParser::new())]
     pub checkpoints: Option<String>,
 
+    /// For `tarn run`: the partitions of each new stream, which never change; by default the parallelism
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=4096))]
+    pub partitions: Option<u32>,
+
     /// For `tarn run`: refuse input to a stream of which the job has this many messages yet to read
     #[arg(long, value_name = "MESSAGES", value_parser = value_parser!(u64).range(1..), default_value = "50000000")]
     pub backlog_limit: u64,

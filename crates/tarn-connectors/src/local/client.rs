@@ -1,0 +1,221 @@
+//! The connector traits, as calls to the launcher's store.
+
+use super::connection::Connection;
+use super::wire::{LONG_POLL, Reply, Request};
+use super::{Run, packed};
+use crate::{Batch, ControlStore, Error, Input, JobIdentity, Ledger, LedgerMark, Output, Position};
+use crate::{Reader, Result, Stored, Writer};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_protocol::{Role, TaskId};
+
+/// The store is on this machine, so only a stalled disk or a stopped launcher takes this long.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Makes a call whose reply must match a pattern, and gives what is picked out of it.
+macro_rules! call {
+    ($connection:expr, $request:expr) => {
+        call!($connection, $request, Reply::Done => ())
+    };
+    ($connection:expr, $request:expr, $reply:pat => $picked:expr) => {
+        match $connection.call($request, PATIENCE).await {
+            Ok($reply) => Ok($picked),
+            Ok(_) => Err(wrong_reply()),
+            Err(error) => Err(error),
+        }
+    };
+}
+
+fn wrong_reply() -> Error {
+    Error::Fatal("the launcher's store gave the wrong kind of reply; build the job with its version of Tarn".into())
+}
+
+/// A job's input, output and ledger. Each has its own connection, so that none waits behind another's bytes.
+pub struct Client {
+    job: JobIdentity,
+    input: Arc<Connection>,
+    output: Arc<Connection>,
+    ledger: Connection,
+}
+
+impl Client {
+    /// A client of the store at `address`. It connects when it is first used.
+    pub fn new(address: SocketAddr, job: JobIdentity) -> Client {
+        let connection = || Connection::new(address);
+        Client { job, input: connection().into(), output: connection().into(), ledger: connection() }
+    }
+}
+
+#[async_trait]
+impl Input for Client {
+    async fn partitions(&self, stream: &str) -> Result<u32> {
+        call!(self.input, Request::Partitions { stream: stream.into() }, Reply::Partitions(count) => count)
+    }
+
+    async fn first_offset(&self, _stream: &str, _partition: u32) -> Result<u64> {
+        // The store deletes no message.
+        Ok(0)
+    }
+
+    fn read(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader> {
+        let connection = self.input.clone();
+        Box::new(PartitionReader { connection, stream: stream.into(), partition, offset, poll: None })
+    }
+
+    async fn publish_offsets(&self, stream: &str, offsets: &[(u32, u64)]) -> Result<()> {
+        call!(self.input, Request::PublishOffsets { stream: stream.into(), offsets: offsets.to_vec() })
+    }
+}
+
+struct PartitionReader {
+    connection: Arc<Connection>,
+    stream: String,
+    partition: u32,
+    offset: u64,
+    /// Outlives a `next` that is given up, so that an impatient caller does not pile polls up in the store.
+    poll: Option<BoxFuture<'static, Result<Reply>>>,
+}
+
+#[async_trait]
+impl Reader for PartitionReader {
+    async fn next(&mut self) -> Result<Batch> {
+        loop {
+            let poll = self.poll.get_or_insert_with(|| {
+                let (connection, stream) = (self.connection.clone(), self.stream.clone());
+                let request = Request::Read { stream, partition: self.partition, offset: self.offset };
+                Box::pin(async move { connection.call(request, LONG_POLL + PATIENCE).await })
+            });
+            let outcome = poll.await;
+            self.poll = None;
+            let Reply::Messages(run) = outcome? else { return Err(wrong_reply()) };
+            let batch = batch_of(&run).filter(|_| run.first == self.offset).ok_or_else(wrong_reply)?;
+            if !batch.is_empty() {
+                self.offset = batch.end();
+                return Ok(batch);
+            }
+        }
+    }
+}
+
+fn batch_of(run: &Run) -> Option<Batch> {
+    let mut batch = Batch::new(run.packed.clone());
+    let mut rest = &run.packed[..];
+    for offset in run.first..run.end {
+        let key_at = (run.packed.len() - rest.len() + packed::HEADER_BYTES) as u32;
+        let message = packed::take(&mut rest)?;
+        let value_at = key_at + message.key.unwrap_or_default().len() as u32;
+        batch.push(offset, message.key.map(|_| key_at..value_at), value_at..value_at + message.value.len() as u32);
+    }
+    Some(batch)
+}
+
+#[async_trait]
+impl Output for Client {
+    async fn claim(&self, new: bool) -> Result<()> {
+        call!(self.output, Request::Claim { job: self.job.clone(), new })
+    }
+
+    async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {
+        let request = Request::Open { instance: self.job.instance, sink };
+        let (opening, position) =
+            call!(self.output, request, Reply::Opened { opening, position } => (opening, position))?;
+        let (connection, job) = (self.output.clone(), self.job.clone());
+        Ok((Box::new(SinkWriter { connection, job, task: sink.task, opening, is_spent: false }), position))
+    }
+
+    async fn warm_up(&self) -> Result<()> {
+        for stream in &self.job.outputs {
+            call!(self.output, Request::Partitions { stream: stream.clone() }, Reply::Partitions(_) => ())?;
+        }
+        Ok(())
+    }
+}
+
+struct SinkWriter {
+    connection: Arc<Connection>,
+    job: JobIdentity,
+    task: TaskId,
+    /// Which of the sink's openings made this writer. The store takes commits from the latest only.
+    opening: u64,
+    is_spent: bool,
+}
+
+#[async_trait]
+impl Writer for SinkWriter {
+    async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()> {
+        // Spent until proved otherwise, in case this future is dropped with the commit on its way.
+        if std::mem::replace(&mut self.is_spent, true) {
+            return Err(Error::Fenced);
+        }
+        let (job, frames) = (self.job.clone(), frames.to_vec());
+        call!(self.connection, Request::Commit { job, task: self.task, opening: self.opening, frames, position })?;
+        self.is_spent = false;
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Ledger for Client {
+    async fn append(&self, entries: &[(TaskId, Bytes)]) -> Result<()> {
+        call!(self.ledger, Request::LedgerAppend { instance: self.job.instance, entries: entries.to_vec() })
+    }
+
+    async fn read(&self, task: TaskId) -> Result<Vec<Bytes>> {
+        let (mut all, mut cursor) = (Vec::new(), Some(0));
+        while let Some(from) = cursor {
+            let request = Request::LedgerRead { instance: self.job.instance, task, from };
+            let (entries, next) = call!(self.ledger, request, Reply::LedgerPage { entries, next } => (entries, next))?;
+            all.extend(entries);
+            cursor = next;
+        }
+        Ok(all)
+    }
+
+    async fn mark(&self) -> Result<LedgerMark> {
+        call!(self.ledger, Request::LedgerMark, Reply::Mark(mark) => LedgerMark(vec![mark]))
+    }
+
+    async fn trim(&self, mark: &LedgerMark) -> Result<()> {
+        let [mark] = mark.0[..] else {
+            return Err(Error::Fatal(format!("{mark:?} is another ledger's; keep a job on the ledger it began with")));
+        };
+        call!(self.ledger, Request::LedgerTrim { instance: self.job.instance, tasks: self.job.tasks, mark })
+    }
+}
+
+/// A job's control store. It has a connection of its own, and in the launcher a database of its own.
+pub struct ControlClient {
+    job: String,
+    connection: Connection,
+}
+
+impl ControlClient {
+    /// A client of the store at `address`. It connects when it is first used.
+    pub fn new(address: SocketAddr, job_name: &str) -> ControlClient {
+        ControlClient { job: job_name.into(), connection: Connection::new(address) }
+    }
+}
+
+#[async_trait]
+impl ControlStore for ControlClient {
+    async fn read(&self) -> Result<Stored> {
+        call!(self.connection, Request::ControlRead { job: self.job.clone() }, Reply::Stored(stored) => stored)
+    }
+
+    async fn swap(&self, version: u64, assignment: Option<Bytes>, progress: Bytes) -> Result<bool> {
+        let request = Request::ControlSwap { job: self.job.clone(), version, assignment, progress };
+        call!(self.connection, request, Reply::Swapped(swapped) => swapped)
+    }
+
+    async fn announce(&self, name: &str, notice: Bytes) -> Result<()> {
+        call!(self.connection, Request::Announce { job: self.job.clone(), name: name.into(), notice })
+    }
+
+    async fn notices(&self) -> Result<Vec<Bytes>> {
+        call!(self.connection, Request::Notices { job: self.job.clone() }, Reply::Notices(notices) => notices)
+    }
+}

@@ -1,0 +1,15 @@
+//! The launcher's store: input, output, the ledger and the control store on one machine, with no other server.
+//!
+//! The launcher opens a [`Store`] and [`serve`]s it over TCP. Workers and coordinators use a [`Client`] and a
+//! [`ControlClient`]. Nothing is confirmed, or shown to a reader, until it has been synced to the disk.
+
+mod client;
+mod connection;
+pub mod packed;
+mod server;
+mod store;
+mod wire;
+
+pub use client::{Client, ControlClient};
+pub use server::serve;
+pub use store::{Admission, Appended, Limits, Receipt, Refusal, Run, Store, Stream};

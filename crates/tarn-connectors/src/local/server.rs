@@ -1,0 +1,122 @@
+//! Serves a [`Store`] over TCP.
+
+use super::wire::{self, Frame, LONG_POLL, Reply, Request};
+use super::{Run, Store};
+use crate::Result;
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncWriteExt, BufReader, BufWriter};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::JoinSet;
+
+/// Once a connection's unanswered calls weigh this much, no more of them are read. Other connections carry on.
+const UNANSWERED_BYTES_MAX: usize = 64 << 20;
+/// The least that a call weighs, which bounds their number.
+const CALL_BYTES_MIN: usize = 8 << 10;
+const REPLIES_QUEUED_MAX: usize = 64;
+
+/// A reply's frame, and the weight of its call.
+type Answer = (io::Result<Vec<u8>>, OwnedSemaphorePermit);
+
+/// Answers every client of `listener`. Dropping the future closes their connections.
+pub async fn serve(listener: TcpListener, store: Store) -> Infallible {
+    let mut connections = JoinSet::new();
+    loop {
+        match listener.accept().await {
+            Ok((socket, peer)) => {
+                let store = store.clone();
+                connections.spawn(async move {
+                    let Err(error) = converse(socket, store).await;
+                    if error.kind() == ErrorKind::InvalidData {
+                        tracing::error!("closed the connection from {peer} to the store: {error}");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::error!("the store cannot accept a connection: {error}");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+        while connections.try_join_next().is_some() {}
+    }
+}
+
+async fn converse(socket: TcpStream, store: Store) -> io::Result<Infallible> {
+    socket.set_nodelay(true)?;
+    let (incoming, outgoing) = socket.into_split();
+    let (answers, queued) = mpsc::channel(REPLIES_QUEUED_MAX);
+    tokio::select! {
+        ended = start_calls(incoming, store, answers) => ended,
+        ended = send_replies(outgoing, queued) => ended,
+    }
+}
+
+async fn start_calls(socket: OwnedReadHalf, store: Store, answers: mpsc::Sender<Answer>) -> io::Result<Infallible> {
+    let mut socket = BufReader::new(socket);
+    let room = Arc::new(Semaphore::new(UNANSWERED_BYTES_MAX));
+    let mut calls = JoinSet::new();
+    loop {
+        let Frame { call, content, size_bytes } = wire::read(&mut socket).await?;
+        let weight = size_bytes.clamp(CALL_BYTES_MIN, UNANSWERED_BYTES_MAX) as u32;
+        let weight = room.clone().acquire_many_owned(weight).await.map_err(io::Error::other)?;
+        let (store, answers) = (store.clone(), answers.clone());
+        calls.spawn(async move {
+            let frame = wire::encode(call, &answer(&store, content).await);
+            // The client may have left by now.
+            let _ = answers.send((frame, weight)).await;
+        });
+        while calls.try_join_next().is_some() {}
+    }
+}
+
+async fn send_replies(socket: OwnedWriteHalf, mut queued: mpsc::Receiver<Answer>) -> io::Result<Infallible> {
+    let mut socket = BufWriter::with_capacity(64 << 10, socket);
+    loop {
+        let (frame, _weight) = queued.recv().await.ok_or(ErrorKind::BrokenPipe)?;
+        socket.write_all(&frame?).await?;
+        if queued.is_empty() {
+            socket.flush().await?;
+        }
+    }
+}
+
+async fn answer(store: &Store, request: Request) -> Result<Reply> {
+    let done = |()| Reply::Done;
+    match request {
+        Request::Partitions { stream } => Ok(Reply::Partitions(store.stream(&stream).await?.partitions())),
+        Request::Read { stream, partition, offset } => {
+            let stream = store.stream(&stream).await?;
+            match tokio::time::timeout(LONG_POLL, stream.wait(partition, offset)).await {
+                Ok(ready) => ready?,
+                Err(_quiet) => return Ok(Reply::Messages(Run::empty(offset))),
+            }
+            stream.read(partition, offset).await.map(Reply::Messages)
+        }
+        Request::PublishOffsets { stream, offsets } => store.stream(&stream).await?.note_read(&offsets).map(done),
+        Request::Claim { job, new } => store.claim(job, new).await.map(done),
+        Request::Open { instance, sink } => {
+            store.open_sink(instance, sink).await.map(|(opening, position)| Reply::Opened { opening, position })
+        }
+        Request::Commit { job, task, opening, frames, position } => {
+            store.commit(&job, task, opening, frames, position).await.map(done)
+        }
+        Request::LedgerAppend { instance, entries } => store.append_ledger(instance, entries).await.map(done),
+        Request::LedgerRead { instance, task, from } => {
+            store.read_ledger(instance, task, from).await.map(|(entries, next)| Reply::LedgerPage { entries, next })
+        }
+        Request::LedgerMark => store.mark_ledger().await.map(Reply::Mark),
+        Request::LedgerTrim { instance, tasks, mark } => store.trim_ledger(instance, tasks, mark).await.map(done),
+        Request::ControlRead { job } => store.control(move |control| control.read(&job)).await.map(Reply::Stored),
+        Request::ControlSwap { job, version, assignment, progress } => {
+            store.control(move |control| control.swap(&job, version, assignment, progress)).await.map(Reply::Swapped)
+        }
+        Request::Announce { job, name, notice } => {
+            store.control(move |control| control.announce(&job, name, notice)).await.map(done)
+        }
+        Request::Notices { job } => store.control(move |control| control.notices(&job)).await.map(Reply::Notices),
+    }
+}

@@ -1,0 +1,104 @@
+//! The launcher's store, on a real disk and through real sockets.
+
+mod appends;
+#[path = "../conformance/mod.rs"]
+mod conformance;
+mod connections;
+mod durability;
+
+use conformance::{Clients, Controls, Streams};
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_connectors::local::{self, Admission, Appended, Client, ControlClient, Limits, Receipt, Refusal, Store};
+use tarn_connectors::{ControlStore, JobIdentity, Message};
+use tempfile::TempDir;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::JoinHandle;
+
+conformance::stream_tests!(Served::start);
+conformance::control_tests!(Served::start);
+
+const LIMITS: Limits =
+    Limits { partitions: 3, backlog_messages: u64::MAX, disk_reserve_bytes: 0, queue_bytes: 1 << 20 };
+
+struct Served {
+    store: Store,
+    server: JoinHandle<Infallible>,
+    place: Place,
+}
+
+/// What outlives a server.
+struct Place {
+    dir: TempDir,
+    address: SocketAddr,
+    /// Keeps other tests from being given the port while no server listens on it.
+    _reservation: TcpSocket,
+}
+
+impl Served {
+    async fn start() -> Served {
+        Served::with(LIMITS).await
+    }
+
+    async fn with(limits: Limits) -> Served {
+        let reservation = TcpSocket::new_v4().unwrap();
+        reservation.set_reuseaddr(true).unwrap();
+        reservation.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = reservation.local_addr().unwrap();
+        Place { dir: TempDir::new().unwrap(), address, _reservation: reservation }.serve(limits).await
+    }
+
+    async fn stop(self) -> Place {
+        self.server.abort();
+        self.server.await.unwrap_err();
+        drop(self.store);
+        // The server's calls hold the store, and so its lock, until the runtime gets round to dropping them.
+        while Store::open(self.place.dir.path(), LIMITS).is_err_and(|error| error.to_string().contains("LOCK")) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        self.place
+    }
+
+    fn clients(&self) -> Clients {
+        Streams::connect(self, self.job())
+    }
+
+    /// Appends keyless messages to the stream `in`.
+    async fn append(&self, values: &[&[u8]], receipt: Option<(&str, u64)>) -> Result<Appended, Refusal> {
+        let mut packed = Vec::new();
+        values.iter().for_each(|value| local::packed::append(&mut packed, Message { key: None, value }));
+        let receipt = receipt.map(|(client, sequence)| Receipt { client: client.into(), sequence });
+        self.store.append(self.store.stream("in").await?, &packed, receipt, Admission::default()).await
+    }
+
+    async fn appended(&self) -> u64 {
+        self.store.stream("in").await.unwrap().ends().iter().sum()
+    }
+}
+
+impl Place {
+    async fn serve(self, limits: Limits) -> Served {
+        let store = Store::open(self.dir.path(), limits).unwrap();
+        let server = tokio::spawn(local::serve(TcpListener::bind(self.address).await.unwrap(), store.clone()));
+        Served { store, server, place: self }
+    }
+}
+
+impl Streams for Served {
+    fn job(&self) -> JobIdentity {
+        JobIdentity { name: "job".into(), instance: 42, outputs: vec!["out".into(), "side".into()], tasks: 3 }
+    }
+
+    fn connect(&self, job: JobIdentity) -> Clients {
+        let client = Arc::new(Client::new(self.place.address, job));
+        Clients { input: client.clone(), output: client.clone(), ledger: client }
+    }
+}
+
+impl Controls for Served {
+    fn connect(&self) -> Arc<dyn ControlStore> {
+        Arc::new(ControlClient::new(self.place.address, "job"))
+    }
+}
