@@ -1,0 +1,205 @@
+//! Kafka, through a standard client: an idempotent producer and a `read_committed` consumer.
+
+use super::{Batch, Stop, Transport, Writer};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use parking_lot::Mutex;
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::client::DefaultClientContext;
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::producer::{BaseProducer, BaseRecord, DeliveryResult, Producer, ProducerContext};
+use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// A batch is shown once it is this long, so that a backlog does not delay the sighting of its first messages.
+const BATCH_BYTES_MAX: usize = 64 << 10;
+
+/// A job's topics in one Kafka cluster.
+pub struct Kafka {
+    brokers: String,
+    prefix: String,
+}
+
+impl Kafka {
+    /// The topics whose names are `prefix` followed by a stream's name.
+    pub fn new(brokers: &str, prefix: &str) -> Kafka {
+        Kafka { brokers: brokers.to_owned(), prefix: prefix.to_owned() }
+    }
+
+    /// Creates a topic for each stream, with as many replicas as there are brokers, up to three.
+    #[tokio::main(flavor = "current_thread")]
+    pub async fn create_topics(&self, streams: &[&str], partitions: u32) -> Result<()> {
+        let admin: AdminClient<DefaultClientContext> = self.config().create()?;
+        let metadata = admin.inner().fetch_metadata(None, REQUEST_TIMEOUT);
+        let brokers = metadata.with_context(|| format!("no Kafka broker answers at {}", self.brokers))?.brokers().len();
+        for topic in streams.iter().map(|stream| self.topic(stream)) {
+            let new = NewTopic::new(&topic, partitions as i32, TopicReplication::Fixed(brokers.min(3) as i32));
+            let options = AdminOptions::new().operation_timeout(Some(REQUEST_TIMEOUT));
+            for outcome in admin.create_topics([&new], &options).await? {
+                outcome.map_err(|(topic, code)| anyhow!("cannot create topic {topic}: {code}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the topics of these streams.
+    #[tokio::main(flavor = "current_thread")]
+    pub async fn delete_topics(&self, streams: &[&str]) -> Result<()> {
+        let admin: AdminClient<DefaultClientContext> = self.config().create()?;
+        for topic in streams.iter().map(|stream| self.topic(stream)) {
+            admin.delete_topics(&[&topic], &AdminOptions::new()).await?;
+        }
+        Ok(())
+    }
+
+    fn topic(&self, stream: &str) -> String {
+        format!("{}{stream}", self.prefix)
+    }
+
+    /// The default back-offs are long enough to show in the waits.
+    fn config(&self) -> ClientConfig {
+        let mut config = ClientConfig::new();
+        config
+            .set("bootstrap.servers", &self.brokers)
+            .set("enable.sparse.connections", "false")
+            .set("retry.backoff.ms", "5")
+            .set("retry.backoff.max.ms", "50")
+            .set("reconnect.backoff.ms", "20")
+            .set("reconnect.backoff.max.ms", "200");
+        config
+    }
+
+    fn consumer(&self, stream: &str, partition: u32, reports_end: bool) -> Result<BaseConsumer> {
+        let consumer: BaseConsumer = self
+            .config()
+            .set("group.id", "tarn-bench")
+            .set("isolation.level", "read_committed")
+            .set("enable.auto.commit", "false")
+            .set("enable.auto.offset.store", "false")
+            .set("enable.partition.eof", reports_end.to_string())
+            .set("auto.offset.reset", "error")
+            .set("check.crcs", "true")
+            .set("fetch.wait.max.ms", "100")
+            .set("fetch.queue.backoff.ms", "1")
+            .set("fetch.error.backoff.ms", "10")
+            .create()?;
+        let mut partitions = TopicPartitionList::new();
+        partitions.add_partition_offset(&self.topic(stream), partition as i32, Offset::Offset(0))?;
+        consumer.assign(&partitions)?;
+        Ok(consumer)
+    }
+}
+
+/// Waits a little for messages and shows `see` those that are there. Returns whether the partition's end was reached.
+fn poll(consumer: &BaseConsumer, batch: &mut Batch, see: &mut dyn FnMut(&Batch)) -> Result<bool> {
+    let mut is_at_end = false;
+    batch.clear();
+    while batch.as_bytes().len() < BATCH_BYTES_MAX && !is_at_end {
+        match consumer.poll(Duration::from_millis(if batch.is_empty() { 100 } else { 0 })) {
+            Some(Ok(message)) => batch.push(message.key(), message.payload().unwrap_or_default()),
+            Some(Err(KafkaError::PartitionEOF(_))) => is_at_end = true,
+            Some(Err(
+                error @ (KafkaError::MessageConsumptionFatal(_)
+                | KafkaError::MessageConsumption(RDKafkaErrorCode::AutoOffsetReset)),
+            )) => return Err(error.into()),
+            // The client mends anything else, such as a broker that is away, by itself.
+            Some(Err(_)) | None => break,
+        }
+    }
+    if !batch.is_empty() {
+        see(batch);
+    }
+    Ok(is_at_end)
+}
+
+impl Transport for Kafka {
+    fn writer(&self, stream: &str, stop: Stop) -> Result<Box<dyn Writer>> {
+        let producer: BaseProducer<FirstFailure> = self
+            .config()
+            .set("enable.idempotence", "true")
+            .set("enable.gapless.guarantee", "true")
+            .set("partitioner", "murmur2_random")
+            .set("linger.ms", "0.5")
+            .set("message.timeout.ms", "0")
+            .set("queue.buffering.max.messages", "0")
+            .set("delivery.report.only.error", "true")
+            .create_with_context(FirstFailure::default())?;
+        let topic = self.topic(stream);
+        producer.client().fetch_metadata(Some(&topic), REQUEST_TIMEOUT)?;
+        Ok(Box::new(KafkaWriter { producer, topic, stop }))
+    }
+
+    fn partitions(&self, stream: &str) -> Result<u32> {
+        let (topic, client) = (self.topic(stream), self.config().create::<BaseProducer>()?);
+        let metadata = client.client().fetch_metadata(Some(&topic), REQUEST_TIMEOUT)?;
+        let count = metadata.topics().first().map_or(0, |topic| topic.partitions().len());
+        ensure!(count > 0, "there is no topic {topic} at {}", self.brokers);
+        Ok(count as u32)
+    }
+
+    fn follow(&self, stream: &str, partition: u32, stop: &Stop, see: &mut dyn FnMut(&Batch)) -> Result<()> {
+        let (consumer, mut batch) = (self.consumer(stream, partition, false)?, Batch::default());
+        while !stop.is_raised() {
+            poll(&consumer, &mut batch, see)?;
+        }
+        Ok(())
+    }
+
+    fn reread(&self, stream: &str, partition: u32, see: &mut dyn FnMut(&Batch)) -> Result<()> {
+        let (consumer, mut batch) = (self.consumer(stream, partition, true)?, Batch::default());
+        let mut last_progress = Instant::now();
+        while !poll(&consumer, &mut batch, see)? {
+            if !batch.is_empty() {
+                last_progress = Instant::now();
+            }
+            ensure!(last_progress.elapsed() < REQUEST_TIMEOUT, "{}/{partition} has gone silent", self.topic(stream));
+        }
+        Ok(())
+    }
+}
+
+struct KafkaWriter {
+    producer: BaseProducer<FirstFailure>,
+    topic: String,
+    stop: Stop,
+}
+
+impl Writer for KafkaWriter {
+    fn append(&mut self, batch: &Batch) -> Result<()> {
+        for message in batch.messages() {
+            // Kafka tells a null value from an empty one, and the job must not. Half of them go each way.
+            let is_null = message.value.is_empty() && message.key.is_some_and(|key| key.first() < Some(&128));
+            let payload = (!is_null).then_some(message.value);
+            let record = BaseRecord { key: message.key, payload, ..BaseRecord::to(&self.topic) };
+            self.producer.send(record).map_err(|(error, _)| error)?;
+        }
+        // The client's own `flush` waits in steps of 100 ms.
+        while self.producer.in_flight_count() > 0 {
+            ensure!(!self.stop.is_raised(), "stopped before {} acknowledged a batch", self.topic);
+            sleep(Duration::from_micros(200));
+            self.producer.poll(Duration::ZERO);
+        }
+        match self.producer.context().0.lock().take() {
+            Some(error) => bail!("cannot append to {}: {error}", self.topic),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Keeps the first failed delivery.
+#[derive(Default)]
+struct FirstFailure(Mutex<Option<KafkaError>>);
+
+impl ClientContext for FirstFailure {}
+
+impl ProducerContext for FirstFailure {
+    type DeliveryOpaque = ();
+
+    fn delivery(&self, result: &DeliveryResult<'_>, (): ()) {
+        if let Err((error, _)) = result {
+            self.0.lock().get_or_insert_with(|| error.clone());
+        }
+    }
+}

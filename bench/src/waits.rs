@@ -1,0 +1,66 @@
+//! The waits of a run, filed by when each verdict was seen, so that any stretch can be summed up afterwards.
+
+use crate::clock::Span;
+use hdrhistogram::Histogram;
+use std::collections::BTreeMap;
+
+const SLOT_US: u64 = 100_000;
+
+/// Every wait of a run, in slots of 100 ms.
+#[derive(Default)]
+pub struct Timeline {
+    slots: BTreeMap<u64, Waits>,
+}
+
+impl Timeline {
+    /// The waits of verdicts that are seen at `seen_us`.
+    pub fn at(&mut self, seen_us: u64) -> &mut Waits {
+        self.slots.entry(seen_us / SLOT_US).or_default()
+    }
+
+    /// The waits in every slot that `span` touches.
+    pub fn during(&self, span: Span) -> Waits {
+        let mut sum = Waits::default();
+        let slots = self.slots.range(span.from_us / SLOT_US..).take_while(|&(slot, _)| slot * SLOT_US < span.until_us);
+        for (_, waits) in slots {
+            sum.histogram.add(&waits.histogram).expect("the histogram grows as needed");
+            sum.worst_us = sum.worst_us.max(waits.worst_us);
+        }
+        sum
+    }
+}
+
+/// Some waits. The worst is exact, and quantiles are rounded up by less than 1%.
+pub struct Waits {
+    histogram: Histogram<u32>,
+    worst_us: u64,
+}
+
+impl Default for Waits {
+    fn default() -> Waits {
+        Waits { histogram: Histogram::new(2).expect("two digits are allowed"), worst_us: 0 }
+    }
+}
+
+impl Waits {
+    /// Adds one.
+    pub fn record(&mut self, wait_us: u64) {
+        self.histogram.record(wait_us).expect("the histogram grows as needed");
+        self.worst_us = self.worst_us.max(wait_us);
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> u64 {
+        self.histogram.len()
+    }
+
+    /// The longest.
+    pub fn worst_us(&self) -> u64 {
+        self.worst_us
+    }
+
+    /// The wait that this share of them does not exceed.
+    pub fn quantile_us(&self, share: f64) -> u64 {
+        self.histogram.value_at_quantile(share).min(self.worst_us)
+    }
+}
