@@ -49,6 +49,11 @@ impl Span {
         self.length_us() as f64 / SECOND_US as f64
     }
 
+    /// Whether `moment_us` lies in it.
+    pub fn contains(self, moment_us: u64) -> bool {
+        (self.from_us..self.until_us).contains(&moment_us)
+    }
+
     /// The time that it shares with `other`.
     pub fn overlap_us(self, other: Span) -> u64 {
         Span { from_us: self.from_us.max(other.from_us), until_us: self.until_us.min(other.until_us) }.length_us()

@@ -124,7 +124,7 @@ impl Sightings {
         for (index, arrival) in self.arrivals.iter().enumerate().rev() {
             owed_since_us = owed_since_us.min(arrival.earliest_sent_us);
             let silent_since_us = index.checked_sub(1).map_or(0, |previous| self.arrivals[previous].seen_us);
-            if (span.from_us..span.until_us).contains(&arrival.seen_us) {
+            if span.contains(arrival.seen_us) {
                 longest_us = longest_us.max(arrival.seen_us.saturating_sub(silent_since_us.max(owed_since_us)));
             }
         }
@@ -144,7 +144,8 @@ mod tests {
     #[test]
     fn a_gap_counts_only_the_silence_in_which_a_verdict_was_owed() {
         let gap_us = |arrivals: &[(u64, u64)]| {
-            let arrivals = arrivals.iter().map(|&(earliest_sent_us, seen_us)| Arrival { end: 0, seen_us, earliest_sent_us });
+            let arrivals =
+                arrivals.iter().map(|&(earliest_sent_us, seen_us)| Arrival { end: 0, seen_us, earliest_sent_us });
             Sightings { fingerprints: vec![], arrivals: arrivals.collect() }.gap_us(Span { from_us: 0, until_us: 9999 })
         };
         assert_eq!(gap_us(&[(100, 110), (900, 920)]), 20, "idle from 110 to 900");

@@ -77,6 +77,11 @@ impl Load {
         self.shared.due().1
     }
 
+    /// How many inputs there will be in all, if the schedule has an end and does not change.
+    pub fn final_count(&self) -> u64 {
+        self.shared.due().0.due_count(u64::MAX)
+    }
+
     /// Every input below this number is acknowledged.
     pub fn acknowledged_below(&self) -> u64 {
         self.shared.progress.iter().map(|progress| progress.lock().done_below).min().unwrap_or(0)

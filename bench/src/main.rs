@@ -1,1 +1,42 @@
-fn main(){}
+//! The `tarn-bench` command.
+
+use anyhow::Result;
+use clap::Parser;
+use std::process::ExitCode;
+use tarn_bench::risk;
+use tarn_bench::scenarios::Scenario;
+
+/// Loads, injures and judges Kestrel on Tarn from outside. A scenario prints its numbers as one line of JSON, last, and
+/// fails if any answer was wrong.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    #[command(flatten)]
+    Scenario(Box<Scenario>),
+    /// Serve as Kestrel's risk service
+    Risk(risk::Options),
+}
+
+fn main() -> ExitCode {
+    match run(Command::parse()) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Returns whether all was well.
+fn run(command: Command) -> Result<bool> {
+    match command {
+        Command::Scenario(scenario) => {
+            let report = scenario.run()?;
+            report.explain();
+            println!("{}", serde_json::to_string(&report)?);
+            Ok(report.correct)
+        }
+        Command::Risk(options) => risk::serve(options).map(|()| true),
+    }
+}

@@ -60,7 +60,9 @@ pub fn check(case: &Case<'_>, answered: &Answered) -> Result<Flags> {
             Input::Payment(payment) => {
                 if let Some(acknowledged_us) = receipt.acknowledged_us {
                     let (card, id) = (payment.card, payment.id);
-                    let message = format_args!("card {card:#x}: payment {id:#x}, acknowledged at {acknowledged_us}, has no verdict");
+                    let message = format_args!(
+                        "card {card:#x}: payment {id:#x}, acknowledged at {acknowledged_us}, has no verdict"
+                    );
                     case.findings.add(Rule::ExactlyOnce, message);
                 }
             }

@@ -52,12 +52,18 @@ fn check_flags(case: &Case<'_>, passages: &[Passage], flags: &[SentFlag]) {
     }
     for [before, passage] in passages.array_windows() {
         let (from, to) = (before.flag_n, passage.flag_n);
-        require!(case, Flags, from <= to, "merchant {merchant:#x}: flag_n falls from {from} at {before} to {to} at {passage}");
+        require!(
+            case,
+            Flags,
+            from <= to,
+            "merchant {merchant:#x}: flag_n falls from {from} at {before} to {to} at {passage}"
+        );
     }
     for passage in passages {
         let seen = passage.flag_n as usize;
         let Some(&chain) = chains.get(seen) else {
-            case.findings.add(Rule::Flags, format_args!("merchant {merchant:#x}: {passage} saw {seen} of {sent} flags"));
+            case.findings
+                .add(Rule::Flags, format_args!("merchant {merchant:#x}: {passage} saw {seen} of {sent} flags"));
             continue;
         };
         require!(
@@ -87,7 +93,12 @@ fn check_arrival_order(case: &Case<'_>, passage: &Passage, last_seen: Option<&Se
     let Some(&SentFlag { id, receipt }) = missed else { return };
     let Some(acknowledged_us) = receipt.acknowledged_us else { return };
     let number = workload.number_of(passage.id);
-    require!(case, Flags, !workload.is_closing(number), "merchant {merchant:#x}: closing {passage} missed flag {id:#x}");
+    require!(
+        case,
+        Flags,
+        !workload.is_closing(number),
+        "merchant {merchant:#x}: closing {passage} missed flag {id:#x}"
+    );
     let head_start = Span { from_us: acknowledged_us, until_us: workload.due_us(number) };
     require!(
         case,

@@ -60,7 +60,12 @@ struct Case<'a> {
 }
 
 /// Judges a run that has drained. An error means that the output could not be read again.
-pub fn check(history: &History, parameters: &Parameters, tolerances: &Tolerances, reread: &Reread<'_>) -> Result<Judgement> {
+pub fn check(
+    history: &History,
+    parameters: &Parameters,
+    tolerances: &Tolerances,
+    reread: &Reread<'_>,
+) -> Result<Judgement> {
     let case = Case { history, parameters, tolerances, reread, findings: Findings::default() };
     let answered = inputs::Answered::new(history.receipts.end());
     let cards::Outcome { mut passages, lookup_timeouts } = cards::check(&case, &answered)?;

@@ -53,7 +53,10 @@ impl Passage {
 impl fmt::Display for Passage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Passage { id, card, merchant_n, terminal_n, seen_us, .. } = self;
-        write!(f, "payment {id:#x} (card {card:#x}, merchant_n {merchant_n}, terminal_n {terminal_n}, seen at {seen_us})")
+        write!(
+            f,
+            "payment {id:#x} (card {card:#x}, merchant_n {merchant_n}, terminal_n {terminal_n}, seen at {seen_us})"
+        )
     }
 }
 

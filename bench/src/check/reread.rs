@@ -37,7 +37,13 @@ pub fn partition(
         for message in batch.messages() {
             let place = Place { stream, partition, position, seen_us: first.seen_us(position).unwrap_or_else(now_us) };
             let is_same = first.fingerprints.get(position).is_none_or(|&seen| seen == fingerprint(message));
-            require!(case, Reread, is_same, "{place} is not what the reader first saw; it is now {}", Hex(message.value));
+            require!(
+                case,
+                Reread,
+                is_same,
+                "{place} is not what the reader first saw; it is now {}",
+                Hex(message.value)
+            );
             judge(place, message);
             position += 1;
         }

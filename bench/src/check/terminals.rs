@@ -50,7 +50,12 @@ fn check_bursts(case: &Case<'_>, passages: &[Passage]) {
     for passage in passages {
         let burst = u64::from(passage.burst);
         if burst != 1 {
-            require!(case, Bursts, burst == before + 1, "terminal {terminal:#x}: burst goes from {before} to {burst} at {passage}");
+            require!(
+                case,
+                Bursts,
+                burst == before + 1,
+                "terminal {terminal:#x}: burst goes from {before} to {burst} at {passage}"
+            );
             let is_closing = workload.is_closing(workload.number_of(passage.id));
             require!(case, Bursts, !is_closing, "terminal {terminal:#x}: closing {passage} has burst {burst}");
         }

@@ -94,6 +94,9 @@ mod tests {
             assert_eq!(count, [16, 24, 33].iter().filter(|&&end| end <= length).count());
             assert!(batch.messages().eq(sent.messages().take(count)));
         }
-        assert_eq!(batch.messages().map(|message| message.key.map(<[u8]>::len)).collect::<Vec<_>>(), [Some(3), None, Some(0)]);
+        assert_eq!(
+            batch.messages().map(|message| message.key.map(<[u8]>::len)).collect::<Vec<_>>(),
+            [Some(3), None, Some(0)]
+        );
     }
 }

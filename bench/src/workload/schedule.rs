@@ -40,7 +40,7 @@ impl Schedule {
     pub fn due_count(&self, now_us: u64) -> u64 {
         self.phases.last().map_or(0, |phase| {
             let paced = u128::from(now_us.saturating_sub(phase.start_us)) * u128::from(phase.per_second);
-            phase.first + (paced / u128::from(SECOND_US)).min(phase.count_max.into()) as u64
+            phase.first.saturating_add((paced / u128::from(SECOND_US)).min(phase.count_max.into()) as u64)
         })
     }
 

@@ -1,0 +1,125 @@
+//! What `GET /status` says, as far as benchmarks care.
+
+#![expect(missing_docs, reason = "the fields are the engine's, under the names that it gives them")]
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+/// A job at one moment.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Status {
+    pub state: String,
+    pub error: Option<String>,
+    pub protected: bool,
+    pub takeovers: u64,
+    pub rollbacks: u64,
+    pub handovers: u64,
+    pub epoch: u64,
+    pub checkpoints: u64,
+    pub refused_commits: u64,
+    pub workers: Vec<Worker>,
+    pub coordinators: Vec<Coordinator>,
+    pub recoveries: Vec<Recovery>,
+}
+
+/// A worker that is up.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Worker {
+    pub name: String,
+    pub pid: u32,
+    pub tasks: Vec<Task>,
+    #[serde(default)]
+    pub counters: BTreeMap<String, u64>,
+}
+
+/// A worker's part in one task.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Task {
+    pub stages: Vec<String>,
+    pub index: u32,
+    pub role: String,
+    #[serde(default)]
+    pub incarnation: u64,
+}
+
+/// The leader or a spare.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Coordinator {
+    pub name: String,
+    pub pid: u32,
+    pub leader: bool,
+}
+
+/// The engine's own account of a recovery.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
+pub struct Recovery {
+    pub kind: String,
+    pub cause: String,
+    pub tasks: usize,
+    pub at_unix_ms: u64,
+    pub timeline: serde_json::Value,
+}
+
+impl Status {
+    /// Whether every task is live.
+    pub fn is_running(&self) -> bool {
+        self.state == "running"
+    }
+
+    /// Whether the job has stopped for good.
+    pub fn has_failed(&self) -> bool {
+        self.state == "failed"
+    }
+
+    /// The coordinator that leads.
+    pub fn leader(&self) -> Result<&Coordinator> {
+        self.coordinators.iter().find(|coordinator| coordinator.leader).context("no coordinator leads")
+    }
+
+    /// Every primary, with its worker.
+    pub fn primaries(&self) -> impl Iterator<Item = (&Worker, &Task)> {
+        self.workers.iter().flat_map(|worker| worker.primaries().map(move |task| (worker, task)))
+    }
+
+    /// The roles that a victim can have: one for each run of fused stages.
+    pub fn roles(&self) -> BTreeSet<Vec<String>> {
+        self.primaries().map(|(_, task)| task.stages.clone()).collect()
+    }
+
+    /// The workers that hold `task`: its primary's first, and then its standbys'.
+    pub fn holders(&self, task: &Task) -> Vec<&Worker> {
+        let with_role = |role: &'static str| {
+            self.workers.iter().filter(move |worker| worker.tasks.iter().any(|it| it.is(task) && it.role == role))
+        };
+        with_role("primary").chain(with_role("standby")).collect()
+    }
+}
+
+impl Worker {
+    /// The tasks that it runs.
+    pub fn primaries(&self) -> impl Iterator<Item = &Task> {
+        self.tasks.iter().filter(|task| task.role == "primary")
+    }
+
+    /// Whether it runs a task of these stages.
+    pub fn runs(&self, stages: &[String]) -> bool {
+        self.primaries().any(|task| task.stages == stages)
+    }
+}
+
+impl Task {
+    /// Whether both are the same task, in whatever role.
+    pub fn is(&self, other: &Task) -> bool {
+        self.stages == other.stages && self.index == other.index
+    }
+}
+
+impl fmt::Display for Task {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}[{}]", self.stages.join("+"), self.index)
+    }
+}

@@ -1,0 +1,78 @@
+//! What the engine's processes use, read from `/proc`.
+
+use anyhow::Result;
+use procfs::process::{Process, Stat, all_processes};
+use std::ops::{Add, Sub};
+
+/// CPU time, user and system together.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cpu {
+    /// Of the launcher, which serves the embedded log.
+    pub launcher_seconds: f64,
+    /// Of every worker and coordinator, living or dead.
+    pub others_seconds: f64,
+}
+
+impl Cpu {
+    /// Of all processes.
+    pub fn seconds(self) -> f64 {
+        self.launcher_seconds + self.others_seconds
+    }
+
+    /// What a launcher and its children have used since it started.
+    pub(super) fn of_launcher(pid: u32) -> Result<Cpu> {
+        let launcher = Process::new(pid as i32)?;
+        let reaped_ticks = |stat: &Stat| (stat.cutime + stat.cstime) as u64;
+        let seconds = |ticks: u64| ticks as f64 / procfs::ticks_per_second() as f64;
+        loop {
+            let before = launcher.stat()?;
+            let children = children(pid);
+            let living_ticks: u64 = children.iter().map(|child| child.utime + child.stime + reaped_ticks(child)).sum();
+            // The kernel adds a child's time to its parent's as it is reaped. Meanwhile it would count twice, or not at all.
+            if reaped_ticks(&launcher.stat()?) == reaped_ticks(&before) {
+                let others_seconds = seconds(living_ticks + reaped_ticks(&before));
+                return Ok(Cpu { launcher_seconds: seconds(before.utime + before.stime), others_seconds });
+            }
+        }
+    }
+}
+
+impl Add for Cpu {
+    type Output = Cpu;
+
+    fn add(self, other: Cpu) -> Cpu {
+        let launcher_seconds = self.launcher_seconds + other.launcher_seconds;
+        Cpu { launcher_seconds, others_seconds: self.others_seconds + other.others_seconds }
+    }
+}
+
+impl Sub for Cpu {
+    type Output = Cpu;
+
+    fn sub(self, other: Cpu) -> Cpu {
+        let launcher_seconds = self.launcher_seconds - other.launcher_seconds;
+        Cpu { launcher_seconds, others_seconds: self.others_seconds - other.others_seconds }
+    }
+}
+
+/// The processes whose parent is `pid`.
+pub fn children(pid: u32) -> Vec<Stat> {
+    let processes = all_processes().into_iter().flatten().flatten();
+    processes.filter_map(|process| process.stat().ok()).filter(|stat| stat.ppid == pid as i32).collect()
+}
+
+/// The parent of a process that exists.
+pub fn parent(pid: u32) -> Option<u32> {
+    Some(Process::new(pid as i32).ok()?.stat().ok()?.ppid as u32)
+}
+
+/// How much memory a process has resident, or 0 if it is gone.
+pub fn resident_bytes(pid: u32) -> u64 {
+    Process::new(pid as i32).and_then(|process| process.statm()).map_or(0, |it| it.resident * procfs::page_size())
+}
+
+/// Whether a process has let go of its files and ports, which it does with its last thread.
+pub fn has_ended(pid: u32) -> bool {
+    let stat = Process::new(pid as i32).and_then(|process| process.stat());
+    stat.map_or(true, |stat| stat.state == 'Z' && stat.num_threads == 1)
+}

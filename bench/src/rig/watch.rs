@@ -1,0 +1,97 @@
+//! Looks at the engine a few times a second, for what would otherwise be lost with a process or between two questions.
+
+use super::status::Status;
+use super::usage::resident_bytes;
+use crate::clock::now_us;
+use crate::transport::agent;
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+const INTERVAL: Duration = Duration::from_millis(250);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// All that has been noticed about an engine.
+#[derive(Clone, Debug, Default)]
+pub struct Watch {
+    /// The last answer.
+    pub status: Status,
+    /// When the count of checkpoints was last seen to rise, or the job to start.
+    pub checkpoint_us: u64,
+    /// The most that all its processes had resident together.
+    pub peak_rss_bytes: u64,
+    /// The most that any worker had resident.
+    pub peak_worker_rss_bytes: u64,
+    /// The last counters of every worker process that there has been.
+    counters_by_pid: BTreeMap<u32, BTreeMap<String, u64>>,
+    pub(super) launcher_pid: u32,
+}
+
+impl Watch {
+    /// A counter's sum over all workers, living or dead.
+    pub fn counter(&self, name: &str) -> u64 {
+        self.counters_by_pid.values().filter_map(|counters| counters.get(name)).sum()
+    }
+
+    /// How many worker processes there have been.
+    pub fn worker_processes(&self) -> usize {
+        self.counters_by_pid.len()
+    }
+
+    fn note(&mut self, status: &Status) {
+        if status.checkpoints > self.status.checkpoints || (self.checkpoint_us == 0 && status.is_running()) {
+            self.checkpoint_us = now_us();
+        }
+        for worker in &status.workers {
+            self.counters_by_pid.entry(worker.pid).or_default().extend(worker.counters.clone());
+        }
+        // A launcher that has no coordinator to ask knows nothing of the counts.
+        if status.epoch >= self.status.epoch || status.has_failed() {
+            self.status = status.clone();
+        }
+    }
+
+    fn note_memory(&mut self) {
+        let workers: Vec<u64> = self.status.workers.iter().map(|worker| resident_bytes(worker.pid)).collect();
+        let others = self.status.coordinators.iter().map(|it| it.pid).chain([self.launcher_pid]).map(resident_bytes);
+        self.peak_rss_bytes = self.peak_rss_bytes.max(workers.iter().copied().chain(others).sum());
+        self.peak_worker_rss_bytes = workers.into_iter().fold(self.peak_worker_rss_bytes, u64::max);
+    }
+}
+
+/// Asks for the status, and keeps a [`Watch`] up to date with every answer.
+pub struct Watcher {
+    pub watch: Mutex<Watch>,
+    url: String,
+    agent: ureq::Agent,
+}
+
+impl Watcher {
+    /// Watches the engine at `url` until the last reference is dropped.
+    pub fn start(url: &str) -> Arc<Watcher> {
+        let (url, agent) = (format!("{url}/status"), agent(Some(REQUEST_TIMEOUT)));
+        let watcher = Arc::new(Watcher { watch: Mutex::default(), url, agent });
+        let weak = Arc::downgrade(&watcher);
+        thread::spawn(move || {
+            while let Some(watcher) = weak.upgrade() {
+                _ = watcher.ask();
+                watcher.watch.lock().note_memory();
+                drop(watcher);
+                thread::sleep(INTERVAL);
+            }
+        });
+        watcher
+    }
+
+    pub fn ask(&self) -> Result<Status> {
+        let mut response = self.agent.get(&self.url).call()?;
+        let body = response.body_mut().with_config().limit(1 << 30).read_to_string()?;
+        ensure!(response.status() == 200, "{} gave {}: {body}", self.url, response.status());
+        let status = serde_json::from_str(&body).with_context(|| format!("{} gave {body}", self.url))?;
+        self.watch.lock().note(&status);
+        Ok(status)
+    }
+}

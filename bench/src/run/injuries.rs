@@ -1,0 +1,120 @@
+//! Faults: how one is struck and timed, and the common ones.
+
+use super::{FaultReport, Run};
+use crate::clock::{Span, millis, now_us};
+use crate::rig::{Signal, Status, Worker};
+use anyhow::Result;
+use std::time::Duration;
+
+/// What a fault did to the job.
+pub struct Aftermath {
+    /// Just before it struck.
+    pub before: Status,
+    /// As soon as the job was running and protected again.
+    pub after: Status,
+}
+
+impl Aftermath {
+    /// How many takeovers it took.
+    pub fn takeovers(&self) -> u64 {
+        self.after.takeovers.saturating_sub(self.before.takeovers)
+    }
+
+    /// How many rollbacks it took.
+    pub fn rollbacks(&self) -> u64 {
+        self.after.rollbacks.saturating_sub(self.before.rollbacks)
+    }
+}
+
+impl Run {
+    /// Strikes a fault, which gets its own figures in the report. `injure` must not return until the engine has noticed,
+    /// or a status from before the fault would pass for a recovery. Returns when the job is well and has caught up.
+    pub fn strike(&mut self, what: &str, injure: impl FnOnce(&mut Run) -> Result<()>) -> Result<Aftermath> {
+        let before = self.engine.status()?;
+        let checkpoint_age = self.checkpoint_age();
+        self.say(what);
+        let struck_us = now_us();
+        self.faults.push(FaultReport::new(what, struck_us, checkpoint_age));
+        self.disturb(|run| {
+            injure(run)?;
+            let aftermath = Aftermath { before, after: run.engine.await_protected()? };
+            let protected_again_ms = millis(Span::since(struck_us).length_us());
+            let (takeovers, rollbacks) = (aftermath.takeovers(), aftermath.rollbacks());
+            run.say(format_args!(
+                "protected again after {protected_again_ms} ms; takeovers {takeovers}, rollbacks {rollbacks}"
+            ));
+            if let Some(fault) = run.faults.iter_mut().find(|fault| fault.struck_us == struck_us) {
+                fault.note_recovery(protected_again_ms, &aftermath);
+            }
+            run.engine.await_well()?;
+            run.catch_up()?;
+            Ok(aftermath)
+        })
+    }
+
+    /// The time since the last checkpoint completed, or else since the job started.
+    pub fn checkpoint_age(&self) -> Duration {
+        Duration::from_micros(Span::since(self.engine.watch().checkpoint_us).length_us())
+    }
+
+    /// Sends SIGKILL to some workers at once.
+    pub fn kill(&mut self, victims: &[&Worker]) -> Result<Aftermath> {
+        self.strike(&format!("SIGKILL to {}", describe(victims)), |run| {
+            run.engine.kill(victims)?;
+            run.engine.await_dismissal(victims).map(drop)
+        })
+    }
+
+    /// Sends SIGKILL to some workers at once, and deletes their folders.
+    pub fn destroy(&mut self, victims: &[&Worker]) -> Result<Aftermath> {
+        self.strike(&format!("SIGKILL and a lost disk to {}", describe(victims)), |run| {
+            run.engine.destroy(victims)?;
+            run.engine.await_dismissal(victims).map(drop)
+        })
+    }
+
+    /// Stops a worker until others are running its tasks, and then wakes it, still believing them to be its own.
+    pub fn pause(&mut self, victim: &Worker) -> Result<Aftermath> {
+        self.strike(&format!("SIGSTOP, then SIGCONT, to {}", describe(&[victim])), |run| {
+            run.engine.signal(victim.pid, Signal::SIGSTOP)?;
+            run.engine.await_dismissal(&[victim])?;
+            run.engine.await_status("its tasks to be live elsewhere", Status::is_running)?;
+            run.engine.signal(victim.pid, Signal::SIGCONT)
+        })
+    }
+
+    /// Sends SIGKILL to the leading coordinator.
+    pub fn kill_leader(&mut self) -> Result<Aftermath> {
+        self.depose("SIGKILL to", Signal::SIGKILL)
+    }
+
+    /// Stops the leading coordinator until a spare leads, and then wakes it.
+    pub fn pause_leader(&mut self) -> Result<Aftermath> {
+        self.depose("SIGSTOP, then SIGCONT, to", Signal::SIGSTOP)
+    }
+
+    fn depose(&mut self, how: &str, signal: Signal) -> Result<Aftermath> {
+        let leader = self.engine.status()?.leader()?.clone();
+        self.strike(&format!("{how} the leader, {}", leader.name), |run| {
+            run.engine.signal(leader.pid, signal)?;
+            run.engine.await_status("another leader", |status| status.leader().is_ok_and(|it| it.pid != leader.pid))?;
+            if signal == Signal::SIGSTOP { run.engine.signal(leader.pid, Signal::SIGCONT) } else { Ok(()) }
+        })
+    }
+
+    /// Sends SIGKILL to every process, the launcher too, and starts the launcher again on the same folder.
+    pub fn kill_everything(&mut self) -> Result<Aftermath> {
+        self.strike("SIGKILL to everything, then a new start", |run| {
+            run.engine.kill_everything()?;
+            run.engine.launch()
+        })
+    }
+}
+
+fn describe(workers: &[&Worker]) -> String {
+    let describe = |worker: &&Worker| {
+        let primaries = worker.primaries().count();
+        format!("{} (primaries {primaries}, standbys {})", worker.name, worker.tasks.len() - primaries)
+    };
+    workers.iter().map(describe).collect::<Vec<_>>().join(" and ")
+}

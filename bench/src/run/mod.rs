@@ -1,0 +1,150 @@
+//! One run of Kestrel under load: set up, warmed up, put through a scenario's script, drained, checked and reported.
+
+mod ending;
+mod injuries;
+mod narrator;
+mod options;
+mod report;
+mod setup;
+
+pub use injuries::Aftermath;
+pub use options::Options;
+pub use report::{FaultReport, Report};
+
+use crate::clock::{SECOND_US, Span, now_us};
+use crate::load::Load;
+use crate::reader::Reader;
+use crate::rig::{Engine, Folder, RiskService, wait_for};
+use crate::transport::Transport;
+use crate::waits::Waits;
+use anyhow::Result;
+use narrator::Narrator;
+use std::fmt::Display;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+/// The engine has caught up once waits are shorter than this.
+const CAUGHT_UP_WAIT_US: u64 = SECOND_US;
+
+/// A job under load. A scenario's script is given one that is warm, and does to it what it likes.
+pub struct Run {
+    /// How it was set up.
+    pub options: Options,
+    /// Kestrel on Tarn.
+    pub engine: Engine,
+    /// The service that it calls.
+    pub risk: RiskService,
+    seed: u64,
+    load: Load,
+    verdicts: Arc<Reader>,
+    rejects: Reader,
+    transport: Arc<dyn Transport>,
+    narrator: Narrator,
+    /// Each fault so far, with the figures that are known before the run ends.
+    faults: Vec<FaultReport>,
+    disturbances: Vec<Span>,
+    _kafka: Option<setup::Topics>,
+}
+
+impl Run {
+    /// Makes a run and measures it while `script` has it. Whether or not the script succeeds, the run is then drained
+    /// and every answer is checked. An error means that it could not even start.
+    pub fn conduct(name: &str, options: &Options, script: impl FnOnce(&mut Run) -> Result<()>) -> Result<Report> {
+        let folder = Folder::create(&options.dir)?;
+        let mut outcome = Run::start(name, options, folder.path()).map(|run| run.perform(script));
+        if options.keep || !outcome.as_ref().is_ok_and(|report| report.correct) {
+            let path = folder.path().display().to_string();
+            folder.keep(options.keep);
+            match &mut outcome {
+                Ok(report) => report.logs = Some(path),
+                Err(_) => eprintln!("{name}: the logs are in {path}"),
+            }
+        }
+        outcome
+    }
+
+    /// Tells the person who is watching.
+    pub fn say(&self, news: impl Display) {
+        self.narrator.say(news);
+    }
+
+    /// Lets the load run for a while. Fails early if the job or a client does.
+    pub fn hold(&self, duration: Duration) -> Result<()> {
+        let began = Instant::now();
+        while began.elapsed() < duration {
+            self.ensure_healthy()?;
+            sleep(duration.saturating_sub(began.elapsed()).min(Duration::from_millis(100)));
+        }
+        Ok(())
+    }
+
+    /// Changes the number of payments a second.
+    pub fn set_rate(&self, rate: u64) {
+        self.load.reschedule(|workload, now_us| workload.set_rate(now_us, rate));
+    }
+
+    /// Sends at `rate` for a while, which may be more than the engine can take, and waits until it has caught up.
+    pub fn burst(&mut self, rate: u64, duration: Duration) -> Result<()> {
+        self.say(format_args!("a burst of {rate} payments a second"));
+        self.disturb(|run| {
+            run.set_rate(rate);
+            run.hold(duration)?;
+            run.set_rate(run.options.rate());
+            run.catch_up()
+        })
+    }
+
+    /// Does something that may hold timers and flags up. The checker does not count that time against them.
+    pub fn disturb<T>(&mut self, action: impl FnOnce(&mut Run) -> Result<T>) -> Result<T> {
+        let (from_us, outer) = (now_us(), self.disturbances.len());
+        let outcome = action(self);
+        self.disturbances.truncate(outer);
+        self.disturbances.push(Span::since(from_us));
+        outcome
+    }
+
+    /// The waits of the verdicts seen during `span`.
+    pub fn waits(&self, span: Span) -> Waits {
+        self.verdicts.waits(span)
+    }
+
+    /// Waits until verdicts flow, and flow promptly.
+    pub fn catch_up(&self) -> Result<()> {
+        wait_for("the engine to catch up with the load", || {
+            let from_us = now_us();
+            self.await_answers()?;
+            let lap = Span::since(from_us);
+            Ok((lap.length_us().max(self.waits(lap).quantile_us(0.5)) < CAUGHT_UP_WAIT_US).then_some(()))
+        })
+    }
+
+    /// Waits until all that is due now has been acknowledged, and as much output has been seen as that is owed.
+    fn await_answers(&self) -> Result<()> {
+        let due = self.load.due_count();
+        self.await_count("inputs to be acknowledged", due, || self.load.acknowledged_below())?;
+        let owed = self.load.owed();
+        self.await_count("verdicts", owed.verdicts, || self.verdicts.count())?;
+        self.await_count("rejects", owed.rejects, || self.rejects.count())
+    }
+
+    /// Waits for as long as `count` keeps rising towards `goal`.
+    fn await_count(&self, what: &str, goal: u64, count: impl Fn() -> u64) -> Result<()> {
+        while let reached = count()
+            && reached < goal
+        {
+            wait_for(&format!("the last {} of {goal} {what}", goal - reached), || {
+                self.ensure_healthy()?;
+                Ok((count() > reached).then_some(()))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn ensure_healthy(&self) -> Result<()> {
+        self.engine.ensure_healthy()?;
+        self.load.ensure_healthy()?;
+        self.verdicts.ensure_healthy()?;
+        self.rejects.ensure_healthy()
+    }
+}

@@ -1,0 +1,256 @@
+//! The workload's numbers for one run. Outside scripts read them, so fields may be added but not renamed.
+
+use super::ending::Totals;
+use super::{Aftermath, Options};
+use crate::check::Judgement;
+use crate::clock::{Span, millis};
+use crate::history::History;
+use crate::rig::{Recovery, Watch};
+use crate::waits::Waits;
+use anyhow::Result;
+use serde::Serialize;
+use std::time::Duration;
+
+/// What a run came to. Waits, rates, CPU and bytes cover the measured time, which leaves out the warm-up.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    /// Each fault's own figures. They come first, so that the end of a long line still shows the totals.
+    pub faults: Vec<FaultReport>,
+    /// The scenario's name.
+    pub scenario: String,
+    /// `embedded` or `kafka`.
+    pub transport: &'static str,
+    /// With `--seed`, it repeats the inputs.
+    pub seed: u64,
+    /// As given to `tarn run`.
+    pub workers: u32,
+    /// As given to `tarn run`.
+    pub parallelism: u32,
+    /// As given to `tarn run`.
+    pub tolerate: u32,
+    /// The measured time.
+    pub seconds: f64,
+    /// Payments due each second.
+    pub offered_rate: u64,
+    /// Verdicts seen each second.
+    pub achieved_rate: u64,
+    /// The highest rate held, if the scenario searched for it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub peak_rate: Option<u64>,
+    /// The median time from when a payment was due until its verdict was seen.
+    pub p50_wait_ms: f64,
+    /// The same wait's 99th percentile.
+    pub p99_wait_ms: f64,
+    /// The same wait's 99.9th percentile.
+    pub p999_wait_ms: f64,
+    /// The longest wait.
+    pub worst_wait_ms: f64,
+    /// The longest wait before measuring began.
+    pub warm_up_worst_wait_ms: f64,
+    /// The part of the waits that comes before the engine: the 99th percentile, over requests, of the time from when
+    /// the oldest input in one could have been due until it was acknowledged.
+    pub p99_append_ms: f64,
+    /// The longest time for which a partition that owed a verdict showed nothing new.
+    pub gap_ms: f64,
+    /// The longest time from a fault until every task had its standbys again.
+    pub protected_again_ms: Option<f64>,
+    /// Over the CPU time of all the engine's processes, living and dead.
+    pub payments_per_core_second: u64,
+    /// The same without the launcher, which does the work that is Kafka's in a cluster.
+    pub payments_per_core_second_without_launcher: u64,
+    /// How many cores the engine kept busy, the launcher included.
+    pub cores_busy: f64,
+    /// The launcher's share of that.
+    pub launcher_cpu_share: f64,
+    /// The most memory that the engine's processes had resident together.
+    pub peak_rss_bytes: u64,
+    /// The most that any one worker had.
+    pub peak_worker_rss_bytes: u64,
+    /// Bytes sent between tasks.
+    pub payload_bytes: u64,
+    /// Bytes of decisions sent.
+    pub decision_bytes: u64,
+    /// Bytes of headers and acknowledgements sent.
+    pub overhead_bytes: u64,
+    /// Bytes of state sent to standbys.
+    pub state_bytes: u64,
+    /// Decisions and overhead, over payload.
+    pub recovery_bytes: f64,
+    /// State sent to standbys, over payload.
+    pub state_bytes_per_payload_byte: f64,
+    /// Over the whole run. In a run without faults, these are false alarms.
+    pub takeovers: u64,
+    /// Over the whole run.
+    pub rollbacks: u64,
+    /// Over the whole run.
+    pub handovers: u64,
+    /// Over the whole run.
+    pub checkpoints: u64,
+    /// Worker processes that were started in place of others.
+    pub worker_restarts: usize,
+    /// Messages from fenced tasks that workers turned away.
+    pub refused_messages: u64,
+    /// Commits by fenced sinks that the launcher turned away.
+    pub refused_commits: u64,
+    /// Verdicts whose lookup timed out.
+    pub lookup_timeouts: u64,
+    /// Every verdict of the run.
+    pub verdicts_checked: u64,
+    /// How often a rule was broken.
+    pub violations: u64,
+    /// Some of those, in words.
+    #[serde(skip)]
+    pub findings: String,
+    /// What else went wrong, such as an expectation of the scenario's.
+    pub problems: Vec<String>,
+    /// Where the run's logs were kept, if they were.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub logs: Option<String>,
+    /// Whether there were no violations and no problems.
+    pub correct: bool,
+}
+
+/// One fault. Its waits and gap are those that ended between it and the next.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct FaultReport {
+    /// What was done, and to whom.
+    pub fault: String,
+    /// When.
+    #[serde(skip)]
+    pub struck_us: u64,
+    /// How long after the last checkpoint.
+    pub checkpoint_age_s: f64,
+    /// The longest wait.
+    pub worst_wait_ms: f64,
+    /// The longest gap.
+    pub gap_ms: f64,
+    /// The time until every task had its standbys again, if that came.
+    pub protected_again_ms: Option<f64>,
+    /// How many takeovers it took.
+    pub takeovers: u64,
+    /// How many rollbacks it took.
+    pub rollbacks: u64,
+    /// The engine's own account.
+    pub recoveries: Vec<Recovery>,
+}
+
+impl FaultReport {
+    pub(super) fn new(fault: &str, struck_us: u64, checkpoint_age: Duration) -> FaultReport {
+        let checkpoint_age_s = rounded(checkpoint_age.as_secs_f64());
+        FaultReport { fault: fault.to_owned(), struck_us, checkpoint_age_s, ..FaultReport::default() }
+    }
+
+    pub(super) fn note_recovery(&mut self, protected_again_ms: f64, aftermath: &Aftermath) {
+        self.protected_again_ms = Some(protected_again_ms);
+        (self.takeovers, self.rollbacks) = (aftermath.takeovers(), aftermath.rollbacks());
+        let is_since = |recovery: &&Recovery| recovery.at_unix_ms >= self.struck_us / 1000;
+        self.recoveries = aftermath.after.recoveries.iter().filter(is_since).cloned().collect();
+    }
+}
+
+impl Report {
+    /// Says on standard error what went wrong, if anything did.
+    pub fn explain(&self) {
+        let problems = self.problems.iter().map(|problem| format!("{}: {problem}\n", self.scenario));
+        let logs = self.logs.iter().map(|logs| format!("{}: the logs are in {logs}\n", self.scenario));
+        eprint!("{}{}", self.findings, problems.chain(logs).collect::<String>());
+    }
+
+    pub(super) fn new(scenario: &str, options: &Options, seed: u64) -> Report {
+        Report {
+            scenario: scenario.to_owned(),
+            transport: if options.kafka.is_some() { "kafka" } else { "embedded" },
+            seed,
+            workers: options.engine.workers(),
+            parallelism: options.engine.parallelism(),
+            tolerate: options.engine.tolerate,
+            offered_rate: options.rate(),
+            ..Report::default()
+        }
+    }
+
+    pub(super) fn note_problem(&mut self, outcome: Result<()>) {
+        self.problems.extend(outcome.err().map(|error| format!("{error:#}")));
+    }
+
+    pub(super) fn note_usage(&mut self, first: &Totals, last: &Totals) {
+        let seconds = Span { from_us: first.at_us, until_us: last.at_us }.seconds();
+        let (payments, cpu) = ((last.verdicts - first.verdicts) as f64, last.cpu - first.cpu);
+        self.seconds = rounded(seconds);
+        self.achieved_rate = ratio(payments, seconds) as u64;
+        self.payments_per_core_second = ratio(payments, cpu.seconds()) as u64;
+        self.payments_per_core_second_without_launcher = ratio(payments, cpu.others_seconds) as u64;
+        self.cores_busy = ratio(cpu.seconds(), seconds);
+        self.launcher_cpu_share = ratio(cpu.launcher_seconds, cpu.seconds());
+
+        let bytes = |name| last.watch.counter(name).saturating_sub(first.watch.counter(name));
+        [self.payload_bytes, self.decision_bytes, self.overhead_bytes, self.state_bytes] =
+            ["payload_bytes", "decision_bytes", "overhead_bytes", "state_bytes"].map(bytes);
+        self.recovery_bytes = ratio((self.decision_bytes + self.overhead_bytes) as f64, self.payload_bytes as f64);
+        self.state_bytes_per_payload_byte = ratio(self.state_bytes as f64, self.payload_bytes as f64);
+        (self.peak_rss_bytes, self.peak_worker_rss_bytes) =
+            (last.watch.peak_rss_bytes, last.watch.peak_worker_rss_bytes);
+    }
+
+    pub(super) fn note_waits(&mut self, waits: &Waits) {
+        [self.p50_wait_ms, self.p99_wait_ms, self.p999_wait_ms] =
+            [0.5, 0.99, 0.999].map(|it| millis(waits.quantile_us(it)));
+        self.worst_wait_ms = millis(waits.worst_us());
+    }
+
+    pub(super) fn note_history(&mut self, history: &History, measured: Span) {
+        self.gap_ms = gap_ms(history, measured);
+        let mut appends = Waits::default();
+        let payment_lanes = &history.receipts.by_lane[..history.receipts.lanes.for_payments];
+        for [before, receipt] in payment_lanes.iter().flat_map(|receipts| receipts.array_windows()) {
+            if let Some(until_us) = receipt.acknowledged_us
+                && measured.contains(receipt.handed_us)
+            {
+                appends.record(Span { from_us: history.workload.due_us(before.below), until_us }.length_us());
+            }
+        }
+        self.p99_append_ms = millis(appends.quantile_us(0.99));
+    }
+
+    pub(super) fn note_faults(
+        &mut self,
+        faults: Vec<FaultReport>,
+        history: &History,
+        measured: Span,
+        waits: impl Fn(Span) -> Waits,
+    ) {
+        self.faults = faults;
+        let mut until_us = measured.until_us;
+        for fault in self.faults.iter_mut().rev() {
+            let span = Span { from_us: fault.struck_us, until_us };
+            (fault.worst_wait_ms, fault.gap_ms) = (millis(waits(span).worst_us()), gap_ms(history, span));
+            until_us = fault.struck_us;
+        }
+        self.protected_again_ms = self.faults.iter().filter_map(|fault| fault.protected_again_ms).reduce(f64::max);
+    }
+
+    pub(super) fn note_judgement(&mut self, judgement: &Judgement) {
+        (self.verdicts_checked, self.lookup_timeouts) = (judgement.verdicts, judgement.lookup_timeouts);
+        (self.violations, self.findings) = (judgement.findings.count(), judgement.findings.to_string());
+    }
+
+    pub(super) fn note_engine(&mut self, watch: &Watch) {
+        let status = &watch.status;
+        (self.takeovers, self.rollbacks, self.handovers) = (status.takeovers, status.rollbacks, status.handovers);
+        (self.checkpoints, self.refused_commits) = (status.checkpoints, status.refused_commits);
+        self.refused_messages = watch.counter("refused_messages");
+        self.worker_restarts = watch.worker_processes().saturating_sub(self.workers as usize);
+    }
+}
+
+fn gap_ms(history: &History, span: Span) -> f64 {
+    millis(history.verdicts.iter().map(|sightings| sightings.gap_us(span)).max().unwrap_or(0))
+}
+
+fn ratio(numerator: f64, denominator: f64) -> f64 {
+    if denominator > 0.0 { rounded(numerator / denominator) } else { 0.0 }
+}
+
+fn rounded(value: f64) -> f64 {
+    (value * 1000.0).round() / 1000.0
+}

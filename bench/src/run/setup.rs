@@ -1,0 +1,97 @@
+//! Bringing a run up, as far as a warm engine under its load.
+
+use super::narrator::Narrator;
+use super::{Options, Run};
+use crate::contract::Stream;
+use crate::load::Load;
+use crate::reader::Reader;
+use crate::rig::{Engine, KafkaServer, RiskService};
+use crate::transport::{Http, Kafka, Transport};
+use crate::workload::Workload;
+use anyhow::Result;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A run's own topics, and its own broker unless it was lent some.
+pub struct Topics {
+    kafka: Arc<Kafka>,
+    brokers: String,
+    prefix: String,
+    server: Option<KafkaServer>,
+}
+
+impl Topics {
+    fn create(lent_brokers: Option<&str>, partitions: u32, folder: &Path) -> Result<Topics> {
+        let (brokers, server) = match lent_brokers {
+            Some(brokers) => (brokers.to_owned(), None),
+            None => KafkaServer::start(folder).map(|server| (server.brokers.clone(), Some(server)))?,
+        };
+        let prefix = format!("bench-{:08x}-", rand::random::<u32>());
+        let kafka = Arc::new(Kafka::new(&brokers, &prefix));
+        kafka.create_topics(&Stream::ALL.map(Stream::name), partitions)?;
+        Ok(Topics { kafka, brokers, prefix, server })
+    }
+}
+
+impl Drop for Topics {
+    fn drop(&mut self) {
+        if self.server.is_none() {
+            _ = self.kafka.delete_topics(&Stream::ALL.map(Stream::name));
+        }
+    }
+}
+
+impl Run {
+    pub(super) fn start(name: &str, options: &Options, folder: &Path) -> Result<Run> {
+        let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        let workload = Workload::new(seed, &options.shape)?;
+        let narrator = Narrator::new(name, options.progress);
+        let mut engine_options = options.engine.clone();
+        let (workers, parallelism) = (engine_options.workers(), engine_options.parallelism());
+        narrator.say(format_args!("starting Kestrel on {workers} workers, at parallelism {parallelism}"));
+
+        let risk = RiskService::start(folder)?;
+        let topics = options.kafka.as_ref().map(|lent| Topics::create(lent.as_deref(), parallelism, folder));
+        let topics = topics.transpose()?;
+        engine_options.extra_flags.extend(topics.iter().map(|topics| format!("--kafka={}", topics.brokers)));
+        let job = options.kestrel(&risk.address, topics.as_ref().map(|topics| topics.prefix.as_str()));
+        let engine = Engine::start(&engine_options, &job, folder)?;
+        narrator.say(format_args!("it is running, at {}", engine.url));
+
+        let transport: Arc<dyn Transport> = match &topics {
+            Some(topics) => topics.kafka.clone(),
+            None => Arc::new(Http::new(&engine.url)),
+        };
+        Ok(Run {
+            options: options.clone(),
+            engine,
+            risk,
+            seed,
+            load: Load::start(&*transport, workload, options.lanes())?,
+            verdicts: Arc::new(Reader::start(&transport, Stream::Verdicts)?),
+            rejects: Reader::start(&transport, Stream::Rejects)?,
+            transport,
+            narrator,
+            faults: Vec::new(),
+            disturbances: Vec::new(),
+            _kafka: topics,
+        })
+    }
+
+    pub(super) fn warm_up(&mut self) -> Result<()> {
+        self.narrator.follow(self.verdicts.clone());
+        if let Some(rate) = self.options.preload {
+            let cards = self.options.shape.cards;
+            self.say(format_args!("loading {cards} cards, at {rate} a second"));
+            self.disturb(|run| {
+                run.load.reschedule(|workload, now_us| workload.preload(now_us, rate));
+                run.hold(Duration::from_secs(cards / rate + 1))?;
+                run.await_answers()
+            })?;
+        }
+        self.say(format_args!("sending {} payments a second", self.options.rate()));
+        self.set_rate(self.options.rate());
+        self.hold(self.options.warm_up)
+    }
+}
