@@ -1,0 +1,144 @@
+//! Lookups against a service whose answers the test releases by hand.
+
+use crate::{Outcome, send, take};
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use tarn::format::Json;
+use tarn::testing::TestRun;
+use tarn::{CallId, Job, Lookup, Service};
+use tokio::sync::watch;
+
+const FAILS_TWICE: u64 = 1000;
+const PANICS: u64 = 1002;
+
+/// Answers a request, once it is released, with the number of attempts that it has seen in all.
+#[derive(Clone, Default)]
+struct Gate {
+    attempts: Arc<Mutex<Vec<(u64, CallId)>>>,
+    released: watch::Sender<BTreeSet<u64>>,
+}
+
+impl Gate {
+    fn release(&self, requests: impl IntoIterator<Item = u64>) {
+        self.released.send_modify(|released| released.extend(requests));
+    }
+
+    fn attempts(&self) -> Vec<(u64, CallId)> {
+        self.attempts.lock().unwrap().clone()
+    }
+}
+
+impl Service for Gate {
+    type Request = u64;
+    type Answer = usize;
+
+    async fn call(&self, request: &u64, id: CallId) -> Result<usize, tarn::Error> {
+        self.attempts.lock().unwrap().push((*request, id));
+        assert_ne!(*request, PANICS, "out of order");
+        if *request == FAILS_TWICE && self.attempts().len() <= 2 {
+            return Err("not now".into());
+        }
+        self.released.subscribe().wait_for(|released| released.contains(request)).await?;
+        Ok(self.attempts().len())
+    }
+}
+
+type Finished = (u64, tarn::Outcome<usize>);
+
+/// Takes `(key, number)`, and asks about the numbers that are not multiples of 7.
+fn start(limit: impl FnOnce(Lookup<Gate>) -> Lookup<Gate>) -> Result<(TestRun, Gate), tarn::Error> {
+    let (job, gate) = (Job::new("test"), Gate::default());
+    let lookup = limit(Lookup::new(gate.clone()).timeout(Duration::from_secs(600)));
+    job.source("read", "in", Json)
+        .key_by(|(key, _): &(char, u64)| *key)
+        .lookup(
+            "ask",
+            lookup,
+            |(_, number)| (number % 7 != 0).then_some(*number),
+            |(_, number), outcome| (number, outcome),
+        )
+        .sink("out", Json);
+    Ok((TestRun::new(job, 1)?, gate))
+}
+
+fn next_numbers(run: &mut TestRun, count: usize) -> Result<Vec<u64>, tarn::Error> {
+    run.step_until(|run| run.written("out") >= count)?;
+    Ok(take::<Finished>(run, "out").into_iter().map(|(number, _)| number).collect())
+}
+
+#[test]
+fn a_keys_records_leave_in_order_while_other_keys_overtake() -> Outcome {
+    let (mut run, gate) = start(|lookup| lookup)?;
+    send(&mut run, "in", [('a', 1), ('a', 7), ('a', 2), ('b', 14), ('b', 3), ('a', 21)]);
+    assert_eq!(next_numbers(&mut run, 1)?, [14]);
+    gate.release([2, 3]);
+    assert_eq!(next_numbers(&mut run, 1)?, [3]);
+    gate.release([1]);
+    assert_eq!(next_numbers(&mut run, 4)?, [1, 7, 2, 21]);
+    Ok(())
+}
+
+#[test]
+fn a_takeover_repeats_only_unanswered_calls_and_under_the_same_ids() -> Outcome {
+    let (mut run, gate) = start(|lookup| lookup)?;
+    send(&mut run, "in", [('a', 1), ('b', 2), ('a', 7)]);
+    run.step()?;
+    run.cut()?;
+    send(&mut run, "in", [('c', 3), ('c', 3), ('d', 4)]);
+    gate.release([2, 4]);
+    assert_eq!(next_numbers(&mut run, 2)?.len(), 2);
+    let before = gate.attempts();
+    assert_eq!(BTreeSet::from_iter(before.iter().map(|(_, id)| id)).len(), 5);
+
+    run.crash()?;
+    run.step_until(|_| gate.attempts().len() >= 8)?;
+    gate.release([1, 3]);
+    assert_eq!(next_numbers(&mut run, 4)?.len(), 4);
+    assert_eq!(gate.attempts()[5..], [before[0], before[2], before[3]]);
+    Ok(())
+}
+
+#[test]
+fn an_error_is_retried_under_the_same_id() -> Outcome {
+    let (mut run, gate) = start(|lookup| lookup)?;
+    gate.release([FAILS_TWICE]);
+    send(&mut run, "in", [('a', FAILS_TWICE)]);
+    run.step_until(|run| run.written("out") == 1)?;
+    assert_eq!(take::<Finished>(&mut run, "out"), [(FAILS_TWICE, tarn::Outcome::Answered(3))]);
+    assert_eq!(gate.attempts(), [gate.attempts()[0]; 3]);
+    Ok(())
+}
+
+#[test]
+fn each_call_gets_its_whole_timeout_even_after_waiting_for_its_turn() -> Outcome {
+    let (mut run, _gate) = start(|lookup| lookup.timeout(Duration::from_millis(50)).concurrency(2))?;
+    let sent = Instant::now();
+    send(&mut run, "in", (1..=5).map(|number| ('a', number)));
+    run.step_until(|run| run.written("out") == 5)?;
+    assert!(sent.elapsed() >= Duration::from_millis(150));
+    assert!(take::<Finished>(&mut run, "out").iter().all(|(_, outcome)| *outcome == tarn::Outcome::TimedOut));
+    run.crash()
+}
+
+#[test]
+fn too_many_waiting_records_push_back() -> Outcome {
+    let (mut run, gate) = start(|lookup| lookup.waiting_max(2))?;
+    send(&mut run, "in", [('a', 1), ('a', 7)]);
+    run.step()?;
+    send(&mut run, "in", [('b', 14)]);
+    run.step()?;
+    assert_eq!(run.written("out"), 0);
+    gate.release([1]);
+    assert_eq!(next_numbers(&mut run, 3)?, [1, 7, 14]);
+    Ok(())
+}
+
+#[test]
+fn a_service_that_panics_stops_the_job_by_name() -> Outcome {
+    let (mut run, _gate) = start(|lookup| lookup)?;
+    send(&mut run, "in", [('a', PANICS)]);
+    let error = run.step_until(|run| run.written("out") > 0).unwrap_err().to_string();
+    assert!(error.contains("stage \"ask\"") && error.contains("out of order"), "{error}");
+    Ok(())
+}

@@ -1,0 +1,28 @@
+//! Small jobs on the public API, run through cuts and crashes. Every crash demands a replay of identical bytes.
+
+mod graphs;
+mod lookups;
+mod mistakes;
+mod state;
+mod timers;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tarn::testing::TestRun;
+
+type Outcome = Result<(), tarn::Error>;
+
+fn send<T: Serialize>(run: &mut TestRun, stream: &str, records: impl IntoIterator<Item = T>) {
+    for record in records {
+        run.send(stream, None, &serde_json::to_vec(&record).unwrap());
+    }
+}
+
+fn take<T: DeserializeOwned>(run: &mut TestRun, stream: &str) -> Vec<T> {
+    run.take(stream).iter().map(|message| serde_json::from_slice(&message.value).unwrap()).collect()
+}
+
+/// The stages of each vertex.
+fn shape(run: &TestRun) -> Vec<String> {
+    run.plan().vertices.iter().map(|vertex| vertex.stages.join(" ")).collect()
+}

@@ -1,0 +1,116 @@
+//! Values for each key, and reordering, which is built on them.
+
+use crate::{Outcome, send, take};
+use std::sync::Arc;
+use tarn::Job;
+use tarn::format::{Json, Message};
+use tarn::testing::TestRun;
+use tarn_protocol::VertexId;
+use tarn_runtime::program::{StepInput, StepOutput, TaskSetting};
+use tarn_state::{Pool, State};
+
+/// Collects each key's items, and gives them all up at an item of 0.
+fn baskets() -> Job {
+    let job = Job::new("test");
+    job.source("read", "in", Json)
+        .key_by(|(key, _): &(u64, u64)| *key)
+        .process("collect", |(key, item), basket: &mut Vec<u64>, _| match item {
+            0 => Some((key, std::mem::take(basket))),
+            _ => {
+                basket.push(item);
+                None
+            }
+        })
+        .sink("out", Json);
+    job
+}
+
+#[test]
+fn hot_and_cold_keys_never_see_each_others_values() -> Outcome {
+    let mut run = TestRun::new(baskets(), 1)?;
+    send(&mut run, "in", [(1, 10), (2, 20), (1, 11), (3, 30), (4, 40), (4, 41)]);
+    run.step()?;
+    run.cut()?;
+    send(&mut run, "in", [(5, 50), (5, 51), (2, 21), (1, 12)]);
+    run.step()?;
+    run.crash()?;
+    send(&mut run, "in", [1, 1, 2, 3, 4, 5, 6].map(|key| (key, 0)));
+    run.step()?;
+    let baskets: Vec<_> = take::<(u64, Vec<u64>)>(&mut run, "out").into_iter().map(|(_, basket)| basket).collect();
+    assert_eq!(baskets, [&[10, 11, 12][..], &[], &[20, 21], &[30], &[40, 41], &[50, 51], &[]]);
+    Ok(())
+}
+
+#[test]
+fn a_value_that_was_put_back_to_its_default_stays_so_on_the_standby() -> Outcome {
+    let mut run = TestRun::new(baskets(), 1)?;
+    for record in [(1, 10), (1, 0)] {
+        send(&mut run, "in", [record]);
+        run.step()?;
+        run.cut()?;
+    }
+    run.crash()?;
+    send(&mut run, "in", [(1, 0)]);
+    run.step()?;
+    assert_eq!(take::<(u64, Vec<u64>)>(&mut run, "out"), [(1, vec![10]), (1, vec![])]);
+    Ok(())
+}
+
+#[test]
+fn records_that_wait_for_their_turn_survive_a_crash_and_repeats_are_not_dropped() -> Outcome {
+    let job = Job::new("test");
+    let records = job.source("read", "in", Json).key_by(|(key, _): &(char, u64)| *key);
+    records.reorder("sort", 1, |(_, number)| *number).sink("out", Json);
+
+    let mut run = TestRun::new(job, 1)?;
+    send(&mut run, "in", [('a', 3), ('b', 1), ('a', 2), ('a', 3), ('a', 5)]);
+    run.step()?;
+    run.cut()?;
+    run.crash()?;
+    send(&mut run, "in", [('a', 1), ('b', 1), ('b', 2)]);
+    run.step()?;
+    let expected = [('b', 1), ('a', 1), ('a', 2), ('a', 3), ('a', 3), ('b', 1), ('b', 2)];
+    assert_eq!(take::<(char, u64)>(&mut run, "out"), expected);
+    Ok(())
+}
+
+#[test]
+fn state_is_found_by_name_when_new_code_puts_a_stage_in_front() -> Outcome {
+    let (dir, runtime) = (tempfile::tempdir()?, tokio::runtime::Builder::new_current_thread().build()?);
+    let mut state = State::create(&Pool::new(1 << 26)?, dir.path().join("state"));
+    let mut memo = Vec::new();
+    let mut counts_after_one_record = |counters: &[&str]| -> Result<String, tarn::Error> {
+        let job = Job::new("test");
+        let keyed = job.source::<Vec<u64>>("read", "in", Json).key_by(|_| ());
+        let counted = counters.iter().fold(keyed, |stream, name| {
+            stream.map_with_state(name, |counts, count: &mut u64, _| {
+                *count += 1;
+                [counts, vec![*count]].concat()
+            })
+        });
+        counted.sink("out", Json);
+        let program = job.build()?;
+        let (plan, runtime) = (Arc::new(program.plan(1)), runtime.handle().clone());
+        let setting = TaskSetting { plan, vertex: VertexId(0), index: 0, runtime, wake: Arc::new(|| ()) };
+        let mut source = program.instantiate(setting.clone());
+        let mut task = program.instantiate(TaskSetting { vertex: VertexId(1), ..setting });
+        source.restore(&[], &mut state)?;
+        task.restore(&memo, &mut state)?;
+
+        let (mut sent, mut written) = (StepOutput { channels: vec![vec![]], ..<_>::default() }, StepOutput::default());
+        let messages = &[Message { key: None, value: b"[]" }];
+        source.run(StepInput { messages, ..<_>::default() }, &mut state, &mut sent)?;
+        task.run(
+            StepInput { frames: &[(VertexId(0), &sent.channels[0])], ..<_>::default() },
+            &mut state,
+            &mut written,
+        )?;
+        memo = task.cut(&mut state)?;
+        state.end_step();
+        let written = tarn_connectors::Written::take(&mut &written.sink[..]).ok_or("no message")?;
+        Ok(String::from_utf8(written.message.value.to_vec())?)
+    };
+    assert_eq!(counts_after_one_record(&["old"])?, "[1]");
+    assert_eq!(counts_after_one_record(&["new", "old"])?, "[1,2]");
+    Ok(())
+}
