@@ -22,6 +22,7 @@ type Write<T> = Box<dyn FnOnce(&mut T, &mut Group<'_>) + Send>;
 pub struct Committer<T> {
     /// Absent only while being dropped.
     running: Option<(mpsc::Sender<Write<T>>, JoinHandle<()>)>,
+    /// Why the disk takes no writes, for as long as that lasts.
     trouble: Arc<Mutex<Option<String>>>,
 }
 
@@ -56,7 +57,7 @@ impl<T: Send + 'static> Committer<T> {
         &self,
         change: impl FnOnce(&mut T, &mut Group<'_>) -> R + Send + 'static,
     ) -> Result<R> {
-        if let Some(trouble) = self.trouble() {
+        if let Some(trouble) = self.trouble.lock().clone() {
             return Err(Error::Unavailable(trouble));
         }
         let (caller, answer) = oneshot::channel();
@@ -68,11 +69,6 @@ impl<T: Send + 'static> Committer<T> {
         let (writes, _) = self.running.as_ref().ok_or_else(closing)?;
         writes.send(write).await.map_err(|_| closing())?;
         answer.await.map_err(|_| closing())
-    }
-
-    /// Why the disk takes no writes, for as long as that lasts.
-    pub fn trouble(&self) -> Option<String> {
-        self.trouble.lock().clone()
     }
 }
 

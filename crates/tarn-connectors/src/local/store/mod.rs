@@ -127,11 +127,6 @@ impl Store {
         Ok(self.0.streams.write().entry(name.into()).or_insert_with(empty).clone())
     }
 
-    /// Why the disk takes no writes, for as long as that lasts.
-    pub fn trouble(&self) -> Option<String> {
-        self.0.committer.trouble()
-    }
-
     pub(super) async fn control<T: Send + 'static>(
         &self,
         call: impl FnOnce(&Control) -> Result<T> + Send + 'static,

@@ -1,0 +1,101 @@
+//! A client of Tarn's HTTP API.
+
+use crate::http::Problem;
+use axum::body::Body;
+use axum::http::{Request, StatusCode, Uri};
+use hyper_util::client::legacy::{self, connect::HttpConnector};
+use hyper_util::rt::TokioExecutor;
+use serde::de::DeserializeOwned;
+use std::fmt;
+use std::time::Duration;
+
+/// How long a server may take to start its answer.
+const PATIENCE: Duration = Duration::from_secs(15);
+const DOCUMENT_BYTES_MAX: usize = 64 << 20;
+
+/// Which job to talk to.
+#[derive(clap::Args)]
+pub struct Target {
+    /// Where the job serves HTTP
+    #[arg(long, env = "TARN_URL", value_parser = base_url, default_value = "http://127.0.0.1:7070")]
+    pub url: String,
+}
+
+fn base_url(text: &str) -> Result<String, &'static str> {
+    let url = if text.contains("://") { text.to_owned() } else { format!("http://{text}") };
+    match url.parse::<Uri>() {
+        Ok(uri) if uri.scheme_str() == Some("http") => Ok(url.trim_end_matches('/').into()),
+        _ => Err("write a plain HTTP address, such as http://127.0.0.1:7070"),
+    }
+}
+
+/// The URL of a stream's messages.
+pub fn messages_url(target: &Target, stream: &str) -> String {
+    let escape = |byte: u8| if byte.is_ascii_alphanumeric() { char::from(byte).into() } else { format!("%{byte:02X}") };
+    format!("{}/streams/{}/messages", target.url, stream.bytes().map(escape).collect::<String>())
+}
+
+/// Why a request failed.
+#[derive(Debug)]
+pub enum Failure {
+    /// Nobody took the connection, so the request had no effect.
+    Absent(String),
+    /// There was no whole answer in time, so the request may have had its effect.
+    Unanswered(String),
+    /// The server said no.
+    Refused(StatusCode, String),
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Failure::Absent(server) => write!(f, "nothing answers at {server}; start `tarn run`, or give its --url"),
+            Failure::Unanswered(reason) | Failure::Refused(_, reason) => f.write_str(reason),
+        }
+    }
+}
+
+impl std::error::Error for Failure {}
+
+/// Keeps its connections open between requests.
+pub struct Client(legacy::Client<HttpConnector, Body>);
+
+impl Client {
+    pub fn new() -> Client {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        Client(legacy::Client::builder(TokioExecutor::new()).build(connector))
+    }
+
+    /// The body of a successful answer.
+    pub async fn send(&self, request: Request<Body>) -> Result<Body, Failure> {
+        let server = request.uri().authority().map(ToString::to_string).unwrap_or_default();
+        let response = match tokio::time::timeout(PATIENCE, self.0.request(request)).await {
+            Ok(Ok(response)) => response.map(Body::new),
+            Ok(Err(error)) if error.is_connect() => return Err(Failure::Absent(server)),
+            Ok(Err(error)) => return Err(Failure::Unanswered(format!("lost the connection to {server}: {error}"))),
+            Err(_) => return Err(Failure::Unanswered(format!("{server} did not answer within {PATIENCE:?}"))),
+        };
+        match response.status() {
+            StatusCode::OK => Ok(response.into_body()),
+            status => {
+                let explained = document::<Problem>(response.into_body()).await.map(|problem| problem.error);
+                Err(Failure::Refused(status, explained.unwrap_or_else(|_| format!("{server} answered {status}"))))
+            }
+        }
+    }
+
+    /// The body at `url`.
+    pub async fn get(&self, url: &str) -> Result<Body, Failure> {
+        let request = Request::get(url).body(Body::empty());
+        self.send(request.map_err(|error| Failure::Unanswered(format!("cannot ask for {url}: {error}")))?).await
+    }
+}
+
+/// Reads a body as one JSON document.
+pub async fn document<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {
+    let unreadable = |error: &dyn fmt::Display| Failure::Unanswered(format!("cannot read the answer: {error}"));
+    let bytes = tokio::time::timeout(PATIENCE, axum::body::to_bytes(body, DOCUMENT_BYTES_MAX)).await;
+    let bytes = bytes.map_err(|error| unreadable(&error))?.map_err(|error| unreadable(&error))?;
+    serde_json::from_slice(&bytes).map_err(|error| unreadable(&error))
+}

@@ -1,0 +1,11 @@
+//! The commands that talk to a running job.
+
+pub mod send;
+pub mod status;
+pub mod tail;
+
+/// "1 worker", "2 workers".
+pub fn counted(count: impl TryInto<u64>, noun: &str) -> String {
+    let count = count.try_into().unwrap_or(u64::MAX);
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}

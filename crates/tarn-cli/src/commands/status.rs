@@ -1,0 +1,67 @@
+//! `tarn status`.
+
+use super::counted;
+use crate::client::{Client, Target, document};
+use anyhow::{Context, Result};
+use std::io::{self, Write};
+use std::time::{Duration, UNIX_EPOCH};
+use tarn_runtime::status::{Recovery, Status, TaskRole};
+
+const RECOVERIES_SHOWN: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    target: Target,
+    /// Print the whole status as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(options: Options) -> Result<()> {
+    let url = format!("{}/status", options.target.url);
+    let json: serde_json::Value = document(Client::new().get(&url).await?).await?;
+    if options.json {
+        return Ok(writeln!(io::stdout(), "{json}")?);
+    }
+    let status = serde_json::from_value(json).with_context(|| format!("{url} is not the status of a job"))?;
+    Ok(print(&mut io::stdout().lock(), &status)?)
+}
+
+fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
+    writeln!(out, "{}, {}", status.state, if status.protected { "protected" } else { "not protected" })?;
+    if let Some(error) = &status.error {
+        writeln!(out, "error: {error}")?;
+    }
+    let (takeovers, rollbacks) = (counted(status.takeovers, "takeover"), counted(status.rollbacks, "rollback"));
+    writeln!(out, "{takeovers}, {rollbacks}, {}, epoch {}\n", counted(status.checkpoints, "checkpoint"), status.epoch)?;
+
+    let names = status.workers.iter().map(|it| &it.name).chain(status.coordinators.iter().map(|it| &it.name));
+    let width = names.map(String::len).max().unwrap_or(0);
+    for coordinator in &status.coordinators {
+        let role = if coordinator.leader { "leader" } else { "spare" };
+        writeln!(out, "{:width$}  pid {:<7}  {role}", coordinator.name, coordinator.pid)?;
+    }
+    for worker in &status.workers {
+        let [primary, standby, joining] = [TaskRole::Primary, TaskRole::Standby, TaskRole::Joining]
+            .map(|role| worker.tasks.iter().filter(|task| task.role == role).count());
+        let joining = if joining > 0 { format!(", {joining} joining") } else { String::new() };
+        writeln!(out, "{:width$}  pid {:<7}  {primary} primary, {standby} standby{joining}", worker.name, worker.pid)?;
+    }
+    for recovery in &status.recoveries[status.recoveries.len().saturating_sub(RECOVERIES_SHOWN)..] {
+        print_recovery(out, recovery)?;
+    }
+    Ok(())
+}
+
+fn print_recovery(out: &mut impl Write, recovery: &Recovery) -> io::Result<()> {
+    // The year 9999 is the last that can be shown.
+    let at = UNIX_EPOCH + Duration::from_millis(recovery.at_unix_ms.min(253_402_300_799_000));
+    writeln!(out, "\n{}  {}", humantime::format_rfc3339_seconds(at), headline(recovery))?;
+    recovery.timeline.iter().try_for_each(|milestone| writeln!(out, "  {:>6} ms  {}", milestone.ms, milestone.event))
+}
+
+/// A recovery in one line.
+pub fn headline(recovery: &Recovery) -> String {
+    format!("{} of {}: {}", recovery.kind, counted(recovery.tasks, "task"), recovery.cause)
+}

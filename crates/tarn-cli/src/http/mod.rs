@@ -1,0 +1,152 @@
+//! The launcher's HTTP API, as `docs/http.md` describes it.
+
+mod append;
+mod read;
+
+pub use append::{CLIENT_HEADER, SEQUENCE_HEADER};
+pub use read::Place;
+
+use crate::run::Leader;
+use axum::extract::State;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::serve::ListenerExt;
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tarn_connectors::Error;
+use tarn_connectors::local::{Store, Stream};
+use tarn_runtime::program::Plan;
+use tarn_runtime::status::Status;
+use tokio::net::TcpListener;
+
+const ROUTES: &str = "there are GET /status, GET /streams, and GET and POST /streams/NAME/messages";
+
+/// What the API serves.
+pub struct Api {
+    pub plan: Plan,
+    pub store: Store,
+    pub leader: Arc<Leader>,
+    /// The brokers that have the streams, if the store does not.
+    pub kafka: Option<String>,
+}
+
+/// Serves until it is dropped.
+pub async fn serve(listener: TcpListener, api: Api) -> std::io::Result<()> {
+    let router = Router::new()
+        .route("/status", get(status))
+        .route("/streams", get(streams))
+        .route("/streams/{name}/messages", get(read::messages).post(append::messages))
+        .fallback(async |uri: Uri| Problem::new(StatusCode::NOT_FOUND, format!("nothing is at {uri}; {ROUTES}")))
+        .method_not_allowed_fallback(async |method: Method| {
+            Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("{method} is not allowed here; {ROUTES}"))
+        })
+        .with_state(Arc::new(api));
+    // Otherwise a followed stream's small chunks would wait for acknowledgements. Failing that is only slower.
+    axum::serve(listener.tap_io(|socket| drop(socket.set_nodelay(true))), router).await
+}
+
+async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
+    let refused_commits = api.kafka.is_none().then(|| api.store.refused_commits());
+    Json(Status { refused_commits, ..api.leader.status().await })
+}
+
+#[derive(Serialize)]
+struct Listed {
+    name: String,
+    direction: &'static str,
+    partitions: u32,
+    ends: Vec<u64>,
+}
+
+async fn streams(State(api): State<Arc<Api>>) -> Result<Json<Vec<Listed>>, Problem> {
+    let mut listed = Vec::new();
+    for name in api.stream_names() {
+        let stream = api.stream(name).await?;
+        let direction = if api.is_input(name) { "input" } else { "output" };
+        listed.push(Listed { name: name.into(), direction, partitions: stream.partitions(), ends: stream.ends() });
+    }
+    Ok(Json(listed))
+}
+
+impl Api {
+    fn is_input(&self, name: &str) -> bool {
+        self.plan.inputs().any(|input| input == name)
+    }
+
+    /// Inputs and then outputs, each once.
+    fn stream_names(&self) -> Vec<&str> {
+        let mut names = Vec::new();
+        for name in self.plan.inputs().chain(self.plan.outputs.iter().map(String::as_str)) {
+            if !names.contains(&name) {
+                names.push(name);
+            }
+        }
+        names
+    }
+
+    /// One of the job's streams. Any other name is most likely a typo, and messages sent there would go unread.
+    async fn stream(&self, name: &str) -> Result<Arc<Stream>, Problem> {
+        let names = self.stream_names();
+        let error = match &self.kafka {
+            None if names.contains(&name) => return Ok(self.store.stream(name).await?),
+            None => format!("job {:?} has no stream {name:?}; it has {}", self.plan.name, names.join(", ")),
+            Some(brokers) => {
+                format!("this job's streams are the Kafka topics {} at {brokers}; use a Kafka client", names.join(", "))
+            }
+        };
+        Err(Problem::new(StatusCode::NOT_FOUND, error))
+    }
+}
+
+/// The answer to a request that failed.
+#[derive(Serialize, Deserialize)]
+pub struct Problem {
+    #[serde(skip)]
+    status: StatusCode,
+    /// What went wrong, and the remedy.
+    pub error: String,
+}
+
+impl Problem {
+    fn new(status: StatusCode, error: impl ToString) -> Problem {
+        Problem { status, error: error.to_string() }
+    }
+
+    fn bad_request(error: impl ToString) -> Problem {
+        Problem::new(StatusCode::BAD_REQUEST, error)
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(&self)).into_response();
+        if matches!(self.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
+        }
+        response
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Problem {
+        match error {
+            Error::Unavailable(_) => Problem::new(StatusCode::SERVICE_UNAVAILABLE, error),
+            Error::Fenced | Error::Fatal(_) => Problem::new(StatusCode::INTERNAL_SERVER_ERROR, error),
+        }
+    }
+}
+
+impl From<PathRejection> for Problem {
+    fn from(rejection: PathRejection) -> Problem {
+        Problem::bad_request(rejection.body_text())
+    }
+}
+
+impl From<QueryRejection> for Problem {
+    fn from(rejection: QueryRejection) -> Problem {
+        Problem::bad_request(rejection.body_text())
+    }
+}

@@ -1,0 +1,132 @@
+//! `GET /streams/NAME/messages`. Messages are read only as fast as the client takes them.
+
+use super::{Api, Problem};
+use crate::lines;
+use axum::body::Body;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use serde::Deserialize;
+use std::str::FromStr;
+use std::sync::Arc;
+use tarn_connectors::Error;
+use tarn_connectors::local::{Run, Stream, packed};
+
+/// The offset of the first message, when one partition is read. The packed layout has no offsets of its own.
+const OFFSET_HEADER: &str = "tarn-offset";
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Parameters {
+    partition: Option<u32>,
+    from: Option<String>,
+    follow: bool,
+    words: bool,
+}
+
+/// Where a read begins.
+#[derive(Clone, Copy)]
+pub enum Place {
+    Offset(u64),
+    End,
+}
+
+impl FromStr for Place {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Place, String> {
+        match text {
+            "start" => Ok(Place::Offset(0)),
+            "end" => Ok(Place::End),
+            _ => text.parse().map(Place::Offset).map_err(|_| format!("from is {text:?}; use start, end or an offset")),
+        }
+    }
+}
+
+pub async fn messages(
+    State(api): State<Arc<Api>>,
+    name: Result<Path<String>, PathRejection>,
+    parameters: Result<Query<Parameters>, QueryRejection>,
+    headers: HeaderMap,
+) -> Result<Response, Problem> {
+    let (Path(name), Query(parameters)) = (name?, parameters?);
+    let cursors = cursors(api.stream(&name).await?, &parameters)?;
+    let only_offset = if let [only] = &cursors[..] { Some(only.offset) } else { None };
+
+    let accept = headers.get(header::ACCEPT).and_then(|accept| accept.to_str().ok());
+    let is_packed = accept.is_some_and(|accept| accept.contains(packed::MEDIA_TYPE));
+    if is_packed && only_offset.is_none() {
+        return Err(Problem::bad_request(format!("{} holds one partition; add partition=P", packed::MEDIA_TYPE)));
+    }
+    let runs = stream::select_all(cursors.into_iter().map(|cursor| stream::try_unfold(cursor, Cursor::next).boxed()));
+    let chunks = runs
+        .map_ok(
+            move |(partition, run)| if is_packed { run.packed } else { lines_of(partition, &run, parameters.words) },
+        )
+        // The status has gone already, so all that the client can be told is that the body is incomplete.
+        .inspect_err(|error| tracing::error!("{error}"));
+
+    let media_type = if is_packed { packed::MEDIA_TYPE } else { lines::MEDIA_TYPE };
+    let mut response = ([(header::CONTENT_TYPE, media_type)], Body::from_stream(chunks)).into_response();
+    if let Some(offset) = only_offset {
+        response.headers_mut().insert(OFFSET_HEADER, HeaderValue::from(offset));
+    }
+    Ok(response)
+}
+
+fn cursors(stream: Arc<Stream>, parameters: &Parameters) -> Result<Vec<Cursor>, Problem> {
+    let from = parameters.from.as_deref().unwrap_or("start").parse().map_err(Problem::bad_request)?;
+    let (name, ends, count) = (stream.name(), stream.ends(), stream.partitions());
+    let partitions = match (parameters.partition, from) {
+        (Some(partition), _) if partition < count => partition..partition + 1,
+        (Some(partition), _) => {
+            let error = format!("stream {name:?} has no partition {partition}; it has {count}, from 0");
+            return Err(Problem::new(StatusCode::NOT_FOUND, error));
+        }
+        (None, Place::Offset(1..)) if count > 1 => {
+            return Err(Problem::bad_request("each partition has its own offsets; say which partition to read"));
+        }
+        (None, _) => 0..count,
+    };
+    let cursor = |partition: u32| {
+        let end = ends[partition as usize];
+        let offset = if let Place::Offset(offset) = from { offset } else { end };
+        if offset > end {
+            let error = format!("partition {partition} of stream {name:?} ends at offset {end}, short of {offset}");
+            return Err(Problem::new(StatusCode::RANGE_NOT_SATISFIABLE, error));
+        }
+        Ok(Cursor { stream: stream.clone(), partition, offset, stop: if parameters.follow { u64::MAX } else { end } })
+    };
+    partitions.map(cursor).collect()
+}
+
+struct Cursor {
+    stream: Arc<Stream>,
+    partition: u32,
+    offset: u64,
+    /// No read starts at or after this offset.
+    stop: u64,
+}
+
+impl Cursor {
+    async fn next(self) -> Result<Option<((u32, Run), Cursor)>, Error> {
+        if self.offset >= self.stop {
+            return Ok(None);
+        }
+        self.stream.wait(self.partition, self.offset).await?;
+        let run = self.stream.read(self.partition, self.offset).await?;
+        let offset = run.end;
+        Ok(Some(((self.partition, run), Cursor { offset, ..self })))
+    }
+}
+
+fn lines_of(partition: u32, run: &Run, words: bool) -> Bytes {
+    let mut text = Vec::with_capacity(2 * run.packed.len());
+    for (offset, message) in (run.first..).zip(packed::messages(&run.packed)) {
+        lines::write(&mut text, partition, offset, message, words);
+    }
+    text.into()
+}

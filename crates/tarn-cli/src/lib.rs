@@ -1,1 +1,0 @@
-//! The tarn command and its launcher.

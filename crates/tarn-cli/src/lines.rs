@@ -1,0 +1,150 @@
+//! Messages as JSON lines, for people. Whatever [`write`] prints, [`parse`] turns back into the same bytes.
+//!
+//! A key or a value has three forms. Under `value`, a string stands for its text and any other JSON for itself,
+//! as written. `value_words` is a list of little-endian `u64`, and `value_base64` is any bytes at all.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tarn_connectors::Message;
+use tarn_connectors::local::packed;
+
+/// The media type of JSON lines.
+pub const MEDIA_TYPE: &str = "application/x-ndjson";
+
+const EXAMPLE: &str = r#"{"key": "alice", "value": {"amount": 5}}"#;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an object")]
+struct Line<'a> {
+    #[serde(borrow)]
+    key: Option<&'a RawValue>,
+    key_words: Option<Vec<u64>>,
+    key_base64: Option<String>,
+    #[serde(borrow)]
+    value: Option<&'a RawValue>,
+    value_words: Option<Vec<u64>>,
+    value_base64: Option<String>,
+    // Allowed, so that what one stream's tail prints can be sent to another.
+    #[serde(rename = "partition")]
+    _partition: Option<IgnoredAny>,
+    #[serde(rename = "offset")]
+    _offset: Option<IgnoredAny>,
+}
+
+/// Adds the message on `line`, unless it is blank, to the packed `messages`. An error names the line by `number`.
+pub fn parse(line: &[u8], number: usize, messages: &mut Vec<u8>) -> Result<(), String> {
+    let explain = |reason: String| format!("line {number}: {reason}; a line looks like {EXAMPLE}");
+    match line.trim_ascii_start().first() {
+        None => return Ok(()),
+        Some(b'{') => {}
+        Some(_) => return Err(explain("it is not a JSON object".into())),
+    }
+    let line: Line =
+        serde_json::from_slice(line).map_err(|error| explain(error.to_string().replace("line 1 column", "column")))?;
+    let key = bytes_of("key", line.key, line.key_words, line.key_base64).map_err(explain)?;
+    let value = bytes_of("value", line.value, line.value_words, line.value_base64).map_err(explain)?;
+    let value = value.ok_or_else(|| explain("it has no value".into()))?;
+    packed::append(messages, Message { key: key.as_deref(), value: &value });
+    Ok(())
+}
+
+fn bytes_of(
+    field: &str,
+    json: Option<&RawValue>,
+    words: Option<Vec<u64>>,
+    base64: Option<String>,
+) -> Result<Option<Vec<u8>>, String> {
+    let bytes = match (json.map(RawValue::get), words, base64) {
+        (None, None, None) => return Ok(None),
+        (Some(text), None, None) if text.starts_with('"') => {
+            serde_json::from_str::<String>(text).map_err(|error| format!("{field} is not text: {error}"))?.into()
+        }
+        (Some(json), None, None) => json.into(),
+        (None, Some(words), None) => words.into_iter().flat_map(u64::to_le_bytes).collect(),
+        (None, None, Some(base64)) => {
+            BASE64_STANDARD.decode(base64).map_err(|error| format!("{field}_base64 is not base64: {error}"))?
+        }
+        _ => return Err(format!("it has more than one of {field}, {field}_words and {field}_base64")),
+    };
+    Ok(Some(bytes))
+}
+
+/// Adds a message's line to `out`. With `words`, whatever is a whole number of words is shown so.
+pub fn write(out: &mut Vec<u8>, partition: u32, offset: u64, message: Message<'_>, words: bool) {
+    out.extend_from_slice(format!(r#"{{"partition":{partition},"offset":{offset}"#).as_bytes());
+    if let Some(key) = message.key {
+        write_bytes(out, "key", key, words);
+    }
+    write_bytes(out, "value", message.value, words);
+    out.extend_from_slice(b"}\n");
+}
+
+fn write_bytes(out: &mut Vec<u8>, field: &str, bytes: &[u8], as_words: bool) {
+    if as_words && let (words, []) = bytes.as_chunks() {
+        let words: Vec<u64> = words.iter().copied().map(u64::from_le_bytes).collect();
+        return write_field(out, field, "_words", words);
+    }
+    let is_unprintable = |character: char| character.is_control() && !character.is_ascii_whitespace();
+    match str::from_utf8(bytes).ok().filter(|text| !text.contains(is_unprintable)) {
+        Some(text) => match as_json(text) {
+            Some(json) => write_field(out, field, "", json),
+            None => write_field(out, field, "", text),
+        },
+        None => write_field(out, field, "_base64", BASE64_STANDARD.encode(bytes)),
+    }
+}
+
+/// The text as JSON, if it can stand in a line as it is and be read back the same.
+fn as_json(text: &str) -> Option<&RawValue> {
+    let means_something_else = text.starts_with('"') || text == "null";
+    let json: &RawValue = serde_json::from_str(text).ok()?;
+    (json.get() == text && !means_something_else && !text.contains(['\n', '\r'])).then_some(json)
+}
+
+fn write_field(out: &mut Vec<u8>, field: &str, suffix: &str, content: impl Serialize) {
+    for part in [",\"", field, suffix, "\":"] {
+        out.extend_from_slice(part.as_bytes());
+    }
+    serde_json::to_writer(out, &content).expect("text and numbers can always be written to memory");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    fn line_of(value: &[u8], words: bool) -> String {
+        let mut line = Vec::new();
+        write(&mut line, 1, 2, Message { key: None, value }, words);
+        String::from_utf8(line).unwrap().replace(r#"{"partition":1,"offset":2,"#, "").replace("}\n", "")
+    }
+
+    #[test]
+    fn each_value_takes_its_most_readable_form() {
+        assert_eq!(line_of(br#"{"a": [1.50]}"#, false), r#""value":{"a": [1.50]}"#);
+        assert_eq!(line_of(b"two\nlines", false), r#""value":"two\nlines""#);
+        assert_eq!(line_of(&7u64.to_le_bytes(), false), r#""value_base64":"BwAAAAAAAAA=""#);
+        assert_eq!(line_of(&7u64.to_le_bytes(), true), r#""value_words":[7]"#);
+        assert_eq!(line_of(b"odd", true), r#""value":"odd""#);
+    }
+
+    fn bytes() -> impl Strategy<Value = Vec<u8>> {
+        let nearly_json = r#"( |\n|null|true|"a"|"|\\|\[|\]|\{\}|,|-?[0-9]{1,25}|\.0|e9|é){0,4}"#;
+        prop_oneof![any::<Vec<u8>>(), nearly_json.prop_map(String::into_bytes), ".*".prop_map(String::into_bytes)]
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn what_is_written_is_read_back_the_same(key in proptest::option::of(bytes()), value in bytes(), words: bool) {
+            let (message, mut line, mut messages) = (Message { key: key.as_deref(), value: &value }, vec![], vec![]);
+            write(&mut line, 0, 0, message, words);
+            prop_assert_eq!(line.iter().filter(|byte| **byte == b'\n').count(), 1);
+            parse(&line, 1, &mut messages).unwrap();
+            prop_assert_eq!(packed::messages(&messages).collect::<Vec<_>>(), [message]);
+        }
+    }
+}

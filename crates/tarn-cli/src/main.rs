@@ -1,0 +1,55 @@
+//! The `tarn` command: it runs a job on one machine, and talks to a running job over HTTP.
+
+mod client;
+mod commands;
+mod http;
+mod lines;
+mod run;
+
+use clap::Parser;
+use std::process::ExitCode;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The launcher shares its machine with the workers, and more threads than this would only hand work about.
+const THREADS_MAX: usize = 2;
+
+/// Tarn runs stream jobs exactly once, with a standby ready for every task.
+#[derive(Parser)]
+#[command(name = "tarn", version)]
+enum Command {
+    /// Run a job on this machine until Ctrl-C, restarting any process that dies
+    Run(run::Options),
+    /// Show a running job's state, workers and recoveries
+    Status(commands::status::Options),
+    /// Append JSON lines from standard input to a stream
+    Send(commands::send::Options),
+    /// Print a stream's committed messages as JSON lines
+    Tail(commands::tail::Options),
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    match execute(command) {
+        // Whoever read our output has seen enough, as in `tarn tail verdicts | head`.
+        Err(error) if error.downcast_ref().is_some_and(is_broken_pipe) => ExitCode::SUCCESS,
+        outcome => tarn_runtime::exit_code(outcome),
+    }
+}
+
+fn execute(command: Command) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS_MAX).enable_all().build()?;
+    runtime.block_on(async {
+        match command {
+            Command::Run(options) => run::run(options).await,
+            Command::Status(options) => commands::status::run(options).await,
+            Command::Send(options) => commands::send::run(options).await,
+            Command::Tail(options) => commands::tail::run(options).await,
+        }
+    })
+}
+
+fn is_broken_pipe(error: &std::io::Error) -> bool {
+    error.kind() == std::io::ErrorKind::BrokenPipe
+}

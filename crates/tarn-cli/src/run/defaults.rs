@@ -1,0 +1,51 @@
+//! The settings that the launcher chooses to suit this machine and the job's folder.
+
+use super::folder;
+use anyhow::{Result, bail};
+use clap::Arg;
+use std::path::Path;
+use tarn_runtime::settings::Given;
+
+/// These differ between the job's processes, so only the launcher can set them.
+const OURS: [&str; 6] = ["name", "host", "listen", "advertise", "local", "exit-with-stdin"];
+
+const WORKERS_MAX: u32 = 8;
+const MEMORY_MIB_MIN: u64 = 64;
+
+pub fn hide_if_ours(flag: Arg) -> Arg {
+    if flag.get_long().is_some_and(|name| OURS.contains(&name)) { flag.hide(true) } else { flag }
+}
+
+/// Adds a value for each setting that was not given and whose usual default would not suit.
+pub fn fill_in(given: Given) -> Result<Given> {
+    let mut given = given.with_file()?;
+    if let Some(name) = OURS.iter().find(|name| given.has(name)) {
+        bail!("`tarn run` sets {name} for each process itself; leave it out, or start the processes by hand");
+    }
+    let asked = given.resolve()?;
+    // The other half of the cores is for the launcher's store, and for the workers' disks and connectors.
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+    let suitable = (cores / 2).clamp(asked.tolerate + 1, WORKERS_MAX);
+    let workers = if given.has("workers") { asked.workers } else { suitable };
+    let parallelism = folder::recall(&asked.dir)?.map_or(workers, |earlier| earlier.parallelism);
+    let memory_mib = ((machine_memory_bytes() >> 20) / 2 / u64::from(workers)).max(MEMORY_MIB_MIN);
+
+    given.set_default("workers", workers.to_string());
+    given.set_default("parallelism", parallelism.to_string());
+    given.set_default("memory", format!("{memory_mib}MiB"));
+    given.set_default("http", "127.0.0.1:7070");
+    Ok(given)
+}
+
+/// The machine's memory, or the tightest limit of the control groups that this process is in.
+fn machine_memory_bytes() -> u64 {
+    let machine = rustix::system::sysinfo();
+    let installed = machine.totalram.saturating_mul(machine.mem_unit.into());
+    let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let group = membership.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let limit_of = |group: &Path| {
+        let limit = std::fs::read_to_string(Path::new("/sys/fs/cgroup").join(group).join("memory.max"));
+        limit.ok()?.trim().parse().ok()
+    };
+    Path::new(group).ancestors().filter_map(limit_of).fold(installed, u64::min)
+}

@@ -1,0 +1,49 @@
+//! The job's binary.
+
+use anyhow::{Context, Result, ensure};
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+use tarn_runtime::program::Plan;
+use tarn_runtime::settings::Given;
+use tokio::process::Command;
+
+const DESCRIBE_PATIENCE: Duration = Duration::from_secs(30);
+
+/// A binary and the job's own arguments.
+#[derive(Clone)]
+pub struct Job {
+    binary: PathBuf,
+    arguments: Vec<OsString>,
+}
+
+impl Job {
+    pub fn new(words: Vec<OsString>) -> Result<Job> {
+        let (binary, arguments) = words.split_first().context("name the job's binary after --")?;
+        Ok(Job { binary: binary.into(), arguments: arguments.to_vec() })
+    }
+
+    /// The command that runs one of the binary's subcommands with exactly these settings.
+    pub fn command(&self, subcommand: &str, given: &Given) -> Command {
+        let mut command = Command::new(&self.binary);
+        // Variables, unlike flags, are not shown to the machine's other users, and a setting may be a password.
+        command.env_remove("TARN_CONFIG").envs(given.variables());
+        command.args(&self.arguments).arg(subcommand).kill_on_drop(true);
+        command
+    }
+
+    /// Asks the binary for its plan, which also shows whether it accepts its arguments.
+    pub async fn describe(&self, given: &Given) -> Result<Plan> {
+        let binary = self.binary.display();
+        let not_a_job = |how: &str| format!("`{binary} describe` {how}; is it the binary of a Tarn job?");
+        let mut command = self.command("describe", given);
+        let output = tokio::time::timeout(DESCRIBE_PATIENCE, command.stdin(Stdio::null()).output())
+            .await
+            .with_context(|| not_a_job("did not end"))?
+            .with_context(|| format!("cannot run {binary}; give the path of a built job after --"))?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "{binary} refused to start ({})\n{}", output.status, complaint.trim_end());
+        serde_json::from_slice(&output.stdout).with_context(|| not_a_job("printed no plan"))
+    }
+}

@@ -1,0 +1,95 @@
+//! Gets the job's status from whichever coordinator leads, or from what is known while none does.
+
+use super::supervisor::{Kind, Member, Roster};
+use crate::client::{Client, document};
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use std::time::Duration;
+use tarn_runtime::status::{CoordinatorStatus, JobState, Status, WorkerStatus};
+
+/// How long a silent coordinator is waited for while no other answers as the leader.
+const PATIENCE: Duration = Duration::from_millis(750);
+/// Meanwhile the others are asked this often, since one of them is about to take over.
+const ASK_AGAIN_INTERVAL: Duration = Duration::from_millis(50);
+
+pub struct Leader {
+    roster: Roster,
+    client: Client,
+    /// The last answer, and the process id of the coordinator that gave it.
+    latest: Mutex<(u32, Status)>,
+}
+
+impl Leader {
+    pub fn new(roster: Roster) -> Leader {
+        Leader { roster, client: Client::new(), latest: Mutex::default() }
+    }
+
+    /// The status as it is now. It comes at once unless the leader is stuck, and within [`PATIENCE`] even then.
+    pub async fn status(&self) -> Status {
+        let answer = tokio::time::timeout(PATIENCE, self.ask_all()).await.ok().flatten();
+        let (leader, status) = match answer {
+            Some((leader, status)) => (Some(leader), status),
+            None => (None, self.leaderless()),
+        };
+        // The launcher knows better than any coordinator which of them are up.
+        let describe = |Member { name, pid, .. }| CoordinatorStatus { name, pid, leader: leader == Some(pid) };
+        Status { coordinators: self.members(Kind::Coordinator).into_iter().map(describe).collect(), ..status }
+    }
+
+    /// The leader's process id and its answer, or nothing once every coordinator has declined.
+    async fn ask_all(&self) -> Option<(u32, Status)> {
+        let ask = async |member: Member, delay: Duration| {
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
+            (self.ask(&member).await, member)
+        };
+        let coordinators = self.members(Kind::Coordinator);
+        let mut silent: Vec<u32> = coordinators.iter().map(|member| member.pid).collect();
+        let mut asks: FuturesUnordered<_> =
+            coordinators.into_iter().map(|member| ask(member, Duration::ZERO)).collect();
+        while !silent.is_empty() {
+            let (answer, member) = asks.next().await?;
+            if let Some(status) = answer {
+                return Some((member.pid, status));
+            }
+            silent.retain(|pid| *pid != member.pid);
+            asks.push(ask(member, ASK_AGAIN_INTERVAL));
+        }
+        None
+    }
+
+    async fn ask(&self, coordinator: &Member) -> Option<Status> {
+        let body = self.client.get(&format!("http://{}/status", coordinator.http?)).await.ok()?;
+        let status: Status = document(body).await.ok()?;
+        let mut latest = self.latest.lock();
+        // A leader that wakes from a pause may answer once more before it learns that it was replaced.
+        let (last_leader, last_status) = &*latest;
+        if status.epoch < last_status.epoch && coordinator.pid != *last_leader {
+            return None;
+        }
+        *latest = (coordinator.pid, status.clone());
+        Some(status)
+    }
+
+    fn leaderless(&self) -> Status {
+        let latest = self.latest.lock().1.clone();
+        let state = match latest.state {
+            JobState::Running => JobState::Recovering,
+            other => other,
+        };
+        let describe = |Member { name, pid, .. }| match latest.workers.iter().find(|worker| worker.pid == pid) {
+            Some(known) => known.clone(),
+            None => WorkerStatus { host: name.clone(), name, pid, ..WorkerStatus::default() },
+        };
+        let workers = self.members(Kind::Worker).into_iter().map(describe).collect();
+        Status { state, protected: false, workers, ..latest }
+    }
+
+    fn members(&self, kind: Kind) -> Vec<Member> {
+        self.roster.lock().range((kind, 0)..=(kind, u32::MAX)).map(|(_, member)| member.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests;

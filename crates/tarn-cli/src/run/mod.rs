@@ -1,0 +1,95 @@
+//! `tarn run`: the launcher. It serves the store and HTTP, and keeps a job's processes running on this machine.
+
+mod defaults;
+mod folder;
+mod job;
+mod leader;
+mod narrator;
+mod supervisor;
+
+pub use leader::Leader;
+
+use crate::commands::counted;
+use crate::http::{self, Api};
+use anyhow::{Context, Result};
+use folder::Folder;
+use job::Job;
+use narrator::say;
+use std::ffi::OsString;
+use std::sync::Arc;
+use supervisor::Supervisor;
+use tarn_connectors::local::{self, Limits, Store};
+use tarn_runtime::Settings;
+use tarn_runtime::settings::Given;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// How much input may be on its way to the disk: four of the largest requests.
+const QUEUE_BYTES: usize = 64 << 20;
+
+#[derive(clap::Args)]
+#[command(mut_args(defaults::hide_if_ours))]
+pub struct Options {
+    #[command(flatten)]
+    given: Given,
+    /// The job's binary, and its own arguments
+    #[arg(last = true, required = true, value_name = "JOB-BINARY")]
+    job: Vec<OsString>,
+}
+
+pub async fn run(options: Options) -> Result<()> {
+    tarn_runtime::set_up_process();
+    let mut given = defaults::fill_in(options.given)?;
+    let settings = given.resolve()?;
+
+    // Whatever can be refused without touching the folder comes first.
+    let job = Job::new(options.job)?;
+    let plan = job.describe(&given).await?;
+    let folder = Folder::lock(&settings.dir)?;
+    let address = settings.http.context("the launcher has no HTTP address")?;
+    let http_listener = TcpListener::bind(address)
+        .await
+        .with_context(|| format!("cannot serve on {address}; choose another --http"))?;
+    let url = format!("http://{}", http_listener.local_addr()?);
+
+    let is_resumed = folder.check(&plan.name, &settings)?;
+    let store = Store::open(&folder.store(), limits(&settings))?;
+    folder.remember(&plan.name, &settings, &url)?;
+    let store_listener = TcpListener::bind("127.0.0.1:0").await.context("cannot listen on the loopback address")?;
+    given.set("local", store_listener.local_addr()?.to_string());
+    given.set_default("checkpoints", folder.checkpoints());
+
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    introduce(&plan.name, &settings, is_resumed, &url);
+    let supervisor = Supervisor::start(job, &given, folder.path(), settings.workers);
+    let leader = Arc::new(Leader::new(supervisor.roster()));
+    tokio::spawn(local::serve(store_listener, store.clone()));
+    tokio::spawn(http::serve(http_listener, Api { plan, store, leader: leader.clone(), kafka: settings.kafka }));
+    tokio::select! {
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+        never = narrator::follow(&leader) => match never {},
+    }
+    supervisor.stop().await;
+    say("stopped; the same command resumes the job");
+    Ok(())
+}
+
+fn limits(settings: &Settings) -> Limits {
+    Limits {
+        partitions: settings.partitions.unwrap_or(settings.parallelism),
+        backlog_messages: settings.backlog_limit,
+        disk_reserve_bytes: settings.disk_reserve_bytes,
+        queue_bytes: QUEUE_BYTES,
+    }
+}
+
+fn introduce(job_name: &str, settings: &Settings, is_resumed: bool, url: &str) {
+    let Settings { workers, parallelism, tolerate, dir, .. } = settings;
+    let (verb, workers) = (if is_resumed { "resuming" } else { "starting" }, counted(*workers, "worker"));
+    say(format_args!("{verb} {job_name} on {workers}, with parallelism {parallelism} and tolerate {tolerate}"));
+    say(format_args!("data and logs are in {}; status is at {url}/status; Ctrl-C stops", dir.display()));
+    if settings.http.is_some_and(|address| !address.ip().is_loopback()) {
+        say(format_args!("warning: anyone who can reach {url} can read and write the job's streams"));
+    }
+}

@@ -1,0 +1,187 @@
+//! Keeps the job's processes running. Recovery is the coordinators' business: a restarted worker is just a new one.
+
+use super::job::Job;
+use super::narrator::say;
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Seek, SeekFrom};
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{ExitStatus, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tarn_runtime::settings::Given;
+use tokio::process::Child;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+const COORDINATORS: u32 = 2;
+const RESTART_DELAY_MIN: Duration = Duration::from_millis(200);
+const RESTART_DELAY_MAX: Duration = Duration::from_secs(5);
+/// A process that dies younger than this will probably do so again, and waits twice as long as last time.
+const HEALTHY_AGE: Duration = Duration::from_secs(2);
+/// A log this large is set aside at the next restart, in place of the one set aside before.
+const LOG_BYTES_MAX: u64 = 16 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Coordinator,
+    Worker,
+}
+
+impl Kind {
+    fn subcommand(self) -> &'static str {
+        match self {
+            Kind::Coordinator => "coordinator",
+            Kind::Worker => "worker",
+        }
+    }
+}
+
+/// A process that is up.
+#[derive(Clone, Debug)]
+pub struct Member {
+    pub name: String,
+    pub pid: u32,
+    /// Where it serves its status. Coordinators have one, and workers do not.
+    pub http: Option<SocketAddr>,
+}
+
+/// The processes that are up, by kind and number.
+pub type Roster = Arc<Mutex<BTreeMap<(Kind, u32), Member>>>;
+
+pub struct Supervisor {
+    roster: Roster,
+    coordinators: Crew,
+    workers: Crew,
+}
+
+/// The keepers of the processes of one kind. They stop when `running` is dropped.
+struct Crew {
+    running: watch::Sender<()>,
+    keepers: JoinSet<()>,
+}
+
+impl Supervisor {
+    pub fn start(job: Job, given: &Given, dir: &Path, workers: u32) -> Supervisor {
+        let roster = Roster::default();
+        let crew = |kind: Kind, count: u32| {
+            let running = watch::Sender::new(());
+            let keeper = |number| {
+                let name = format!("{}-{number}", kind.subcommand());
+                let (dir, log) = (dir.join(&name), dir.join(format!("{name}.log")));
+                let keeper = Keeper { job: job.clone(), given: given.clone(), kind, number, name, dir, log };
+                keeper.keep(roster.clone(), running.subscribe())
+            };
+            Crew { keepers: (1..=count).map(keeper).collect(), running }
+        };
+        Supervisor { coordinators: crew(Kind::Coordinator, COORDINATORS), workers: crew(Kind::Worker, workers), roster }
+    }
+
+    pub fn roster(&self) -> Roster {
+        self.roster.clone()
+    }
+
+    /// Kills every process, which loses nothing. Coordinators go first, so that they take no worker's end for a failure.
+    pub async fn stop(self) {
+        for Crew { running, keepers } in [self.coordinators, self.workers] {
+            drop(running);
+            keepers.join_all().await;
+        }
+    }
+}
+
+/// Looks after one process.
+struct Keeper {
+    job: Job,
+    given: Given,
+    kind: Kind,
+    number: u32,
+    name: String,
+    dir: PathBuf,
+    /// Outside `dir`, so that it outlives the loss of that folder.
+    log: PathBuf,
+}
+
+impl Keeper {
+    async fn keep(self, roster: Roster, mut running: watch::Receiver<()>) {
+        let mut delay = Duration::ZERO;
+        loop {
+            let started = Instant::now();
+            let ending = match self.live_once(&roster, &mut running).await {
+                Ok(None) => return,
+                Ok(Some(ending)) => ending,
+                Err(error) => format!("cannot start: {error:#}"),
+            };
+            let earlier = if started.elapsed() < HEALTHY_AGE { delay } else { Duration::ZERO };
+            delay = (2 * earlier).clamp(RESTART_DELAY_MIN, RESTART_DELAY_MAX);
+            say(format_args!("{} {ending}; starting it again in {delay:?}", self.name));
+            if tokio::time::timeout(delay, running.changed()).await.is_ok() {
+                return;
+            }
+        }
+    }
+
+    /// Runs the process, and tells how it ended unless the supervisor stopped it.
+    async fn live_once(&self, roster: &Roster, running: &mut watch::Receiver<()>) -> Result<Option<String>> {
+        let http = (self.kind == Kind::Coordinator).then(free_address).transpose()?;
+        let mut child = self.spawn(http)?;
+        // The process exits when this closes, and waiting for it would close it.
+        let _lifeline = child.stdin.take();
+        let pid = child.id().context("it has no process id")?;
+        roster.lock().insert((self.kind, self.number), Member { name: self.name.clone(), pid, http });
+        let ended = tokio::select! {
+            status = child.wait() => status.map(|status| Some(format!("(pid {pid}) {}", self.explain(status)))),
+            _ = running.changed() => child.kill().await.map(|()| None),
+        };
+        roster.lock().remove(&(self.kind, self.number));
+        Ok(ended?)
+    }
+
+    fn spawn(&self, http: Option<SocketAddr>) -> Result<Child> {
+        fs::create_dir_all(&self.dir).with_context(|| format!("cannot make {}", self.dir.display()))?;
+        let log = self.open_log().with_context(|| format!("cannot write {}", self.log.display()))?;
+        let mut given = self.given.clone();
+        given.set("name", &self.name);
+        given.set("host", &self.name);
+        given.set("dir", &self.dir);
+        given.set("exit-with-stdin", "true");
+        let mut command = self.job.command(self.kind.subcommand(), &given);
+        match http {
+            Some(address) => command.env("TARN_HTTP", address.to_string()),
+            None => command.env_remove("TARN_HTTP"),
+        };
+        // In a group of its own, so that Ctrl-C reaches the launcher alone.
+        Ok(command.process_group(0).stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).spawn()?)
+    }
+
+    fn open_log(&self) -> std::io::Result<File> {
+        if self.log.metadata().is_ok_and(|log| log.len() > LOG_BYTES_MAX) {
+            fs::rename(&self.log, self.log.with_extension("log.old"))?;
+        }
+        File::options().create(true).append(true).open(&self.log)
+    }
+
+    fn explain(&self, status: ExitStatus) -> String {
+        match status.code().and_then(|_| last_words(&self.log)) {
+            Some(words) => format!("exited, saying \"{words}\" (see {})", self.log.display()),
+            None => format!("died ({status})"),
+        }
+    }
+}
+
+/// The last line of a log that is not a panic's advice.
+fn last_words(log: &Path) -> Option<String> {
+    let mut file = File::open(log).ok()?;
+    file.seek(SeekFrom::Start(file.metadata().ok()?.len().saturating_sub(4096))).ok()?;
+    let lines = BufReader::new(file).split(b'\n').map_while(Result::ok);
+    let line = lines.filter(|line| !line.is_empty() && !line.starts_with(b"note: ")).last()?;
+    Some(String::from_utf8_lossy(&line).into_owned())
+}
+
+/// If something else takes the port first, the coordinator fails to start and is given another.
+fn free_address() -> std::io::Result<SocketAddr> {
+    TcpListener::bind("127.0.0.1:0")?.local_addr()
+}
