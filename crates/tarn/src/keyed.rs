@@ -3,11 +3,10 @@
 use crate::context::{Context, TimerContext};
 use crate::encoding::Data;
 use crate::operators::lookup::LookupStage;
+use crate::operators::reorder::Line;
 use crate::operators::stateful::Stateful;
 use crate::service::{Lookup, Outcome, Service};
 use crate::stream::Stream;
-use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 impl<T: Data, K: Data> Stream<T, K> {
@@ -149,42 +148,6 @@ impl<T: Data, K: Data> Stream<T, K> {
     /// # Ok::<(), tarn::Error>(())
     /// ```
     pub fn reorder(self, name: &str, first: u64, number_of: impl Fn(&T) -> u64 + Send + Sync + 'static) -> Self {
-        self.process(name, move |record, line: &mut Line<T>, _| {
-            let (next, others) = line.admit(record, |record| number_of(record).saturating_sub(first));
-            next.into_iter().chain(others)
-        })
-    }
-}
-
-/// One key's state in a `reorder`. Its records' places are counted from 0.
-#[derive(Clone, Serialize, Deserialize)]
-struct Line<T> {
-    next_place: u64,
-    /// In the order of their places, all of which are beyond `next_place`.
-    waiting: VecDeque<T>,
-}
-
-impl<T> Default for Line<T> {
-    fn default() -> Self {
-        Line { next_place: 0, waiting: VecDeque::new() }
-    }
-}
-
-impl<T> Line<T> {
-    /// Gives `record` back if its turn has come, with those that were waiting for it.
-    #[inline]
-    fn admit(&mut self, record: T, place_of: impl Fn(&T) -> u64) -> (Option<T>, Vec<T>) {
-        let place = place_of(&record);
-        if place > self.next_place {
-            self.waiting.insert(self.waiting.partition_point(|other| place_of(other) <= place), record);
-            return (None, Vec::new());
-        }
-        self.next_place = self.next_place.max(place + 1);
-        let mut released = Vec::new();
-        while let Some(other) = self.waiting.pop_front_if(|other| place_of(other) <= self.next_place) {
-            self.next_place = self.next_place.max(place_of(&other) + 1);
-            released.push(other);
-        }
-        (Some(record), released)
+        self.process(name, move |record, line: &mut Line<T>, _| line.admit(record, first, &number_of))
     }
 }

@@ -38,8 +38,9 @@
 //!
 //! After a crash, a standby runs the last moments again and must make the same output. So a stage may depend only on
 //! its record, its state and its [`Context`]: take time from [`Context::now_us`], randomness from
-//! [`Context::random`], and the outside world from [`Stream::lookup`]. The order of a `HashMap` is random too, so use
-//! a `BTreeMap` in records and state. A replay that differs stops the job, and never commits a wrong answer.
+//! [`Context::random`], and the outside world from [`Stream::lookup`]. The order of a hash map or set cannot be
+//! relied on, whatever its hasher, so use a `BTreeMap` in records and state. A replay that differs stops the job, and
+//! never commits a wrong answer.
 
 mod context;
 mod encoding;

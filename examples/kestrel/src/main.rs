@@ -42,7 +42,10 @@ fn kestrel(arguments: Arguments) -> Job {
     let Arguments { risk, prefix, profile_bytes, sample_permille, lookup_timeout } = arguments;
     let named = |name| format!("{prefix}{name}");
     let profile_words = u64::from(profile_bytes / 8);
-    let risk_service = Lookup::new(RiskService::new(risk)).timeout(lookup_timeout).concurrency(8192);
+    let risk_service = Lookup::new(RiskService::new(risk))
+        .timeout(lookup_timeout)
+        .concurrency(8192)
+        .backoff(Duration::from_millis(2), Duration::from_millis(20));
 
     let job = Job::new(named("kestrel"));
     let (payments, bad_payments) = job.source_with_rejects("decode", &named("payments"), Words);

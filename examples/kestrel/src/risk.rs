@@ -1,7 +1,7 @@
 //! The client of the risk service: one pipelined TCP connection for each worker.
 //!
 //! A request is `tag id`, and its reply is `tag answer`. Replies come in any order. When the connection is lost, its
-//! calls fail, and Tarn tries them again until their timeout.
+//! calls fail and Tarn makes them again. They then wait for the next connection, until their timeout.
 
 use crate::words;
 use std::collections::BTreeMap;
@@ -56,7 +56,7 @@ impl Service for RiskService {
     async fn call(&self, id: &u64, _: CallId) -> Result<u64, Error> {
         let (answer_sender, answer) = oneshot::channel();
         self.requests().send((*id, answer_sender)).await?;
-        answer.await.map_err(|_| format!("no connection to the risk service at {}", self.address).into())
+        answer.await.map_err(|_| format!("lost the connection to the risk service at {}", self.address).into())
     }
 
     fn warm_up(&self) {
@@ -66,10 +66,9 @@ impl Service for RiskService {
 
 async fn stay_connected(address: String, mut requests: mpsc::Receiver<Request>) {
     while !requests.is_closed() {
-        match timeout(CONNECT_TIMEOUT, TcpStream::connect(&address)).await {
+        if let Ok(Ok(connection)) = timeout(CONNECT_TIMEOUT, TcpStream::connect(&address)).await {
             // However a connection ends, its callers hear of it, and the remedy is a new one.
-            Ok(Ok(connection)) => drop(converse(connection, &mut requests).await),
-            _ => while requests.try_recv().is_ok() {},
+            let _ = converse(connection, &mut requests).await;
         }
         sleep(RECONNECT_PAUSE).await;
     }
@@ -84,12 +83,12 @@ async fn converse(mut connection: TcpStream, requests: &mut mpsc::Receiver<Reque
     loop {
         tokio::select! {
             1.. = requests.recv_many(&mut batch, QUEUED_REQUESTS_MAX), if outgoing.is_empty() => {
-                for (id, caller) in batch.drain(..) {
+                for (id, caller) in batch.drain(..).filter(|(_, caller)| !caller.is_closed()) {
                     words::write([next_tag, id], &mut outgoing);
                     callers.insert(next_tag, caller);
                     next_tag += 1;
                 }
-                owing_since.get_or_insert_with(Instant::now);
+                owing_since = owing_since.or((!callers.is_empty()).then(Instant::now));
             }
             written = writer.write(&outgoing), if !outgoing.is_empty() => drop(outgoing.drain(..written?)),
             read = reader.read_buf(&mut incoming) => {

@@ -136,6 +136,10 @@ where
             }
         }
         self.caller.dispatch();
+        if lanes.waiting_count == 0 {
+            // Numbers need only tell apart calls that wait together. So an idle stage has nothing to put in a memo.
+            lanes.next_call = 0;
+        }
         Ok(())
     }
 
@@ -152,6 +156,9 @@ where
     }
 
     fn cut(&mut self, _: &mut State) -> Result<Vec<u8>> {
+        if self.lanes.waiting_count == 0 {
+            return Ok(Vec::new());
+        }
         let mut memo: Memo<_, _> = (self.lanes.next_call, self.lanes.by_key.iter().collect());
         memo.1.sort_unstable_by_key(|(_, lane)| lane[0].call);
         let mut bytes = Vec::new();

@@ -6,6 +6,7 @@
 mod caller;
 pub(crate) mod lookup;
 pub(crate) mod merge;
+pub(crate) mod reorder;
 pub(crate) mod shuffle;
 pub(crate) mod sink;
 pub(crate) mod source;

@@ -63,13 +63,13 @@ fn records_that_wait_for_their_turn_survive_a_crash_and_repeats_are_not_dropped(
     records.reorder("sort", 1, |(_, number)| *number).sink("out", Json);
 
     let mut run = TestRun::new(job, 1)?;
-    send(&mut run, "in", [('a', 3), ('b', 1), ('a', 2), ('a', 3), ('a', 5)]);
+    send(&mut run, "in", [('a', 0), ('a', 3), ('b', 1), ('a', 2), ('a', 3), ('a', 5)]);
     run.step()?;
     run.cut()?;
     run.crash()?;
     send(&mut run, "in", [('a', 1), ('b', 1), ('b', 2)]);
     run.step()?;
-    let expected = [('b', 1), ('a', 1), ('a', 2), ('a', 3), ('a', 3), ('b', 1), ('b', 2)];
+    let expected = [('a', 0), ('b', 1), ('a', 1), ('a', 2), ('a', 3), ('a', 3), ('b', 1), ('b', 2)];
     assert_eq!(take::<(char, u64)>(&mut run, "out"), expected);
     Ok(())
 }
