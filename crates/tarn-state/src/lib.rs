@@ -1,15 +1,60 @@
 //! Keyed state, cuts and checkpoints.
+//!
+//! A [`State`] is one task's rows, on a primary or a standby. It lives on the worker's event loop, so no call does
+//! more than a small slice of work, and disks are written by the [`Pool`]'s threads.
+//!
+//! ```text
+//!   resolve, get, set ──► cache ── changes ──► cut ──► (Spool) ──► apply, on a standby
+//!                          │ ▲
+//!                   sweeps ▼ │ misses
+//!                         store ──► Snapshot ──► Checkpoints, or a new standby
+//! ```
+//!
+//! While a state fits in memory, its store is only a series of dumps that are written for snapshots. When it first has
+//! to evict a row it *spills*: from then on its store is RocksDB.
+//!
+//! ```
+//! use tarn_state::{Pool, State};
+//!
+//! let (pool, dir) = (Pool::new(64 << 20)?, std::env::temp_dir());
+//! let mut primary = State::create(&pool, dir.join("primary"));
+//! let mut standby = State::create(&pool, dir.join("standby"));
+//!
+//! let mut rows = Vec::new();
+//! primary.resolve(&[b"alice"], &mut rows)?;
+//! primary.set(rows[0], 0, b"seen");
+//! primary.end_step();
+//! for chunk in primary.cut(true) {
+//!     standby.apply(&chunk)?;
+//! }
+//!
+//! // The primary is lost, and the standby takes over.
+//! standby.resolve(&[b"alice"], &mut rows)?;
+//! assert_eq!(standby.get(rows[1], 0), Some(&b"seen"[..]));
+//! # Ok::<(), tarn_state::Error>(())
+//! ```
 
+mod cache;
+mod changes;
 mod checkpoints;
 mod error;
 mod folder;
+mod mask;
+mod pool;
+mod record;
 mod sealed;
+mod slots;
 mod snapshot;
 mod spool;
 mod state;
+mod store;
+mod sweep;
+mod varint;
 
+pub use changes::Row;
 pub use checkpoints::Checkpoints;
 pub use error::{Error, Result};
+pub use pool::Pool;
 pub use snapshot::{PendingSnapshot, Snapshot};
 pub use spool::Spool;
-pub use state::{Pool, Row, State, Stats};
+pub use state::{State, Stats};

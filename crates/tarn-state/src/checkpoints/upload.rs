@@ -18,7 +18,7 @@ use tarn_protocol::{Epoch, TaskId, Tick};
 use tokio::sync::Mutex;
 
 /// Files up to this size go in the part itself, so that a small task's checkpoint is one request.
-const INLINE_BYTES_MAX: u64 = 64 << 10;
+const INLINE_BYTES_MAX: u64 = 16 << 10;
 
 /// The objects that have held one file. Locked while another is made, so that a file has one object in an epoch.
 #[derive(Clone, Debug, Default)]

@@ -1,0 +1,249 @@
+//! The memory that rows lie in.
+//!
+//! Rows are appended to a *log* of segments and changed in place. Memory is freed only a whole segment at a time,
+//! oldest first, so one pass both evicts cold rows and closes holes, and no mix of row sizes can fragment it. A row
+//! that a step creates or resizes waits in *scratch* segments until the step ends and its size is known.
+
+use super::header::{ALIGN_BYTES, Flag, Header, RowMut, RowRef};
+use super::prefetch;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+const SEGMENT_BYTES_MIN: usize = 2 << 10;
+/// Only a row that is larger gets a larger segment, all to itself.
+const SEGMENT_BYTES_MAX: usize = 2 << 20;
+const SCRATCH_BYTES_KEPT: usize = 256 << 10;
+const OFFSET_BITS: u32 = (SEGMENT_BYTES_MAX / ALIGN_BYTES).ilog2();
+pub(crate) const SEGMENTS_MAX: usize = 1 << (u32::BITS - OFFSET_BITS);
+
+/// Where a row is: a segment's number and an offset in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Address(pub(super) u32);
+
+/// A place in the log's order. Unlike an address, it is never used twice.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Position {
+    /// Counts the segments that the log has ever had.
+    pub sequence: u64,
+    pub offset: usize,
+}
+
+/// Where to put a row.
+#[derive(Clone, Copy, PartialEq, Eq, Default)]
+pub(crate) enum Area {
+    #[default]
+    Log,
+    Scratch,
+}
+
+#[derive(Default)]
+struct Segment {
+    bytes: Vec<u8>,
+    area: Area,
+    /// No row here was made dirty in a later generation, which lets a sweep skip idle segments.
+    dirtied_in: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Arena {
+    segments: Vec<Segment>,
+    vacant: Vec<usize>,
+    log: VecDeque<usize>,
+    first_sequence: u64,
+    /// Whether the log's last segment takes more rows.
+    is_open: bool,
+    scratch: Vec<usize>,
+    allocated_bytes: usize,
+    /// Of the log: its rows and its holes, and its rows alone.
+    filled_bytes: usize,
+    live_bytes: usize,
+}
+
+impl Address {
+    fn new(segment: usize, offset: usize) -> Address {
+        Address(((segment << OFFSET_BITS) | (offset / ALIGN_BYTES)) as u32)
+    }
+
+    #[inline]
+    fn segment(self) -> usize {
+        (self.0 >> OFFSET_BITS) as usize
+    }
+
+    #[inline]
+    fn offset(self) -> usize {
+        (self.0 & ((1 << OFFSET_BITS) - 1)) as usize * ALIGN_BYTES
+    }
+}
+
+impl Arena {
+    #[inline]
+    pub fn row(&self, address: Address) -> RowRef<'_> {
+        RowRef::new(&self.segments[address.segment()].bytes[address.offset()..])
+    }
+
+    #[inline]
+    pub fn row_mut(&mut self, address: Address) -> RowMut<'_> {
+        RowMut::new(&mut self.segments[address.segment()].bytes[address.offset()..])
+    }
+
+    /// Starts loading some bytes, counted from a row's start, into the processor's cache.
+    #[inline]
+    pub fn prefetch(&self, address: Address, bytes: Range<usize>) {
+        let row = self.segments[address.segment()].bytes.as_ptr().wrapping_add(address.offset());
+        prefetch::stretch(row.wrapping_add(bytes.start), bytes.len());
+    }
+
+    pub fn area_of(&self, address: Address) -> Area {
+        self.segments[address.segment()].area
+    }
+
+    #[inline]
+    pub fn mark_dirty(&mut self, address: Address, generation: u32) {
+        self.segments[address.segment()].dirtied_in = generation;
+        let row = self.row_mut(address);
+        row.header.set(Flag::Dirty, true);
+        row.header.generation = generation;
+    }
+
+    pub(super) fn add(&mut self, area: Area, header: Header, key: &[u8]) -> Address {
+        let number = self.segment_with_room(area, header.size_bytes());
+        self.append(number, header, |_, bytes| bytes.extend_from_slice(key))
+    }
+
+    /// Copies a row to a new place, with as much of its body as fits, and leaves a hole.
+    pub(super) fn relocate(&mut self, from: Address, area: Area, room_bytes: usize) -> Address {
+        let header = self.row(from).header.with_room(room_bytes);
+        let body_bytes = header.body_bytes().min(room_bytes);
+        let source = from.offset() + size_of::<Header>()..from.offset() + header.body_offset() + body_bytes;
+        let number = self.segment_with_room(area, header.size_bytes());
+        let to = self.append(number, header, |segments, bytes| match from.segment() {
+            same if same == number => bytes.extend_from_within(source),
+            other => bytes.extend_from_slice(&segments[other].bytes[source]),
+        });
+        self.row_mut(to).resize(body_bytes);
+        self.discard(from);
+        to
+    }
+
+    pub(super) fn discard(&mut self, address: Address) {
+        self.row_mut(address).header.set(Flag::Dead, true);
+        if self.area_of(address) == Area::Log {
+            self.live_bytes -= self.row(address).header.size_bytes();
+        }
+    }
+
+    fn append(&mut self, number: usize, header: Header, fill: impl FnOnce(&[Segment], &mut Vec<u8>)) -> Address {
+        let mut bytes = std::mem::take(&mut self.segments[number].bytes);
+        let offset = bytes.len();
+        bytes.extend_from_slice(bytemuck::bytes_of(&header));
+        fill(&self.segments, &mut bytes);
+        bytes.resize(offset + header.size_bytes(), 0);
+        let segment = &mut self.segments[number];
+        segment.bytes = bytes;
+        if header.is(Flag::Dirty) {
+            segment.dirtied_in = segment.dirtied_in.max(header.generation);
+        }
+        if segment.area == Area::Log {
+            self.filled_bytes += header.size_bytes();
+            self.live_bytes += header.size_bytes();
+        }
+        Address::new(number, offset)
+    }
+
+    fn segment_with_room(&mut self, area: Area, size_bytes: usize) -> usize {
+        let last = match area {
+            Area::Log => self.log.back().filter(|_| self.is_open),
+            Area::Scratch => self.scratch.last(),
+        };
+        let last = last.map(|&number| (number, &self.segments[number].bytes));
+        if let Some((number, bytes)) = last
+            && bytes.len() + size_bytes <= bytes.capacity().min(SEGMENT_BYTES_MAX)
+        {
+            return number;
+        }
+        // Segments grow with the state, so that a small state is small and a large one has few.
+        let usual_bytes = match area {
+            Area::Log => (self.live_bytes / 32).next_power_of_two(),
+            Area::Scratch => last.map_or(0, |(_, bytes)| 2 * bytes.capacity()),
+        };
+        self.allocate(area, usual_bytes.clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX).max(size_bytes))
+    }
+
+    fn allocate(&mut self, area: Area, size_bytes: usize) -> usize {
+        let number = self.vacant.pop().unwrap_or(self.segments.len());
+        assert!(number < SEGMENTS_MAX, "a state took steps while it was congested, and ran out of addresses");
+        self.segments.resize_with(self.segments.len().max(number + 1), Segment::default);
+        self.segments[number] = Segment { bytes: Vec::with_capacity(size_bytes), area, dirtied_in: 0 };
+        self.allocated_bytes += self.segments[number].bytes.capacity();
+        match area {
+            Area::Log => {
+                self.log.push_back(number);
+                self.is_open = true;
+            }
+            Area::Scratch => self.scratch.push(number),
+        }
+        number
+    }
+
+    fn free(&mut self, number: usize) {
+        self.allocated_bytes -= std::mem::take(&mut self.segments[number].bytes).capacity();
+        self.vacant.push(number);
+    }
+
+    /// Every row must have left the scratch segments. One is kept for the next step, unless it is large.
+    pub fn clear_scratch(&mut self) {
+        let kept = self.scratch.pop_if(|&mut last| self.segments[last].bytes.capacity() <= SCRATCH_BYTES_KEPT);
+        while let Some(number) = self.scratch.pop() {
+            self.free(number);
+        }
+        if let Some(number) = kept {
+            self.segments[number].bytes.clear();
+            self.scratch.push(number);
+        }
+    }
+
+    /// The sequence numbers of the log's segments.
+    pub fn sequences(&self) -> Range<u64> {
+        self.first_sequence..self.first_sequence + self.log.len() as u64
+    }
+
+    fn number_of(&self, sequence: u64) -> usize {
+        self.log[(sequence - self.first_sequence) as usize]
+    }
+
+    /// The row or hole at `position`, or `None` at the end of its segment.
+    #[inline]
+    pub fn address_at(&self, position: Position) -> Option<Address> {
+        let number = self.number_of(position.sequence);
+        (position.offset < self.segments[number].bytes.len()).then(|| Address::new(number, position.offset))
+    }
+
+    pub fn dirtied_in(&self, sequence: u64) -> u32 {
+        self.segments[self.number_of(sequence)].dirtied_in
+    }
+
+    /// Makes sure that rows which leave the oldest segment are not put back in it.
+    pub fn close_oldest(&mut self) {
+        self.is_open &= self.log.len() > 1;
+    }
+
+    /// Every row must have left the oldest segment.
+    pub fn free_oldest(&mut self) {
+        let number = self.log.pop_front().expect("the log has a segment");
+        self.first_sequence += 1;
+        self.filled_bytes -= self.segments[number].bytes.len();
+        self.free(number);
+    }
+
+    pub fn allocated_bytes(&self) -> usize {
+        self.allocated_bytes
+    }
+
+    pub fn live_bytes(&self) -> usize {
+        self.live_bytes
+    }
+
+    pub fn hole_bytes(&self) -> usize {
+        self.filled_bytes - self.live_bytes
+    }
+}

@@ -1,0 +1,76 @@
+//! Rows in memory, found by key. Every live row of the arena has exactly one entry in the index.
+
+mod arena;
+mod header;
+mod index;
+mod prefetch;
+
+pub(crate) use arena::{Address, Area, Arena, Position, SEGMENTS_MAX};
+pub(crate) use header::{Flag, HEADER_BYTES, Header, RowMut, RowRef};
+pub(crate) use index::Hash;
+
+use index::Index;
+use std::hash::BuildHasher;
+
+/// How many keys have their cache misses overlapped.
+pub(crate) const GROUP_KEYS: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Cache {
+    pub arena: Arena,
+    index: Index,
+    /// Seeded at random, so that nobody can choose keys that collide.
+    hasher: foldhash::quality::RandomState,
+}
+
+impl Cache {
+    #[inline]
+    fn hash(&self, key: &[u8]) -> Hash {
+        Hash::new(self.hasher.hash_one(key) as u32).unwrap_or(Hash::MIN)
+    }
+
+    /// Hashes a key, and starts loading its part of the index.
+    #[inline]
+    pub fn prepare(&self, key: &[u8]) -> Hash {
+        let hash = self.hash(key);
+        self.index.prefetch(hash);
+        hash
+    }
+
+    /// Where the row with this hash probably is, without waiting for the row to load.
+    #[inline]
+    pub fn guess(&self, hash: Hash) -> Option<Address> {
+        self.index.find(hash, |_| true)
+    }
+
+    #[inline]
+    pub fn find(&self, hash: Hash, key: &[u8]) -> Option<Address> {
+        self.index.find(hash, |address| self.arena.row(address).key() == key)
+    }
+
+    /// Adds a row for a key that has none.
+    pub fn insert(&mut self, area: Area, hash: Hash, header: Header, key: &[u8]) -> Address {
+        let address = self.arena.add(area, header, key);
+        self.index.insert(hash, address);
+        address
+    }
+
+    pub fn relocate(&mut self, from: Address, area: Area, room_bytes: usize) -> Address {
+        let to = self.arena.relocate(from, area, room_bytes);
+        self.index.replace(self.hash(self.arena.row(to).key()), from, to);
+        to
+    }
+
+    pub fn remove(&mut self, address: Address) {
+        self.index.remove(self.hash(self.arena.row(address).key()), address);
+        self.arena.discard(address);
+    }
+
+    pub fn rows(&self) -> usize {
+        self.index.rows()
+    }
+
+    pub fn allocated_bytes(&self) -> usize {
+        self.arena.allocated_bytes() + self.index.allocated_bytes()
+    }
+}

@@ -1,0 +1,26 @@
+//! Hints that let the cache misses of a batch overlap.
+
+const LINE_BYTES: usize = 64;
+/// Beyond this the processor's own prefetcher has taken over.
+const STRETCH_BYTES_MAX: usize = 512;
+
+/// Starts loading the first lines of a stretch of memory. Any address will do.
+#[inline]
+pub(super) fn stretch(start: *const u8, length_bytes: usize) {
+    let skew = start.addr() % LINE_BYTES;
+    for offset in (0..skew + length_bytes.min(STRETCH_BYTES_MAX)).step_by(LINE_BYTES) {
+        line(start.wrapping_sub(skew).wrapping_add(offset));
+    }
+}
+
+#[inline]
+#[cfg(target_arch = "x86_64")]
+#[expect(unsafe_code)]
+fn line(address: *const u8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: every x86-64 processor has the instruction, which neither faults nor changes what the program sees.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn line(_address: *const u8) {}

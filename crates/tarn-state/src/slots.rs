@@ -1,0 +1,46 @@
+//! A row's body: `slot:u8 length:varint value` for each slot that has a value, in the order in which they were set.
+
+use crate::varint;
+use std::ops::Range;
+
+/// Where one slot lies in a body.
+pub(crate) struct Span {
+    pub start: usize,
+    pub value: Range<usize>,
+}
+
+#[inline]
+pub(crate) fn find(body: &[u8], slot: u8) -> Option<Span> {
+    let mut rest = body;
+    loop {
+        let start = body.len() - rest.len();
+        let found = *rest.split_off_first()?;
+        let value_bytes = varint::take(&mut rest)?;
+        rest = rest.get(value_bytes..)?;
+        if found == slot {
+            let end = body.len() - rest.len();
+            return Some(Span { start, value: end - value_bytes..end });
+        }
+    }
+}
+
+/// The bytes that go before a value.
+pub(crate) struct Label {
+    bytes: [u8; 1 + varint::BYTES_MAX],
+    length: usize,
+}
+
+impl Label {
+    pub fn new(slot: u8, value: &[u8]) -> Label {
+        let mut label = Label { bytes: [slot; _], length: 1 };
+        varint::write(value.len(), |byte| {
+            label.bytes[label.length] = byte;
+            label.length += 1;
+        });
+        label
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes[..self.length]
+    }
+}

@@ -1,0 +1,190 @@
+//! One task's rows. This file has what every role shares; its children have one duty each.
+
+mod open;
+mod standby;
+mod step;
+mod upkeep;
+
+use crate::cache::{Address, Area, Cache};
+use crate::changes::{Changes, Row};
+use crate::folder::{self, Folder};
+use crate::pool::{Account, Pool};
+use crate::snapshot::{PendingSnapshot, Promise};
+use crate::store::Store;
+use crate::sweep::{Kind, Sweeps};
+use bytes::Bytes;
+use std::path::PathBuf;
+
+/// What one more dump costs a checkpoint and a rollback, beyond its length.
+const DUMP_OVERHEAD_BYTES: u64 = 16 << 10;
+/// Dumps beyond those that the rows fill, at most.
+const SMALL_DUMPS_MAX: usize = 128;
+/// One request to the object store.
+const DUMP_BYTES_MAX: usize = 8 << 20;
+const TABLE_BYTES_MAX: usize = 64 << 20;
+/// A larger cache is freed in the background.
+const FREED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
+
+/// One task's rows, on a primary or a standby. A row is a key with a value in each of up to 256 slots.
+///
+/// A primary's step calls [`resolve`](State::resolve), then [`get`](State::get), [`set`](State::set) and
+/// [`clear`](State::clear), then [`end_step`](State::end_step). Between steps it may [`cut`](State::cut) and
+/// [`snapshot`](State::snapshot). A standby calls [`apply`](State::apply). Both call [`maintain`](State::maintain) in
+/// every round.
+pub struct State {
+    cache: Cache,
+    changes: Changes,
+    sweeps: Sweeps,
+    store: Store,
+    account: Account,
+    /// Whether a key that is not in the cache is nowhere.
+    holds_all: bool,
+    is_in_step: bool,
+    /// The rows that this step has created or resized, perhaps more than once each.
+    unsettled: Vec<Row>,
+    /// How far eviction has come in the log's oldest segment.
+    hand_offset: usize,
+    counts: Stats,
+}
+
+/// A state's sizes, and its counts since it was created or opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Rows in the cache, including deleted ones that the store still has.
+    pub cached_rows: u64,
+    /// The cache's memory.
+    pub cached_bytes: u64,
+    /// The length of the store's files.
+    pub stored_bytes: u64,
+    /// Rows that have been looked for in the store.
+    pub store_reads: u64,
+    /// Rows that have been evicted.
+    pub evictions: u64,
+    /// The length of all the chunks that cuts have given.
+    pub cut_bytes: u64,
+}
+
+impl State {
+    /// An empty state, which touches no disk until it must.
+    ///
+    /// Its folder and its snapshots' are *beside* `dir`, and named after it. So a successor may be given the same
+    /// `dir` at once, while this state's files are still being removed.
+    pub fn create(pool: &Pool, dir: PathBuf) -> State {
+        State {
+            cache: Cache::default(),
+            changes: Changes::default(),
+            sweeps: Sweeps::new(false),
+            store: Store::new(pool, Folder::own(folder::sibling(&dir, "store"))),
+            account: Account::open(pool),
+            holds_all: true,
+            is_in_step: false,
+            unsettled: Vec::new(),
+            hand_offset: 0,
+            counts: Stats::default(),
+        }
+    }
+
+    /// The changes since the previous cut, in chunks of about 64 KiB for a standby to [`apply`](State::apply) in order.
+    /// If they are not `wanted` they are only forgotten. Ends the step.
+    pub fn cut(&mut self, wanted: bool) -> Vec<Bytes> {
+        self.end_step();
+        let chunks = self.changes.cut(wanted, &self.cache.arena);
+        self.count_cut(chunks)
+    }
+
+    /// The first chunks of the next cut, if any are full already; that cut will then give only the rest.
+    ///
+    /// Changes are encoded early when their rows are evicted or there are very many. Nothing bounds those chunks but
+    /// the time until they are taken, so call this in every round if cuts are far apart.
+    pub fn take_early_chunks(&mut self) -> Vec<Bytes> {
+        let chunks = self.changes.take_chunks();
+        self.count_cut(chunks)
+    }
+
+    fn count_cut(&mut self, chunks: Vec<Bytes>) -> Vec<Bytes> {
+        self.counts.cut_bytes += chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
+        chunks
+    }
+
+    /// Starts a snapshot of the state exactly as it is now, which [`maintain`](State::maintain) carries on. Several may
+    /// be pending. Ends the step.
+    pub fn snapshot(&mut self) -> PendingSnapshot {
+        self.end_step();
+        let (promise, pending) = PendingSnapshot::new();
+        self.start_sweep(if self.are_dumps_stale() { Kind::Rewrite } else { Kind::Changed }, Some(promise));
+        pending
+    }
+
+    /// Whether the dumps hold so much that has been overwritten that it is better to start afresh.
+    fn are_dumps_stale(&self) -> bool {
+        let (written, live_bytes) = (self.store.written(), self.cache.arena.live_bytes());
+        let cost_bytes = written.stored_bytes + written.dumps as u64 * DUMP_OVERHEAD_BYTES;
+        let dumps_max = 2 * live_bytes / self.batch_bytes_max(false) + SMALL_DUMPS_MAX;
+        !self.sweeps.has_spilled() && (cost_bytes > 2 * live_bytes as u64 || written.dumps > dumps_max)
+    }
+
+    fn start_sweep(&mut self, kind: Kind, promise: Option<Promise>) {
+        let batch_bytes_max = self.batch_bytes_max(kind == Kind::Spill || self.sweeps.has_spilled());
+        self.sweeps.start(kind, &self.cache.arena, batch_bytes_max, promise);
+    }
+
+    /// A state has about four batches in memory while it sweeps, so they are sized to be a small share of it.
+    fn batch_bytes_max(&self, is_table: bool) -> usize {
+        let live_bytes = self.cache.arena.live_bytes();
+        let least_bytes = (self.account.pool.budget_bytes() / 64).min(4 << 20).min(2 * live_bytes).max(1 << 10);
+        (live_bytes / 32).clamp(least_bytes, if is_table { TABLE_BYTES_MAX } else { DUMP_BYTES_MAX })
+    }
+
+    /// Its sizes and counts.
+    pub fn stats(&self) -> Stats {
+        Stats {
+            cached_rows: self.cache.rows() as u64,
+            cached_bytes: self.cached_bytes() as u64,
+            stored_bytes: self.store.written().stored_bytes,
+            ..self.counts
+        }
+    }
+
+    fn cached_bytes(&self) -> usize {
+        self.cache.allocated_bytes() + self.changes.allocated_bytes()
+    }
+
+    /// Must be called before a row's body changes.
+    #[inline]
+    fn make_dirty(&mut self, address: Address) {
+        self.sweeps.collect(&mut self.cache.arena, address);
+        self.cache.arena.mark_dirty(address, self.sweeps.generation());
+    }
+
+    fn relocate(&mut self, from: Address, area: Area, room_bytes: usize) -> Address {
+        self.sweeps.collect(&mut self.cache.arena, from);
+        let row = self.changes.find(from, self.cache.arena.row(from).header);
+        let to = self.cache.relocate(from, area, room_bytes);
+        if let Some(row) = row {
+            self.changes.get_mut(row).address = to;
+        }
+        to
+    }
+
+    /// The row must be void, or in the store as it is.
+    fn remove(&mut self, address: Address) {
+        if let Some(row) = self.changes.find(address, self.cache.arena.row(address).header) {
+            self.changes.retire(row, &self.cache.arena);
+        }
+        self.cache.remove(address);
+    }
+}
+
+/// The room that a body gets in the log, so that it can grow a little, as counters do, without moving.
+fn room_for(body_bytes: usize) -> usize {
+    body_bytes + body_bytes / 32 + 4
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        if self.cache.allocated_bytes() > FREED_IN_PLACE_BYTES_MAX {
+            let cache = std::mem::take(&mut self.cache);
+            self.account.pool.read_in_background(move || drop(cache));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Making a state of a received or downloaded snapshot.
+
+use super::State;
+use super::standby::Stored;
+use crate::checkpoints::Copies;
+use crate::error::{At, Result};
+use crate::pool::Pool;
+use crate::record::Record;
+use crate::snapshot::{SnapshotFile, listing};
+use crate::store::is_dump;
+use crate::sweep::Sweeps;
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{fs, thread};
+
+impl State {
+    /// Takes over the snapshot that was received or downloaded into `dir`, and moves that folder to where
+    /// [`create`](State::create) would have its own. Blocks, so call it off the event loop.
+    ///
+    /// If the rows fit in memory they are all loaded. If not they are left on disk, since nothing tells which are hot.
+    pub fn open(pool: &Pool, dir: PathBuf) -> Result<State> {
+        let listing = listing::take(&dir)?.into_iter();
+        let files = listing.map(|(listed, object)| SnapshotFile { listed, copies: Copies::downloaded_from(object) });
+        let files: Vec<_> = files.collect();
+        let mut state = State::create(pool, dir.clone());
+        fs::rename(&dir, state.store.path()).at(&dir)?;
+        if files.iter().all(|file| is_dump(&file.listed.name)) {
+            state.load_dumps(files)?;
+        } else {
+            state.store.adopt_rocks(files)?;
+            state.sweeps = Sweeps::new(true);
+            state.holds_all = state.load_tables()?;
+        }
+        state.report_memory();
+        Ok(state)
+    }
+
+    fn load_dumps(&mut self, mut dumps: Vec<SnapshotFile>) -> Result<()> {
+        dumps.sort_by(|one, other| one.listed.name.cmp(&other.listed.name));
+        let dir = self.store.path().to_owned();
+        for dump in &dumps {
+            // This worker may have less memory than the one that wrote them.
+            let stored = if self.sweeps.has_spilled() { Stored::NotYet } else { Stored::Already };
+            self.apply_records(&dump.listed.read(&dir.join(&dump.listed.name))?, stored)?;
+            self.make_way()?;
+        }
+        if !self.sweeps.has_spilled() {
+            self.store.adopt_dumps(dumps);
+            return Ok(());
+        }
+        dumps.iter().map(|dump| dir.join(&dump.listed.name)).try_for_each(|path| fs::remove_file(&path).at(&path))
+    }
+
+    fn make_way(&mut self) -> Result<()> {
+        loop {
+            while self.maintain()? {}
+            if !self.is_congested() {
+                return Ok(());
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    /// True if every row has been loaded.
+    fn load_tables(&mut self) -> Result<bool> {
+        let pool = self.account.pool.clone();
+        if self.store.written().stored_bytes > pool.spare_bytes() as u64 {
+            return Ok(false);
+        }
+        let outcome = self.store.rocks().clone().scan(|key, body| {
+            let record = Record { key, body_bytes: body.len(), patch: None, data: body };
+            let is_loaded = self.apply_record(self.cache.prepare(key), &record, Stored::Already).is_ok();
+            self.account.report(self.cached_bytes(), 0);
+            if is_loaded && pool.spare_bytes() > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(outcome.is_continue())
+    }
+}

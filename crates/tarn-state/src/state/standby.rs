@@ -1,0 +1,99 @@
+//! Applying records that were made elsewhere.
+
+use super::{State, room_for};
+use crate::cache::{Address, Area, Flag, GROUP_KEYS, HEADER_BYTES, Hash, Header};
+use crate::changes::records_of;
+use crate::error::{Error, Result};
+use crate::mask::Mask;
+use crate::record::Record;
+
+/// Whether the store already has the records that are being applied.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stored {
+    Already,
+    NotYet,
+}
+
+impl State {
+    /// Applies the next chunk of a primary's [`cut`](State::cut). None of it goes into this state's own cuts.
+    ///
+    /// After an error the state is of no use.
+    pub fn apply(&mut self, chunk: &[u8]) -> Result<()> {
+        self.end_step();
+        let records = records_of(chunk)?;
+        if !self.holds_all {
+            self.load_for_patches(records)?;
+        }
+        self.apply_records(records, Stored::NotYet)
+    }
+
+    fn load_for_patches(&mut self, mut records: &[u8]) -> Result<()> {
+        let patches = std::iter::from_fn(|| Record::take(&mut records)).filter(|record| record.patch.is_some());
+        self.resolve(&patches.map(|record| record.key).collect::<Vec<_>>(), &mut Vec::new())?;
+        self.end_step();
+        // Nothing has changed, and a list that no cut empties would only take up memory.
+        self.changes.retire_oldest(self.changes.count(), &self.cache.arena);
+        Ok(())
+    }
+
+    pub(super) fn apply_records(&mut self, mut records: &[u8], stored: Stored) -> Result<()> {
+        let mut group = Vec::with_capacity(GROUP_KEYS);
+        while !records.is_empty() {
+            while group.len() < GROUP_KEYS && !records.is_empty() {
+                let record = Record::take(&mut records).ok_or_else(|| Error::transfer("a row is cut short"))?;
+                group.push((self.cache.prepare(record.key), record));
+            }
+            for (hash, record) in &group {
+                self.prefetch_target(*hash, record);
+            }
+            for (hash, record) in group.drain(..) {
+                self.apply_record(hash, &record, stored)?;
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn prefetch_target(&self, hash: Hash, record: &Record<'_>) {
+        let Some(address) = self.cache.guess(hash) else { return };
+        let body_offset = HEADER_BYTES + record.key.len();
+        self.cache.arena.prefetch(address, 0..body_offset);
+        for stretch in record.patch.unwrap_or(Mask::ALL).stretches(record.body_bytes) {
+            self.cache.arena.prefetch(address, body_offset + stretch.start..body_offset + stretch.end);
+        }
+    }
+
+    #[inline]
+    pub(super) fn apply_record(&mut self, hash: Hash, record: &Record<'_>, stored: Stored) -> Result<()> {
+        let found = self.cache.find(hash, record.key);
+        if record.patch.is_some() {
+            let old_bytes = found.map_or(0, |address| self.cache.arena.row(address).header.body_bytes());
+            if old_bytes == 0 || record.body_bytes > old_bytes + record.data.len() {
+                return Err(Error::transfer("a cut changes a row that this standby lacks, so it has missed a chunk"));
+            }
+        }
+        let mut address = found.unwrap_or_else(|| self.add_for(hash, record));
+        if stored == Stored::NotYet {
+            self.make_dirty(address);
+        }
+        if !self.cache.arena.row(address).header.suits(record.body_bytes) {
+            address = self.relocate(address, Area::Log, room_for(record.body_bytes));
+        }
+        let mut row = self.cache.arena.row_mut(address);
+        record.write_into(row.resize(record.body_bytes));
+        match stored {
+            Stored::Already => row.header.set(Flag::InStore, record.body_bytes > 0),
+            Stored::NotYet => row.header.set(Flag::Reused, found.is_some()),
+        }
+        if row.header.is_void() {
+            self.remove(address);
+        }
+        Ok(())
+    }
+
+    fn add_for(&mut self, hash: Hash, record: &Record<'_>) -> Address {
+        let mut header = Header::new(record.key, room_for(record.body_bytes), self.sweeps.generation());
+        header.set(Flag::InStore, !self.holds_all);
+        self.cache.insert(Area::Log, hash, header, record.key)
+    }
+}

@@ -1,0 +1,159 @@
+//! What a primary's step does with its rows.
+
+use super::{State, room_for};
+use crate::cache::{Address, Area, Flag, GROUP_KEYS, Hash, Header};
+use crate::changes::{Before, Row};
+use crate::error::Result;
+use crate::mask::{Mask, block_shift};
+use crate::slots::{self, Label};
+use std::ops::Range;
+
+/// The room that a new row has before it first moves.
+const NEW_ROOM_BYTES: usize = 64;
+
+impl State {
+    /// Appends one handle to `rows` for each key, whether or not it has a row yet. Within a step, equal keys give equal
+    /// handles. Give it many keys at once: their waits for memory and for the disk then overlap.
+    ///
+    /// An error ends the step.
+    pub fn resolve(&mut self, keys: &[&[u8]], rows: &mut Vec<Row>) -> Result<()> {
+        self.is_in_step = true;
+        rows.reserve(keys.len());
+        let usual_bytes = self.cache.arena.live_bytes() / self.cache.rows().max(1);
+        let first_new = self.unsettled.len();
+        for group in keys.chunks(GROUP_KEYS) {
+            let mut hashes = [Hash::MIN; GROUP_KEYS];
+            for (hash, key) in hashes.iter_mut().zip(group) {
+                *hash = self.cache.prepare(key);
+            }
+            for address in hashes[..group.len()].iter().filter_map(|&hash| self.cache.guess(hash)) {
+                self.cache.arena.prefetch(address, 0..usual_bytes);
+            }
+            rows.extend(group.iter().zip(hashes).map(|(key, hash)| self.resolve_one(hash, key)));
+        }
+        if self.holds_all || first_new == self.unsettled.len() {
+            return Ok(());
+        }
+        self.load(self.unsettled[first_new..].to_vec()).inspect_err(|_| self.end_step())
+    }
+
+    #[inline]
+    fn resolve_one(&mut self, hash: Hash, key: &[u8]) -> Row {
+        let Some(address) = self.cache.find(hash, key) else { return self.add_empty(hash, key) };
+        let header = self.cache.arena.row_mut(address).header;
+        header.set(Flag::Reused, true);
+        self.changes.find(address, header).unwrap_or_else(|| {
+            let before = if header.body_bytes() == 0 { Before::Absent } else { Before::Warm };
+            self.changes.add(address, header, before)
+        })
+    }
+
+    fn add_empty(&mut self, hash: Hash, key: &[u8]) -> Row {
+        let header = Header::new(key, NEW_ROOM_BYTES, self.sweeps.generation());
+        let address = self.cache.insert(Area::Scratch, hash, header, key);
+        let row = self.changes.add(address, self.cache.arena.row_mut(address).header, Before::Absent);
+        self.unsettled.push(row);
+        row
+    }
+
+    /// Fills new, empty rows with whatever the store has for them.
+    fn load(&mut self, rows: Vec<Row>) -> Result<()> {
+        let keys: Vec<_> = rows.iter().map(|&row| self.cache.arena.row(self.changes.get(row).address).key()).collect();
+        let bodies = self.store.rocks().read(&keys)?;
+        self.counts.store_reads += rows.len() as u64;
+        for (row, body) in rows.into_iter().zip(bodies) {
+            let Some(body) = body else { continue };
+            let address = self.relocate(self.changes.get(row).address, Area::Log, room_for(body.len()));
+            let mut cached = self.cache.arena.row_mut(address);
+            cached.resize(body.len()).copy_from_slice(&body);
+            cached.header.set(Flag::InStore, true);
+            self.changes.get_mut(row).before = Before::Cold;
+        }
+        Ok(())
+    }
+
+    /// The value in one slot of a row.
+    #[inline]
+    pub fn get(&self, row: Row, slot: u8) -> Option<&[u8]> {
+        let body = self.cache.arena.row(self.changes.get(row).address).body();
+        slots::find(body, slot).map(|span| &body[span.value])
+    }
+
+    /// Puts a value, which may be empty, in one slot of a row. It is cheapest if the length stays the same.
+    pub fn set(&mut self, row: Row, slot: u8, value: &[u8]) {
+        let address = self.changes.get(row).address;
+        self.make_dirty(address);
+        let mut cached = self.cache.arena.row_mut(address);
+        let body = cached.body_mut();
+        let old = match slots::find(body, slot) {
+            Some(span) if span.value.len() == value.len() => {
+                return self.changes.get_mut(row).mask.overwrite(body, span.value.start, value);
+            }
+            Some(span) => span.start..span.value.end,
+            None => body.len()..body.len(),
+        };
+        self.splice(row, old, Label::new(slot, value).bytes(), value);
+    }
+
+    /// Takes the value out of one slot of a row. A row with no values left is deleted.
+    pub fn clear(&mut self, row: Row, slot: u8) {
+        let address = self.changes.get(row).address;
+        if let Some(span) = slots::find(self.cache.arena.row(address).body(), slot) {
+            self.make_dirty(address);
+            self.splice(row, span.start..span.value.end, &[], &[]);
+        }
+    }
+
+    /// Replaces the stretch `old` of a body with a label and a value, of another length.
+    fn splice(&mut self, row: Row, old: Range<usize>, label: &[u8], value: &[u8]) {
+        let old_bytes = self.cache.arena.row(self.changes.get(row).address).header.body_bytes();
+        let new_end = old.start + label.len() + value.len();
+        let new_bytes = new_end + old_bytes - old.end;
+        let address = self.make_room(row, new_bytes);
+
+        let mut cached = self.cache.arena.row_mut(address);
+        cached.resize(old_bytes.max(new_bytes)).copy_within(old.end..old_bytes, new_end);
+        let body = cached.resize(new_bytes);
+        let mask = &mut self.changes.get_mut(row).mask;
+        mask.overwrite(body, old.start, label);
+        mask.overwrite(body, old.start + label.len(), value);
+        if new_bytes > 0 && block_shift(new_bytes) == block_shift(old_bytes) {
+            // The last byte is always marked, since a change of length alone must reach the standby too.
+            mask.mark(old.end.min(new_end).min(new_bytes - 1)..new_bytes, block_shift(new_bytes));
+        } else {
+            *mask = Mask::ALL;
+        }
+    }
+
+    /// Makes sure that a body of this length fits, and that the row is looked at again if its place will not do.
+    fn make_room(&mut self, row: Row, body_bytes: usize) -> Address {
+        let address = self.changes.get(row).address;
+        let header = *self.cache.arena.row(address).header;
+        if self.cache.arena.area_of(address) == Area::Log && (body_bytes == 0 || !header.suits(body_bytes)) {
+            self.unsettled.push(row);
+        }
+        if body_bytes <= header.room_bytes() {
+            return address;
+        }
+        self.relocate(address, Area::Scratch, body_bytes + body_bytes / 4 + NEW_ROOM_BYTES)
+    }
+
+    /// Ends the life of all handles. Rows can be evicted and swept only between steps.
+    pub fn end_step(&mut self) {
+        if !std::mem::take(&mut self.is_in_step) {
+            return;
+        }
+        let mut unsettled = std::mem::take(&mut self.unsettled);
+        for row in unsettled.drain(..) {
+            let Some(address) = self.changes.address_of(row) else { continue };
+            let header = *self.cache.arena.row(address).header;
+            if header.is_void() {
+                self.remove(address);
+            } else if self.cache.arena.area_of(address) == Area::Scratch || !header.suits(header.body_bytes()) {
+                self.relocate(address, Area::Log, room_for(header.body_bytes()));
+            }
+        }
+        self.unsettled = unsettled;
+        self.cache.arena.clear_scratch();
+    }
+}

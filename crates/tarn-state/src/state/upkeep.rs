@@ -1,0 +1,162 @@
+//! The work between steps: sweeping, evicting and closing holes, a slice at a time.
+//!
+//! Eviction is a clock. Its hand takes the log's oldest segment apart: a row that has been reused moves to the log's
+//! end, and any other is dropped, as soon as the store has it.
+
+use super::State;
+use crate::cache::{Address, Area, Flag, Header, Position, SEGMENTS_MAX};
+use crate::error::Result;
+use crate::sweep::{Kind, Progress, VISIT_BYTES};
+
+/// One slice of work, in bytes of copying: a few hundred microseconds.
+const SLICE_BYTES: usize = 768 << 10;
+/// A state that is no larger is left alone: it would free next to nothing, and RocksDB itself takes more.
+const EVICTED_FROM_BYTES: usize = 16 << 10;
+/// Bounds the time that a cut takes. Beyond it, the oldest changes are encoded early.
+const CHANGES_MAX: usize = 1 << 16;
+const CHANGES_IN_SLICE: usize = 4096;
+/// With this many batches waiting, steps are changing rows that sweeps are owed faster than the disk takes them.
+const JOBS_CONGESTED: usize = 8;
+
+/// Why the hand moves.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Aim {
+    CloseHoles,
+    Evict,
+    /// Memory is so short that reused rows go too.
+    EvictAll,
+}
+
+impl State {
+    /// Does a slice of sweeping and evicting, in about a millisecond at most. Call it in every round, between steps.
+    /// True if there is more to do at once; otherwise it is done, or waits for the disk.
+    ///
+    /// This is where failures of writes in the background are reported.
+    pub fn maintain(&mut self) -> Result<bool> {
+        self.store.check()?;
+        if self.is_in_step {
+            return Ok(false);
+        }
+        self.report_memory();
+        let more = [self.shorten_changes(), self.move_hand(), self.sweep()];
+        self.report_memory();
+        Ok(more.contains(&true))
+    }
+
+    /// Whether the disk lags so far that memory is running out. Take no steps and apply no chunks meanwhile, but go on
+    /// calling [`maintain`](State::maintain).
+    pub fn is_congested(&self) -> bool {
+        let is_full = self.account.is_far_over() || self.segments() > SEGMENTS_MAX / 16 * 15;
+        (is_full && self.can_shrink())
+            || (!self.sweeps.is_idle() && self.sweeps.jobs_held() + self.store.jobs_queued() > JOBS_CONGESTED)
+    }
+
+    pub(super) fn report_memory(&self) {
+        let in_transit_bytes = self.sweeps.batch_bytes() + self.store.queued_bytes() + self.changes.chunk_bytes();
+        self.account.report(self.cached_bytes(), in_transit_bytes);
+    }
+
+    fn segments(&self) -> usize {
+        self.cache.arena.sequences().count()
+    }
+
+    fn can_shrink(&self) -> bool {
+        self.cache.arena.live_bytes() + self.cache.arena.hole_bytes() > EVICTED_FROM_BYTES
+    }
+
+    fn shorten_changes(&mut self) -> bool {
+        let count_max = (self.account.pool.budget_bytes() >> 10).min(CHANGES_MAX);
+        let excess = self.changes.count().saturating_sub(count_max);
+        self.changes.retire_oldest(excess.min(CHANGES_IN_SLICE), &self.cache.arena);
+        excess > CHANGES_IN_SLICE
+    }
+
+    fn sweep(&mut self) -> bool {
+        let mut void = Vec::new();
+        let has_more = self.sweeps.advance(&mut self.cache.arena, &self.store, SLICE_BYTES, &mut void);
+        for address in void {
+            // Two sweeps may both have passed it.
+            if !self.cache.arena.row(address).header.is(Flag::Dead) {
+                self.remove(address);
+            }
+        }
+        has_more
+    }
+
+    fn aim(&self) -> Option<Aim> {
+        let (live_bytes, hole_bytes) = (self.cache.arena.live_bytes(), self.cache.arena.hole_bytes());
+        if !self.can_shrink() {
+            None
+        } else if hole_bytes > live_bytes {
+            Some(Aim::CloseHoles)
+        } else if !self.account.must_evict() && self.segments() <= SEGMENTS_MAX / 8 * 7 {
+            None
+        } else if !self.sweeps.has_spilled() && hole_bytes > live_bytes / 4 {
+            Some(Aim::CloseHoles)
+        } else if self.account.is_far_over() {
+            Some(Aim::EvictAll)
+        } else {
+            Some(Aim::Evict)
+        }
+    }
+
+    fn move_hand(&mut self) -> bool {
+        let mut work_bytes = 0;
+        while let Some(aim) = self.aim() {
+            self.cache.arena.close_oldest();
+            let (sequence, progress) = (self.cache.arena.sequences().start, self.store.written().progress);
+            while let Some(address) = self.cache.arena.address_at(Position { sequence, offset: self.hand_offset }) {
+                if work_bytes >= SLICE_BYTES {
+                    return true;
+                }
+                let size_bytes = self.cache.arena.row(address).header.size_bytes();
+                if !self.clear_out(address, aim, progress) {
+                    return false;
+                }
+                self.hand_offset += size_bytes;
+                work_bytes += 4 * VISIT_BYTES + size_bytes;
+            }
+            self.cache.arena.free_oldest();
+            self.hand_offset = 0;
+            self.report_memory();
+        }
+        false
+    }
+
+    /// Moves or drops the row under the hand. False if it must wait until the store has it.
+    fn clear_out(&mut self, address: Address, aim: Aim, progress: Progress) -> bool {
+        let header = *self.cache.arena.row(address).header;
+        if header.is(Flag::Dead) {
+            return true;
+        }
+        let is_stored = self.is_stored(&header, progress);
+        if header.is_void() {
+            self.remove(address);
+        } else if aim == Aim::CloseHoles {
+            self.relocate(address, Area::Log, header.room_bytes());
+        } else if header.is(Flag::Reused) && !(aim == Aim::EvictAll && is_stored) {
+            self.cache.arena.row_mut(address).header.set(Flag::Reused, false);
+            self.relocate(address, Area::Log, header.room_bytes());
+        } else if is_stored {
+            self.remove(address);
+            self.holds_all = false;
+            self.counts.evictions += 1;
+        } else {
+            if !self.sweeps.has_spilled() {
+                self.start_sweep(Kind::Spill, None);
+            } else if header.is(Flag::Dirty) && !self.sweeps.are_owed(&header) {
+                self.start_sweep(Kind::Changed, None);
+            }
+            return false;
+        }
+        true
+    }
+
+    /// Whether a read of the store would give this row of the oldest segment as it is.
+    fn is_stored(&self, header: &Header, progress: Progress) -> bool {
+        self.sweeps.has_spilled()
+            && !header.is(Flag::Dirty)
+            && !self.sweeps.are_owed(header)
+            && progress.covers(header, self.cache.arena.sequences().start)
+    }
+}

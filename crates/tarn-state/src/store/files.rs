@@ -1,0 +1,114 @@
+//! The immutable files of a store, and snapshots made of links to them.
+//!
+//! A *dump* is one batch, as it is. Nothing reads dumps while their state lives, so they need no order and no index:
+//! to open a snapshot is to apply its dumps, oldest first.
+
+use super::rocks::Rocks;
+use crate::error::{At, Error, Result};
+use crate::folder::{self, Folder};
+use crate::snapshot::listing::Listed;
+use crate::snapshot::{Snapshot, SnapshotFile};
+use std::collections::HashMap;
+use std::fs;
+use std::path::Path;
+
+const DUMP_SUFFIX: &str = ".dump";
+const TABLE_SUFFIX: &str = ".sst";
+
+/// Names of dumps sort in the order in which they were written.
+pub(crate) fn is_dump(name: &str) -> bool {
+    name.ends_with(DUMP_SUFFIX)
+}
+
+#[derive(Default)]
+pub(super) struct Files {
+    dumps: Vec<SnapshotFile>,
+    last_dump_number: u64,
+    /// RocksDB's tables as of the last snapshot, so that each is checksummed and uploaded once.
+    tables: HashMap<String, SnapshotFile>,
+}
+
+impl Files {
+    pub fn adopt_dumps(&mut self, dumps: Vec<SnapshotFile>) {
+        let numbers = dumps.iter().filter_map(|dump| dump.listed.name.strip_suffix(DUMP_SUFFIX)?.parse().ok());
+        self.last_dump_number = numbers.max().unwrap_or(0);
+        self.dumps = dumps;
+    }
+
+    /// RocksDB checks each block of a table as it reads it, but takes a manifest that is cut short for a crash, and
+    /// would quietly open with fewer tables. So everything but the tables' contents is checked here.
+    pub fn adopt_tables(&mut self, dir: &Path, files: Vec<SnapshotFile>) -> Result<()> {
+        for file in files {
+            let path = dir.join(&file.listed.name);
+            if !file.listed.name.ends_with(TABLE_SUFFIX) {
+                file.listed.read(&path)?;
+            } else if fs::metadata(&path).at(&path)?.len() == file.listed.size_bytes {
+                self.tables.insert(file.listed.name.clone(), file);
+            } else {
+                return Err(Error::corrupt(&path));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn add_dump(&mut self, dir: &Path, batch: &[u8]) -> Result<()> {
+        fs::create_dir_all(dir).at(dir)?;
+        self.last_dump_number += 1;
+        let name = format!("{:012}{DUMP_SUFFIX}", self.last_dump_number);
+        let path = dir.join(&name);
+        fs::write(&path, batch).at(&path)?;
+        self.dumps.push(SnapshotFile::new(Listed::of_bytes(&name, batch)));
+        Ok(())
+    }
+
+    pub fn drop_dumps(&mut self, dir: &Path) -> Result<()> {
+        self.dumps
+            .drain(..)
+            .map(|dump| dir.join(dump.listed.name))
+            .try_for_each(|path| fs::remove_file(&path).at(&path))
+    }
+
+    pub fn dumps_and_bytes(&self) -> (usize, u64) {
+        (self.dumps.len(), self.dumps.iter().map(|dump| dump.listed.size_bytes).sum())
+    }
+
+    pub fn snapshot(&mut self, dir: &Path, rocks: Option<&Rocks>) -> Result<Snapshot> {
+        let folder = Folder::own(folder::sibling(dir, "snapshot"));
+        let files = match rocks {
+            Some(rocks) => self.link_tables(rocks, folder.path())?,
+            None => self.link_dumps(dir, folder.path())?,
+        };
+        Ok(Snapshot::new(folder, files))
+    }
+
+    fn link_dumps(&self, dir: &Path, to: &Path) -> Result<Vec<SnapshotFile>> {
+        if !self.dumps.is_empty() {
+            fs::create_dir(to).at(to)?;
+        }
+        for name in self.dumps.iter().map(|dump| &dump.listed.name) {
+            fs::hard_link(dir.join(name), to.join(name)).at(&dir.join(name))?;
+        }
+        Ok(self.dumps.clone())
+    }
+
+    fn link_tables(&mut self, rocks: &Rocks, to: &Path) -> Result<Vec<SnapshotFile>> {
+        rocks.link_into(to)?;
+        let mut known = std::mem::take(&mut self.tables);
+        let mut files = Vec::new();
+        for entry in fs::read_dir(to).at(to)? {
+            let name = entry.at(to)?.file_name().to_string_lossy().into_owned();
+            // The rest is options, which are set afresh, and an empty write-ahead log.
+            if name == "CURRENT" || name.starts_with("MANIFEST-") {
+                files.push(SnapshotFile::new(Listed::of_file(to, &name)?));
+            } else if name.ends_with(TABLE_SUFFIX) {
+                let table = match known.remove(&name) {
+                    Some(table) => table,
+                    None => SnapshotFile::new(Listed::of_file(to, &name)?),
+                };
+                self.tables.insert(name, table.clone());
+                files.push(table);
+            }
+        }
+        Ok(files)
+    }
+}

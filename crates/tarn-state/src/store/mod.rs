@@ -1,0 +1,206 @@
+//! A state's files, written in the background, one job at a time and in order.
+
+mod files;
+mod rocks;
+
+pub(crate) use files::is_dump;
+
+use crate::error::{Error, Result};
+use crate::folder::Folder;
+use crate::pool::Pool;
+use crate::snapshot::{Promise, SnapshotFile};
+use crate::sweep::Progress;
+use files::Files;
+use parking_lot::Mutex;
+use rocks::Rocks;
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+pub(crate) enum Job {
+    /// Forget the dumps: what follows replaces them.
+    DropDumps,
+    /// From here on, batches go to RocksDB.
+    OpenRocks,
+    /// Whole [records](crate::record), no two with one key.
+    Write { batch: Vec<u8>, progress: Progress },
+    /// Make a snapshot of all that has been written.
+    Snapshot(Promise),
+}
+
+impl Job {
+    pub fn size_bytes(&self) -> usize {
+        if let Job::Write { batch, .. } = self { batch.len() } else { 0 }
+    }
+}
+
+/// What the jobs have done so far.
+#[derive(Clone, Copy)]
+pub(crate) struct Written {
+    pub progress: Progress,
+    pub stored_bytes: u64,
+    pub dumps: usize,
+}
+
+/// Dropping it abandons its jobs, and removes its folder in the background.
+pub(crate) struct Store(Option<Arc<Shared>>);
+
+struct Shared {
+    pool: Pool,
+    queue: Mutex<Queue>,
+    written: Mutex<Written>,
+    /// After a failure the files are not to be trusted, so nothing more is written.
+    failure: OnceLock<Error>,
+    files: Mutex<Files>,
+    rocks: OnceLock<Arc<Rocks>>,
+    /// Last, so that RocksDB has closed before its files go.
+    folder: Folder,
+}
+
+#[derive(Default)]
+struct Queue {
+    jobs: VecDeque<Job>,
+    /// These two include the job that is being done.
+    count: usize,
+    size_bytes: usize,
+}
+
+impl Store {
+    pub fn new(pool: &Pool, folder: Folder) -> Store {
+        Store(Some(Arc::new(Shared {
+            pool: pool.clone(),
+            queue: Mutex::default(),
+            written: Mutex::new(Written { progress: Progress::START, stored_bytes: 0, dumps: 0 }),
+            failure: OnceLock::new(),
+            files: Mutex::default(),
+            rocks: OnceLock::new(),
+            folder,
+        })))
+    }
+
+    fn shared(&self) -> &Arc<Shared> {
+        self.0.as_ref().expect("it is there until it is dropped")
+    }
+
+    pub fn path(&self) -> &Path {
+        self.shared().folder.path()
+    }
+
+    /// Takes on dumps that are already in its folder, oldest first.
+    pub fn adopt_dumps(&self, dumps: Vec<SnapshotFile>) {
+        self.shared().files.lock().adopt_dumps(dumps);
+        self.shared().note_size();
+    }
+
+    /// Opens the RocksDB that is already in its folder. Blocks.
+    pub fn adopt_rocks(&self, files: Vec<SnapshotFile>) -> Result<()> {
+        let shared = self.shared();
+        shared.files.lock().adopt_tables(self.path(), files)?;
+        let rocks = Rocks::open(&shared.pool, self.path())?;
+        shared.rocks.get_or_init(|| Arc::new(rocks));
+        shared.note_size();
+        Ok(())
+    }
+
+    pub fn submit(&self, job: Job) {
+        let mut queue = self.shared().queue.lock();
+        queue.count += 1;
+        queue.size_bytes += job.size_bytes();
+        queue.jobs.push_back(job);
+        if queue.count == 1 {
+            self.shared().clone().schedule();
+        }
+    }
+
+    pub fn jobs_queued(&self) -> usize {
+        self.shared().queue.lock().count
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.shared().queue.lock().size_bytes
+    }
+
+    pub fn written(&self) -> Written {
+        *self.shared().written.lock()
+    }
+
+    /// The first failure of a job, if there has been one.
+    pub fn check(&self) -> Result<()> {
+        self.shared().check()
+    }
+
+    /// Only a state that has evicted a row, or was opened from RocksDB's files, has anything to read.
+    pub fn rocks(&self) -> &Arc<Rocks> {
+        self.shared().rocks.get().expect("the state has spilled")
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        let Some(shared) = self.0.take() else { return };
+        let _ = shared.failure.set(Error::Abandoned);
+        // Closing RocksDB waits for its compactions.
+        if shared.rocks.get().is_some() {
+            shared.pool.clone().write_in_background(move || drop(shared));
+        }
+    }
+}
+
+impl Shared {
+    fn check(&self) -> Result<()> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// One job at a turn, so that a busy state does not keep a thread from the others.
+    fn schedule(self: Arc<Shared>) {
+        self.pool.clone().write_in_background(move || {
+            let job = self.queue.lock().jobs.pop_front().expect("each turn is scheduled for a job");
+            let size_bytes = job.size_bytes();
+            if let Err(error) = self.perform(job) {
+                let _ = self.failure.set(error);
+            }
+            let mut queue = self.queue.lock();
+            queue.count -= 1;
+            queue.size_bytes -= size_bytes;
+            if queue.count > 0 {
+                self.clone().schedule();
+            }
+        });
+    }
+
+    fn perform(&self, job: Job) -> Result<()> {
+        let (dir, rocks) = (self.folder.path(), self.rocks.get());
+        match (job, self.check()) {
+            (Job::Snapshot(promise), health) => {
+                let snapshot = health.and_then(|()| self.files.lock().snapshot(dir, rocks.map(Arc::as_ref)));
+                let outcome = snapshot.as_ref().map(drop).map_err(Error::clone);
+                // If nobody waits for it any more, it is dropped here.
+                let _ = promise.send(snapshot);
+                outcome?;
+            }
+            (_, Err(failure)) => return Err(failure),
+            (Job::DropDumps, _) => self.files.lock().drop_dumps(dir)?,
+            (Job::OpenRocks, _) => {
+                let rocks = Rocks::create(&self.pool, dir)?;
+                self.rocks.get_or_init(|| Arc::new(rocks));
+            }
+            (Job::Write { batch, progress }, _) => {
+                match rocks {
+                    _ if batch.is_empty() => {}
+                    Some(rocks) => rocks.ingest(&batch, || self.check())?,
+                    None => self.files.lock().add_dump(dir, &batch)?,
+                }
+                self.written.lock().progress = progress;
+            }
+        }
+        self.note_size();
+        Ok(())
+    }
+
+    fn note_size(&self) {
+        let (dumps, dump_bytes) = self.files.lock().dumps_and_bytes();
+        let stored_bytes = dump_bytes + self.rocks.get().map_or(0, |rocks| rocks.size_bytes());
+        let mut written = self.written.lock();
+        *written = Written { stored_bytes, dumps, ..*written };
+    }
+}

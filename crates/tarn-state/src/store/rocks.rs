@@ -1,0 +1,182 @@
+//! RocksDB, for a state that does not fit in memory.
+//!
+//! The cache already gathers writes, so batches go in as sorted tables, and neither the memtable nor the write-ahead
+//! log is ever used.
+
+use crate::error::{At, Error, Result};
+use crate::pool::{Pool, READERS_MAX};
+use crate::record::Record;
+use rocksdb::checkpoint::Checkpoint;
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, DB, DBCompactionStyle, DBCompressionType, IngestExternalFileOptions,
+    LogLevel, Options, ReadOptions, SstFileWriter, UniversalCompactOptions, properties,
+};
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+/// Each sorted run costs every read a look at its filter, but fewer runs take more compaction.
+const RUNS_BEFORE_COMPACTION: i32 = 16;
+/// Ingestion knows no write stalls, so it waits here for compaction to catch up.
+const YOUNG_TABLES_MAX: u64 = 96;
+/// Reads that hit the page cache are over before another thread could wake, so help is called only after this long.
+const READ_ALONE_FOR: Duration = Duration::from_micros(150);
+
+type Body = Option<Vec<u8>>;
+
+pub(crate) struct Rocks {
+    db: DB,
+    options: Options,
+    pool: Pool,
+}
+
+impl Rocks {
+    pub(super) fn create(pool: &Pool, dir: &Path) -> Result<Rocks> {
+        let mut options = options(pool);
+        options.create_if_missing(true);
+        Ok(Rocks { db: DB::open(&options, dir).at(dir)?, options, pool: pool.clone() })
+    }
+
+    pub(super) fn open(pool: &Pool, dir: &Path) -> Result<Rocks> {
+        let options = options(pool);
+        Ok(Rocks { db: DB::open(&options, dir).at(dir)?, options, pool: pool.clone() })
+    }
+
+    /// Adds a batch of whole records, unless `check` fails while it waits for its turn.
+    pub(super) fn ingest(&self, mut batch: &[u8], check: impl Fn() -> Result<()>) -> Result<()> {
+        let mut records: Vec<_> = std::iter::from_fn(|| Record::take(&mut batch))
+            .map(|record| (sort_prefix(record.key), record.key, record.data))
+            .collect();
+        records.sort_unstable_by_key(|&(prefix, key, _)| (prefix, key));
+
+        let path = self.db.path().join("incoming");
+        let mut table = SstFileWriter::create(&self.options);
+        table.open(&path).at(&path)?;
+        for (_, key, body) in records {
+            if body.is_empty() { table.delete(key) } else { table.put(key, body) }.at(&path)?;
+        }
+        table.finish().at(&path)?;
+
+        while self.number(&properties::num_files_at_level(0)) > YOUNG_TABLES_MAX {
+            check().and_then(|()| self.check())?;
+            thread::sleep(Duration::from_millis(10));
+        }
+        let mut by_moving = IngestExternalFileOptions::default();
+        by_moving.set_move_files(true);
+        self.db.ingest_external_file_opts(&by_moving, vec![&path]).at(&path)?;
+        // The name is used again, and must not still be a link to the table that was just added.
+        if path.exists() { fs::remove_file(&path).at(&path) } else { Ok(()) }
+    }
+
+    /// Makes `to` a folder that opens as the database is now.
+    pub(super) fn link_into(&self, to: &Path) -> Result<()> {
+        self.check()?;
+        Checkpoint::new(&self.db).and_then(|checkpoint| checkpoint.create_checkpoint(to)).at(to)
+    }
+
+    pub(super) fn size_bytes(&self) -> u64 {
+        self.number(properties::LIVE_SST_FILES_SIZE)
+    }
+
+    fn check(&self) -> Result<()> {
+        match self.number(properties::BACKGROUND_ERRORS) {
+            0 => Ok(()),
+            _ => Err(Error::disk(self.db.path(), "a compaction met a corrupt file or could not write")),
+        }
+    }
+
+    fn number(&self, property: &properties::PropName) -> u64 {
+        self.db.property_int_value(property).ok().flatten().unwrap_or(0)
+    }
+
+    /// Each key's body, if it has one. Blocks, but spreads slow reads over the pool's threads.
+    pub fn read(self: &Arc<Rocks>, keys: &[&[u8]]) -> Result<Vec<Body>> {
+        let (started, mut bodies) = (Instant::now(), Vec::with_capacity(keys.len()));
+        for (done, key) in keys.iter().enumerate() {
+            if keys.len() - done > 1 && started.elapsed() > READ_ALONE_FOR {
+                bodies.extend(self.read_in_parallel(&keys[done..])?);
+                break;
+            }
+            bodies.push(self.read_one(key)?);
+        }
+        Ok(bodies)
+    }
+
+    fn read_in_parallel(self: &Arc<Rocks>, keys: &[&[u8]]) -> Result<Vec<Body>> {
+        let start = |share: &[&[u8]]| {
+            let (rocks, keys): (_, Vec<_>) = (self.clone(), share.iter().map(|key| key.to_vec()).collect());
+            let (reply, answer) = mpsc::sync_channel(1);
+            self.pool.read_in_background(move || {
+                let bodies: Result<Vec<Body>> = keys.iter().map(|key| rocks.read_one(key)).collect();
+                // Before the reply, so that no reader is left to close the database after its folder has gone.
+                drop(rocks);
+                let _ = reply.send(bodies);
+            });
+            answer
+        };
+        let answers: Vec<_> = keys.chunks(keys.len().div_ceil(READERS_MAX)).map(start).collect();
+        let shares: Vec<_> = answers.into_iter().map(|answer| answer.recv().at(self.db.path())?).collect();
+        Ok(shares.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
+    }
+
+    fn read_one(&self, key: &[u8]) -> Result<Body> {
+        self.db.get(key).at(self.db.path())
+    }
+
+    /// Shows every key and body to `visit`, unless it breaks off.
+    pub fn scan(&self, mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>) -> Result<ControlFlow<()>> {
+        let mut once_through = ReadOptions::default();
+        once_through.fill_cache(false);
+        let mut rows = self.db.raw_iterator_opt(once_through);
+        rows.seek_to_first();
+        while let Some((key, body)) = rows.item() {
+            if visit(key, body).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+            rows.next();
+        }
+        rows.status().at(self.db.path()).map(ControlFlow::Continue)
+    }
+}
+
+/// Orders most keys without a look at the batch.
+fn sort_prefix(key: &[u8]) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|place| key.get(place).copied().unwrap_or(0)))
+}
+
+fn options(pool: &Pool) -> Options {
+    // Indexes and filters are partitioned and live in the block cache, so they stay within the budget at any size.
+    let mut tables = BlockBasedOptions::default();
+    tables.set_block_cache(pool.block_cache());
+    tables.set_bloom_filter(12.0, false);
+    tables.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    tables.set_partition_filters(true);
+    tables.set_cache_index_and_filter_blocks(true);
+    tables.set_pin_top_level_index_and_filter(true);
+
+    // Every batch spans the whole range of keys, so levelled compaction would rewrite, and upload, far more.
+    let mut compaction = UniversalCompactOptions::default();
+    compaction.set_max_size_amplification_percent(100);
+    compaction.set_size_ratio(20);
+    compaction.set_min_merge_width(4);
+
+    let mut options = Options::default();
+    options.set_block_based_table_factory(&tables);
+    options.set_compaction_style(DBCompactionStyle::Universal);
+    options.set_universal_compaction_options(&compaction);
+    options.set_level_zero_file_num_compaction_trigger(RUNS_BEFORE_COMPACTION);
+    options.set_level_zero_slowdown_writes_trigger(i32::MAX / 2);
+    options.set_level_zero_stop_writes_trigger(i32::MAX / 2);
+    options.set_compression_type(DBCompressionType::None);
+    options.set_max_background_jobs(4);
+    options.set_max_file_opening_threads(2);
+    options.set_max_manifest_file_size(256 << 10);
+    options.set_manifest_preallocation_size(0);
+    options.set_log_level(LogLevel::Error);
+    options.set_keep_log_file_num(1);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    options
+}

@@ -1,0 +1,176 @@
+//! What a state costs in memory, on disk and in cuts.
+
+use crate::support::*;
+use futures::FutureExt;
+use tarn_state::{Error, State};
+
+fn cut_bytes(state: &mut State) -> usize {
+    state.cut(true).iter().map(|chunk| chunk.len()).sum()
+}
+
+fn poke(state: &mut State, key: u32) {
+    in_steps(state, key..key + 1, |state, _, row| {
+        let mut value = state.get(row, 0).unwrap().to_vec();
+        value[200] += 1;
+        state.set(row, 0, &value);
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_small_state_is_small_and_leaves_the_disk_alone() {
+    let worker = Worker::new(ROOMY);
+    let mut state = worker.create();
+    assert!(state.stats().cached_bytes < 100);
+    write(&mut state, 0..3, 1).unwrap();
+    assert!(worker.pool.used_bytes() < 10 << 10);
+    assert!(files_under(worker.disk.path()).is_empty());
+}
+
+#[test]
+fn a_cut_carries_a_row_once_and_only_the_part_that_changed() {
+    let worker = Worker::new(ROOMY);
+    let mut state = worker.create();
+    write(&mut state, 0..10, 1).unwrap();
+    assert!(cut_bytes(&mut state) > 5000);
+    (0..50).for_each(|_| poke(&mut state, 3));
+    assert!(cut_bytes(&mut state) < 40);
+    write(&mut state, 4..10, 1).unwrap();
+    assert_eq!(cut_bytes(&mut state), 0, "setting the same values changes nothing");
+}
+
+#[test]
+fn a_cut_that_is_not_wanted_is_forgotten() {
+    let worker = Worker::new(CRAMPED);
+    let mut state = worker.create();
+    write(&mut state, 0..2000, 1).unwrap();
+    assert!(state.cut(false).is_empty());
+    assert!(state.cut(true).is_empty());
+}
+
+#[test]
+fn a_row_that_was_cold_on_the_primary_spares_the_standby_a_read() {
+    let (first, second) = (Worker::new(CRAMPED), Worker::new(CRAMPED));
+    let (mut primary, mut standby) = (first.create(), second.create());
+    write(&mut primary, 0..2000, 1).unwrap();
+    poke(&mut primary, 0);
+    for chunk in primary.cut(true) {
+        standby.apply(&chunk).and_then(|()| relieve(&mut standby)).unwrap();
+    }
+    assert!(standby.stats().evictions > 0);
+    assert_eq!(standby.stats().store_reads, 0);
+}
+
+#[test]
+fn a_standby_that_missed_a_chunk_refuses_a_patch_to_a_row_that_it_lacks() {
+    let worker = Worker::new(ROOMY);
+    let (mut primary, mut standby) = (worker.create(), worker.create());
+    write(&mut primary, 0..1, 1).unwrap();
+    primary.cut(true);
+    poke(&mut primary, 0);
+    assert!(matches!(standby.apply(&primary.cut(true)[0]), Err(Error::Transfer(_))));
+}
+
+#[test]
+fn states_that_outgrow_the_pool_stay_within_it_and_the_small_one_keeps_its_rows() {
+    let budget_bytes = 4 << 20;
+    let worker = Worker::new(budget_bytes);
+    let (mut small, mut large) = (worker.create(), [worker.create(), worker.create()]);
+    write(&mut small, 0..500, 1).unwrap();
+    for start in (0..20_000).step_by(100) {
+        for state in &mut large {
+            write(state, start..start + 100, 1).unwrap();
+            state.cut(false);
+        }
+        relieve(&mut small).unwrap();
+        let cached_bytes: u64 = large.iter().chain([&small]).map(|state| state.stats().cached_bytes).sum();
+        assert!(cached_bytes <= budget_bytes as u64, "{cached_bytes} bytes are cached");
+    }
+    assert_eq!(small.stats().evictions, 0);
+    large.iter_mut().try_for_each(|state| verify(state, 0..20_000, 1)).unwrap();
+}
+
+#[test]
+fn rows_that_come_and_go_leave_nothing_behind_on_primary_standby_or_disk() {
+    let worker = Worker::new(ROOMY);
+    let (mut primary, mut standby) = (worker.create(), worker.create());
+    for start in (0..40_000).step_by(200) {
+        write(&mut primary, start + 200..start + 400, 1).unwrap();
+        in_steps(&mut primary, start..start + 200, |state, _, row| state.clear(row, 0)).unwrap();
+        primary.cut(true).iter().try_for_each(|chunk| standby.apply(chunk)).unwrap();
+        relieve(&mut standby).unwrap();
+        assert!(snapshot(&mut primary).size_bytes() < 500_000);
+    }
+    for stats in [primary.stats(), standby.stats()] {
+        assert_eq!(stats.cached_rows, 200);
+        assert!(stats.cached_bytes < 1 << 20, "{stats:?}");
+    }
+}
+
+#[test]
+fn snapshots_are_exact_although_every_row_changes_while_they_are_swept() {
+    for memory_bytes in [ROOMY, 8 << 20] {
+        let worker = Worker::new(memory_bytes);
+        let mut state = worker.create();
+        let mut pending = Vec::new();
+        for version in 1..=4 {
+            // Against the sweep's direction, so that most rows change before it gets to them.
+            (0..20).rev().try_for_each(|part| write(&mut state, part * 1000..(part + 1) * 1000, version)).unwrap();
+            pending.push((state.snapshot(), version));
+        }
+        for (pending, version) in pending {
+            let other = Worker::new(ROOMY);
+            verify(&mut other.seed(&finish(&mut state, pending).unwrap()), 0..20_000, version).unwrap();
+        }
+    }
+}
+
+#[test]
+fn rows_and_keys_may_be_larger_than_the_whole_budget() {
+    let (key, mut value) = (vec![7; 300 << 10], vec![1; 5 << 20]);
+    let worker = Worker::new(CRAMPED);
+    let (mut primary, mut standby) = (worker.create(), worker.create());
+    for round in 0..3 {
+        let mut rows = Vec::new();
+        primary.resolve(&[&key, b"small"], &mut rows).unwrap();
+        value.push(round);
+        primary.set(rows[0], 9, &value);
+        primary.set(rows[1], 9, &[round]);
+        primary.cut(true).iter().try_for_each(|chunk| standby.apply(chunk)).unwrap();
+        relieve(&mut primary).and_then(|()| relieve(&mut standby)).unwrap();
+    }
+    for mut state in [worker.seed(&snapshot(&mut primary)), primary, standby] {
+        let mut rows = Vec::new();
+        state.resolve(&[&key], &mut rows).unwrap();
+        assert!(state.get(rows[0], 9) == Some(&value));
+    }
+}
+
+#[test]
+fn a_snapshot_opens_on_a_worker_with_more_memory_or_less() {
+    for (from, to) in [(ROOMY, CRAMPED), (CRAMPED, ROOMY)] {
+        let (first, second) = (Worker::new(from), Worker::new(to));
+        let mut state = first.create();
+        write(&mut state, 0..2000, 1).unwrap();
+        let mut opened = second.seed(&snapshot(&mut state));
+        assert!(opened.stats().cached_bytes <= to as u64);
+        verify(&mut opened, 0..2000, 1).unwrap();
+        assert_eq!(opened.stats().store_reads == 0, to == ROOMY);
+    }
+}
+
+#[test]
+fn a_snapshot_outlives_its_state_and_then_the_disk_and_the_pool_are_empty() {
+    for memory_bytes in [ROOMY, CRAMPED] {
+        let (worker, other) = (Worker::new(memory_bytes), Worker::new(ROOMY));
+        let mut state = worker.create();
+        write(&mut state, 0..2000, 1).unwrap();
+        let (done, unfinished) = (snapshot(&mut state), state.snapshot());
+        drop(state);
+        assert!(matches!(unfinished.ready().now_or_never(), Some(Err(Error::Abandoned))));
+        verify(&mut other.seed(&done), 0..2000, 1).unwrap();
+        drop(done);
+        eventually(|| worker.disk.path().read_dir().unwrap().next().is_none().then_some(()));
+        assert!(worker.pool.used_bytes() <= CRAMPED / 10, "only blocks that RocksDB cached may be left");
+    }
+}

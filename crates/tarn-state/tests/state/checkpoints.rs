@@ -1,0 +1,283 @@
+//! Checkpoints in a folder, and also in S3 if `TARN_TEST_S3` is the address of a server that takes any keys, like moto.
+
+use crate::support::*;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::ObjectStore;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
+use tarn_protocol::{Epoch, TaskId, Tick};
+use tarn_state::{Checkpoints, Error, Result, Snapshot, State};
+use tempfile::TempDir;
+
+const TASK: TaskId = TaskId(7);
+const META: Bytes = Bytes::from_static(b"meta");
+const BUCKET: &str = "tarn-state-tests";
+
+fn tick(epoch: u32, span: u32) -> Tick {
+    Tick { epoch: Epoch(epoch), span, beat: 0 }
+}
+
+fn s3_settings(endpoint: &str) -> AmazonS3Builder {
+    AmazonS3Builder::new().with_endpoint(endpoint).with_access_key_id("test").with_secret_access_key("test")
+}
+
+/// An empty place for checkpoints, with a way to look at it from outside.
+struct Place {
+    checkpoints: Checkpoints,
+    outside: Box<dyn ObjectStore>,
+    folder: TempDir,
+}
+
+impl Place {
+    fn folder() -> Place {
+        let folder = TempDir::new().unwrap();
+        let checkpoints = Checkpoints::new(folder.path().to_str().unwrap(), "a job/with odd name", 1).unwrap();
+        Place { checkpoints, outside: Box::new(LocalFileSystem::new_with_prefix(folder.path()).unwrap()), folder }
+    }
+
+    fn s3(endpoint: &str) -> Place {
+        let address = endpoint.trim_start_matches("http://");
+        let mut server = std::net::TcpStream::connect(address).unwrap();
+        write!(server, "PUT /{BUCKET} HTTP/1.0\r\nHost: {address}\r\nContent-Length: 0\r\n\r\n").unwrap();
+        server.read_to_end(&mut Vec::new()).unwrap();
+
+        let folder = TempDir::new().unwrap();
+        let prefix = folder.path().file_name().unwrap().to_str().unwrap();
+        let url = format!("s3://{BUCKET}/{prefix}");
+        let checkpoints = Checkpoints::with_s3_settings(&url, "a job", 1, s3_settings(endpoint)).unwrap();
+        let bucket = s3_settings(endpoint).with_bucket_name(BUCKET).with_allow_http(true).build().unwrap();
+        Place { checkpoints, outside: Box::new(object_store::prefix::PrefixStore::new(bucket, prefix)), folder }
+    }
+
+    fn all() -> impl Iterator<Item = Place> {
+        [Place::folder()].into_iter().chain(std::env::var("TARN_TEST_S3").ok().map(|endpoint| Place::s3(&endpoint)))
+    }
+
+    async fn objects(&self) -> BTreeMap<String, u64> {
+        self.outside.list(None).map_ok(|object| (object.location.into(), object.size)).try_collect().await.unwrap()
+    }
+
+    async fn size_bytes(&self) -> u64 {
+        self.objects().await.values().sum()
+    }
+
+    async fn upload(&self, tick: Tick, snapshot: &Snapshot) {
+        self.checkpoints.upload(TASK, tick, snapshot, META).await.unwrap();
+    }
+
+    async fn prune(&self, tick: Tick) {
+        self.checkpoints.prune(tick).await.unwrap();
+    }
+
+    async fn restore(&self, tick: Tick, worker: &Worker) -> Result<State> {
+        assert_eq!(self.checkpoints.download(TASK, tick, &worker.dir()).await?, META);
+        worker.open()
+    }
+
+    async fn verify(&self, tick: Tick, keys: u32, version: u8) {
+        let worker = Worker::new(ROOMY);
+        verify(&mut self.restore(tick, &worker).await.unwrap(), 0..keys, version).unwrap();
+    }
+}
+
+fn snapshot_of(state: &mut State, keys: u32, version: u8) -> Snapshot {
+    write(state, 0..keys, version).unwrap();
+    snapshot(state)
+}
+
+#[tokio::test]
+async fn an_empty_or_small_state_is_one_object() {
+    for place in Place::all() {
+        let worker = Worker::new(ROOMY);
+        for (span, keys) in [(1, 0), (3, 10)] {
+            place.upload(tick(1, span), &snapshot_of(&mut worker.create(), keys, 1)).await;
+            place.prune(tick(1, span)).await;
+            assert_eq!(place.objects().await.len(), 1);
+            place.verify(tick(1, span), keys, 1).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_later_or_repeated_upload_adds_only_what_changed() {
+    for place in Place::all() {
+        let worker = Worker::new(ROOMY);
+        let mut state = worker.create();
+        place.upload(tick(1, 1), &snapshot_of(&mut state, 4000, 1)).await;
+        let first_bytes = place.size_bytes().await;
+        write(&mut state, 4000..4100, 1).unwrap();
+        let second = snapshot(&mut state);
+        tokio::join!(place.upload(tick(1, 3), &second), place.upload(tick(1, 3), &second));
+        assert!(place.size_bytes().await - first_bytes < first_bytes / 30);
+        place.prune(tick(1, 3)).await;
+        place.verify(tick(1, 3), 4100, 1).await;
+    }
+}
+
+#[tokio::test]
+async fn pruning_keeps_the_store_from_growing_whether_or_not_the_state_has_spilled() {
+    for memory_bytes in [ROOMY, 2 << 20] {
+        for place in Place::all() {
+            let worker = Worker::new(memory_bytes);
+            let mut state = worker.create();
+            for version in 1..=6 {
+                let (now, snapshot) = (tick(1, 2 * u32::from(version) + 1), snapshot_of(&mut state, 4000, version));
+                place.upload(now, &snapshot).await;
+                place.prune(now).await;
+                assert!(place.size_bytes().await < snapshot.size_bytes() + (32 << 10));
+                place.verify(now, 4000, version).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_file_of_many_pieces_comes_back_whole() {
+    for place in Place::all() {
+        let (worker, value): (_, Vec<_>) =
+            (Worker::new(ROOMY), (0..20_000_000).map(|place| (place % 251) as u8).collect());
+        let mut state = worker.create();
+        in_steps(&mut state, 0..1, |state, _, row| state.set(row, 0, &value)).unwrap();
+        place.upload(tick(1, 1), &snapshot(&mut state)).await;
+        let mut restored = place.restore(tick(1, 1), &worker).await.unwrap();
+        in_steps(&mut restored, 0..1, |state, _, row| assert!(state.get(row, 0) == Some(&value))).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn late_prunes_harm_neither_later_checkpoints_nor_those_that_use_an_abandoned_ones_files() {
+    for place in Place::all() {
+        let worker = Worker::new(ROOMY);
+        let mut state = worker.create();
+        for (span, keys) in [(1, 0..100), (3, 100..200), (5, 200..300), (7, 300..400)] {
+            write(&mut state, keys, 1).unwrap();
+            place.upload(tick(1, span), &snapshot(&mut state)).await;
+        }
+        // Checkpoint 3 was abandoned, 7 is not complete yet, and a deposed coordinator prunes for 1.
+        for span in [5, 1, 5] {
+            place.prune(tick(1, span)).await;
+        }
+        place.verify(tick(1, 5), 300, 1).await;
+        place.verify(tick(1, 7), 400, 1).await;
+    }
+}
+
+#[tokio::test]
+async fn a_state_does_not_count_on_objects_of_an_epoch_before_another_primarys_checkpoint() {
+    for prune_first in [true, false] {
+        for place in Place::all() {
+            let worker = Worker::new(ROOMY);
+            place.upload(tick(1, 1), &snapshot_of(&mut worker.create(), 400, 1)).await;
+            let mut standby = place.restore(tick(1, 1), &worker).await.unwrap();
+            place.upload(tick(2, 1), &snapshot_of(&mut worker.create(), 400, 1)).await;
+            if prune_first {
+                place.prune(tick(2, 1)).await;
+            }
+            place.upload(tick(3, 1), &snapshot(&mut standby)).await;
+            place.prune(tick(2, 1)).await;
+            place.verify(tick(3, 1), 400, 1).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_restored_state_has_the_store_copy_its_files_instead_of_sending_them() {
+    for place in Place::all() {
+        let (worker, other) = (Worker::new(ROOMY), Worker::new(ROOMY));
+        place.upload(tick(1, 1), &snapshot_of(&mut worker.create(), 400, 1)).await;
+        let mut restored = place.restore(tick(1, 1), &other).await.unwrap();
+        let snapshot = snapshot(&mut restored);
+        files_under(other.disk.path()).iter().for_each(|path| remove(path));
+        place.upload(tick(2, 1), &snapshot).await;
+        place.prune(tick(2, 1)).await;
+        place.verify(tick(2, 1), 400, 1).await;
+    }
+}
+
+#[tokio::test]
+async fn what_a_zombie_uploads_does_no_harm_and_is_pruned() {
+    for place in Place::all() {
+        let worker = Worker::new(ROOMY);
+        let (mut zombie, mut successor) = (worker.create(), worker.create());
+        place.upload(tick(1, 1), &snapshot_of(&mut zombie, 400, 1)).await;
+        place.upload(tick(2, 1), &snapshot_of(&mut successor, 400, 2)).await;
+        place.prune(tick(2, 1)).await;
+        let before = place.objects().await;
+        let stale = snapshot_of(&mut zombie, 400, 3);
+        tokio::join!(place.upload(tick(1, 3), &stale), place.prune(tick(1, 1)));
+        place.verify(tick(2, 1), 400, 2).await;
+        place.prune(tick(2, 1)).await;
+        assert_eq!(place.objects().await, before);
+    }
+}
+
+#[tokio::test]
+async fn damage_to_any_object_is_reported_by_its_name() {
+    for damage in DAMAGES {
+        for victim in ["files", "parts"] {
+            let (place, worker) = (Place::folder(), Worker::new(ROOMY));
+            place.upload(tick(1, 1), &snapshot_of(&mut worker.create(), 400, 1)).await;
+            let files = files_under(place.folder.path());
+            let path = files.iter().find(|path| path.parent().unwrap().ends_with(victim)).unwrap();
+            damage(path);
+            let Err(Error::Checkpoint { file, .. }) = place.restore(tick(1, 1), &worker).await else {
+                panic!("unseen")
+            };
+            assert!(file.ends_with(path.file_name().unwrap().to_str().unwrap()));
+            assert!(worker.open().is_err());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_snapshot_makes_no_part() {
+    for place in Place::all() {
+        let worker = Worker::new(ROOMY);
+        let mut state = worker.create();
+        let snapshot = snapshot_of(&mut state, 400, 1);
+        flip_middle(&files_under(worker.disk.path())[0]);
+        assert!(matches!(place.checkpoints.upload(TASK, tick(1, 1), &snapshot, META).await, Err(Error::Disk { .. })));
+        assert!(matches!(place.restore(tick(1, 1), &worker).await, Err(Error::Checkpoint { .. })));
+    }
+}
+
+#[tokio::test]
+async fn pruning_removes_what_a_dead_writer_left_half_written() {
+    let (place, worker) = (Place::folder(), Worker::new(ROOMY));
+    place.upload(tick(1, 1), &snapshot_of(&mut worker.create(), 1, 1)).await;
+    let part = files_under(place.folder.path()).remove(0);
+    std::fs::write(format!("{}#1", part.display()), "half").unwrap();
+    place.upload(tick(2, 1), &snapshot_of(&mut worker.create(), 1, 1)).await;
+    place.prune(tick(2, 1)).await;
+    assert_eq!(files_under(place.folder.path()).len(), 1);
+}
+
+#[tokio::test]
+async fn a_store_that_is_away_is_told_apart_from_a_missing_checkpoint() {
+    let away = Checkpoints::with_s3_settings("s3://bucket", "job", 1, s3_settings("http://127.0.0.1:1")).unwrap();
+    let worker = Worker::new(ROOMY);
+    assert!(matches!(away.download(TASK, tick(1, 1), &worker.dir()).await, Err(Error::Unavailable(_))));
+}
+
+#[test]
+fn useless_addresses_are_refused() {
+    for url in ["", "s3://", "s3:///prefix", "ftp://host/folder"] {
+        assert!(matches!(Checkpoints::new(url, "job", 1), Err(Error::Url { .. })), "{url}");
+    }
+    for url in ["../folder", "not/yet/there", "file:///folder/", "s3://bucket", "s3://bucket/prefix/"] {
+        assert!(Checkpoints::new(url, "job", 1).is_ok(), "{url}");
+    }
+}
+
+#[test]
+fn transfers_can_be_spawned() {
+    fn is_send(_: impl Send) {}
+    let (place, worker) = (Place::folder(), Worker::new(ROOMY));
+    is_send(place.checkpoints.upload(TASK, tick(1, 1), &snapshot(&mut worker.create()), META));
+    is_send(place.checkpoints.download(TASK, tick(1, 1), &worker.dir()));
+    is_send(place.checkpoints.prune(tick(1, 1)));
+    is_send((worker.create().snapshot().ready(), worker.create(), worker.pool));
+}

@@ -1,0 +1,99 @@
+//! Damage gives an error. [`verify`] panics on any wrong or missing value, so an `Err` here means that none came first.
+
+use crate::support::*;
+use std::fs;
+use tarn_state::{Error, Snapshot, State};
+
+fn filled(worker: &Worker) -> State {
+    let mut state = worker.create();
+    write(&mut state, 0..400, 1).unwrap();
+    state
+}
+
+#[test]
+fn a_chunk_with_any_bit_flipped_or_cut_short_is_refused() {
+    let worker = Worker::new(ROOMY);
+    let (mut primary, mut standby) = (worker.create(), worker.create());
+    write(&mut primary, 0..2, 1).unwrap();
+    let chunk = primary.cut(true).remove(0);
+    for place in 0..chunk.len() {
+        let mut flipped = chunk.to_vec();
+        flipped[place] ^= 1 << (place % 8);
+        assert!(matches!(standby.apply(&flipped), Err(Error::Transfer(_))));
+        assert!(matches!(standby.apply(&chunk[..place]), Err(Error::Transfer(_))));
+    }
+    assert_eq!(standby.stats().cached_rows, 0);
+}
+
+#[test]
+fn a_stream_that_is_damaged_or_broken_off_leaves_nothing_that_opens() {
+    let (worker, other) = (Worker::new(ROOMY), Worker::new(ROOMY));
+    let mut stream = Vec::new();
+    snapshot(&mut filled(&worker)).send(&mut stream).unwrap();
+    for place in (0..40).chain([stream.len() / 2, stream.len() - 1]) {
+        let mut flipped = stream.clone();
+        flipped[place] ^= 0x80;
+        for mut damaged in [&flipped[..], &stream[..place]] {
+            assert!(matches!(Snapshot::receive(&mut damaged, &other.dir()), Err(Error::Transfer(_))));
+            assert!(other.open().is_err());
+        }
+    }
+}
+
+#[test]
+fn damage_to_any_file_of_a_received_snapshot_never_gives_a_wrong_row() {
+    for memory_bytes in [ROOMY, CRAMPED] {
+        let (worker, other) = (Worker::new(memory_bytes), Worker::new(ROOMY));
+        let snapshot = snapshot(&mut filled(&worker));
+        other.receive(&snapshot).unwrap();
+        for path in files_under(&other.dir()) {
+            for damage in DAMAGES {
+                other.receive(&snapshot).unwrap();
+                damage(&path);
+                // A flipped bit in a table may lie where no read goes, such as in a filter that is never asked.
+                match other.open().and_then(|mut state| verify(&mut state, 0..400, 1)) {
+                    Err(error) => assert!(matches!(error, Error::Disk { .. }), "{error}"),
+                    Ok(()) => assert!(path.extension().is_some_and(|suffix| suffix == "sst"), "{}", path.display()),
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_that_was_damaged_on_disk_is_not_sent() {
+    for damage in DAMAGES {
+        let worker = Worker::new(ROOMY);
+        let mut state = filled(&worker);
+        let snapshot = snapshot(&mut state);
+        damage(&files_under(worker.disk.path())[0]);
+        assert!(matches!(snapshot.send(&mut Vec::new()), Err(Error::Disk { .. })));
+    }
+}
+
+#[test]
+fn tables_that_are_damaged_under_a_live_state_give_an_error() {
+    let (worker, other) = (Worker::new(CRAMPED), Worker::new(CRAMPED));
+    let mut state = other.seed(&snapshot(&mut filled(&worker)));
+    for table in files_under(other.disk.path()).iter().filter(|path| path.extension().is_some_and(|end| end == "sst")) {
+        // A compaction may remove it first.
+        let Ok(bytes) = fs::read(table) else { continue };
+        let _ = fs::write(table, bytes.iter().map(|&byte| if byte == 1 { 2 } else { byte }).collect::<Vec<_>>());
+    }
+    assert!(matches!(verify(&mut state, 0..400, 1), Err(Error::Disk { .. })));
+}
+
+#[test]
+fn a_disk_that_takes_no_writes_fails_the_snapshot_or_the_eviction() {
+    for memory_bytes in [ROOMY, CRAMPED] {
+        let worker = Worker::new(memory_bytes);
+        fs::write(worker.dir(), "a file, where a folder should be").unwrap();
+        let mut state = State::create(&worker.pool, worker.dir().join("task"));
+        let outcome = write(&mut state, 0..400, 1).and_then(|()| {
+            let pending = state.snapshot();
+            finish(&mut state, pending)
+        });
+        assert!(matches!(outcome, Err(Error::Disk { .. })));
+        assert!(eventually(|| state.maintain().err()).to_string().contains("task"));
+    }
+}

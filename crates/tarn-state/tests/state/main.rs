@@ -1,0 +1,8 @@
+//! Tests of the crate from outside, in one binary so that RocksDB is linked once.
+
+mod cache;
+mod checkpoints;
+mod corruption;
+mod model;
+mod spool;
+mod support;

@@ -1,0 +1,203 @@
+//! Random histories of a primary, its standby and their snapshots, against a plain map.
+
+use crate::support::{ROOMY, Worker, finish, relieve};
+use bytes::Bytes;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use std::collections::BTreeMap;
+use tarn_state::{PendingSnapshot, State};
+
+const KEYS: u16 = 400;
+const SLOTS: [u8; 3] = [0, 1, 255];
+
+type Model = BTreeMap<(u16, u8), Vec<u8>>;
+
+#[derive(Clone, Debug)]
+enum Edit {
+    Read,
+    Fill { length: usize, byte: u8 },
+    Poke { place: usize, byte: u8 },
+    Stretch { by: isize },
+    Clear,
+    Delete,
+}
+
+#[derive(Clone, Debug)]
+enum Event {
+    Step(Vec<(u16, u8, Edit)>),
+    Maintain,
+    /// Waits for the disk, so that eviction keeps up.
+    Relieve,
+    TakeEarlyChunks,
+    Cut,
+    Snapshot,
+    CheckOldestSnapshot,
+    /// The primary is lost, with whatever it did since the last cut.
+    Promote,
+    /// Both start again from a snapshot.
+    Restore,
+}
+
+fn edits() -> impl Strategy<Value = Edit> {
+    let length = prop_oneof![8 => 0..40usize, 8 => 100..700usize, 1 => 1000..6000usize];
+    prop_oneof![
+        2 => Just(Edit::Read),
+        6 => (length, any::<u8>()).prop_map(|(length, byte)| Edit::Fill { length, byte }),
+        4 => (0..6000usize, any::<u8>()).prop_map(|(place, byte)| Edit::Poke { place, byte }),
+        3 => (-20..20isize).prop_map(|by| Edit::Stretch { by }),
+        1 => Just(Edit::Clear),
+        2 => Just(Edit::Delete),
+    ]
+}
+
+fn events() -> impl Strategy<Value = Event> {
+    let key = prop_oneof![0..12u16, 0..KEYS];
+    prop_oneof![
+        30 => vec((key, prop::sample::select(&SLOTS[..]), edits()), 0..80).prop_map(Event::Step),
+        12 => Just(Event::Maintain),
+        10 => Just(Event::Relieve),
+        2 => Just(Event::TakeEarlyChunks),
+        8 => Just(Event::Cut),
+        4 => Just(Event::Snapshot),
+        2 => Just(Event::CheckOldestSnapshot),
+        1 => Just(Event::Promote),
+        1 => Just(Event::Restore),
+    ]
+}
+
+/// Keys of many lengths, the empty one among them, many of which share a long prefix.
+fn key_bytes(key: u16) -> Vec<u8> {
+    if key == 0 { Vec::new() } else { [&vec![0; usize::from(key % 7).pow(3)][..], &key.to_le_bytes()].concat() }
+}
+
+fn edited(old: Option<&Vec<u8>>, edit: &Edit) -> Option<Vec<u8>> {
+    let mut value = old.cloned().unwrap_or_default();
+    match *edit {
+        Edit::Fill { length, byte } => value = (0..length).map(|place| byte.wrapping_mul(place as u8)).collect(),
+        Edit::Poke { place, byte } => drop(place.checked_rem(value.len()).map(|place| value[place] = byte)),
+        Edit::Stretch { by } => value.resize(value.len().saturating_add_signed(by), 0),
+        Edit::Read | Edit::Clear | Edit::Delete => return None,
+    }
+    Some(value)
+}
+
+fn step(state: &mut State, model: &mut Model, edits: &[(u16, u8, Edit)]) {
+    let mut handles = BTreeMap::new();
+    for edits in edits.chunks(50) {
+        let (keys, mut rows): (Vec<_>, _) = (edits.iter().map(|edit| key_bytes(edit.0)).collect(), Vec::new());
+        state.resolve(&keys.iter().map(Vec::as_slice).collect::<Vec<_>>(), &mut rows).unwrap();
+        for (&(key, slot, ref edit), row) in edits.iter().zip(rows) {
+            assert_eq!(*handles.entry(key).or_insert(row), row, "equal keys give equal rows");
+            assert_eq!(state.get(row, slot), model.get(&(key, slot)).map(Vec::as_slice), "key {key}, slot {slot}");
+            if let Some(value) = edited(model.get(&(key, slot)), edit) {
+                state.set(row, slot, &value);
+                model.insert((key, slot), value);
+            }
+            let cleared: &[u8] = match edit {
+                Edit::Clear => &[slot],
+                Edit::Delete => &SLOTS,
+                _ => &[],
+            };
+            for &slot in cleared {
+                state.clear(row, slot);
+                model.remove(&(key, slot));
+            }
+        }
+    }
+    state.end_step();
+}
+
+fn check(state: &mut State, model: &Model) {
+    let reads: Vec<_> = (0..KEYS).flat_map(|key| SLOTS.map(|slot| (key, slot, Edit::Read))).collect();
+    step(state, &mut model.clone(), &reads);
+}
+
+struct World {
+    primary: State,
+    standby: State,
+    /// The primary's worker, then the standby's.
+    workers: [Worker; 2],
+    now: Model,
+    at_cut: Model,
+    early_chunks: Vec<Bytes>,
+    snapshots: Vec<(PendingSnapshot, Model)>,
+}
+
+impl World {
+    fn new(budgets: [usize; 2]) -> World {
+        let workers = budgets.map(Worker::new);
+        World {
+            primary: workers[0].create(),
+            standby: workers[1].create(),
+            workers,
+            now: Model::new(),
+            at_cut: Model::new(),
+            early_chunks: Vec::new(),
+            snapshots: Vec::new(),
+        }
+    }
+
+    fn happen(&mut self, event: &Event) {
+        match event {
+            Event::Step(edits) => step(&mut self.primary, &mut self.now, edits),
+            Event::Maintain => drop((self.primary.maintain().unwrap(), self.standby.maintain().unwrap())),
+            Event::Relieve => relieve(&mut self.primary).and_then(|()| relieve(&mut self.standby)).unwrap(),
+            Event::TakeEarlyChunks => self.early_chunks.extend(self.primary.take_early_chunks()),
+            Event::Cut => self.cut(),
+            Event::Snapshot => self.snapshots.push((self.primary.snapshot(), self.now.clone())),
+            Event::CheckOldestSnapshot => self.check_snapshots(1),
+            Event::Promote => self.promote(),
+            Event::Restore => self.restore(),
+        }
+    }
+
+    fn cut(&mut self) {
+        for chunk in self.early_chunks.drain(..).chain(self.primary.cut(true)) {
+            self.standby.apply(&chunk).unwrap();
+        }
+        self.at_cut = self.now.clone();
+    }
+
+    fn check_snapshots(&mut self, count: usize) {
+        for (pending, then) in self.snapshots.drain(..count.min(self.snapshots.len())) {
+            let worker = Worker::new(ROOMY);
+            check(&mut worker.seed(&finish(&mut self.primary, pending).unwrap()), &then);
+        }
+    }
+
+    fn promote(&mut self) {
+        self.check_snapshots(usize::MAX);
+        self.early_chunks.clear();
+        self.now = self.at_cut.clone();
+        self.workers.swap(0, 1);
+        std::mem::swap(&mut self.primary, &mut self.standby);
+        assert!(self.primary.cut(true).is_empty(), "what a standby applied is not its own change");
+        let pending = self.primary.snapshot();
+        self.standby = self.workers[1].seed(&finish(&mut self.primary, pending).unwrap());
+    }
+
+    fn restore(&mut self) {
+        self.cut();
+        self.check_snapshots(usize::MAX);
+        let pending = self.primary.snapshot();
+        let snapshot = finish(&mut self.primary, pending).unwrap();
+        [self.primary, self.standby] = self.workers.each_ref().map(|worker| worker.seed(&snapshot));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 48, max_shrink_time: 20_000, ..ProptestConfig::default() })]
+
+    #[test]
+    fn a_primary_its_standby_and_its_snapshots_agree_with_a_map(
+        budgets in prop::array::uniform2(prop::sample::select(vec![0, 50 << 10, 150 << 10, ROOMY])),
+        events in vec(events(), 0..120),
+    ) {
+        let mut world = World::new(budgets);
+        events.iter().for_each(|event| world.happen(event));
+        world.cut();
+        world.check_snapshots(usize::MAX);
+        check(&mut world.primary, &world.now);
+        check(&mut world.standby, &world.now);
+    }
+}

@@ -1,0 +1,136 @@
+//! Ways to drive a state as a worker would.
+
+use futures::FutureExt;
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use tarn_state::{PendingSnapshot, Pool, Result, Snapshot, State};
+use tempfile::TempDir;
+
+/// More than any test fills.
+pub const ROOMY: usize = 1 << 30;
+/// A tenth of what most tests write.
+pub const CRAMPED: usize = 100 << 10;
+
+/// A worker's pool and disk.
+pub struct Worker {
+    pub pool: Pool,
+    pub disk: TempDir,
+}
+
+impl Worker {
+    pub fn new(memory_bytes: usize) -> Worker {
+        Worker { pool: Pool::new(memory_bytes).unwrap(), disk: TempDir::new().unwrap() }
+    }
+
+    /// Every state gets this same name, which they must not mind.
+    pub fn dir(&self) -> PathBuf {
+        self.disk.path().join("task")
+    }
+
+    pub fn create(&self) -> State {
+        State::create(&self.pool, self.dir())
+    }
+
+    pub fn open(&self) -> Result<State> {
+        State::open(&self.pool, self.dir())
+    }
+
+    pub fn receive(&self, snapshot: &Snapshot) -> Result<()> {
+        let mut stream = Vec::new();
+        snapshot.send(&mut stream)?;
+        Snapshot::receive(&mut &stream[..], &self.dir())
+    }
+
+    pub fn seed(&self, snapshot: &Snapshot) -> State {
+        self.receive(snapshot).and_then(|()| self.open()).unwrap()
+    }
+}
+
+/// Polls until `attempt` gives something. The limit only turns a hang into a failure.
+pub fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(outcome) = attempt() {
+            return outcome;
+        }
+        assert!(started.elapsed() < Duration::from_secs(120), "no progress");
+        std::thread::sleep(Duration::from_micros(200));
+    }
+}
+
+/// Maintains a state until it may take another step.
+pub fn relieve(state: &mut State) -> Result<()> {
+    eventually(|| match state.maintain() {
+        Ok(_) if state.is_congested() => None,
+        outcome => Some(outcome.map(drop)),
+    })
+}
+
+pub fn finish(state: &mut State, pending: PendingSnapshot) -> Result<Snapshot> {
+    let mut ready = Box::pin(pending.ready());
+    eventually(|| state.maintain().err().map(Err).or_else(|| ready.as_mut().now_or_never()))
+}
+
+pub fn snapshot(state: &mut State) -> Snapshot {
+    let pending = state.snapshot();
+    finish(state, pending).unwrap()
+}
+
+/// The value that [`write`] gives a key.
+pub fn value(key: u32, version: u8) -> Vec<u8> {
+    [&key.to_le_bytes()[..], &[version; 496]].concat()
+}
+
+/// Sets slot 0 of some rows, in steps of 20.
+pub fn write(state: &mut State, keys: Range<u32>, version: u8) -> Result<()> {
+    in_steps(state, keys, |state, key, row| state.set(row, 0, &value(key, version)))
+}
+
+/// Panics on a wrong value, but passes errors on.
+pub fn verify(state: &mut State, keys: Range<u32>, version: u8) -> Result<()> {
+    in_steps(state, keys, |state, key, row| assert!(state.get(row, 0) == Some(&value(key, version)), "row {key}"))
+}
+
+pub fn in_steps(
+    state: &mut State,
+    keys: Range<u32>,
+    mut visit: impl FnMut(&mut State, u32, tarn_state::Row),
+) -> Result<()> {
+    for keys in keys.map(u32::to_le_bytes).collect::<Vec<_>>().chunks(20) {
+        let mut rows = Vec::new();
+        state.resolve(&keys.iter().map(|key| &key[..]).collect::<Vec<_>>(), &mut rows)?;
+        keys.iter().zip(rows).for_each(|(key, row)| visit(state, u32::from_le_bytes(*key), row));
+        state.end_step();
+        relieve(state)?;
+    }
+    Ok(())
+}
+
+pub fn files_under(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut files: Vec<_> =
+        paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect();
+    files.sort();
+    files
+}
+
+pub fn flip_middle(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 0x10;
+    fs::write(path, bytes).unwrap();
+}
+
+pub fn truncate(path: &Path) {
+    let bytes = fs::read(path).unwrap();
+    fs::write(path, &bytes[..bytes.len() / 2]).unwrap();
+}
+
+pub fn remove(path: &Path) {
+    fs::remove_file(path).unwrap();
+}
+
+/// The ways in which a disk damages a file.
+pub const DAMAGES: [fn(&Path); 3] = [flip_middle, truncate, remove];
