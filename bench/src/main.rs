@@ -3,6 +3,7 @@
 use anyhow::Result;
 use clap::Parser;
 use std::process::ExitCode;
+use tarn_bench::faults::Suite;
 use tarn_bench::risk;
 use tarn_bench::scenarios::Scenario;
 
@@ -13,6 +14,8 @@ use tarn_bench::scenarios::Scenario;
 enum Command {
     #[command(flatten)]
     Scenario(Box<Scenario>),
+    /// Run the fault suite
+    Faults(Box<Suite>),
     /// Serve as Kestrel's risk service
     Risk(risk::Options),
 }
@@ -36,6 +39,11 @@ fn run(command: Command) -> Result<bool> {
             report.explain();
             println!("{}", serde_json::to_string(&report)?);
             Ok(report.correct)
+        }
+        Command::Faults(suite) => {
+            let summary = suite.run()?;
+            println!("{}", serde_json::to_string(&summary)?);
+            Ok(summary.failed.is_empty())
         }
         Command::Risk(options) => risk::serve(options).map(|()| true),
     }

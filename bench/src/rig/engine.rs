@@ -1,5 +1,6 @@
 //! One `tarn run`, and what can be done to it.
 
+use super::options::{EngineOptions, Job};
 use super::place::{Ports, log_file};
 use super::process::{Group, Signal, send_signal};
 use super::status::{Status, Worker};
@@ -8,73 +9,14 @@ use super::wait_for;
 use super::watch::{Watch, Watcher};
 use anyhow::{Context, Result, bail, ensure};
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-/// How to start the engine.
-#[derive(Clone, Debug, clap::Args)]
-pub struct EngineOptions {
-    /// How many workers [default: by the number of cores, and at least 3]
-    #[arg(long)]
-    pub workers: Option<u32>,
-    /// How many tasks each stage has [default: as many as workers]
-    #[arg(long)]
-    pub parallelism: Option<u32>,
-    /// How many workers may fail together
-    #[arg(long, default_value_t = 1)]
-    pub tolerate: u32,
-    /// The time between durable checkpoints
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
-    pub checkpoint_interval: Duration,
-    /// Keep the engine on these CPUs, such as 0-7; use taskset on this command to keep the clients off them
-    #[arg(long)]
-    pub cpus: Option<String>,
-    /// Where `tarn` and the job's binary are [default: beside this program]
-    #[arg(long)]
-    pub bin_dir: Option<PathBuf>,
-    /// More flags for `tarn run`
-    #[arg(last = true, value_name = "TARN-RUN-FLAGS")]
-    pub extra_flags: Vec<String>,
-}
-
-impl EngineOptions {
-    /// The cores that the engine can count on: those that it was given, or half of those that it shares with the clients.
-    pub fn cores(&self) -> u32 {
-        let count = |range: &str| match range.split_once('-') {
-            Some((first, last)) => last.parse::<u32>().ok()?.checked_sub(first.parse().ok()?).map(|span| span + 1),
-            None => Some(1),
-        };
-        let shared = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32).div_ceil(2);
-        self.cpus.as_ref().and_then(|cpus| cpus.split(',').map(count).sum()).unwrap_or(shared)
-    }
-
-    /// `--workers`, or its default, which leaves room for a task's standbys after as many failures as are tolerated.
-    pub fn workers(&self) -> u32 {
-        self.workers.unwrap_or(self.cores().clamp(3, 8).max(2 * self.tolerate + 1))
-    }
-
-    /// `--parallelism`, or its default.
-    pub fn parallelism(&self) -> u32 {
-        self.parallelism.unwrap_or(self.workers())
-    }
-
-    fn binary(&self, name: &str) -> Result<PathBuf> {
-        let beside_this = std::env::current_exe()?.with_file_name(name);
-        let path = self.bin_dir.as_ref().map_or(beside_this, |folder| folder.join(name));
-        ensure!(path.is_file(), "there is no {}; run `make build`, or pass --bin-dir", path.display());
-        Ok(path)
-    }
-}
-
-/// What the engine is to run.
-pub struct Job {
-    /// The name of its binary.
-    pub binary: &'static str,
-    /// The job's own arguments.
-    pub arguments: Vec<String>,
-}
+/// An assignment that has stood this long is taken to be settled.
+const SETTLING: Duration = Duration::from_secs(1);
 
 /// A launcher with its workers and coordinators. All are killed when this is dropped.
 pub struct Engine {
@@ -190,10 +132,25 @@ impl Engine {
 
     /// Waits until the job is protected, with all its workers and a spare coordinator up.
     pub fn await_well(&self) -> Result<Status> {
-        self.await_status("the job to be running and protected, with every process up", |status| {
-            let is_whole = status.workers.len() == self.options.workers() as usize && status.coordinators.len() > 1;
-            self.is_protected(status) && is_whole
+        self.await_status("the job to be running and protected, with every process up", |status| self.is_well(status))
+    }
+
+    /// Waits until the job is well and its assignment has stopped changing, so that a worker's role is what it seems.
+    pub fn await_settled(&self) -> Result<Status> {
+        let (mut epoch, mut since) = (None, Instant::now());
+        self.await_status("the job to be well, with no more tasks to move", |status| {
+            let is_copying = status.workers.iter().flat_map(|worker| &worker.tasks).any(|task| task.role == "joining");
+            if epoch.replace(status.epoch) != Some(status.epoch) || is_copying {
+                since = Instant::now();
+            }
+            self.is_well(status) && since.elapsed() >= SETTLING
         })
+    }
+
+    /// Waits until another checkpoint completes.
+    pub fn await_checkpoint(&self) -> Result<Status> {
+        let count = self.status()?.checkpoints;
+        self.await_status("a checkpoint", |status| status.checkpoints > count)
     }
 
     /// Waits until the job has been reassigned, and none of `victims` has its old part in it.
@@ -205,6 +162,11 @@ impl Engine {
             let is_any_left = status.workers.iter().any(|now| victims.iter().any(|victim| is_unchanged(now, victim)));
             !status.workers.is_empty() && !is_any_left
         })
+    }
+
+    fn is_well(&self, status: &Status) -> bool {
+        let is_whole = status.workers.len() == self.options.workers() as usize && status.coordinators.len() > 1;
+        self.is_protected(status) && is_whole
     }
 
     fn is_protected(&self, status: &Status) -> bool {
@@ -237,23 +199,29 @@ impl Engine {
         Ok([launcher].into_iter().chain(usage::children(launcher).iter().map(|child| child.pid as u32)).collect())
     }
 
-    /// The first panic in its log, with the line after it.
-    pub fn first_panic(&self) -> Option<String> {
-        let log = self.read_log();
-        let lines: Vec<_> = log.lines().skip_while(|line| !line.contains("panicked at")).take(2).collect();
-        (!lines.is_empty()).then(|| lines.join(" "))
+    /// Every TCP address on which any of its processes listens.
+    pub fn listening_addresses(&self) -> Result<Vec<SocketAddr>> {
+        usage::listening_addresses(&self.pids()?)
+    }
+
+    /// The first panic in each of its processes' logs.
+    pub fn panics(&self) -> Vec<String> {
+        let files = fs::read_dir(&self.data).into_iter().flatten().flatten().map(|entry| entry.path());
+        let logs = files.filter(|path| path.extension().is_some_and(|it| it == "log")).chain([self.log.clone()]);
+        let first_panic = |path: PathBuf| {
+            let log = read_log(&path);
+            let lines: Vec<_> = log.lines().skip_while(|line| !line.contains("panicked at")).take(2).collect();
+            (!lines.is_empty()).then(|| format!("{}: {}", path.display(), lines.join(" ")))
+        };
+        logs.filter_map(first_panic).collect()
     }
 
     fn launcher_pid(&self) -> Result<u32> {
         Ok(self.launcher.as_ref().context("the launcher is down")?.leader.id())
     }
 
-    fn read_log(&self) -> String {
-        String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned()
-    }
-
     fn log_tail(&self) -> String {
-        let log = self.read_log();
+        let log = read_log(&self.log);
         log.lines().skip(log.lines().count().saturating_sub(10)).collect::<Vec<_>>().join("\n")
     }
 }
@@ -262,4 +230,8 @@ impl Drop for Engine {
     fn drop(&mut self) {
         _ = self.kill_everything();
     }
+}
+
+fn read_log(path: &Path) -> String {
+    String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned()
 }

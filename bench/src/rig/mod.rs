@@ -1,6 +1,7 @@
 //! The processes around a run: the engine, the risk service and Kafka. None of them outlives its owner.
 
 mod engine;
+mod options;
 mod place;
 mod process;
 mod servers;
@@ -8,7 +9,8 @@ mod status;
 mod usage;
 mod watch;
 
-pub use engine::{Engine, EngineOptions, Job};
+pub use engine::Engine;
+pub use options::{EngineOptions, Job};
 pub use place::{Folder, Ports};
 pub use process::Signal;
 pub use servers::{KafkaServer, RiskService};

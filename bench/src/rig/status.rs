@@ -90,12 +90,18 @@ impl Status {
         self.primaries().map(|(_, task)| task.stages.clone()).collect()
     }
 
-    /// The workers that hold `task`: its primary's first, and then its standbys'.
-    pub fn holders(&self, task: &Task) -> Vec<&Worker> {
-        let with_role = |role: &'static str| {
-            self.workers.iter().filter(move |worker| worker.tasks.iter().any(|it| it.is(task) && it.role == role))
-        };
-        with_role("primary").chain(with_role("standby")).collect()
+    /// The worker of this name.
+    pub fn worker(&self, name: &str) -> Result<&Worker> {
+        self.workers.iter().find(|worker| worker.name == name).with_context(|| format!("{name} is not up"))
+    }
+
+    /// The workers that hold the first task of `stage`: its primary's, and then the others.
+    pub fn holders_of(&self, stage: &str) -> Result<Vec<&Worker>> {
+        let is_wanted = |task: &Task| task.index == 0 && task.stages.iter().any(|name| name == stage);
+        let primary = self.primaries().find(|(_, task)| is_wanted(task));
+        let (primary, _) = primary.with_context(|| format!("no worker runs stage {stage:?}"))?;
+        let others = self.workers.iter().filter(|worker| worker.standbys().any(is_wanted));
+        Ok([primary].into_iter().chain(others).collect())
     }
 }
 
@@ -103,6 +109,11 @@ impl Worker {
     /// The tasks that it runs.
     pub fn primaries(&self) -> impl Iterator<Item = &Task> {
         self.tasks.iter().filter(|task| task.role == "primary")
+    }
+
+    /// The tasks of which it has a copy, ready or not.
+    pub fn standbys(&self) -> impl Iterator<Item = &Task> {
+        self.tasks.iter().filter(|task| task.role != "primary")
     }
 
     /// Whether it runs a task of these stages.

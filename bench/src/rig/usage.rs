@@ -1,7 +1,10 @@
 //! What the engine's processes use, read from `/proc`.
 
 use anyhow::Result;
-use procfs::process::{Process, Stat, all_processes};
+use procfs::net::TcpState;
+use procfs::process::{FDTarget, Process, Stat, all_processes};
+use std::collections::HashSet;
+use std::net::SocketAddr;
 use std::ops::{Add, Sub};
 
 /// CPU time, user and system together.
@@ -75,4 +78,19 @@ pub fn resident_bytes(pid: u32) -> u64 {
 pub fn has_ended(pid: u32) -> bool {
     let stat = Process::new(pid as i32).and_then(|process| process.stat());
     stat.map_or(true, |stat| stat.state == 'Z' && stat.num_threads == 1)
+}
+
+/// Every TCP address on which any of these processes listens.
+pub fn listening_addresses(pids: &[u32]) -> Result<Vec<SocketAddr>> {
+    let mut inodes = HashSet::new();
+    for &pid in pids {
+        for file in Process::new(pid as i32)?.fd()?.flatten() {
+            if let FDTarget::Socket(inode) = file.target {
+                inodes.insert(inode);
+            }
+        }
+    }
+    let sockets = procfs::net::tcp()?.into_iter().chain(procfs::net::tcp6().unwrap_or_default());
+    let listening = sockets.filter(|socket| socket.state == TcpState::Listen && inodes.contains(&socket.inode));
+    Ok(listening.map(|socket| socket.local_address).collect())
 }

@@ -52,7 +52,7 @@ impl Run {
         let judged = self.judge(&history, &mut report);
         report.note_problem(judged);
         report.note_engine(&self.totals().watch);
-        report.problems.extend(self.engine.first_panic());
+        report.problems.extend(self.engine.panics());
         report.correct = report.violations == 0 && report.problems.is_empty();
         report
     }

@@ -10,6 +10,8 @@ use std::time::Duration;
 pub struct Aftermath {
     /// Just before it struck.
     pub before: Status,
+    /// As soon as the engine had noticed.
+    pub noticed: Status,
     /// As soon as the job was running and protected again.
     pub after: Status,
 }
@@ -27,17 +29,16 @@ impl Aftermath {
 }
 
 impl Run {
-    /// Strikes a fault, which gets its own figures in the report. `injure` must not return until the engine has noticed,
-    /// or a status from before the fault would pass for a recovery. Returns when the job is well and has caught up.
-    pub fn strike(&mut self, what: &str, injure: impl FnOnce(&mut Run) -> Result<()>) -> Result<Aftermath> {
+    /// Strikes a fault, which gets its own figures in the report. `injure` must wait for a status in which the engine has
+    /// noticed, or one from before would pass for a recovery. Returns when the job is well and has caught up.
+    pub fn strike(&mut self, what: &str, injure: impl FnOnce(&mut Run) -> Result<Status>) -> Result<Aftermath> {
         let before = self.engine.status()?;
         let checkpoint_age = self.checkpoint_age();
         self.say(what);
         let struck_us = now_us();
         self.faults.push(FaultReport::new(what, struck_us, checkpoint_age));
         self.disturb(|run| {
-            injure(run)?;
-            let aftermath = Aftermath { before, after: run.engine.await_protected()? };
+            let aftermath = Aftermath { before, noticed: injure(run)?, after: run.engine.await_protected()? };
             let protected_again_ms = millis(Span::since(struck_us).length_us());
             let (takeovers, rollbacks) = (aftermath.takeovers(), aftermath.rollbacks());
             run.say(format_args!(
@@ -61,7 +62,7 @@ impl Run {
     pub fn kill(&mut self, victims: &[&Worker]) -> Result<Aftermath> {
         self.strike(&format!("SIGKILL to {}", describe(victims)), |run| {
             run.engine.kill(victims)?;
-            run.engine.await_dismissal(victims).map(drop)
+            run.engine.await_dismissal(victims)
         })
     }
 
@@ -69,7 +70,7 @@ impl Run {
     pub fn destroy(&mut self, victims: &[&Worker]) -> Result<Aftermath> {
         self.strike(&format!("SIGKILL and a lost disk to {}", describe(victims)), |run| {
             run.engine.destroy(victims)?;
-            run.engine.await_dismissal(victims).map(drop)
+            run.engine.await_dismissal(victims)
         })
     }
 
@@ -77,9 +78,10 @@ impl Run {
     pub fn pause(&mut self, victim: &Worker) -> Result<Aftermath> {
         self.strike(&format!("SIGSTOP, then SIGCONT, to {}", describe(&[victim])), |run| {
             run.engine.signal(victim.pid, Signal::SIGSTOP)?;
-            run.engine.await_dismissal(&[victim])?;
+            let noticed = run.engine.await_dismissal(&[victim])?;
             run.engine.await_status("its tasks to be live elsewhere", Status::is_running)?;
-            run.engine.signal(victim.pid, Signal::SIGCONT)
+            run.engine.signal(victim.pid, Signal::SIGCONT)?;
+            Ok(noticed)
         })
     }
 
@@ -97,8 +99,9 @@ impl Run {
         let leader = self.engine.status()?.leader()?.clone();
         self.strike(&format!("{how} the leader, {}", leader.name), |run| {
             run.engine.signal(leader.pid, signal)?;
-            run.engine.await_status("another leader", |status| status.leader().is_ok_and(|it| it.pid != leader.pid))?;
-            if signal == Signal::SIGSTOP { run.engine.signal(leader.pid, Signal::SIGCONT) } else { Ok(()) }
+            let noticed = run.engine.await_status("another leader", |status| status.leader().is_ok_and(|it| it.pid != leader.pid))?;
+            if signal == Signal::SIGSTOP { run.engine.signal(leader.pid, Signal::SIGCONT)?; }
+ Ok(noticed)
         })
     }
 
@@ -106,15 +109,15 @@ impl Run {
     pub fn kill_everything(&mut self) -> Result<Aftermath> {
         self.strike("SIGKILL to everything, then a new start", |run| {
             run.engine.kill_everything()?;
-            run.engine.launch()
+            run.engine.launch()?;
+ run.engine.status()
         })
     }
 }
 
 fn describe(workers: &[&Worker]) -> String {
     let describe = |worker: &&Worker| {
-        let primaries = worker.primaries().count();
-        format!("{} (primaries {primaries}, standbys {})", worker.name, worker.tasks.len() - primaries)
+        format!("{} (primaries {}, standbys {})", worker.name, worker.primaries().count(), worker.standbys().count())
     };
     workers.iter().map(describe).collect::<Vec<_>>().join(" and ")
 }

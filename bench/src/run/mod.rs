@@ -20,6 +20,7 @@ use crate::waits::Waits;
 use anyhow::Result;
 use narrator::Narrator;
 use std::fmt::Display;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -35,7 +36,8 @@ pub struct Run {
     pub engine: Engine,
     /// The service that it calls.
     pub risk: RiskService,
-    seed: u64,
+    /// From which the inputs are made. A script can use it to make its own choices repeatable.
+    pub seed: u64,
     load: Load,
     verdicts: Arc<Reader>,
     rejects: Reader,
@@ -47,21 +49,26 @@ pub struct Run {
     _kafka: Option<setup::Topics>,
 }
 
+/// Gives `run` a temporary folder, and keeps the logs in it if anything goes wrong.
+pub fn in_folder(name: &str, options: &Options, run: impl FnOnce(&Path) -> Result<Report>) -> Result<Report> {
+    let folder = Folder::create(&options.dir)?;
+    let mut outcome = run(folder.path());
+    if options.keep || !outcome.as_ref().is_ok_and(|report| report.correct) {
+        let path = folder.path().display().to_string();
+        folder.keep(options.keep);
+        match &mut outcome {
+            Ok(report) => report.logs = Some(path),
+            Err(_) => eprintln!("{name}: the logs are in {path}"),
+        }
+    }
+    outcome
+}
+
 impl Run {
     /// Makes a run and measures it while `script` has it. Whether or not the script succeeds, the run is then drained
     /// and every answer is checked. An error means that it could not even start.
     pub fn conduct(name: &str, options: &Options, script: impl FnOnce(&mut Run) -> Result<()>) -> Result<Report> {
-        let folder = Folder::create(&options.dir)?;
-        let mut outcome = Run::start(name, options, folder.path()).map(|run| run.perform(script));
-        if options.keep || !outcome.as_ref().is_ok_and(|report| report.correct) {
-            let path = folder.path().display().to_string();
-            folder.keep(options.keep);
-            match &mut outcome {
-                Ok(report) => report.logs = Some(path),
-                Err(_) => eprintln!("{name}: the logs are in {path}"),
-            }
-        }
-        outcome
+        in_folder(name, options, |folder| Ok(Run::start(name, options, folder)?.perform(script)))
     }
 
     /// Tells the person who is watching.

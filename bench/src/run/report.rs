@@ -156,6 +156,14 @@ impl Report {
         eprint!("{}{}", self.findings, problems.chain(logs).collect::<String>());
     }
 
+    /// Makes the run incorrect, for this reason, unless an expectation about it is met.
+    pub fn expect(&mut self, is_met: bool, otherwise: &str) {
+        if !is_met {
+            self.problems.push(otherwise.to_owned());
+            self.correct = false;
+        }
+    }
+
     pub(super) fn new(scenario: &str, options: &Options, seed: u64) -> Report {
         Report {
             scenario: scenario.to_owned(),

@@ -1,0 +1,68 @@
+//! How to start the engine, and with what job.
+
+use anyhow::{Result, ensure};
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// How to start the engine.
+#[derive(Clone, Debug, clap::Args)]
+pub struct EngineOptions {
+    /// How many workers [default: by the number of cores, and at least 3]
+    #[arg(long)]
+    pub workers: Option<u32>,
+    /// How many tasks each stage has [default: as many as workers]
+    #[arg(long)]
+    pub parallelism: Option<u32>,
+    /// How many workers may fail together
+    #[arg(long, default_value_t = 1)]
+    pub tolerate: u32,
+    /// The time between durable checkpoints
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    pub checkpoint_interval: Duration,
+    /// Keep the engine on these CPUs, such as 0-7; use taskset on this command to keep the clients off them
+    #[arg(long)]
+    pub cpus: Option<String>,
+    /// Where `tarn` and the job's binary are [default: beside this program]
+    #[arg(long)]
+    pub bin_dir: Option<PathBuf>,
+    /// More flags for `tarn run`
+    #[arg(last = true, value_name = "TARN-RUN-FLAGS")]
+    pub extra_flags: Vec<String>,
+}
+
+impl EngineOptions {
+    /// The cores that the engine can count on: those that it was given, or half of those that it shares with the clients.
+    pub fn cores(&self) -> u32 {
+        let count = |range: &str| match range.split_once('-') {
+            Some((first, last)) => last.parse::<u32>().ok()?.checked_sub(first.parse().ok()?).map(|span| span + 1),
+            None => Some(1),
+        };
+        let shared = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32).div_ceil(2);
+        self.cpus.as_ref().and_then(|cpus| cpus.split(',').map(count).sum()).unwrap_or(shared)
+    }
+
+    /// `--workers`, or its default, which leaves room for a task's standbys after as many failures as are tolerated.
+    pub fn workers(&self) -> u32 {
+        self.workers.unwrap_or(self.cores().clamp(3, 8).max(2 * self.tolerate + 1))
+    }
+
+    /// `--parallelism`, or its default.
+    pub fn parallelism(&self) -> u32 {
+        self.parallelism.unwrap_or(self.workers())
+    }
+
+    pub(super) fn binary(&self, name: &str) -> Result<PathBuf> {
+        let beside_this = std::env::current_exe()?.with_file_name(name);
+        let path = self.bin_dir.as_ref().map_or(beside_this, |folder| folder.join(name));
+        ensure!(path.is_file(), "there is no {}; run `make build`, or pass --bin-dir", path.display());
+        Ok(path)
+    }
+}
+
+/// What the engine is to run.
+pub struct Job {
+    /// The name of its binary.
+    pub binary: &'static str,
+    /// The job's own arguments.
+    pub arguments: Vec<String>,
+}
