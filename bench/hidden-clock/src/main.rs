@@ -21,8 +21,7 @@ struct Stamp {
 
 fn job() -> Job {
     let job = Job::new("stamps");
-    let (counts, _) = job.source_with_rejects("read", "counts", Json);
-    counts
+    job.source("read", "counts", Json)
         .key_by(|stamp: &Stamp| stamp.counter)
         .map_with_state("peek-at-clock", |stamp, last_ns: &mut u64, _| {
             let read_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;

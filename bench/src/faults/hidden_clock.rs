@@ -36,7 +36,15 @@ pub fn run(name: &str, mut options: Options) -> Result<Report> {
         stop.raise();
         let (Status { takeovers, rollbacks, .. }, problems) = (engine.watch().status, engine.panics());
         let (scenario, correct) = (name.to_owned(), problems.is_empty());
-        Ok(Report { scenario, verdicts_checked: checked?, takeovers, rollbacks, problems, correct, ..Report::default() })
+        Ok(Report {
+            scenario,
+            verdicts_checked: checked?,
+            takeovers,
+            rollbacks,
+            problems,
+            correct,
+            ..Report::default()
+        })
     })
 }
 

@@ -133,7 +133,15 @@ impl Suite {
         let seconds = began.elapsed().as_secs();
         let mut summary = summary.lock();
         match outcome {
-            Ok(Report { correct: true, verdicts_checked, takeovers, rollbacks, refused_messages, refused_commits, .. }) => {
+            Ok(Report {
+                correct: true,
+                verdicts_checked,
+                takeovers,
+                rollbacks,
+                refused_messages,
+                refused_commits,
+                ..
+            }) => {
                 summary.passed.push(name);
                 eprintln!(
                     "ok      {name:<22} {seconds:>3} s  {verdicts_checked:>7} checked, takeovers {takeovers}, \

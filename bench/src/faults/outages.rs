@@ -30,7 +30,10 @@ fn depose_twice(run: &mut Run, depose: fn(&mut Run) -> Result<Aftermath>) -> Res
     for _ in 0..2 {
         let aftermath = depose(run)?;
         let (takeovers, rollbacks) = (aftermath.takeovers(), aftermath.rollbacks());
-        ensure!(takeovers + rollbacks == 0, "a change of leader caused {takeovers} takeovers and {rollbacks} rollbacks");
+        ensure!(
+            takeovers + rollbacks == 0,
+            "a change of leader caused {takeovers} takeovers and {rollbacks} rollbacks"
+        );
         run.hold(RUN_UP)?;
     }
     let status = run.engine.await_settled()?;
@@ -40,7 +43,9 @@ fn depose_twice(run: &mut Run, depose: fn(&mut Run) -> Result<Aftermath>) -> Res
 pub fn risk_service(name: &str, options: Options) -> Result<Report> {
     let timeout = options.parameters.lookup_timeout;
     let mut report = Run::conduct(name, &options, |run| {
-        for (mood, duration) in [(Mood::Away, timeout / 3), (Mood::Away, timeout * 3), (Mood::Slow(timeout), timeout * 3)] {
+        for (mood, duration) in
+            [(Mood::Away, timeout / 3), (Mood::Away, timeout * 3), (Mood::Slow(timeout), timeout * 3)]
+        {
             run.strike(&format!("the risk service is {mood} for {duration:?}"), |run| {
                 run.risk.set_mood(mood)?;
                 run.hold(duration)?;

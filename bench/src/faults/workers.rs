@@ -138,7 +138,12 @@ fn expect_takeover_alone(aftermath: &Aftermath, victim: &Worker) -> Result<()> {
     }
     ensure!(aftermath.rollbacks() == 0, "losing {} made the job roll back", victim.name);
     for worker in before.workers.iter().filter(|worker| worker.name != victim.name) {
-        ensure!(after.worker(&worker.name)?.pid == worker.pid, "{} was restarted along with {}", worker.name, victim.name);
+        ensure!(
+            after.worker(&worker.name)?.pid == worker.pid,
+            "{} was restarted along with {}",
+            worker.name,
+            victim.name
+        );
     }
     expect_only_victims_tasks_moved(before, noticed, victim)
 }
@@ -147,13 +152,18 @@ fn expect_takeover_alone(aftermath: &Aftermath, victim: &Worker) -> Result<()> {
 /// to the restarted worker.
 fn expect_only_victims_tasks_moved(before: &Status, noticed: &Status, victim: &Worker) -> Result<()> {
     for (worker, task) in before.primaries() {
-        let (now_on, now) = noticed.primaries().find(|(_, it)| it.is(task)).with_context(|| format!("{task} is gone"))?;
+        let (now_on, now) =
+            noticed.primaries().find(|(_, it)| it.is(task)).with_context(|| format!("{task} is gone"))?;
         let (was, is) = (task.incarnation, now.incarnation);
         if worker.name == victim.name {
             ensure!(is > was, "{task} was taken over, but its incarnation went from {was} to {is}");
         } else {
             let is_handed_over = noticed.handovers > before.handovers && now_on.name == victim.name;
-            ensure!(is == was || is_handed_over, "{task} was not on {}, yet went from incarnation {was} to {is}", victim.name);
+            ensure!(
+                is == was || is_handed_over,
+                "{task} was not on {}, yet went from incarnation {was} to {is}",
+                victim.name
+            );
         }
     }
     Ok(())

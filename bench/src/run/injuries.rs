@@ -99,9 +99,13 @@ impl Run {
         let leader = self.engine.status()?.leader()?.clone();
         self.strike(&format!("{how} the leader, {}", leader.name), |run| {
             run.engine.signal(leader.pid, signal)?;
-            let noticed = run.engine.await_status("another leader", |status| status.leader().is_ok_and(|it| it.pid != leader.pid))?;
-            if signal == Signal::SIGSTOP { run.engine.signal(leader.pid, Signal::SIGCONT)?; }
- Ok(noticed)
+            let noticed = run
+                .engine
+                .await_status("another leader", |status| status.leader().is_ok_and(|it| it.pid != leader.pid))?;
+            if signal == Signal::SIGSTOP {
+                run.engine.signal(leader.pid, Signal::SIGCONT)?;
+            }
+            Ok(noticed)
         })
     }
 
@@ -110,7 +114,7 @@ impl Run {
         self.strike("SIGKILL to everything, then a new start", |run| {
             run.engine.kill_everything()?;
             run.engine.launch()?;
- run.engine.status()
+            run.engine.status()
         })
     }
 }
