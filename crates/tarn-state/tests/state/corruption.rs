@@ -66,7 +66,9 @@ fn a_snapshot_that_was_damaged_on_disk_is_not_sent() {
         let worker = Worker::new(ROOMY);
         let mut state = filled(&worker);
         let snapshot = snapshot(&mut state);
-        damage(&files_under(worker.disk.path())[0]);
+        damage(
+            files_under(worker.disk.path()).iter().find(|path| path.to_string_lossy().contains("snapshot")).unwrap(),
+        );
         assert!(matches!(snapshot.send(&mut Vec::new()), Err(Error::Disk { .. })));
     }
 }
