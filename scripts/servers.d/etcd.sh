@@ -19,12 +19,18 @@ etcd_install() {
 }
 
 etcd_launch() {
-    local peers
+    local peers clients tls=$dir/etcd-tls flags=("${settings[@]/#/--}")
+    clients=http://$(endpoint "$1")
+    if $secure; then
+        certify >> log 2>&1
+        clients+=,https://$(endpoint "$1" 2)
+        flags+=(--cert-file "$tls/server.crt" --key-file "$tls/server.key" --trusted-ca-file "$tls/ca.pem")
+    fi
     peers=$(for peer in $(seq "$count"); do echo "etcd-$peer=http://$(endpoint "$peer" 1)"; done | paste -sd,)
     launch "$home/etcd" --name "etcd-$1" --data-dir data --initial-cluster "$peers" \
-        --listen-client-urls "http://$(endpoint "$1")" --advertise-client-urls "http://$(endpoint "$1")" \
+        --listen-client-urls "$clients" --advertise-client-urls "$clients" \
         --listen-peer-urls "http://$(endpoint "$1" 1)" --initial-advertise-peer-urls "http://$(endpoint "$1" 1)" \
-        "${settings[@]/#/--}"
+        "${flags[@]}"
 }
 
 etcd_ready() { grep -q 'ready to serve client requests' "$(folder "$1")/log" && listening "$1"; }

@@ -15,6 +15,9 @@ kafka_install() {
     mv "$kafka_jars.partial" "$kafka_jars"
 }
 
+# Tests use it as a client that is independent of Tarn's.
+kcat_install() { command -v kcat > /dev/null || apt_install kcat; }
+
 kafka_tool() {
     java -XX:TieredStopAtLevel=1 -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp "$kafka_jars/*" "$@"
 }
@@ -55,7 +58,7 @@ kafka_secure_properties() {
     local modules=org.apache.kafka.common.security listener=listener.name.sasl_ssl
     cat << END
 ssl.keystore.type=PEM
-ssl.keystore.location=$dir/kafka-tls/broker.pem
+ssl.keystore.location=$dir/kafka-tls/server.pem
 sasl.enabled.mechanisms=PLAIN,SCRAM-SHA-256,SCRAM-SHA-512
 $listener.plain.sasl.jaas.config=$modules.plain.PlainLoginModule required \\
     user_admin="admin-secret" user_guest="guest-secret";
@@ -66,23 +69,10 @@ super.users=User:admin;User:ANONYMOUS
 END
 }
 
-# Makes a CA, and one certificate for all the brokers' addresses.
-kafka_certify() (
-    mkdir -p "$dir/kafka-tls" && cd "$dir/kafka-tls"
-    exec 9> lock
-    flock 9
-    if [ -f broker.pem ]; then return; fi
-    local new=(openssl req -x509 -days 365 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256)
-    "${new[@]}" -subj /CN=tarn-test-ca -keyout ca.key -out ca.pem
-    "${new[@]}" -subj /CN=tarn-test-broker -keyout broker.key -out broker.crt -CA ca.pem -CAkey ca.key \
-        -addext basicConstraints=CA:FALSE -addext "subjectAltName=IP:${addresses//,/,IP:}"
-    cat broker.key broker.crt > broker.pem
-)
-
 kafka_launch() {
     local users=() user bits
     if $secure; then
-        kafka_certify >> log 2>&1
+        certify >> log 2>&1
         for user in admin guest; do
             for bits in 256 512; do users+=(--add-scram "SCRAM-SHA-$bits=[name=$user,password=$user-secret]"); done
         done

@@ -4,11 +4,14 @@
 //! A call never hangs for good: it ends in bounded time, with [`Error::Unavailable`] if need be, and the caller
 //! decides whether to try again.
 
+pub mod etcd;
+pub mod kafka;
+pub mod local;
+
 mod control;
 mod error;
 mod input;
 mod ledger;
-pub mod local;
 mod output;
 
 pub use control::{ControlStore, Stored};

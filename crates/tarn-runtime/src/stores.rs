@@ -3,11 +3,16 @@
 use crate::settings::Settings;
 use anyhow::{Context, Result};
 use std::sync::Arc;
+use tarn_connectors::etcd::{self, Etcd};
+use tarn_connectors::kafka::{self, Kafka};
 use tarn_connectors::{ControlStore, Input, JobIdentity, Ledger, Output, local};
 
 /// The control store of the job called `job_name`. Call it inside the Tokio runtime.
 pub fn control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn ControlStore>> {
-    local_control_store(settings, job_name)
+    if settings.etcd.is_empty() {
+        return local_control_store(settings, job_name);
+    }
+    Ok(Arc::new(Etcd::new(&settings.etcd.join(","), etcd::Access::from_environment(), job_name)?))
 }
 
 /// Where a job's data goes in and comes out.
@@ -24,8 +29,17 @@ pub struct Stores {
 impl Stores {
     /// The stores of one instance of a job. Call it inside the Tokio runtime.
     pub fn new(settings: &Settings, job: JobIdentity) -> Result<Stores> {
-        local_stores(settings, job)
+        match &settings.kafka {
+            Some(brokers) => kafka_stores(settings, brokers, job),
+            None => local_stores(settings, job),
+        }
     }
+}
+
+fn kafka_stores(settings: &Settings, brokers: &str, job: JobIdentity) -> Result<Stores> {
+    let options = settings.kafka_options.iter().map(|option| (option.key.as_str(), option.value.as_str()));
+    let kafka = Arc::new(Kafka::new(kafka::Options::new(brokers, options)?, job)?);
+    Ok(Stores { input: kafka.clone(), output: kafka.clone(), ledger: kafka })
 }
 
 fn local_control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn ControlStore>> {

@@ -1,0 +1,183 @@
+//! Calls to the JSON gateway that etcd serves on its client port, with failover between members.
+
+use super::wire::{Refusal, Response};
+use crate::{Error, Result};
+use parking_lot::Mutex;
+use reqwest::{Certificate, Identity, Url};
+use serde_json::{Value, json};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+/// Longer than an election, which takes one to two seconds with etcd's defaults, is not worth waiting.
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// gRPC's status codes.
+const INVALID_ARGUMENT: u32 = 3;
+const PERMISSION_DENIED: u32 = 7;
+const UNAUTHENTICATED: u32 = 16;
+
+/// What it takes to be let in. It holds a password, and so it has no `Debug`.
+#[derive(Clone, Default)]
+pub struct Access {
+    /// A PEM file of the authorities to trust, in place of the system's.
+    pub authorities: Option<PathBuf>,
+    /// PEM files of a client certificate and of its key.
+    pub identity: Option<(PathBuf, PathBuf)>,
+    /// A user's name and password.
+    pub user: Option<(String, String)>,
+}
+
+impl Access {
+    /// Reads the variables that `etcdctl` does: `ETCDCTL_CACERT`, `_CERT`, `_KEY`, `_USER` and `_PASSWORD`.
+    pub fn from_environment() -> Access {
+        let variable = |name| std::env::var(format!("ETCDCTL_{name}")).ok();
+        let path = |name| variable(name).map(PathBuf::from);
+        let user = variable("USER").map(|user| match (variable("PASSWORD"), user.split_once(':')) {
+            (None, Some((name, password))) => (name.to_owned(), password.to_owned()),
+            (password, _) => (user, password.unwrap_or_default()),
+        });
+        Access { authorities: path("CACERT"), identity: path("CERT").zip(path("KEY")), user }
+    }
+}
+
+/// Whether a call that failed may be made again, at the next member.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Repeat {
+    Freely,
+    /// Only if it cannot have had any effect.
+    IfUnsent,
+}
+
+struct Failure {
+    error: Error,
+    may_have_run: bool,
+}
+
+pub struct Gateway {
+    http: reqwest::Client,
+    members: Vec<Url>,
+    /// The member to try first: the last that has not failed.
+    preferred: AtomicUsize,
+    user: Option<(String, String)>,
+    token: Mutex<Option<String>>,
+}
+
+impl Gateway {
+    pub fn new(endpoints: &str, access: Access) -> Result<Gateway> {
+        let scheme = if access.authorities.is_some() || access.identity.is_some() { "https" } else { "http" };
+        let members =
+            endpoints.split(',').map(|endpoint| member_url(endpoint.trim(), scheme)).collect::<Result<Vec<_>>>()?;
+        let mut http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).timeout(CALL_TIMEOUT);
+        if let Some(path) = &access.authorities {
+            http = http.tls_certs_only(Certificate::from_pem_bundle(&read(path)?).map_err(|why| unusable(path, why))?);
+        } else if members.iter().all(|member| member.scheme() == "http") {
+            // The system's are slow to load, and a small container has none.
+            http = http.tls_certs_only([]);
+        }
+        if let Some((certificate, key)) = &access.identity {
+            let both = [read(certificate)?, read(key)?].join(&b'\n');
+            http = http.identity(Identity::from_pem(&both).map_err(|why| unusable(key, why))?);
+        }
+        let http = http.build().map_err(|why| Error::Fatal(format!("cannot set up TLS for etcd: {}", causes(why))))?;
+        Ok(Gateway { http, members, preferred: AtomicUsize::new(0), user: access.user, token: Mutex::default() })
+    }
+
+    /// Tries each member once at most.
+    pub async fn call(&self, path: &str, request: &Value, repeat: Repeat) -> Result<Response> {
+        let mut index = self.preferred.load(Ordering::Relaxed);
+        let mut untried = self.members.len();
+        loop {
+            let Failure { error, may_have_run } = match self.call_member(&self.members[index], path, request).await {
+                Ok(response) => return Ok(response),
+                Err(failure) => failure,
+            };
+            (index, untried) = ((index + 1) % self.members.len(), untried - 1);
+            self.preferred.store(index, Ordering::Relaxed);
+            if untried == 0 || matches!(error, Error::Fatal(_)) || (may_have_run && repeat == Repeat::IfUnsent) {
+                return Err(error);
+            }
+        }
+    }
+
+    async fn call_member(&self, member: &Url, path: &str, request: &Value) -> std::result::Result<Response, Failure> {
+        let known = self.token.lock().clone();
+        let token = match (known, &self.user) {
+            (None, Some((name, password))) => {
+                let login = json!({ "name": name, "password": password });
+                let login = self.post(member, "auth/authenticate", &login, None).await;
+                let token = login.map_err(|failure| Failure { may_have_run: false, ..failure })?.token;
+                Some(self.token.lock().insert(token).clone())
+            }
+            (known, _) => known,
+        };
+        self.post(member, path, request, token).await
+    }
+
+    async fn post(
+        &self,
+        member: &Url,
+        path: &str,
+        request: &Value,
+        token: Option<String>,
+    ) -> std::result::Result<Response, Failure> {
+        let unavailable = |why: String| Error::Unavailable(format!("cannot use etcd at {member}: {why}"));
+        let lost = |why: reqwest::Error| Failure { may_have_run: !why.is_connect(), error: unavailable(causes(why)) };
+        let mut post = self.http.post(format!("{member}v3/{path}")).body(request.to_string());
+        if let Some(token) = token {
+            post = post.header("authorization", token);
+        }
+        let response = post.send().await.map_err(lost)?;
+        let (status, body) = (response.status(), response.bytes().await.map_err(lost)?);
+        let error = match status.is_success() {
+            true => match serde_json::from_slice(&body) {
+                Ok(response) => return Ok(response),
+                Err(why) => unavailable(format!("its answer is not etcd's ({why})")),
+            },
+            false => match serde_json::from_slice::<Refusal>(&body) {
+                Ok(refusal) => return Err(self.refused(member, refusal)),
+                Err(_) => unavailable(format!("it answered {status}; is this etcd 3.4 or later, with its gateway on?")),
+            },
+        };
+        Err(Failure { error, may_have_run: true })
+    }
+
+    fn refused(&self, member: &Url, Refusal { code, message }: Refusal) -> Failure {
+        let text = format!("etcd at {member} refused a request: {message}");
+        // A token expires, and is void once any user or role has changed.
+        if code == UNAUTHENTICATED || message.contains("revision of auth store is old") {
+            *self.token.lock() = None;
+            return Failure { error: Error::Unavailable(text), may_have_run: false };
+        }
+        let error = match code {
+            INVALID_ARGUMENT | PERMISSION_DENIED => Error::Fatal(format!("{text}; see docs/etcd.md")),
+            _ => Error::Unavailable(text),
+        };
+        Failure { error, may_have_run: true }
+    }
+}
+
+fn member_url(endpoint: &str, scheme: &str) -> Result<Url> {
+    if endpoint.contains('@') {
+        return Err(Error::Fatal("an etcd endpoint holds a user's name; put that in ETCDCTL_USER instead".into()));
+    }
+    let url =
+        Url::parse(&if endpoint.contains("://") { endpoint.to_owned() } else { format!("{scheme}://{endpoint}") });
+    url.ok().filter(|url| matches!(url.scheme(), "http" | "https") && url.path() == "/").ok_or_else(|| {
+        Error::Fatal(format!("the etcd endpoint {endpoint:?} is not HOST:PORT or a URL, such as http://localhost:2379"))
+    })
+}
+
+fn read(path: &Path) -> Result<Vec<u8>> {
+    std::fs::read(path).map_err(|why| unusable(path, why))
+}
+
+fn unusable(path: &Path, why: impl std::fmt::Display) -> Error {
+    Error::Fatal(format!("cannot use {} for TLS with etcd: {why}; it must be an unencrypted PEM file", path.display()))
+}
+
+/// The error with all that led to it, as its own text says next to nothing.
+fn causes(error: reqwest::Error) -> String {
+    format!("{:#}", anyhow::Error::from(error.without_url()))
+}

@@ -1,0 +1,90 @@
+//! Setting up a job's topics, and checking that Kafka and the control store remember the same job.
+
+use super::Kafka;
+use super::client::{Topic, TopicSettings};
+use super::pins::{AllPins, Pin};
+use super::positions::Positions;
+use crate::{Error, Result};
+use futures::future::try_join_all;
+
+/// A rollback reads a whole partition of the ledger for each task, and so reads the ledger about this many times.
+const TASKS_PER_PARTITION: u32 = 8;
+const OWN_PARTITIONS_MAX: u32 = 128;
+
+impl Kafka {
+    /// It may be repeated, and cut short at any point.
+    pub(super) async fn claim_new(&self) -> Result<()> {
+        let pins = self.pins.all().await?;
+        for output in &self.job.outputs {
+            self.refuse_if_written(output, &pins).await?;
+        }
+        // With a power of two, tasks that have the same index, and so mostly the same worker, often share a partition.
+        let partitions = self.job.tasks.div_ceil(TASKS_PER_PARTITION).next_power_of_two().min(OWN_PARTITIONS_MAX);
+        let own = self.own_topics().map(|name| (name, TopicSettings::Kept { partitions }));
+        let outputs = self.job.outputs.iter().map(|name| (name.clone(), TopicSettings::Default));
+        try_join_all(outputs.chain(own).map(|(name, settings)| self.adopt(name, settings))).await?;
+        Ok(())
+    }
+
+    pub(super) async fn claim_again(&self) -> Result<()> {
+        let pins = self.pins.all().await?;
+        for name in self.own_topics() {
+            let pin = pins.get(&(self.job.instance, name)).ok_or_else(|| {
+                Error::Fatal(format!(
+                    "the control store knows job {:?} as instance {:016x}, but {} has no record of it, so nothing \
+                     tells what it has committed; check that these are the right brokers, or start it afresh \
+                     (see docs/kafka.md)",
+                    self.job.name,
+                    self.job.instance,
+                    self.pins.topic()
+                ))
+            })?;
+            self.client.expect(&pin.topic()).await?;
+        }
+        for output in &self.job.outputs {
+            if !pins.contains_key(&(self.job.instance, output.clone())) {
+                self.adopt(output.clone(), TopicSettings::Default).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn own_topics(&self) -> [String; 2] {
+        [self.ledger_name(), self.positions_name(self.job.instance)]
+    }
+
+    async fn adopt(&self, name: String, settings: TopicSettings) -> Result<Pin> {
+        self.client.ensure_topic(&Topic::named(&name), settings).await?;
+        self.pins.get_or_pin(&name).await
+    }
+
+    /// Refuses an output that another instance had too, if that instance committed anything.
+    async fn refuse_if_written(&self, output: &str, pins: &AllPins) -> Result<()> {
+        let Some(layout) = self.client.describe(&Topic::named(output)).await? else { return Ok(()) };
+        let rivals = pins.values().filter(|pin| pin.id == layout.id.as_u128() && pin.instance != self.job.instance);
+        for positions in rivals.filter_map(|pin| pins.get(&(pin.instance, self.positions_name(pin.instance)))) {
+            if self.has_committed(positions).await? {
+                return Err(Error::Fatal(format!(
+                    "an earlier run of job {:?} has written to topic {output:?}, and this control store knows nothing \
+                     of it, so starting now would write everything twice; use that run's control store or folder, \
+                     or to start afresh on purpose, delete topic {:?} or give the job another name",
+                    self.job.name, positions.name
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    async fn has_committed(&self, positions: &Pin) -> Result<bool> {
+        let topic = positions.topic();
+        if self.client.describe(&topic).await?.is_none_or(|layout| Some(layout.id) != topic.id) {
+            return Ok(false);
+        }
+        for index in 0..positions.partitions {
+            if Positions::new(self.client.clone(), topic.partition(index)).any_committed().await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,110 @@
+//! Creating topics, deleting old records, and recording a consumer group's offsets.
+
+use super::failure::{Failure, check, only};
+use super::metadata::{Coordinated, Layout};
+use super::{Client, Partition, Topic};
+use crate::Result;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
+use kafka_protocol::messages::offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
+use kafka_protocol::messages::{CreateTopicsRequest, DeleteRecordsRequest, GroupId, OffsetCommitRequest};
+use std::sync::Arc;
+
+const REPLICAS_WANTED: usize = 3;
+
+/// How a topic is to be created.
+#[derive(Clone, Copy)]
+pub enum TopicSettings {
+    /// As the brokers' defaults say.
+    Default,
+    /// So that what is acknowledged survives the loss of a broker, and stays until [`Client::delete_before`].
+    Kept { partitions: u32 },
+}
+
+impl Client {
+    /// Creates the topic, unless there is one by that name.
+    pub async fn ensure_topic(&self, topic: &Topic, settings: TopicSettings) -> Result<Arc<Layout>> {
+        if let Some(layout) = self.describe(topic).await? {
+            return Ok(layout);
+        }
+        let creatable = CreatableTopic::default().with_name(topic.name.clone());
+        let creatable = match settings {
+            TopicSettings::Default => creatable.with_num_partitions(-1).with_replication_factor(-1),
+            TopicSettings::Kept { partitions } => self.kept(creatable.with_num_partitions(partitions as i32)),
+        };
+        let request = CreateTopicsRequest::default().with_topics(vec![creatable]);
+        self.retry(|| async {
+            let result = only(self.send(&self.controller()?, &request).await?.topics)?;
+            if result.error_code == ResponseError::TopicAlreadyExists.code() {
+                return Ok(());
+            }
+            check(result.error_code, format_args!("create {topic} ({})", result.error_message.unwrap_or_default()))
+        })
+        .await?;
+        tracing::info!("created {topic} in Kafka");
+        self.expect(topic).await
+    }
+
+    fn kept(&self, topic: CreatableTopic) -> CreatableTopic {
+        let replicas = self.options.replication_factor.unwrap_or(self.brokers().len().min(REPLICAS_WANTED) as i16);
+        let in_sync = if replicas >= 3 { "2" } else { "1" };
+        let configs = [
+            ("min.insync.replicas", in_sync),
+            ("unclean.leader.election.enable", "false"),
+            ("cleanup.policy", "delete"),
+            ("retention.ms", "-1"),
+            ("retention.bytes", "-1"),
+            // Disk space comes back a segment at a time.
+            ("segment.bytes", "67108864"),
+            ("max.message.bytes", "67108864"),
+            ("compression.type", "producer"),
+            // So that no broker refuses a write because this machine's clock is wrong.
+            ("message.timestamp.type", "LogAppendTime"),
+        ];
+        let config = |(name, value): (&'static str, &'static str)| {
+            CreatableTopicConfig::default().with_name(name.into()).with_value(Some(value.into()))
+        };
+        topic.with_replication_factor(replicas).with_configs(configs.map(config).into())
+    }
+
+    /// Deletes a partition's records below `offset`. It waits for the leader, and not for the other replicas.
+    pub async fn delete_before(&self, partition: &Partition, offset: u64) -> Result<()> {
+        let wanted = DeleteRecordsPartition::default().with_partition_index(partition.index).with_offset(offset as i64);
+        let topic = DeleteRecordsTopic::default().with_name(partition.topic.name.clone()).with_partitions(vec![wanted]);
+        let request = DeleteRecordsRequest::default().with_topics(vec![topic]).with_timeout_ms(0);
+        self.retry(|| async {
+            let response = self.send(&self.route(partition).await?.broker, &request).await?;
+            let code = only(only(response.topics)?.partitions)?.error_code;
+            match ResponseError::try_from_code(code) {
+                Some(ResponseError::RequestTimedOut) => Ok(()),
+                Some(ResponseError::OffsetOutOfRange) => {
+                    Err(Failure::Stale(format!("the leader of {partition} has not yet reached offset {offset}")))
+                }
+                _ => check(code, format_args!("delete old records from {partition}")),
+            }
+        })
+        .await
+    }
+
+    /// Records `(partition, next offset)` for a group that has no members.
+    pub async fn commit_offsets(&self, group: &str, topic: &Topic, offsets: &[(u32, u64)]) -> Result<()> {
+        let partition = |&(index, offset): &(u32, u64)| {
+            let partition = OffsetCommitRequestPartition::default().with_partition_index(index as i32);
+            partition.with_committed_offset(offset as i64)
+        };
+        let offsets = OffsetCommitRequestTopic::default()
+            .with_name(topic.name.clone())
+            .with_partitions(offsets.iter().map(partition).collect());
+        let request = OffsetCommitRequest::default().with_group_id(GroupId(group.to_owned().into()));
+        let request = request.with_topics(vec![offsets]);
+        self.retry(|| async {
+            let coordinator = self.coordinator(Coordinated::Group, &request.group_id).await?;
+            for result in self.send(&coordinator, &request).await?.topics.iter().flat_map(|topic| &topic.partitions) {
+                check(result.error_code, format_args!("record offsets of {topic} for group {group:?}"))?;
+            }
+            Ok(())
+        })
+        .await
+    }
+}

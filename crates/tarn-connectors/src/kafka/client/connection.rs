@@ -1,0 +1,177 @@
+//! One connection to one broker, which carries one request at a time.
+
+use super::failure::{Attempt, Failure, check};
+use crate::Error;
+use crate::kafka::Options;
+use bytes::{BufMut, Bytes};
+use futures::FutureExt;
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
+use std::collections::HashMap;
+use std::io;
+use std::ops::RangeInclusive;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::Instant;
+
+/// More than a broker sends, and less than what the first bytes of TLS or HTTP mean when they are read as a length.
+const RESPONSE_BYTES_MAX: usize = 256 << 20;
+
+/// A request, and the versions of it that this client is written for. Kafka 3.1 has the lowest of each.
+pub trait Api: Request<Response: Send> + Sync {
+    const SPOKEN: RangeInclusive<i16>;
+}
+
+macro_rules! spoken {
+    ($($request:ty: $versions:expr,)*) => {
+        $(impl Api for $request { const SPOKEN: RangeInclusive<i16> = $versions; })*
+    };
+}
+
+spoken! {
+    AddPartitionsToTxnRequest: 3..=3,
+    ApiVersionsRequest: 3..=3,
+    CreateTopicsRequest: 5..=7,
+    DeleteRecordsRequest: 2..=2,
+    EndTxnRequest: 3..=5,
+    FetchRequest: 13..=16,
+    FindCoordinatorRequest: 4..=6,
+    InitProducerIdRequest: 4..=5,
+    ListOffsetsRequest: 6..=9,
+    MetadataRequest: 10..=12,
+    OffsetCommitRequest: 8..=9,
+    ProduceRequest: 9..=12,
+    SaslAuthenticateRequest: 2..=2,
+    SaslHandshakeRequest: 1..=1,
+}
+
+/// The last versions of transaction protocol 1. Later ones may be used only once the cluster has enabled protocol 2.
+const TRANSACTION_PROTOCOL_1: [(i16, i16); 2] = [(ProduceRequest::KEY, 11), (EndTxnRequest::KEY, 4)];
+
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
+
+/// After a failure, or a call that was dropped half way, it must not be used again.
+pub struct Connection {
+    address: String,
+    stream: BufReader<Box<dyn Stream>>,
+    client_id: StrBytes,
+    correlation_id: i32,
+    /// The broker's versions of each request, by its key.
+    versions: HashMap<i16, RangeInclusive<i16>>,
+    /// When the broker will want a new login.
+    expires_at: Option<Instant>,
+}
+
+impl Connection {
+    /// Connects, learns the broker's versions, and logs in.
+    pub async fn open(address: &str, options: &Options) -> Attempt<Connection> {
+        let tcp = TcpStream::connect(address).await.map_err(|error| lost(address, error))?;
+        tcp.set_nodelay(true).map_err(|error| lost(address, error))?;
+        let stream: Box<dyn Stream> = match &options.tls {
+            Some(tls) => Box::new(tls.connect(address, tcp).await?),
+            None => Box::new(tcp),
+        };
+        let mut connection = Connection {
+            address: address.to_owned(),
+            stream: BufReader::new(stream),
+            client_id: options.client_id.clone().into(),
+            correlation_id: 0,
+            versions: HashMap::from([(ApiVersionsRequest::KEY, ApiVersionsRequest::SPOKEN)]),
+            expires_at: None,
+        };
+        connection.learn_versions().await?;
+        if let Some(credentials) = &options.credentials {
+            let lifetime = credentials.log_in(&mut connection).await?;
+            connection.expires_at = lifetime.and_then(|lifetime| Instant::now().checked_add(lifetime / 2));
+        }
+        Ok(connection)
+    }
+
+    /// Also serves to show the broker that the connection is still wanted.
+    pub async fn learn_versions(&mut self) -> Attempt<()> {
+        let request = ApiVersionsRequest::default()
+            .with_client_software_name("tarn".into())
+            .with_client_software_version(env!("CARGO_PKG_VERSION").into());
+        let response = self.send(&request).await?;
+        check(response.error_code, format_args!("list the versions that {} speaks", self.address))?;
+        let protocol = response.finalized_features.iter().find(|feature| feature.name == *"transaction.version");
+        let has_protocol_2 = protocol.is_some_and(|feature| feature.max_version_level >= 2);
+        for api in response.api_keys {
+            let cap = TRANSACTION_PROTOCOL_1.iter().find(|(key, _)| *key == api.api_key && !has_protocol_2);
+            let highest = cap.map_or(api.max_version, |(_, cap)| api.max_version.min(*cap));
+            self.versions.insert(api.api_key, api.min_version..=highest);
+        }
+        Ok(())
+    }
+
+    /// Whether it has neither been closed nor expired while it was idle.
+    pub fn is_usable(&mut self) -> bool {
+        self.stream.fill_buf().now_or_never().is_none() && self.expires_at.is_none_or(|at| Instant::now() < at)
+    }
+
+    pub async fn send<R: Api>(&mut self, request: &R) -> Attempt<R::Response> {
+        let version = self.version::<R>()?;
+        self.correlation_id = self.correlation_id.wrapping_add(1);
+        let frame = self
+            .encode(request, version)
+            .map_err(|error| Failure::Final(Error::Fatal(format!("a request to Kafka cannot be encoded: {error}"))))?;
+        let response = self.exchange(&frame).await.map_err(|error| lost(&self.address, error))?;
+        self.decode::<R>(response, version).map_err(|error| lost(&self.address, error))
+    }
+
+    fn version<R: Api>(&self) -> Attempt<i16> {
+        let shared = self.versions.get(&R::KEY).and_then(|theirs| {
+            let highest = *theirs.end().min(R::SPOKEN.end());
+            (theirs.contains(&highest) && R::SPOKEN.contains(&highest)).then_some(highest)
+        });
+        shared.ok_or_else(|| {
+            let (address, key, ours) = (&self.address, R::KEY, R::SPOKEN);
+            Failure::Final(Error::Fatal(format!(
+                "the Kafka broker {address} has none of versions {ours:?} of request {key}; Tarn needs Kafka 3.1 or later"
+            )))
+        })
+    }
+
+    fn encode<R: Api>(&self, request: &R, version: i16) -> anyhow::Result<Vec<u8>> {
+        let header = RequestHeader::default()
+            .with_request_api_key(R::KEY)
+            .with_request_api_version(version)
+            .with_correlation_id(self.correlation_id)
+            .with_client_id(Some(self.client_id.clone()));
+        let size_bytes = header.compute_size(R::header_version(version))? + request.compute_size(version)?;
+        let mut frame = Vec::with_capacity(4 + size_bytes);
+        frame.put_i32(size_bytes.try_into()?);
+        header.encode(&mut frame, R::header_version(version))?;
+        request.encode(&mut frame, version)?;
+        Ok(frame)
+    }
+
+    async fn exchange(&mut self, frame: &[u8]) -> io::Result<Bytes> {
+        self.stream.write_all(frame).await?;
+        self.stream.flush().await?;
+        let size_bytes = self.stream.read_u32().await? as usize;
+        if size_bytes > RESPONSE_BYTES_MAX {
+            return Err(io::Error::other("its answer is not Kafka's; check the port and security.protocol"));
+        }
+        let mut response = Vec::with_capacity(size_bytes);
+        let mut body = (&mut self.stream).take(size_bytes as u64);
+        while response.len() < size_bytes {
+            if body.read_buf(&mut response).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(response.into())
+    }
+
+    fn decode<R: Api>(&self, mut response: Bytes, version: i16) -> anyhow::Result<R::Response> {
+        let header = ResponseHeader::decode(&mut response, R::Response::header_version(version))?;
+        anyhow::ensure!(header.correlation_id == self.correlation_id, "it answered another request");
+        R::Response::decode(&mut response, version)
+    }
+}
+
+/// The failure of a connection.
+pub fn lost(address: &str, why: impl std::fmt::Display) -> Failure {
+    Failure::Stale(format!("cannot talk to the Kafka broker {address}: {why}"))
+}

@@ -1,0 +1,116 @@
+//! Why one attempt failed, and whether and when to make another.
+
+use super::Client;
+use crate::{Error, Result};
+use kafka_protocol::ResponseError;
+use std::fmt::Display;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// How long a call keeps trying. It covers the nine seconds that Kafka takes by default to replace a dead leader.
+const PATIENCE: Duration = Duration::from_secs(12);
+/// How long a [`Failure::Suspect`] must last to be believed.
+const DOUBT: Duration = Duration::from_secs(3);
+const BACKOFF_MIN: Duration = Duration::from_millis(1);
+const BACKOFF_MAX: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug)]
+pub enum Failure {
+    /// The coordinator is still finishing the last transaction, which takes about a millisecond.
+    Busy,
+    /// A broker is away, or no longer has that job. Another attempt with fresh metadata may work.
+    Stale(String),
+    /// Fatal if true, but a broker that is behind or has only just started could say it too.
+    Suspect(String),
+    /// Another attempt would not help.
+    Final(Error),
+}
+
+pub type Attempt<T> = std::result::Result<T, Failure>;
+
+/// Sorts out a response's error code. `what` continues the words "Kafka could not".
+pub fn check(code: i16, what: impl Display) -> Attempt<()> {
+    use ResponseError::*;
+    let Some(error) = ResponseError::try_from_code(code) else { return Ok(()) };
+    let text = format!("Kafka could not {what}: {error}");
+    Err(match error {
+        ConcurrentTransactions => Failure::Busy,
+        ProducerFenced | InvalidProducerEpoch => Failure::Final(Error::Fenced),
+        TopicAuthorizationFailed
+        | GroupAuthorizationFailed
+        | ClusterAuthorizationFailed
+        | TransactionalIdAuthorizationFailed => Failure::Suspect(format!("{text}; grant the ACLs in docs/kafka.md")),
+        InvalidReplicationFactor => {
+            Failure::Suspect(format!("{text}; start more brokers, or lower replication.factor"))
+        }
+        InvalidTransactionTimeout => {
+            Failure::Final(Error::Fatal(format!("{text}; lower kafka-option transaction.timeout.ms")))
+        }
+        InvalidTopicException
+        | InvalidRecord
+        | InvalidConfig
+        | InvalidPartitions
+        | PolicyViolation
+        | UnsupportedVersion
+        | UnsupportedForMessageFormat => Failure::Final(Error::Fatal(text)),
+        _ if error.is_retriable() => Failure::Stale(text),
+        _ => Failure::Final(Error::Unavailable(text)),
+    })
+}
+
+/// The one entry of a response to a request that asked about one thing.
+pub fn only<T>(entries: impl IntoIterator<Item = T>) -> Attempt<T> {
+    entries.into_iter().next().ok_or_else(|| Failure::Stale("a Kafka broker's answer left out what was asked".into()))
+}
+
+/// Paces the attempts of one call, and ends them.
+pub struct Attempts {
+    started_at: Instant,
+    suspected_at: Option<Instant>,
+}
+
+impl Attempts {
+    pub fn new() -> Attempts {
+        Attempts { started_at: Instant::now(), suspected_at: None }
+    }
+
+    /// Returns when it is time for another attempt, or with the call's error.
+    pub async fn after(&mut self, failure: Failure, client: &Client) -> Result<()> {
+        let elapsed = self.started_at.elapsed();
+        let backoff = (elapsed / 8).clamp(BACKOFF_MIN, BACKOFF_MAX);
+        let suspected_at = self.suspected_at.take().unwrap_or_else(Instant::now);
+        match failure {
+            Failure::Final(error) => return Err(error),
+            Failure::Suspect(text) if suspected_at.elapsed() > DOUBT => return Err(Error::Fatal(text)),
+            Failure::Stale(text) if elapsed > PATIENCE => return Err(Error::Unavailable(text)),
+            Failure::Busy if elapsed > PATIENCE => {
+                return Err(Error::Unavailable("Kafka is still finishing an earlier transaction".into()));
+            }
+            Failure::Busy => {
+                sleep(backoff).await;
+                return Ok(());
+            }
+            Failure::Suspect(_) => self.suspected_at = Some(suspected_at),
+            Failure::Stale(text) => tracing::debug!("trying again: {text}"),
+        }
+        sleep(backoff).await;
+        if let Err(Failure::Stale(_)) = client.refresh().await {
+            // What no broker is there to confirm is not believed.
+            self.suspected_at = None;
+        }
+        Ok(())
+    }
+}
+
+impl Client {
+    /// Makes attempts until one succeeds, or there is no point in another.
+    pub(super) async fn retry<T, F: Future<Output = Attempt<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
+        let mut attempts = Attempts::new();
+        loop {
+            match attempt().await {
+                Ok(value) => return Ok(value),
+                Err(failure) => attempts.after(failure, self).await?,
+            }
+        }
+    }
+}

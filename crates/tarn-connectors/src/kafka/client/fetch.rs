@@ -1,0 +1,238 @@
+//! Reading a partition: as a consumer that follows it, or all at once.
+
+use super::failure::{Attempt, Failure, check, only};
+use super::{Client, Partition};
+use crate::kafka::records::{Kind, Malformed, RecordBatch};
+use crate::{Error, Message, Result};
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::fetch_response::{AbortedTransaction, PartitionData};
+use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest};
+use std::ops::Range;
+use std::time::Duration;
+
+/// How long a broker holds a fetch that has nothing to give. It is less than [`super::SILENCE`].
+const LONG_POLL_MS: i32 = 500;
+const FOLLOW_BYTES_MAX: i32 = 1 << 20;
+const SCAN_BYTES_MAX: i32 = 8 << 20;
+/// A leader that is cut off from its cluster looks just like a quiet partition, so silence is checked this often.
+const QUIET_METADATA_AGE: Duration = Duration::from_secs(2);
+
+/// The timestamps that stand for the two ends of a partition.
+const EARLIEST: i64 = -2;
+const LATEST: i64 = -1;
+
+const PROBE: Message<'_> = Message { key: None, value: &[] };
+
+/// How far a partition has been read.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub offset: u64,
+    /// That of the batch just before, if it was read. With it the leader can tell that its log has since diverged.
+    pub leader_epoch: Option<i32>,
+}
+
+/// Whole batches, with right checksums.
+#[derive(Default)]
+pub struct Fetched {
+    pub buffer: Bytes,
+    pub batches: Vec<RecordBatch>,
+    /// The aborted transactions that overlap them.
+    pub aborted: Vec<AbortedTransaction>,
+}
+
+/// Where a scan stops.
+#[derive(Clone, Copy)]
+pub enum ScanEnd {
+    /// Where the leader says that the partition ends. A leader that has been deposed unawares says too little.
+    Visible,
+    /// After everything that was acknowledged before the scan began. To be sure of that it appends an empty probe,
+    /// which only the true leader can get acknowledged, and reads until it gets there.
+    Acknowledged,
+}
+
+/// A message or a marker that a scan met.
+pub struct Scanned<'a> {
+    pub offset: u64,
+    pub kind: Kind,
+    pub producer_id: i64,
+    pub key: &'a [u8],
+    pub value: &'a [u8],
+}
+
+#[derive(Clone, Copy)]
+enum Isolation {
+    Uncommitted = 0,
+    Committed = 1,
+}
+
+impl Client {
+    pub async fn first_offset(&self, partition: &Partition) -> Result<u64> {
+        self.retry(|| self.list_offset(partition, EARLIEST)).await
+    }
+
+    /// The offset after the last that is replicated, whether committed or not.
+    pub async fn end_offset(&self, partition: &Partition) -> Result<u64> {
+        self.retry(|| self.list_offset(partition, LATEST)).await
+    }
+
+    /// The next batches that are in no open transaction. If the partition stays quiet for a while, there are none.
+    pub async fn follow(&self, partition: &Partition, place: Place) -> Result<Fetched> {
+        self.retry(|| async {
+            let Some(fetched) = self.fetch(partition, place, Isolation::Committed, FOLLOW_BYTES_MAX).await? else {
+                return Err(self.out_of_range(partition, place.offset).await?);
+            };
+            if fetched.batches.is_empty() {
+                self.refresh_if_older(QUIET_METADATA_AGE).await?;
+            }
+            Ok(fetched)
+        })
+        .await
+    }
+
+    /// Folds a whole partition, open and aborted transactions included, and tells which offsets that covered.
+    /// Messages without a key are left out.
+    pub async fn scan<T: Default>(
+        &self,
+        partition: &Partition,
+        end: ScanEnd,
+        fold: impl Fn(&mut T, Scanned<'_>) -> Result<()>,
+    ) -> Result<(T, Range<u64>)> {
+        'restart: loop {
+            let start = self.first_offset(partition).await?;
+            let end = match end {
+                ScanEnd::Visible => self.end_offset(partition).await?,
+                // Reading the probe back also shows that it went to the right topic: only a fetch names the topic's id.
+                ScanEnd::Acknowledged => self.append_one(partition, PROBE).await?.offset + 1,
+            };
+            let mut folded = T::default();
+            let mut offset = start;
+            while offset < end {
+                let Some(fetched) = self.retry(|| self.fetch_for_scan(partition, offset)).await? else {
+                    continue 'restart;
+                };
+                for batch in fetched.batches.iter().take_while(|batch| batch.offsets.start < end) {
+                    scan_batch(partition, &fetched.buffer, batch, |scanned| fold(&mut folded, scanned))?;
+                    offset = batch.offsets.end;
+                }
+            }
+            return Ok((folded, start..end));
+        }
+    }
+
+    /// At least one batch, or `None` if `offset` has been deleted since the scan began.
+    async fn fetch_for_scan(&self, partition: &Partition, offset: u64) -> Attempt<Option<Fetched>> {
+        let place = Place { offset, leader_epoch: None };
+        match self.fetch(partition, place, Isolation::Uncommitted, SCAN_BYTES_MAX).await? {
+            Some(fetched) if fetched.batches.first().is_some_and(|batch| batch.offsets.start <= offset) => {
+                Ok(Some(fetched))
+            }
+            Some(fetched) if !fetched.batches.is_empty() => Err(Failure::Final(Error::Fatal(format!(
+                "offset {offset} is missing from {partition}; its cleanup.policy must be delete"
+            )))),
+            None if self.list_offset(partition, EARLIEST).await? > offset => Ok(None),
+            _ => Err(Failure::Stale(format!("the leader of {partition} has not yet reached offset {offset}"))),
+        }
+    }
+
+    /// Gives `None` if the offset is out of range.
+    async fn fetch(
+        &self,
+        partition: &Partition,
+        place: Place,
+        isolation: Isolation,
+        bytes_max: i32,
+    ) -> Attempt<Option<Fetched>> {
+        let route = self.route(partition).await?;
+        let wanted = FetchPartition::default()
+            .with_partition(partition.index)
+            .with_current_leader_epoch(route.leader_epoch)
+            .with_fetch_offset(place.offset as i64)
+            .with_last_fetched_epoch(place.leader_epoch.unwrap_or(-1))
+            .with_partition_max_bytes(bytes_max);
+        let topic = FetchTopic::default().with_topic_id(route.topic_id);
+        let request = FetchRequest::default()
+            .with_max_wait_ms(LONG_POLL_MS)
+            .with_min_bytes(1)
+            .with_isolation_level(isolation as i8)
+            .with_topics(vec![topic.with_partitions(vec![wanted])]);
+        let response = self.send(&route.broker, &request).await?;
+        check(response.error_code, format_args!("read {partition}"))?;
+        unpack(only(only(response.responses)?.partitions)?, partition, place.offset)
+    }
+
+    async fn out_of_range(&self, partition: &Partition, offset: u64) -> Attempt<Failure> {
+        let first = self.list_offset(partition, EARLIEST).await?;
+        if offset < first {
+            return Ok(Failure::Final(Error::Fatal(format!(
+                "the job needs offset {offset} of {partition}, but retention has deleted everything before {first}; \
+                 raise the topic's retention and start the job afresh (see docs/kafka.md)"
+            ))));
+        }
+        let end = self.list_offset(partition, LATEST).await?;
+        Ok(if end < offset { truncated(partition, offset, end) } else { Failure::Stale(format!("{partition} moved")) })
+    }
+
+    async fn list_offset(&self, partition: &Partition, timestamp: i64) -> Attempt<u64> {
+        let route = self.route(partition).await?;
+        let wanted = ListOffsetsPartition::default()
+            .with_partition_index(partition.index)
+            .with_current_leader_epoch(route.leader_epoch)
+            .with_timestamp(timestamp);
+        let topic = ListOffsetsTopic::default().with_name(partition.topic.name.clone()).with_partitions(vec![wanted]);
+        let request = ListOffsetsRequest::default().with_replica_id((-1).into()).with_topics(vec![topic]);
+        let result = only(only(self.send(&route.broker, &request).await?.topics)?.partitions)?;
+        check(result.error_code, format_args!("tell the offsets of {partition}"))?;
+        only(u64::try_from(result.offset))
+    }
+}
+
+fn unpack(data: PartitionData, partition: &Partition, offset: u64) -> Attempt<Option<Fetched>> {
+    if data.error_code == ResponseError::OffsetOutOfRange.code() {
+        return Ok(None);
+    }
+    check(data.error_code, format_args!("read {partition}"))?;
+    if let Ok(end) = u64::try_from(data.diverging_epoch.end_offset) {
+        return Err(truncated(partition, offset, end));
+    }
+    let buffer = data.records.unwrap_or_default();
+    let batches = RecordBatch::split(&buffer).map_err(|why| Failure::Suspect(partition.unreadable(offset, why)))?;
+    Ok(Some(Fetched { buffer, batches, aborted: data.aborted_transactions.unwrap_or_default() }))
+}
+
+fn truncated(partition: &Partition, offset: u64, end: u64) -> Failure {
+    Failure::Suspect(format!(
+        "the job has read {partition} up to offset {offset}, but Kafka has lost its messages from {end} on; \
+         see docs/kafka.md for how to prevent that, and how to start the job afresh"
+    ))
+}
+
+fn scan_batch(
+    partition: &Partition,
+    buffer: &[u8],
+    batch: &RecordBatch,
+    mut visit: impl FnMut(Scanned<'_>) -> Result<()>,
+) -> Result<()> {
+    let unreadable = |why| Error::Fatal(partition.unreadable(batch.offsets.start, why));
+    let mut plain = Vec::new();
+    let (body, buffer) = match batch.is_compressed() {
+        true => (batch.decompress(buffer, &mut plain).map_err(unreadable)?, plain.as_slice()),
+        false => (batch.body.clone(), buffer),
+    };
+    for record in batch.records(buffer, body) {
+        let record = record.map_err(unreadable)?;
+        let Some(key) = record.key else { continue };
+        let (key, value) = (&buffer[key], &buffer[record.value]);
+        visit(Scanned { offset: record.offset, kind: batch.kind, producer_id: batch.producer_id, key, value })?;
+    }
+    Ok(())
+}
+
+impl Partition {
+    /// The text of the error for records that make no sense.
+    pub fn unreadable(&self, offset: u64, why: Malformed) -> String {
+        format!("{self} cannot be read from offset {offset} on: {why}")
+    }
+}

@@ -1,0 +1,239 @@
+//! Which brokers there are, and which of them leads each partition or coordinates each group and transaction.
+
+use super::Client;
+use super::failure::{Attempt, Failure, check, only};
+use crate::{Error, Result};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
+use kafka_protocol::messages::{FindCoordinatorRequest, MetadataRequest, MetadataResponse, TopicName};
+use kafka_protocol::protocol::StrBytes;
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+use uuid::Uuid;
+
+/// A topic by name, and perhaps by identity too.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Topic {
+    pub name: TopicName,
+    /// If this is set, it is fatal for the topic to be deleted, even if another takes its name.
+    pub id: Option<Uuid>,
+}
+
+impl Topic {
+    pub fn named(name: &str) -> Topic {
+        Topic { name: TopicName(name.to_owned().into()), id: None }
+    }
+
+    pub fn partition(&self, index: u32) -> Partition {
+        Partition { topic: self.clone(), index: index as i32 }
+    }
+
+    fn missing(&self) -> Failure {
+        match self.id {
+            Some(_) => Failure::Suspect(format!(
+                "{self} has been deleted, or deleted and created again, since this job began to use it; \
+                 the job cannot go on without what it held, and must be started afresh (see docs/kafka.md)"
+            )),
+            None => Failure::Stale(format!("{self} does not exist in Kafka; create it")),
+        }
+    }
+}
+
+impl fmt::Display for Topic {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "topic {:?}", self.name.as_str())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Partition {
+    pub topic: Topic,
+    pub index: i32,
+}
+
+impl fmt::Display for Partition {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "partition {} of {}", self.index, self.topic)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Broker {
+    pub id: i32,
+    pub address: Arc<str>,
+}
+
+impl Broker {
+    fn new(id: i32, host: &str, port: i32) -> Broker {
+        let address = if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") };
+        Broker { id, address: address.into() }
+    }
+}
+
+/// Where a request about a partition goes, and what lets the broker tell whether that is still right.
+pub(super) struct Route {
+    pub broker: Broker,
+    pub leader_epoch: i32,
+    pub topic_id: Uuid,
+}
+
+/// What is known of a topic that exists.
+pub struct Layout {
+    pub id: Uuid,
+    leaders: Vec<Leader>,
+}
+
+#[derive(Clone, Copy)]
+struct Leader {
+    id: i32,
+    epoch: i32,
+}
+
+impl Layout {
+    pub fn partitions(&self) -> u32 {
+        self.leaders.len() as u32
+    }
+
+    /// The broker that answered may be behind the one that answered before, so the later of each fact is kept.
+    fn new(mut topic: MetadataResponseTopic, before: Option<&Layout>) -> Layout {
+        let id = topic.topic_id;
+        let mut leaders = before.filter(|before| before.id == id).map_or(Vec::new(), |before| before.leaders.clone());
+        topic.partitions.sort_by_key(|partition| partition.partition_index);
+        for (index, partition) in topic.partitions.iter().enumerate() {
+            let leader = Leader { id: partition.leader_id.0, epoch: partition.leader_epoch };
+            match leaders.get_mut(index) {
+                Some(known) if known.epoch <= leader.epoch => *known = leader,
+                Some(_) => {}
+                None => leaders.push(leader),
+            }
+        }
+        Layout { id, leaders }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Metadata {
+    brokers: Vec<Broker>,
+    controller_id: i32,
+    /// Every topic that has been asked about, with the last answer: `Ok(None)` if it does not exist.
+    topics: HashMap<TopicName, Option<Attempt<Option<Arc<Layout>>>>>,
+}
+
+impl Metadata {
+    fn update(&mut self, response: MetadataResponse) {
+        self.brokers = response.brokers.iter().map(|each| Broker::new(each.node_id.0, &each.host, each.port)).collect();
+        self.controller_id = response.controller_id.0;
+        for topic in response.topics {
+            let Some(name) = topic.name.clone() else { continue };
+            let Some(known) = self.topics.get_mut(&name) else { continue };
+            let before = known.take().and_then(|before| before.ok()).flatten();
+            *known = Some(if topic.error_code == ResponseError::UnknownTopicOrPartition.code() {
+                Ok(None)
+            } else {
+                check(topic.error_code, format_args!("describe topic {:?}", name.as_str()))
+                    .map(|()| Some(Arc::new(Layout::new(topic, before.as_deref()))))
+            });
+        }
+    }
+
+    fn broker(&self, id: i32) -> Option<Broker> {
+        self.brokers.iter().find(|broker| broker.id == id).cloned()
+    }
+}
+
+/// What a coordinator coordinates.
+#[derive(Clone, Copy)]
+pub(super) enum Coordinated {
+    Group = 0,
+    Transaction = 1,
+}
+
+impl Client {
+    /// The topic as it is now, or `None` if the broker that was asked knows of none by that name.
+    pub async fn describe(&self, topic: &Topic) -> Result<Option<Arc<Layout>>> {
+        self.metadata.write().topics.entry(topic.name.clone()).or_default();
+        self.retry(|| async {
+            self.refresh().await?;
+            self.layout(topic).await
+        })
+        .await
+    }
+
+    /// Like [`Client::describe`], for a topic that should exist. Brokers get time to hear of a new one.
+    pub async fn expect(&self, topic: &Topic) -> Result<Arc<Layout>> {
+        self.describe(topic).await?;
+        self.retry(|| self.existing_layout(topic)).await
+    }
+
+    /// Fetches metadata that is newer than this call. Calls that overlap share a request.
+    pub(super) async fn refresh(&self) -> Attempt<()> {
+        self.refresh_if_older(Duration::ZERO).await
+    }
+
+    pub(super) async fn refresh_if_older(&self, age: Duration) -> Attempt<()> {
+        let called_at = Instant::now();
+        let refresh = async {
+            let mut refreshed_at = self.refreshed_at.lock().await;
+            if refreshed_at.is_some_and(|at| at + age > called_at) {
+                return Ok(());
+            }
+            let started_at = Instant::now();
+            let wanted = |name: &TopicName| MetadataRequestTopic::default().with_name(Some(name.clone()));
+            let topics = self.metadata.read().topics.keys().map(wanted).collect();
+            let request = MetadataRequest::default().with_topics(Some(topics)).with_allow_auto_topic_creation(false);
+            let response = self.ask_any(&request).await?;
+            self.metadata.write().update(response);
+            *refreshed_at = Some(started_at);
+            Ok(())
+        };
+        // Without this, callers that queue behind one another for silent brokers would add up their timeouts.
+        let silent = |_| Failure::Stale(format!("no Kafka broker answers at {}", self.options.bootstrap.join(",")));
+        tokio::time::timeout(self.options.request_timeout, Box::pin(refresh)).await.map_err(silent)?
+    }
+
+    /// The brokers that were alive at the last refresh.
+    pub(super) fn brokers(&self) -> Vec<Broker> {
+        self.metadata.read().brokers.clone()
+    }
+
+    pub(super) fn controller(&self) -> Attempt<Broker> {
+        let metadata = self.metadata.read();
+        metadata.broker(metadata.controller_id).ok_or_else(|| Failure::Stale("Kafka has no controller".into()))
+    }
+
+    pub(super) async fn route(&self, partition: &Partition) -> Attempt<Route> {
+        let layout = self.existing_layout(&partition.topic).await?;
+        let leader = layout.leaders.get(partition.index as usize).ok_or_else(|| {
+            Failure::Stale(format!("there is no {partition}, which has {} in all; add more", layout.partitions()))
+        })?;
+        let broker = self.metadata.read().broker(leader.id);
+        let broker = broker.ok_or_else(|| Failure::Stale(format!("{partition} has no leader")))?;
+        Ok(Route { broker, leader_epoch: leader.epoch, topic_id: layout.id })
+    }
+
+    pub(super) async fn coordinator(&self, kind: Coordinated, key: &StrBytes) -> Attempt<Broker> {
+        let request = FindCoordinatorRequest::default().with_key_type(kind as i8);
+        let found = only(self.ask_any(&request.with_coordinator_keys(vec![key.clone()])).await?.coordinators)?;
+        check(found.error_code, format_args!("find the coordinator of {key:?}"))?;
+        Ok(Broker::new(found.node_id.0, &found.host, found.port))
+    }
+
+    async fn existing_layout(&self, topic: &Topic) -> Attempt<Arc<Layout>> {
+        let layout = self.layout(topic).await?;
+        layout.filter(|layout| topic.id.is_none_or(|id| id == layout.id)).ok_or_else(|| topic.missing())
+    }
+
+    async fn layout(&self, topic: &Topic) -> Attempt<Option<Arc<Layout>>> {
+        let known = || self.metadata.read().topics.get(&topic.name).cloned().flatten();
+        if let Some(answer) = known() {
+            return answer;
+        }
+        self.metadata.write().topics.entry(topic.name.clone()).or_default();
+        self.refresh().await?;
+        known().unwrap_or_else(|| Err(Failure::Final(Error::Unavailable(format!("Kafka did not describe {topic}")))))
+    }
+}

@@ -1,0 +1,127 @@
+//! A Kafka client with no threads or queues of its own: each call borrows a connection and waits on it.
+//!
+//! It knows nothing of jobs. `journal/kafka-client.md` tells why Tarn does not use librdkafka.
+
+mod admin;
+mod connection;
+mod failure;
+mod fetch;
+mod metadata;
+mod pool;
+mod produce;
+mod sasl;
+mod tls;
+mod transaction;
+
+pub use admin::TopicSettings;
+pub use fetch::{Fetched, Place, ScanEnd, Scanned};
+pub use metadata::{Partition, Topic};
+pub use produce::{Appended, Outbox};
+pub use sasl::{Credentials, Mechanism};
+pub use tls::Tls;
+pub use transaction::Producer;
+
+use super::Options;
+use connection::Api;
+use failure::{Attempt, Failure};
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use metadata::{Broker, Metadata};
+use parking_lot::{Mutex, RwLock};
+use pool::Pool;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// How long a broker may be silent before the others are asked whether it is still one of them.
+const SILENCE: Duration = Duration::from_secs(1);
+/// How often they are asked from then on.
+const DEPARTURE_POLL: Duration = Duration::from_millis(200);
+/// How long one broker has to answer a question that any could, before the next is asked as well.
+const HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// Well within the ten minutes after which a broker closes an idle connection, and the five of many load balancers.
+const KEEP_WARM_INTERVAL: Duration = Duration::from_secs(30);
+
+/// One process's connections to a Kafka cluster, and what it knows of where partitions are.
+pub struct Client {
+    options: Arc<Options>,
+    pool: Pool,
+    metadata: RwLock<Metadata>,
+    /// Held while metadata is fetched. It tells when the last fetch that succeeded began.
+    refreshed_at: tokio::sync::Mutex<Option<Instant>>,
+    /// Whose turn it is to answer a question that any broker could.
+    turn: AtomicUsize,
+    /// Lowered when a topic turns out to have a smaller limit than Kafka's default.
+    batch_bytes_max: AtomicUsize,
+    warming: Mutex<Option<tokio::task::JoinHandle<()>>>,
+}
+
+impl Client {
+    pub fn new(options: Options) -> Client {
+        let options = Arc::new(options);
+        Client {
+            pool: Pool::new(options.clone()),
+            options,
+            metadata: RwLock::default(),
+            refreshed_at: tokio::sync::Mutex::default(),
+            turn: AtomicUsize::new(std::process::id() as usize),
+            batch_bytes_max: AtomicUsize::new(produce::BATCH_BYTES_MAX),
+            warming: Mutex::default(),
+        }
+    }
+
+    /// From now on, keeps a few connections to every broker open, so that a takeover waits for no handshake.
+    pub fn keep_warm(self: &Arc<Client>) {
+        let weak = Arc::downgrade(self);
+        let warm = async move {
+            while let Some(client) = weak.upgrade() {
+                let brokers = client.brokers();
+                join_all(brokers.iter().map(|broker| client.pool.warm(&broker.address))).await;
+                drop(client);
+                sleep(KEEP_WARM_INTERVAL).await;
+            }
+        };
+        self.warming.lock().get_or_insert_with(|| tokio::spawn(warm));
+    }
+
+    /// Sends a request to one broker. A broker that is merely slow is waited for, but one that is paused or cut off
+    /// is given up on as soon as the cluster has dropped it, which is when its partitions get new leaders.
+    async fn send<R: Api>(&self, broker: &Broker, request: &R) -> Attempt<R::Response> {
+        let departure = async {
+            sleep(SILENCE).await;
+            while self.refresh().await.is_err() || self.brokers().iter().any(|live| live.id == broker.id) {
+                sleep(DEPARTURE_POLL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            response = self.pool.send(&broker.address, request) => response,
+            () = departure => Err(Failure::Stale(format!("the Kafka broker {} has left the cluster", broker.address))),
+        }
+    }
+
+    /// Asks a question that any broker can answer. They take turns, so one that is out of date cannot mislead for long.
+    async fn ask_any<R: Api>(&self, request: &R) -> Attempt<R::Response> {
+        let mut addresses: Vec<Arc<str>> = self.brokers().into_iter().map(|broker| broker.address).collect();
+        for address in &self.options.bootstrap {
+            if !addresses.iter().any(|known| **known == *address) {
+                addresses.push(address.as_str().into());
+            }
+        }
+        let first = self.turn.fetch_add(1, Ordering::Relaxed) % addresses.len();
+        addresses.rotate_left(first);
+
+        let mut unasked = addresses.iter();
+        let mut asked = FuturesUnordered::new();
+        loop {
+            asked.extend(unasked.next().map(|address| self.pool.send(address, request)));
+            if let Ok(Some(response)) = tokio::time::timeout(HEDGE_DELAY, asked.next()).await
+                && (response.is_ok() || (asked.is_empty() && unasked.len() == 0))
+            {
+                return response;
+            }
+        }
+    }
+}

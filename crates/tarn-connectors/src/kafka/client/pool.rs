@@ -1,0 +1,84 @@
+//! Idle connections, by broker.
+//!
+//! A broker takes one request at a time from a connection, so on a shared one a long poll or a wait for replicas would
+//! hold up everything behind it. Each request has a connection to itself, and the callers bound how many there are.
+
+use super::connection::{Api, Connection, lost};
+use super::failure::Attempt;
+use crate::kafka::Options;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::timeout;
+
+const IDLE_PER_BROKER_MAX: usize = 256;
+/// About what the readers and writers of one takeover need at once.
+const WARM_PER_BROKER: usize = 4;
+
+pub struct Pool {
+    options: Arc<Options>,
+    /// The most recently used come last, and are used first.
+    idle: Mutex<HashMap<Arc<str>, Vec<Connection>>>,
+}
+
+impl Pool {
+    pub fn new(options: Arc<Options>) -> Pool {
+        Pool { options, idle: Mutex::default() }
+    }
+
+    /// Sends a request once, and waits for its response for no longer than the request timeout.
+    pub async fn send<R: Api>(&self, address: &Arc<str>, request: &R) -> Attempt<R::Response> {
+        let exchange = async {
+            let mut connection = self.borrow(address).await?;
+            let response = connection.send(request).await?;
+            self.give_back(address, connection);
+            Ok(response)
+        };
+        let patience = self.options.request_timeout;
+        let outcome = timeout(patience, exchange).await;
+        let outcome = outcome.unwrap_or_else(|_| Err(lost(address, format_args!("no answer in {patience:?}"))));
+        if outcome.is_err() {
+            // If its machine lost power the others are dead too, and each would take a timeout to show it.
+            self.idle.lock().remove(address);
+        }
+        outcome
+    }
+
+    /// Makes sure, as far as it can, that a few connections are open and in working order.
+    pub async fn warm(&self, address: &Arc<str>) {
+        let exercise = || async {
+            let mut connection = self.borrow(address).await.ok()?;
+            connection.learn_versions().await.ok().map(|()| connection)
+        };
+        let patience = self.options.request_timeout.min(Duration::from_secs(2));
+        let outcomes = join_all((0..WARM_PER_BROKER).map(|_| timeout(patience, exercise()))).await;
+        for connection in outcomes.into_iter().flatten().flatten() {
+            self.give_back(address, connection);
+        }
+    }
+
+    async fn borrow(&self, address: &str) -> Attempt<Connection> {
+        while let Some(mut connection) = self.take_idle(address) {
+            if connection.is_usable() {
+                return Ok(connection);
+            }
+        }
+        // Boxed because it is rare, and would make every request's future several times larger.
+        Box::pin(Connection::open(address, &self.options)).await
+    }
+
+    fn take_idle(&self, address: &str) -> Option<Connection> {
+        self.idle.lock().get_mut(address)?.pop()
+    }
+
+    fn give_back(&self, address: &Arc<str>, connection: Connection) {
+        let mut idle = self.idle.lock();
+        let idle = idle.entry(address.clone()).or_default();
+        if idle.len() == IDLE_PER_BROKER_MAX {
+            idle.remove(0);
+        }
+        idle.push(connection);
+    }
+}

@@ -1,0 +1,142 @@
+//! Kafka's transactions: add the partitions, append to them, and end.
+
+use super::connection::Api;
+use super::failure::{Attempt, Failure, check};
+use super::metadata::{Broker, Coordinated};
+use super::produce::Parcel;
+use super::{Appended, Client, Outbox, Partition};
+use crate::kafka::records::Stamp;
+use crate::{Error, Result};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
+use kafka_protocol::messages::{
+    AddPartitionsToTxnRequest, EndTxnRequest, InitProducerIdRequest, ProducerId, TransactionalId,
+};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+/// The holder of a transactional id, until someone else initialises it.
+pub struct Producer {
+    coordinator: Coordinator,
+    id: ProducerId,
+    epoch: i16,
+    /// The next sequence number of each partition that has been written in this epoch.
+    sequences: HashMap<Partition, i32>,
+}
+
+impl Producer {
+    /// Fences earlier holders of the id. It returns only once the markers of their last transaction are in every
+    /// partition, because until then the coordinator answers that it is busy.
+    pub async fn init(client: Arc<Client>, transactional_id: String) -> Result<Producer> {
+        let coordinator = Coordinator { client, of: TransactionalId(transactional_id.into()), at: Mutex::default() };
+        let request = InitProducerIdRequest::default()
+            .with_transactional_id(Some(coordinator.of.clone()))
+            .with_transaction_timeout_ms(coordinator.client.options.transaction_timeout_ms);
+        let attempt = || async {
+            let response = coordinator.send(&request).await?;
+            coordinator.check(response.error_code, "take over").map(|()| response)
+        };
+        let response = coordinator.client.retry(attempt).await?;
+        Ok(Producer {
+            coordinator,
+            id: response.producer_id,
+            epoch: response.producer_epoch,
+            sequences: HashMap::new(),
+        })
+    }
+
+    /// Commits the messages, of which there must be some, and tells where the last partition's were put.
+    /// After an error the producer must not be used again.
+    pub async fn commit(&mut self, outbox: Outbox<'_>) -> Result<Appended> {
+        let parcels = outbox.seal(|partition, count| Some(self.stamp(partition, count)));
+        self.add_partitions(&parcels).await?;
+        let appended = self.coordinator.client.produce(Some(&self.coordinator.of), parcels).await?;
+        self.end().await?;
+        Ok(appended)
+    }
+
+    fn stamp(&mut self, partition: &Partition, count: i32) -> Stamp {
+        let next = self.sequences.entry(partition.clone()).or_default();
+        let first_sequence = std::mem::replace(next, next.wrapping_add(count) & i32::MAX);
+        Stamp { producer_id: self.id.0, producer_epoch: self.epoch, first_sequence }
+    }
+
+    /// Protocol 2 would have each leader do this, but a leader that finds the coordinator busy, with the last
+    /// transaction or with another leader, waits 20 ms. This is one write for all partitions, retried after 1 ms.
+    async fn add_partitions(&self, parcels: &[Parcel]) -> Result<()> {
+        let topic = |parcels: &[Parcel]| {
+            let topic = AddPartitionsToTxnTopic::default().with_name(parcels[0].partition.topic.name.clone());
+            topic.with_partitions(parcels.iter().map(|parcel| parcel.partition.index).collect())
+        };
+        let topics = parcels.chunk_by(|a, b| a.partition.topic == b.partition.topic).map(topic);
+        let request = AddPartitionsToTxnRequest::default()
+            .with_v3_and_below_transactional_id(self.coordinator.of.clone())
+            .with_v3_and_below_producer_id(self.id)
+            .with_v3_and_below_producer_epoch(self.epoch)
+            .with_v3_and_below_topics(topics.collect());
+        let attempt = || async {
+            for topic in self.coordinator.send(&request).await?.results_by_topic_v3_and_below {
+                let codes = topic.results_by_partition.iter().map(|result| result.partition_error_code);
+                // When one partition is refused, the others are all "not attempted".
+                for code in codes.filter(|code| *code != ResponseError::OperationNotAttempted.code()) {
+                    self.coordinator.check(code, format_args!("add topic {:?} to", topic.name.as_str()))?;
+                }
+            }
+            Ok(())
+        };
+        self.coordinator.client.retry(attempt).await
+    }
+
+    async fn end(&mut self) -> Result<()> {
+        let request = EndTxnRequest::default()
+            .with_transactional_id(self.coordinator.of.clone())
+            .with_producer_id(self.id)
+            .with_producer_epoch(self.epoch)
+            .with_committed(true);
+        let attempt = || async {
+            // A request that went unanswered may yet arrive, and under protocol 1 it would then commit the first half
+            // of a later transaction (KAFKA-17754). So there is none in this epoch.
+            let response = self.coordinator.send(&request).await.map_err(|failure| match failure {
+                Failure::Stale(text) => Failure::Final(Error::Unavailable(format!("a commit is in doubt: {text}"))),
+                failure => failure,
+            })?;
+            self.coordinator.check(response.error_code, "commit").map(|()| response)
+        };
+        let response = self.coordinator.client.retry(attempt).await?;
+        // Under protocol 2 every transaction has an epoch of its own, and when they run out there is a new id.
+        if response.producer_id.0 >= 0 {
+            (self.id, self.epoch) = (response.producer_id, response.producer_epoch);
+            self.sequences.clear();
+        }
+        Ok(())
+    }
+}
+
+/// The broker in charge of a transactional id, looked up again whenever it seems to have moved.
+struct Coordinator {
+    client: Arc<Client>,
+    of: TransactionalId,
+    at: Mutex<Option<Broker>>,
+}
+
+impl Coordinator {
+    async fn send<R: Api>(&self, request: &R) -> Attempt<R::Response> {
+        let known = self.at.lock().take();
+        let broker = match known {
+            Some(broker) => broker,
+            None => self.client.coordinator(Coordinated::Transaction, &self.of).await?,
+        };
+        let response = self.client.send(&broker, request).await?;
+        *self.at.lock() = Some(broker);
+        Ok(response)
+    }
+
+    fn check(&self, code: i16, what: impl std::fmt::Display) -> Attempt<()> {
+        let outcome = check(code, format_args!("{what} transaction {:?}", self.of.as_str()));
+        if let Err(Failure::Stale(_)) = outcome {
+            *self.at.lock() = None;
+        }
+        outcome
+    }
+}

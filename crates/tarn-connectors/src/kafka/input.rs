@@ -1,0 +1,30 @@
+//! Input: topics, read as a `read_committed` consumer would, but at offsets that Tarn keeps itself.
+
+use super::Kafka;
+use super::client::Topic;
+use super::reader::KafkaReader;
+use crate::{Error, Input, Reader, Result};
+use async_trait::async_trait;
+
+#[async_trait]
+impl Input for Kafka {
+    async fn partitions(&self, stream: &str) -> Result<u32> {
+        let topic = Topic::named(stream);
+        let missing = || Error::Unavailable(format!("the input {topic} does not exist in Kafka; create it"));
+        Ok(self.client.describe(&topic).await?.ok_or_else(missing)?.partitions())
+    }
+
+    async fn first_offset(&self, stream: &str, partition: u32) -> Result<u64> {
+        self.client.first_offset(&Topic::named(stream).partition(partition)).await
+    }
+
+    fn read(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader> {
+        Box::new(KafkaReader::new(self.client.clone(), self.pins.clone(), stream.to_owned(), partition, offset))
+    }
+
+    async fn publish_offsets(&self, stream: &str, offsets: &[(u32, u64)]) -> Result<()> {
+        // The job does not depend on it, so not even a missing ACL is fatal.
+        let outcome = self.client.commit_offsets(&self.group, &Topic::named(stream), offsets).await;
+        outcome.map_err(|error| Error::Unavailable(error.to_string()))
+    }
+}

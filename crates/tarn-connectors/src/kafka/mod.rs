@@ -1,0 +1,77 @@
+//! Kafka as a job's input, output and ledger. `docs/kafka.md` is the user's guide.
+//!
+//! Streams are topics of the same names, and hold nothing but plain messages. Tarn keeps three topics of its own:
+//!
+//! | topic | holds |
+//! | --- | --- |
+//! | `tarn-JOB-pins` | Which topics each instance of the job uses, and how many partitions they had |
+//! | `tarn-JOB-INSTANCE-positions` | Each sink's position, written in the transaction that reaches it |
+//! | `tarn-JOB-INSTANCE-ledger` | Decision logs |
+
+mod claim;
+mod client;
+mod input;
+mod ledger;
+mod options;
+mod output;
+mod pins;
+mod positions;
+mod reader;
+mod records;
+
+pub use options::Options;
+
+use crate::{Error, JobIdentity, Result};
+use client::Client;
+use ledger::APPENDS_AT_ONCE_MAX;
+use output::OPENS_AT_ONCE_MAX;
+use pins::Pins;
+use std::sync::Arc;
+use tokio::sync::Semaphore;
+
+/// Leaves room for the rest of the name of one of Tarn's topics, which Kafka limits to 249 characters.
+const JOB_NAME_BYTES_MAX: usize = 200;
+
+/// One job's [`Input`](crate::Input), [`Output`](crate::Output) and [`Ledger`](crate::Ledger) in a Kafka cluster.
+///
+/// Nothing can be read or written until some process has made the job's [claim](crate::Output::claim).
+pub struct Kafka {
+    client: Arc<Client>,
+    job: JobIdentity,
+    group: String,
+    pins: Arc<Pins>,
+    appends: Semaphore,
+    opens: Semaphore,
+}
+
+impl Kafka {
+    /// Connects only when it is first used.
+    pub fn new(options: Options, job: JobIdentity) -> Result<Kafka> {
+        let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+        if job.name.len() > JOB_NAME_BYTES_MAX || !job.name.bytes().all(allowed) {
+            return Err(Error::Fatal(format!(
+                "the job's name {:?} cannot be part of a Kafka topic's; \
+                 use at most {JOB_NAME_BYTES_MAX} letters, digits, dots, underscores and hyphens",
+                job.name
+            )));
+        }
+        let group = options.group_id.clone().unwrap_or_else(|| job.name.clone());
+        let client = Arc::new(Client::new(options));
+        let pins = Arc::new(Pins::new(client.clone(), &job));
+        let (appends, opens) = (Semaphore::new(APPENDS_AT_ONCE_MAX), Semaphore::new(OPENS_AT_ONCE_MAX));
+        Ok(Kafka { client, job, group, pins, appends, opens })
+    }
+
+    /// The name of a topic or a transactional id that belongs to one instance of the job.
+    fn own_name(&self, instance: u64, what: impl std::fmt::Display) -> String {
+        format!("tarn-{}-{instance:016x}-{what}", self.job.name)
+    }
+
+    fn ledger_name(&self) -> String {
+        self.own_name(self.job.instance, "ledger")
+    }
+
+    fn positions_name(&self, instance: u64) -> String {
+        self.own_name(instance, "positions")
+    }
+}

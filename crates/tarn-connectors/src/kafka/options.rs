@@ -1,0 +1,151 @@
+//! The `kafka` and `kafka-option` settings. Options have the names that librdkafka gives them.
+
+use super::client::{Credentials, Mechanism, Tls};
+use crate::{Error, Result};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const KNOWN: [&str; 12] = [
+    "security.protocol",
+    "ssl.ca.location",
+    "ssl.certificate.location",
+    "ssl.key.location",
+    "sasl.mechanism",
+    "sasl.username",
+    "sasl.password",
+    "client.id",
+    "group.id",
+    "request.timeout.ms",
+    "transaction.timeout.ms",
+    "replication.factor",
+];
+
+/// How to reach Kafka. It holds a password, and so it has no `Debug`.
+#[derive(Clone)]
+pub struct Options {
+    pub(super) bootstrap: Vec<String>,
+    pub(super) tls: Option<Tls>,
+    pub(super) credentials: Option<Credentials>,
+    pub(super) client_id: String,
+    pub(super) group_id: Option<String>,
+    pub(super) request_timeout: Duration,
+    pub(super) transaction_timeout_ms: i32,
+    pub(super) replication_factor: Option<i16>,
+}
+
+impl Options {
+    /// Checks a list of brokers, `HOST:PORT` with commas between, and the options that `docs/kafka.md` lists.
+    /// It reads the certificates that they name, but makes no connection.
+    pub fn new<'a>(brokers: &str, options: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Options> {
+        let given = Given::new(options)?;
+        let (tls, sasl) = match given.get("security.protocol").unwrap_or("plaintext").to_lowercase().as_str() {
+            "plaintext" => (false, false),
+            "ssl" => (true, false),
+            "sasl_plaintext" => (false, true),
+            "sasl_ssl" => (true, true),
+            _ => return Err(given.invalid("security.protocol", "plaintext, ssl, sasl_plaintext or sasl_ssl")),
+        };
+        // Otherwise a forgotten protocol would send in the clear what its user believes to be encrypted.
+        given.refuse_unless(tls, "ssl.", "ssl or sasl_ssl")?;
+        given.refuse_unless(sasl, "sasl.", "sasl_ssl or sasl_plaintext")?;
+        Ok(Options {
+            bootstrap: brokers.split(',').map(broker_address).collect::<Result<_>>()?,
+            tls: tls.then(|| given.tls()).transpose()?,
+            credentials: sasl.then(|| given.credentials()).transpose()?,
+            client_id: given.get("client.id").unwrap_or("tarn").to_owned(),
+            group_id: given.get("group.id").map(str::to_owned),
+            request_timeout: Duration::from_millis(given.number("request.timeout.ms", 1000)?.unwrap_or(10_000)),
+            transaction_timeout_ms: given.number("transaction.timeout.ms", 1000)?.unwrap_or(60_000),
+            replication_factor: given.number("replication.factor", 1)?,
+        })
+    }
+}
+
+fn broker_address(address: &str) -> Result<String> {
+    match address.trim().rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
+            Ok(address.trim().to_owned())
+        }
+        _ => Err(Error::Fatal(format!("the Kafka broker {address:?} is not HOST:PORT, such as localhost:9092"))),
+    }
+}
+
+struct Given<'a>(BTreeMap<&'a str, &'a str>);
+
+impl<'a> Given<'a> {
+    fn new(options: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Given<'a>> {
+        let canonical = |name| if name == "sasl.mechanisms" { "sasl.mechanism" } else { name };
+        let given: BTreeMap<_, _> = options.into_iter().map(|(name, value)| (canonical(name), value)).collect();
+        match given.keys().find(|name| !KNOWN.contains(name)) {
+            Some(name) => {
+                Err(Error::Fatal(format!("kafka-option {name:?} is unknown; there are {}", KNOWN.join(", "))))
+            }
+            None => Ok(Given(given)),
+        }
+    }
+
+    fn get(&self, name: &str) -> Option<&'a str> {
+        self.0.get(name).copied()
+    }
+
+    fn require(&self, name: &str, because: &str) -> Result<&'a str> {
+        self.get(name).ok_or_else(|| Error::Fatal(format!("kafka-option {name} is missing; {because} needs it")))
+    }
+
+    fn invalid(&self, name: &str, expected: &str) -> Error {
+        let value = self.get(name).unwrap_or_default();
+        Error::Fatal(format!("kafka-option {name} is {value:?}, but must be {expected}"))
+    }
+
+    fn number<N: TryFrom<i32>>(&self, name: &str, least: i32) -> Result<Option<N>> {
+        let parse = |text: &str| text.parse::<i32>().ok().filter(|number| *number >= least)?.try_into().ok();
+        let invalid = || self.invalid(name, &format!("a whole number from {least} up"));
+        self.get(name).map(|text| parse(text).ok_or_else(invalid)).transpose()
+    }
+
+    fn refuse_unless(&self, in_use: bool, prefix: &str, protocols: &str) -> Result<()> {
+        match self.0.keys().find(|name| !in_use && name.starts_with(prefix)) {
+            Some(name) => Err(Error::Fatal(format!("kafka-option {name} needs security.protocol to be {protocols}"))),
+            None => Ok(()),
+        }
+    }
+
+    fn tls(&self) -> Result<Tls> {
+        let (certificate, key) = ("ssl.certificate.location", "ssl.key.location");
+        let identity = match self.get(certificate).or(self.get(key)) {
+            Some(_) => Some((self.require(certificate, key)?, self.require(key, certificate)?)),
+            None => None,
+        };
+        Tls::new(self.get("ssl.ca.location"), identity)
+    }
+
+    fn credentials(&self) -> Result<Credentials> {
+        let mechanism = Mechanism::named(self.require("sasl.mechanism", "SASL")?)
+            .ok_or_else(|| self.invalid("sasl.mechanism", "PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512"))?;
+        let username = self.require("sasl.username", "SASL")?.to_owned();
+        Ok(Credentials { mechanism, username, password: self.require("sasl.password", "SASL")?.to_owned() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wrong_setting_is_refused_by_name_and_without_the_password() {
+        let secret = ("sasl.password", "hunter2");
+        let cases: [(_, &[_], _); 7] = [
+            ("localhost", &[], "HOST:PORT"),
+            ("a:1", &[("sasl.pasword", "hunter2")], "\"sasl.pasword\" is unknown"),
+            ("a:1", &[secret], "needs security.protocol"),
+            ("a:1", &[secret, ("security.protocol", "SASL_PLAINTEXT")], "sasl.mechanism is missing"),
+            ("a:1", &[secret, ("security.protocol", "sasl_plaintext"), ("sasl.mechanisms", "GSSAPI")], "GSSAPI"),
+            ("a:1", &[("security.protocol", "ssl"), ("ssl.ca.location", "/no/such.pem")], "/no/such.pem"),
+            ("a:1", &[("request.timeout.ms", "5s")], "whole number"),
+        ];
+        for (brokers, options, expected) in cases {
+            let text = Options::new(brokers, options.iter().copied()).err().unwrap().to_string();
+            assert!(text.contains(expected) && !text.contains("hunter2"), "{text}");
+        }
+    }
+}

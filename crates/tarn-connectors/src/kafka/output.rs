@@ -1,0 +1,116 @@
+//! Output: one transactional id for each task, and in each transaction the sink's messages and its position.
+
+use super::Kafka;
+use super::client::{Client, Outbox, Producer, Topic};
+use super::pins::Pin;
+use super::positions::Positions;
+use crate::{Error, Output, Position, Result, Writer, Written, partition_of};
+use async_trait::async_trait;
+use bytes::Bytes;
+use std::sync::Arc;
+use tarn_protocol::{Role, TaskId};
+
+/// A rollback opens every sink, and each open takes a connection.
+pub const OPENS_AT_ONCE_MAX: usize = 32;
+
+#[async_trait]
+impl Output for Kafka {
+    async fn claim(&self, new: bool) -> Result<()> {
+        if new { self.claim_new().await } else { self.claim_again().await }
+    }
+
+    async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {
+        let _turn = self.opens.acquire().await;
+        let (outputs, positions) = self.output_pins().await?;
+        // An output that its owner has emptied by creating it again is still good to write to, so only names are used.
+        let topics = outputs.iter().map(|pin| Topic::named(&pin.name)).chain([positions.topic()]).collect();
+        let positions = Positions::new(self.client.clone(), positions.partition_for(sink.task));
+
+        let transactional_id = self.own_name(self.job.instance, sink.task);
+        let producer = Producer::init(self.client.clone(), transactional_id).await?;
+        let position = positions.read(sink.task).await?;
+        let writer = KafkaWriter {
+            client: self.client.clone(),
+            task: sink.task,
+            topics,
+            partition_counts: outputs.iter().map(|pin| pin.partitions).collect(),
+            positions,
+            producer: Some(producer),
+        };
+        Ok((Box::new(writer), position))
+    }
+
+    async fn warm_up(&self) -> Result<()> {
+        let (outputs, positions) = self.output_pins().await?;
+        self.client.keep_warm();
+        self.client.expect(&positions.topic()).await?;
+        for pin in outputs {
+            let now = self.client.expect(&Topic::named(&pin.name)).await?.partitions();
+            if now > pin.partitions {
+                let (name, used) = (pin.name, pin.partitions);
+                tracing::warn!(
+                    "topic {name:?} has grown to {now} partitions; to keep keys in order only {used} are used"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Kafka {
+    /// The pins of the output topics, and of the positions topic.
+    async fn output_pins(&self) -> Result<(Vec<Pin>, Pin)> {
+        let mut outputs = Vec::new();
+        for name in &self.job.outputs {
+            outputs.push(self.pins.get(name).await?);
+        }
+        Ok((outputs, self.pins.get(&self.positions_name(self.job.instance)).await?))
+    }
+}
+
+struct KafkaWriter {
+    client: Arc<Client>,
+    task: TaskId,
+    /// The output streams by number, and last the positions topic.
+    topics: Vec<Topic>,
+    /// How many partitions each output stream had when the job began.
+    partition_counts: Vec<u32>,
+    positions: Positions,
+    /// `None` once a commit has failed, or has been dropped half way.
+    producer: Option<Producer>,
+}
+
+#[async_trait]
+impl Writer for KafkaWriter {
+    async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()> {
+        let spent = || Error::Unavailable("an earlier commit failed, so the sink must be opened again".into());
+        let mut producer = self.producer.take().ok_or_else(spent)?;
+        let mut outbox = self.client.outbox(&self.topics);
+        for frame in frames {
+            self.sort(frame, &mut outbox)?;
+            // A commit after an outage may be tens of megabytes.
+            tokio::task::consume_budget().await;
+        }
+        let (topic, partition) = (self.topics.len() - 1, self.positions.partition.index as u32);
+        Positions::record(self.task, position, |message| outbox.push(topic, partition, message));
+
+        let appended = producer.commit(outbox).await?;
+        self.producer = Some(producer);
+        self.positions.keep_short(appended);
+        Ok(())
+    }
+}
+
+impl KafkaWriter {
+    /// Puts each of a frame's messages with its partition.
+    fn sort(&self, mut frame: &[u8], outbox: &mut Outbox<'_>) -> Result<()> {
+        let malformed = || Error::Fatal(format!("task {} made a malformed frame of output", self.task));
+        while !frame.is_empty() {
+            let Written { stream, message } = Written::take(&mut frame).ok_or_else(malformed)?;
+            let count = *self.partition_counts.get(usize::from(stream)).ok_or_else(malformed)?;
+            let partition = message.key.map_or(self.task.0 % count, |key| partition_of(key, count));
+            outbox.push(stream.into(), partition, message);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! What an instance of a job found when it first used each topic, kept so that all its processes agree for good.
+//!
+//! A topic's id tells it from a later one of the same name. Its number of partitions decides where keys and tasks go,
+//! however many are added later. Pins are only ever appended, and the first for an instance and a topic counts.
+
+use super::client::{Client, Partition, ScanEnd, Scanned, Topic, TopicSettings};
+use crate::{Error, JobIdentity, Message, Result};
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tarn_protocol::TaskId;
+use uuid::Uuid;
+
+const KEY: &[u8] = b"pin";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pin {
+    pub instance: u64,
+    pub name: String,
+    pub id: u128,
+    pub partitions: u32,
+}
+
+impl Pin {
+    /// This very topic, and no other of its name.
+    pub fn topic(&self) -> Topic {
+        Topic { id: Some(Uuid::from_u128(self.id)), ..Topic::named(&self.name) }
+    }
+
+    /// The partition of one of Tarn's own topics that serves a task.
+    pub fn index_for(&self, task: TaskId) -> u32 {
+        task.0 % self.partitions
+    }
+
+    pub fn partition_for(&self, task: TaskId) -> Partition {
+        self.topic().partition(self.index_for(task))
+    }
+}
+
+/// Pins by instance and topic name.
+pub type AllPins = BTreeMap<(u64, String), Pin>;
+
+pub struct Pins {
+    client: Arc<Client>,
+    partition: Partition,
+    instance: u64,
+    /// Some of this instance's pins. A pin never changes, so they are never out of date.
+    known: RwLock<BTreeMap<String, Pin>>,
+}
+
+impl Pins {
+    pub fn new(client: Arc<Client>, job: &JobIdentity) -> Pins {
+        let partition = Topic::named(&format!("tarn-{}-pins", job.name)).partition(0);
+        Pins { client, partition, instance: job.instance, known: RwLock::default() }
+    }
+
+    pub fn topic(&self) -> &Topic {
+        &self.partition.topic
+    }
+
+    /// Every instance's pins. If their topic is not there it is created, and so there are none.
+    pub async fn all(&self) -> Result<AllPins> {
+        self.client.ensure_topic(self.topic(), TopicSettings::Kept { partitions: 1 }).await?;
+        self.load(ScanEnd::Acknowledged).await
+    }
+
+    /// The pin of a topic that the job's claim covers.
+    pub async fn get(&self, name: &str) -> Result<Pin> {
+        self.find(name).await?.ok_or_else(|| {
+            Error::Unavailable(format!("the job has not yet claimed topic {name:?}: {} does not list it", self.topic()))
+        })
+    }
+
+    /// The topic's pin, which is made now if there is none.
+    pub async fn get_or_pin(&self, name: &str) -> Result<Pin> {
+        if let Some(pin) = self.find(name).await? {
+            return Ok(pin);
+        }
+        let layout = self.client.expect(&Topic::named(name)).await?;
+        let (id, partitions) = (layout.id.as_u128(), layout.partitions());
+        let pin = Pin { instance: self.instance, name: name.to_owned(), id, partitions };
+        let value = postcard::to_stdvec(&pin).expect("a pin is plain data");
+        self.client.append_one(&self.partition, Message { key: Some(KEY), value: &value }).await?;
+        // Another process may have got there first.
+        self.load(ScanEnd::Acknowledged).await?;
+        self.get(name).await
+    }
+
+    async fn find(&self, name: &str) -> Result<Option<Pin>> {
+        if !self.known.read().contains_key(name) {
+            // Boxed because it is rare, and would make the future of every append several times larger.
+            Box::pin(self.load(ScanEnd::Visible)).await?;
+        }
+        Ok(self.known.read().get(name).cloned())
+    }
+
+    async fn load(&self, end: ScanEnd) -> Result<AllPins> {
+        let note = |all: &mut AllPins, scanned: Scanned<'_>| {
+            let pin = postcard::from_bytes::<Pin>(scanned.value).ok().filter(|pin| pin.partitions > 0);
+            let pin = pin.ok_or_else(|| foreign(&self.partition, &scanned))?;
+            all.entry((pin.instance, pin.name.clone())).or_insert(pin);
+            Ok(())
+        };
+        let (all, _) = self.client.scan(&self.partition, end, note).await?;
+        let own = all.values().filter(|pin| pin.instance == self.instance);
+        self.known.write().extend(own.map(|pin| (pin.name.clone(), pin.clone())));
+        Ok(all)
+    }
+}
+
+/// The error for a message in one of Tarn's topics that Tarn cannot have written.
+pub fn foreign(partition: &Partition, scanned: &Scanned<'_>) -> Error {
+    Error::Fatal(format!("offset {} of {partition} holds a message that is not Tarn's", scanned.offset))
+}

@@ -1,0 +1,167 @@
+//! Reading record batches. Any bytes at all give records or an error, never a panic.
+
+use super::decompress::decompress;
+use super::{CHECKED_FROM, COMPRESSION_BITS, CONTROL_BIT, COUNTED_FROM, FORMAT, HEADER_BYTES, TRANSACTIONAL_BIT};
+use bytes::Buf;
+use std::ops::Range;
+
+/// Why bytes could not be read as records.
+#[derive(Debug, thiserror::Error)]
+pub enum Malformed {
+    #[error("a batch fails its checksum")]
+    Checksum,
+    #[error("a batch is in message format {0}, which Tarn cannot read; it needs format 2, from Kafka 0.11 on")]
+    Format(u8),
+    #[error("a batch's contents do not agree with its lengths")]
+    Layout,
+    #[error("a batch cannot be decompressed: {0}")]
+    Compression(#[from] std::io::Error),
+}
+
+/// What a batch is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Messages that are outside any transaction.
+    Plain,
+    /// Messages whose fate is told by their producer's next marker.
+    Transactional,
+    /// The marker that commits its producer's transaction.
+    Commit,
+    /// The marker that aborts it.
+    Abort,
+    /// Some other note of the broker's, or a marker that compaction has emptied.
+    Other,
+}
+
+/// One batch in a fetched buffer, whose checksum is right.
+#[derive(Clone, Debug)]
+pub struct RecordBatch {
+    /// The offsets that it spans. Compaction may have removed any of them.
+    pub offsets: Range<u64>,
+    pub leader_epoch: i32,
+    pub producer_id: i64,
+    pub kind: Kind,
+    /// Where its records are in the buffer, compressed or not.
+    pub body: Range<usize>,
+    compression: u16,
+    count: u32,
+}
+
+/// One message, as ranges of the buffer that it is in.
+pub struct Record {
+    pub offset: u64,
+    pub key: Option<Range<usize>>,
+    pub value: Range<usize>,
+}
+
+impl RecordBatch {
+    /// Finds the batches in a fetched buffer. The broker may cut the last one short, and then it is left out.
+    pub fn split(buffer: &[u8]) -> Result<Vec<RecordBatch>, Malformed> {
+        let mut batches = Vec::new();
+        let mut start = 0;
+        while let Some(mut length) = buffer.get(start + COUNTED_FROM - 4..start + COUNTED_FROM) {
+            let end = start + COUNTED_FROM + length.get_u32() as usize;
+            if end > buffer.len() {
+                break;
+            }
+            batches.push(RecordBatch::parse(buffer, start..end)?);
+            start = end;
+        }
+        Ok(batches)
+    }
+
+    fn parse(buffer: &[u8], place: Range<usize>) -> Result<RecordBatch, Malformed> {
+        let bytes = &buffer[place.clone()];
+        let mut header = bytes.get(..CHECKED_FROM).ok_or(Malformed::Layout)?;
+        let (base_offset, _length, leader_epoch) = (header.get_i64(), header.get_u32(), header.get_i32());
+        let (format, checksum) = (header.get_u8(), header.get_u32());
+        if format != FORMAT {
+            return Err(Malformed::Format(format));
+        }
+        if checksum != crc32c::crc32c(&bytes[CHECKED_FROM..]) {
+            return Err(Malformed::Checksum);
+        }
+
+        let mut header = bytes.get(CHECKED_FROM..HEADER_BYTES).ok_or(Malformed::Layout)?;
+        let (attributes, last_offset_delta, _timestamps) = (header.get_u16(), header.get_u32(), header.get_u128());
+        let (producer_id, _producer_epoch, _first_sequence) = (header.get_i64(), header.get_i16(), header.get_i32());
+        let base_offset = u64::try_from(base_offset).map_err(|_| Malformed::Layout)?;
+        let mut batch = RecordBatch {
+            offsets: base_offset..base_offset + u64::from(last_offset_delta) + 1,
+            leader_epoch,
+            producer_id,
+            kind: if attributes & TRANSACTIONAL_BIT == 0 { Kind::Plain } else { Kind::Transactional },
+            body: place.start + HEADER_BYTES..place.end,
+            compression: attributes & COMPRESSION_BITS,
+            count: header.get_u32(),
+        };
+        if attributes & CONTROL_BIT != 0 {
+            batch.kind = batch.control_kind(buffer)?;
+        }
+        Ok(batch)
+    }
+
+    /// A control record's key is a version and a type, two bytes each.
+    fn control_kind(&self, buffer: &[u8]) -> Result<Kind, Malformed> {
+        let key = self.records(buffer, self.body.clone()).next().transpose()?.and_then(|record| record.key);
+        Ok(match key.map(|key| &buffer[key]) {
+            Some([_, _, 0, 0, ..]) => Kind::Abort,
+            Some([_, _, 0, 1, ..]) => Kind::Commit,
+            _ => Kind::Other,
+        })
+    }
+
+    pub fn is_compressed(&self) -> bool {
+        self.compression != 0
+    }
+
+    /// Appends its records, uncompressed, to `plain`, and tells where they are in it.
+    pub fn decompress(&self, buffer: &[u8], plain: &mut Vec<u8>) -> Result<Range<usize>, Malformed> {
+        let start = plain.len();
+        decompress(self.compression, &buffer[self.body.clone()], plain)?;
+        Ok(start..plain.len())
+    }
+
+    /// Its records, given where they are to be found uncompressed.
+    pub fn records(&self, buffer: &[u8], body: Range<usize>) -> impl Iterator<Item = Result<Record, Malformed>> {
+        let mut cursor = Cursor { bytes: &buffer[..body.end], at: body.start };
+        (0..self.count).map(move |_| cursor.record(&self.offsets).ok_or(Malformed::Layout))
+    }
+}
+
+struct Cursor<'a> {
+    bytes: &'a [u8],
+    at: usize,
+}
+
+impl Cursor<'_> {
+    fn record(&mut self, offsets: &Range<u64>) -> Option<Record> {
+        let place = self.sized()??;
+        // The record's attributes, its first byte, are unused, and Tarn has no use for its headers.
+        let mut fields = Cursor { bytes: &self.bytes[..place.end], at: place.start + 1 };
+        let _timestamp_delta = fields.varint()?;
+        let offset = offsets.start.checked_add_signed(fields.varint()?).filter(|offset| offsets.contains(offset))?;
+        Some(Record { offset, key: fields.sized()?, value: fields.sized()?.unwrap_or_default() })
+    }
+
+    /// A length and that many bytes. The inner `None` is Kafka's null.
+    fn sized(&mut self) -> Option<Option<Range<usize>>> {
+        let Ok(length) = usize::try_from(self.varint()?) else { return Some(None) };
+        let place = self.at..self.at.checked_add(length).filter(|end| *end <= self.bytes.len())?;
+        self.at = place.end;
+        Some(Some(place))
+    }
+
+    fn varint(&mut self) -> Option<i64> {
+        let mut zigzag = 0u64;
+        for group in 0..10 {
+            let byte = *self.bytes.get(self.at)?;
+            self.at += 1;
+            zigzag |= u64::from(byte & 0x7f) << (7 * group);
+            if byte < 0x80 {
+                return Some((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64));
+            }
+        }
+        None
+    }
+}

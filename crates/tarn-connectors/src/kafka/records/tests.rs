@@ -1,0 +1,58 @@
+use super::*;
+use crate::Message;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+type Owned = (Option<Vec<u8>>, Vec<u8>);
+
+fn messages() -> impl Strategy<Value = Vec<Owned>> {
+    vec((proptest::option::of(vec(any::<u8>(), 0..100)), vec(any::<u8>(), 0..200)), 1..100)
+}
+
+fn encode(messages: &[Owned]) -> Vec<u8> {
+    let mut builder = BatchBuilder::new();
+    for (key, value) in messages {
+        builder.push(Message { key: key.as_deref(), value });
+    }
+    builder.finish(None).to_vec()
+}
+
+fn decode(buffer: &[u8]) -> Result<Vec<Owned>, Malformed> {
+    let (mut messages, mut plain) = (Vec::new(), Vec::new());
+    for batch in RecordBatch::split(buffer)? {
+        let body = batch.decompress(buffer, &mut plain)?;
+        for record in batch.records(&plain, body) {
+            let record = record?;
+            messages.push((record.key.map(|key| plain[key].to_vec()), plain[record.value].to_vec()));
+        }
+    }
+    Ok(messages)
+}
+
+proptest! {
+    #[test]
+    fn whole_batches_read_back_and_one_cut_short_is_left_out(messages in messages(), cut: prop::sample::Index) {
+        let mut buffer = encode(&messages);
+        buffer.extend_from_within(..cut.index(buffer.len()));
+        prop_assert_eq!(decode(&buffer).unwrap(), messages);
+    }
+
+    #[test]
+    fn a_flipped_bit_fails_the_checksum(messages in messages(), at: prop::sample::Index, bit in 0..8u8) {
+        let mut buffer = encode(&messages);
+        *at.get_mut(&mut buffer[CHECKED_FROM..]) ^= 1u8 << bit;
+        prop_assert!(matches!(decode(&buffer), Err(Malformed::Checksum)));
+    }
+
+    #[test]
+    fn nonsense_under_a_right_checksum_never_panics(messages in messages(), changes in vec((0..120usize, any::<u8>()), 1..8)) {
+        let mut buffer = encode(&messages);
+        let length = buffer.len();
+        for (at, byte) in changes {
+            buffer[at % length] = byte;
+        }
+        let checksum = crc32c::crc32c(&buffer[CHECKED_FROM..]);
+        buffer[CHECKED_FROM - 4..CHECKED_FROM].copy_from_slice(&checksum.to_be_bytes());
+        let _ = decode(&buffer);
+    }
+}

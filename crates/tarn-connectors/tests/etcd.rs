@@ -1,0 +1,141 @@
+//! The etcd control store, against real servers.
+
+mod conformance;
+mod servers;
+
+use bytes::Bytes;
+use servers::{PORT, Servers, assert_fatal, eventually, unique};
+use std::sync::{Arc, LazyLock};
+use tarn_connectors::etcd::{Access, Etcd, SWAPS_PER_COMPACTION};
+use tarn_connectors::{ControlStore, Error};
+
+static SHARED: LazyLock<Servers> = LazyLock::new(|| Servers::start("etcd", &[]));
+
+struct Job(String);
+
+impl conformance::Controls for Job {
+    fn connect(&self) -> Arc<dyn ControlStore> {
+        Arc::new(connect(&SHARED, &self.0))
+    }
+}
+
+async fn new_job() -> Job {
+    Job(unique("job"))
+}
+
+conformance::control_tests!(new_job);
+
+fn connect(servers: &Servers, job: &str) -> Etcd {
+    Etcd::new(&servers.endpoints, Access::default(), job).unwrap()
+}
+
+/// Calls etcd behind the store's back.
+async fn post(servers: &Servers, path: &str, body: &'static str) -> String {
+    let request =
+        reqwest::Client::builder().no_proxy().build().unwrap().post(format!("http://{}/v3/{path}", servers.endpoints));
+    request.body(body).send().await.unwrap().text().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_reader_notices_an_assignment_that_someone_else_changed() {
+    let job = unique("job");
+    let (reader, writer) = (connect(&SHARED, &job), connect(&SHARED, &job));
+    for (version, (given, expected)) in (0..).zip([(None, ""), (Some("a"), "a"), (None, "a"), (Some("b"), "b")]) {
+        assert_eq!(writer.swap(version, given.map(Bytes::from), Bytes::new()).await, Ok(true));
+        let stored = reader.read().await.unwrap();
+        assert_eq!((stored.version, stored.assignment), (version + 1, expected.into()));
+    }
+}
+
+#[tokio::test]
+async fn no_confirmed_swap_is_lost_and_no_refused_one_is_made_while_members_fail_in_turn() {
+    let servers = Servers::start("etcd", &["--count", "3"]);
+    let store = connect(&servers, "job");
+    let mut version = 0;
+    for (member, fault, cure) in
+        [("etcd-1", "kill", "start"), ("etcd-2", "pause", "resume"), ("etcd-3", "kill", "start")]
+    {
+        servers.order(fault, member).await;
+        for _ in 0..5 {
+            let progress = Bytes::from(version.to_string());
+            let mut in_doubt = false;
+            eventually("a swap is made", async || match store.swap(version, None, progress.clone()).await {
+                Ok(swapped) => {
+                    assert!(swapped || in_doubt, "a swap that nobody contested was refused");
+                    Some(())
+                }
+                Err(error) => {
+                    assert!(matches!(error, Error::Unavailable(_)), "{error}");
+                    in_doubt = true;
+                    None
+                }
+            })
+            .await;
+            version += 1;
+            let stored = eventually("the record is read", async || store.read().await.ok()).await;
+            assert_eq!((stored.version, stored.progress), (version, progress));
+        }
+        servers.order(cure, member).await;
+    }
+    servers.order("kill", "etcd").await;
+    assert!(matches!(store.read().await, Err(Error::Unavailable(_))));
+    servers.order("start", "etcd").await;
+    assert_eq!(eventually("etcd is back", async || store.read().await.ok()).await.version, version);
+}
+
+#[tokio::test]
+async fn old_history_is_compacted_and_recent_history_is_kept() {
+    let servers = Servers::start("etcd", &[]);
+    let is_kept = async |body| !post(&servers, "kv/range", body).await.contains("compacted");
+    for stretch in 0..2 {
+        assert!(is_kept(r#"{"key": "AA==", "revision": 1}"#).await);
+        // A new coordinator each time.
+        let store = connect(&servers, "job");
+        for swap in 0..SWAPS_PER_COMPACTION {
+            assert_eq!(store.swap(stretch * SWAPS_PER_COMPACTION + swap, None, "cut".into()).await, Ok(true));
+        }
+    }
+    eventually("history is compacted", async || (!is_kept(r#"{"key": "AA==", "revision": 1}"#).await).then_some(()))
+        .await;
+    assert!(is_kept(r#"{"key": "AA==", "revision": 2500}"#).await);
+}
+
+#[tokio::test]
+async fn a_user_logs_in_again_when_a_restart_has_voided_its_token() {
+    let servers = Servers::start("etcd", &[]);
+    post(&servers, "auth/user/add", r#"{"name": "root", "password": "root-secret"}"#).await;
+    post(&servers, "auth/role/add", r#"{"name": "root"}"#).await;
+    post(&servers, "auth/user/grant", r#"{"user": "root", "role": "root"}"#).await;
+    post(&servers, "auth/enable", "{}").await;
+    let as_root = |password: &str| {
+        let access = Access { user: Some(("root".into(), password.into())), ..Access::default() };
+        Etcd::new(&servers.endpoints, access, "job").unwrap()
+    };
+    assert_fatal(connect(&servers, "job").read().await, "user name is empty");
+    assert_fatal(as_root("guess").read().await, "authentication failed");
+
+    let store = as_root("root-secret");
+    assert_eq!(store.swap(0, None, "cut".into()).await, Ok(true));
+    servers.order("restart", "etcd").await;
+    assert_eq!(eventually("it has logged in again", async || store.read().await.ok()).await.version, 1);
+}
+
+#[tokio::test]
+async fn both_ends_check_certificates_over_tls() {
+    let servers = Servers::start("etcd", &["--secure"]);
+    let pem = |name: &str| servers.dir.join("etcd-tls").join(name);
+    let endpoint = format!("https://{}:{}", servers.address, PORT + 6);
+    let read = async |access| Etcd::new(&endpoint, access, "job").unwrap().read().await;
+    let identity = Some((pem("server.crt"), pem("server.key")));
+    let access = Access { authorities: Some(pem("ca.pem")), identity, user: None };
+    assert!(read(access.clone()).await.is_ok());
+    assert!(read(Access { identity: None, ..access.clone() }).await.is_err());
+
+    assert!(
+        read(Access { authorities: Some(pem("server.crt")), ..access })
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("certificate")
+    );
+}

@@ -1,0 +1,118 @@
+//! The figures in `journal/kafka-client.md`. It asserts nothing about speed, and runs only when asked:
+//!
+//! ```text
+//! TARN_KAFKA=$(scripts/servers start kafka) cargo test --release --test kafka -- --ignored --nocapture
+//! ```
+
+use crate::conformance::streams::{frame, position, role};
+use crate::output::leave_transaction_open;
+use crate::{Job, read};
+use bytes::Bytes;
+use std::time::{Duration, Instant};
+use tarn_connectors::kafka::Kafka;
+use tarn_connectors::{Input, Ledger, Output};
+use tarn_protocol::TaskId;
+
+const BEAT: Duration = Duration::from_millis(10);
+
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn figures() {
+    let job = Job::on(&std::env::var("TARN_KAFKA").expect("TARN_KAFKA names the brokers"));
+    job.outsider.create_topic(job.output(0), 1, &[]);
+    job.outsider.create_topic(job.output(1), 16, &[]);
+    let kafka = job.claim().await;
+    kafka.warm_up().await.unwrap();
+
+    commits(&kafka, "commit, to warm the brokers", &[verdicts(1)], 3000, Duration::ZERO).await;
+    commits(&kafka, "commit 100, 16 partitions, back to back", &[verdicts(100)], 1000, Duration::ZERO).await;
+    commits(&kafka, "commit 100, 16 partitions, 10 ms apart", &[verdicts(100)], 300, BEAT).await;
+    let thousand = [frame(0, b"12345678", [[7; 200]; 1000])];
+    commits(&kafka, "commit 1,000, 1 partition, back to back", &thousand, 1000, Duration::ZERO).await;
+    commits(&kafka, "commit 1,000, 1 partition, 10 ms apart", &thousand, 300, BEAT).await;
+
+    let mut reader = Input::read(&kafka, job.output(0), 0, 0);
+    let (mut samples, mut count) = (Samples::new(), 0);
+    while count < 1_300_000 {
+        count += samples.time(reader.next()).await.unwrap().len();
+    }
+    samples.print(&format!("fetch, of {count} messages in all"));
+
+    takeovers(&job, &kafka).await;
+    ledger(&kafka).await;
+}
+
+fn verdicts(count: u64) -> Bytes {
+    (0..count).flat_map(|key| frame(1, &key.to_le_bytes(), [[7; 200]])).collect()
+}
+
+async fn commits(kafka: &Kafka, what: &str, frames: &[Bytes], rounds: u64, pause: Duration) {
+    let (mut writer, _) = kafka.open(role(0, 1)).await.unwrap();
+    let mut samples = Samples::new();
+    for count in 0..rounds {
+        samples.time(writer.commit(frames, position(count))).await.unwrap();
+        if !pause.is_zero() {
+            tokio::time::sleep(pause).await;
+        }
+    }
+    samples.print(what);
+}
+
+async fn takeovers(job: &Job, kafka: &Kafka) {
+    let (mut opens, mut reads) = (Samples::new(), Samples::new());
+    for _ in 0..100 {
+        let standby = job.process();
+        standby.warm_up().await.unwrap();
+        leave_transaction_open(kafka, role(0, 1)).await;
+        opens.time(standby.open(role(0, 2))).await.unwrap();
+        reads.time(read(&mut Input::read(&standby, job.output(0), 0, 0), 1)).await;
+    }
+    opens.print("open, over an open transaction");
+    reads.print("a new reader's first megabyte");
+}
+
+async fn ledger(kafka: &Kafka) {
+    let entries: Vec<_> = (0..8).map(|task| (TaskId(task), Bytes::from(vec![7; 300]))).collect();
+    let mut samples = Samples::new();
+    for _ in 0..6000 {
+        samples.time(kafka.append(&entries)).await.unwrap();
+    }
+    samples.print("ledger append, 8 tasks in 4 partitions");
+    let mut samples = Samples::new();
+    for task in 0..8 {
+        samples.time(Ledger::read(kafka, TaskId(task))).await.unwrap();
+    }
+    samples.print("ledger read, 6,000 entries");
+}
+
+/// Wall and CPU time of calls that run on this thread.
+struct Samples {
+    walls: Vec<Duration>,
+    cpu_at_start: Duration,
+}
+
+impl Samples {
+    fn new() -> Samples {
+        Samples { walls: Vec::new(), cpu_at_start: thread_cpu() }
+    }
+
+    async fn time<T>(&mut self, call: impl Future<Output = T>) -> T {
+        let started_at = Instant::now();
+        let outcome = call.await;
+        self.walls.push(started_at.elapsed());
+        outcome
+    }
+
+    fn print(mut self, what: &str) {
+        self.walls.sort();
+        let count = self.walls.len();
+        let [p50, p99, worst] = [count / 2, count * 99 / 100, count - 1].map(|index| self.walls[index]);
+        let cpu = (thread_cpu() - self.cpu_at_start) / count as u32;
+        println!("{what:45} {count:5} times: p50 {p50:7.1?}  p99 {p99:7.1?}  worst {worst:7.1?}  CPU {cpu:.0?} each");
+    }
+}
+
+fn thread_cpu() -> Duration {
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    Duration::from_nanos(text.split(' ').next().unwrap().parse().unwrap())
+}

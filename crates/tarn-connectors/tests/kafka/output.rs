@@ -1,0 +1,156 @@
+//! Transactions, positions and claims, with the output read by a standard consumer.
+
+use crate::Job;
+use crate::conformance::streams::{commit, frame, position, role};
+use crate::servers::{assert_fatal, eventually};
+use bytes::Bytes;
+use tarn_connectors::kafka::Kafka;
+use tarn_connectors::{Error, Input, Ledger, Message, Output, Position, Written};
+use tarn_protocol::{Role, TaskId};
+
+/// Leaves a message in the first stream and position 999 in an open transaction, as a writer that died would.
+pub async fn leave_transaction_open(kafka: &Kafka, sink: Role) {
+    let (mut writer, _) = kafka.open(sink).await.unwrap();
+    let frames = [frame(0, b"key", ["never"]), frame(1, b"key", [vec![0; 1_100_000]])];
+    assert_fatal(writer.commit(&frames, position(999)).await, "max.message.bytes");
+    assert!(matches!(commit(&mut writer, "spent", 999).await, Err(Error::Unavailable(_))));
+}
+
+fn keyed_frame(keys: std::ops::Range<u32>) -> Bytes {
+    keys.flat_map(|key| frame(0, key.to_string().as_bytes(), ["value"])).collect()
+}
+
+#[tokio::test]
+async fn keys_go_where_a_java_producer_puts_them_and_stay_there_when_partitions_are_added() {
+    let job = Job::new().await;
+    let (mut writer, _) = job.claim().await.open(role(0, 1)).await.unwrap();
+    writer.commit(&[keyed_frame(0..100)], position(1)).await.unwrap();
+    let lines: Vec<_> = (0..100).map(|key| format!("{key}:value")).collect();
+    job.outsider.produce(job.output(0), &lines, &["-p", "-1", "-X", "partitioner=murmur2"]);
+
+    job.outsider.grow_topic(job.output(0), 7);
+    let (mut writer, _) = job.process().open(role(0, 2)).await.unwrap();
+    writer.commit(&[keyed_frame(0..100)], position(2)).await.unwrap();
+    let mut places = job.outsider.consume(job.output(0), "%k in %p, headers [%h]");
+    assert_eq!(places.len(), 300);
+    places.sort();
+    places.dedup();
+    assert_eq!(places.len(), 100);
+}
+
+#[tokio::test]
+async fn messages_without_a_key_go_to_their_tasks_partition() {
+    let job = Job::new().await;
+    let (mut writer, _) = job.claim().await.open(role(5, 1)).await.unwrap();
+    let mut frame = Vec::new();
+    Written { stream: 1, message: Message { key: None, value: b"" } }.append(&mut frame);
+    writer.commit(&[frame.into()], position(1)).await.unwrap();
+    assert_eq!(job.outsider.consume(job.output(1), "partition %p, sizes %K %S"), ["partition 2, sizes -1 0"]);
+}
+
+#[tokio::test]
+async fn a_commit_of_forty_megabytes_keeps_its_order() {
+    let job = Job::new().await;
+    let (mut writer, _) = job.claim().await.open(role(0, 1)).await.unwrap();
+    let values: Vec<_> = (0..40_000).map(|index| format!("{index:01000}")).collect();
+    let frames: Vec<_> = values.chunks(64).map(|values| frame(0, b"key", values)).collect();
+    writer.commit(&frames, position(1)).await.unwrap();
+    assert!(job.outsider.consume(job.output(0), "%s") == values);
+}
+
+#[tokio::test]
+async fn batches_shrink_to_fit_a_topic_with_a_small_limit() {
+    let job = Job::new().await;
+    job.outsider.create_topic(job.output(0), 1, &[("max.message.bytes", "20000")]);
+    let kafka = job.claim().await;
+    let values: Vec<_> = (0..200).map(|index| format!("{index:01000}")).collect();
+    let attempt = async || {
+        let (mut writer, _) = kafka.open(role(0, 1)).await.unwrap();
+        writer.commit(&[frame(0, b"key", &values)], position(1)).await.ok()
+    };
+    eventually("the batches fit", attempt).await;
+    assert!(job.outsider.consume(job.output(0), "%s") == values);
+}
+
+#[tokio::test]
+async fn a_stale_sink_that_opens_late_fences_the_owner_who_opens_again_and_loses_nothing() {
+    let job = Job::new().await;
+    let (kafka, zombie) = (job.claim().await, job.process());
+    let (mut owner, _) = kafka.open(role(0, 2)).await.unwrap();
+    commit(&mut owner, "one", 1).await.unwrap();
+    let (mut stale, _) = zombie.open(role(0, 1)).await.unwrap();
+    assert_eq!(commit(&mut owner, "two", 2).await, Err(Error::Fenced));
+
+    let (mut owner, at) = kafka.open(role(0, 2)).await.unwrap();
+    assert_eq!(at, position(1));
+    assert_eq!(commit(&mut stale, "stale", 2).await, Err(Error::Fenced));
+    commit(&mut owner, "two", 2).await.unwrap();
+    assert_eq!(job.outsider.consume(job.output(0), "%s"), ["one", "two"]);
+}
+
+/// Tasks 0, 4, 8 and 12 of the job share partition 0 of its positions topic.
+#[tokio::test]
+async fn positions_survive_summaries_and_are_read_past_a_neighbours_open_transaction() {
+    let job = Job::new().await;
+    let kafka = job.claim().await;
+    let (mut seldom, _) = kafka.open(role(4, 1)).await.unwrap();
+    commit(&mut seldom, "seldom", 1).await.unwrap();
+    leave_transaction_open(&kafka, role(8, 1)).await;
+    let (mut busy, _) = kafka.open(role(0, 1)).await.unwrap();
+    for count in 1..=1100 {
+        busy.commit(&[], position(count)).await.unwrap();
+    }
+    let first_offset = async || kafka.first_offset(&job.own_topic("positions"), 0).await.unwrap();
+    eventually("the partition is shortened", async || (first_offset().await > 0).then_some(())).await;
+
+    let successor = job.process();
+    for (task, expected) in [(0, position(1100)), (4, position(1)), (12, Position::default()), (8, Position::default())]
+    {
+        assert_eq!(successor.open(role(task, 2)).await.unwrap().1, expected, "task {task}");
+    }
+    assert_eq!(job.outsider.consume(job.output(0), "%s"), ["seldom"]);
+}
+
+#[tokio::test]
+async fn a_position_that_was_deleted_is_not_taken_for_nothing_committed() {
+    let job = Job::new().await;
+    let kafka = job.claim().await;
+    commit(&mut kafka.open(role(0, 1)).await.unwrap().0, "one", 1).await.unwrap();
+    assert_eq!(kafka.open(role(0, 2)).await.unwrap().1, position(1));
+    job.outsider.delete_before(&job.own_topic("positions"), 3);
+    assert_fatal(kafka.open(role(0, 3)).await, "other than Tarn has deleted");
+
+    for which in ["positions", "ledger"] {
+        job.outsider.delete_topic(&job.own_topic(which));
+        job.outsider.create_topic(&job.own_topic(which), 4, &[]);
+    }
+    let restarted = job.process();
+    let (opened, read, claimed) =
+        tokio::join!(kafka.open(role(0, 4)), Ledger::read(&kafka, TaskId(0)), restarted.claim(false));
+    for outcome in [opened.map(drop), read.map(drop), claimed] {
+        assert_fatal(outcome, "has been deleted");
+    }
+}
+
+#[tokio::test]
+async fn a_job_starts_afresh_on_other_topics_on_emptied_ones_or_when_told_as_the_error_says() {
+    let job = Job::new().await;
+    let rerun = |instance: u64, outputs: &[String]| {
+        let mut rerun = job.clone();
+        (rerun.identity.instance, rerun.identity.outputs) = (instance, outputs.to_vec());
+        rerun
+    };
+    let run =
+        async |job: &Job| commit(&mut job.claim().await.open(role(0, 1)).await.unwrap().0, "one", 1).await.unwrap();
+    let outputs = &job.identity.outputs;
+    run(&job).await;
+    run(&rerun(1, &[format!("{}-other", job.identity.name)])).await;
+
+    assert_fatal(rerun(2, outputs).process().claim(true).await, &job.own_topic("positions"));
+    job.outsider.delete_topic(&job.own_topic("positions"));
+    run(&rerun(2, outputs)).await;
+
+    outputs.iter().for_each(|output| job.outsider.delete_topic(output));
+    run(&rerun(3, outputs)).await;
+    assert_eq!(job.outsider.consume(job.output(0), "%s"), ["one"]);
+}

@@ -1,0 +1,127 @@
+//! What other people do to a cluster. It shares no code with the connector: messages go through kcat (librdkafka).
+
+use crate::servers::{run, script};
+use bytes::Bytes;
+use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
+use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
+use std::io::{Read, Seek, Write};
+use std::net::TcpStream;
+use std::process::Command;
+use std::time::Duration;
+
+#[derive(Clone)]
+pub struct Outsider {
+    brokers: String,
+}
+
+impl Outsider {
+    pub fn new(brokers: &str) -> Outsider {
+        script(&["install", "kcat"]);
+        Outsider { brokers: brokers.to_owned() }
+    }
+
+    /// Writes `KEY:VALUE` lines to partition 0. An empty key or value is a null one.
+    pub fn produce(&self, topic: &str, lines: &[impl AsRef<str>], flags: &[&str]) {
+        let mut file = tempfile::tempfile().unwrap();
+        lines.iter().for_each(|line| writeln!(file, "{}", line.as_ref()).unwrap());
+        file.rewind().unwrap();
+        run(self.kcat(topic).args(["-P", "-p", "0", "-K:", "-Z"]).args(flags).stdin(file));
+    }
+
+    /// Every committed message, each as one line in kcat's `format`.
+    pub fn consume(&self, topic: &str, format: &str) -> Vec<String> {
+        let flags = ["-C", "-e", "-X", "isolation.level=read_committed", "-X", "check.crcs=true", "-f"];
+        run(self.kcat(topic).args(flags).arg(format!("{format}\n"))).lines().map(str::to_owned).collect()
+    }
+
+    /// Runs one of Kafka's own tools.
+    pub fn tool(&self, class: &str, arguments: &[&str]) -> String {
+        script(&[&["tool", class, "--bootstrap-server", &self.brokers], arguments].concat())
+    }
+
+    pub fn create_topic(&self, topic: &str, partitions: i32, configs: &[(&'static str, &'static str)]) {
+        let config = |&(name, value): &(&'static str, &'static str)| {
+            CreatableTopicConfig::default().with_name(name.into()).with_value(Some(value.into()))
+        };
+        let creatable = CreatableTopic::default()
+            .with_name(name(topic))
+            .with_num_partitions(partitions)
+            .with_replication_factor(-1)
+            .with_configs(configs.iter().map(config).collect());
+        assert_eq!(self.call(CreateTopicsRequest::default().with_topics(vec![creatable]), 5).topics[0].error_code, 0);
+        self.await_partitions(topic, partitions as usize);
+    }
+
+    pub fn grow_topic(&self, topic: &str, partitions: i32) {
+        let grown =
+            CreatePartitionsTopic::default().with_name(name(topic)).with_count(partitions).with_assignments(None);
+        let request = CreatePartitionsRequest::default().with_topics(vec![grown]).with_timeout_ms(30_000);
+        assert_eq!(self.call(request, 2).results[0].error_code, 0);
+        self.await_partitions(topic, partitions as usize);
+    }
+
+    pub fn delete_topic(&self, topic: &str) {
+        let request = DeleteTopicsRequest::default().with_topic_names(vec![name(topic)]).with_timeout_ms(30_000);
+        assert_eq!(self.call(request, 4).responses[0].error_code, 0);
+        self.await_partitions(topic, 0);
+    }
+
+    /// Deletes from partition 0, as retention would.
+    pub fn delete_before(&self, topic: &str, offset: i64) {
+        let partition = DeleteRecordsPartition::default().with_offset(offset);
+        let topic = DeleteRecordsTopic::default().with_name(name(topic)).with_partitions(vec![partition]);
+        let request = DeleteRecordsRequest::default().with_topics(vec![topic]).with_timeout_ms(30_000);
+        assert_eq!(self.call(request, 2).topics[0].partitions[0].error_code, 0);
+    }
+
+    /// Waits until every partition has all its three replicas in sync.
+    pub async fn await_in_sync(&self) {
+        crate::servers::eventually("all replicas are in sync", async || {
+            let listing = Command::new("kcat").args(["-L", "-m", "1", "-b", &self.brokers]).output().unwrap().stdout;
+            let listing = String::from_utf8(listing).unwrap();
+            let mut in_sync = listing.lines().filter_map(|line| line.split_once("isrs: ")).map(|(_, list)| list);
+            (listing.contains("3 brokers") && in_sync.all(|list| list.split(',').count() == 3)).then_some(())
+        })
+        .await;
+    }
+
+    fn await_partitions(&self, topic: &str, count: usize) {
+        let partitions = || {
+            let topics = self.call(MetadataRequest::default().with_topics(None), 9).topics;
+            topics.iter().find(|each| each.name == Some(name(topic))).map_or(0, |topic| topic.partitions.len())
+        };
+        while partitions() != count {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    fn kcat(&self, topic: &str) -> Command {
+        let mut command = Command::new("kcat");
+        command.args(["-q", "-b", &self.brokers, "-t", topic]);
+        command
+    }
+
+    fn call<R: Request>(&self, request: R, version: i16) -> R::Response {
+        let mut frame = Vec::new();
+        let header = RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version);
+        header.encode(&mut frame, R::header_version(version)).unwrap();
+        request.encode(&mut frame, version).unwrap();
+        let mut stream = TcpStream::connect(self.brokers.split(',').next().unwrap()).unwrap();
+        stream.write_all(&[&(frame.len() as u32).to_be_bytes(), &frame[..]].concat()).unwrap();
+
+        let mut size = [0; 4];
+        stream.read_exact(&mut size).unwrap();
+        let mut response = vec![0; u32::from_be_bytes(size) as usize];
+        stream.read_exact(&mut response).unwrap();
+        let mut response = Bytes::from(response);
+        ResponseHeader::decode(&mut response, R::Response::header_version(version)).unwrap();
+        R::Response::decode(&mut response, version).unwrap()
+    }
+}
+
+fn name(topic: &str) -> TopicName {
+    TopicName(StrBytes::from(topic.to_owned()))
+}

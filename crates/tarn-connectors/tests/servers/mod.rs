@@ -1,0 +1,99 @@
+//! Real servers for tests, installed and run by `scripts/servers`.
+
+// Each test binary uses only part of this.
+#![allow(dead_code)]
+
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
+
+const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/servers");
+/// Every set of servers has a loopback address to itself, and so they can all use the same ports.
+pub const PORT: u16 = 24900;
+
+/// Members of one kind of server. They end when this is dropped, or when the test process ends, however it does.
+pub struct Servers {
+    pub dir: PathBuf,
+    pub address: Ipv4Addr,
+    /// Where clients connect, with commas between.
+    pub endpoints: String,
+    janitor: Child,
+}
+
+impl Servers {
+    pub fn start(kind: &str, options: &[&str]) -> Servers {
+        static STARTED: AtomicU32 = AtomicU32::new(0);
+        let host = (std::process::id() % 0xff00 + 0x100) << 8 | (STARTED.fetch_add(1, Ordering::Relaxed) + 1);
+        let address = Ipv4Addr::from(127 << 24 | host);
+        let dir = tempfile::Builder::new().prefix("tarn-servers-").tempdir().unwrap().keep();
+        let janitor = Command::new("sh")
+            .args(["-c", r#"trap '' INT; read -r _; "$0" kill "$1" --dir "$2"; rm -rf "$2""#, SCRIPT, kind])
+            .arg(&dir)
+            .stdin(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut servers = Servers { dir, address, endpoints: String::new(), janitor };
+        let place = ["--address", &address.to_string(), "--port", &PORT.to_string()];
+        servers.endpoints = run(servers.command("start", kind).args(place).args(options));
+        servers
+    }
+
+    /// Does something, such as `kill`, to a server, such as `kafka-2`.
+    pub async fn order(&self, verb: &str, server: &str) {
+        let mut command = self.command(verb, server);
+        tokio::task::spawn_blocking(move || run(&mut command)).await.unwrap();
+    }
+
+    fn command(&self, verb: &str, server: &str) -> Command {
+        let mut command = Command::new(SCRIPT);
+        command.args([verb, server, "--dir"]).arg(&self.dir);
+        command
+    }
+}
+
+impl Drop for Servers {
+    fn drop(&mut self) {
+        // Waiting closes its standard input, which is its cue.
+        let _ = self.janitor.wait();
+    }
+}
+
+/// Runs `scripts/servers`.
+pub fn script(arguments: &[&str]) -> String {
+    run(Command::new(SCRIPT).args(arguments))
+}
+
+/// Runs a command that must succeed, and gives what it printed.
+pub fn run(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim_end().to_owned()
+}
+
+/// A name that no other test in this process has.
+pub fn unique(prefix: &str) -> String {
+    static NAMED: AtomicU32 = AtomicU32::new(0);
+    format!("{prefix}{}", NAMED.fetch_add(1, Ordering::Relaxed))
+}
+
+/// Tries until `attempt` gives something, for a minute at most.
+pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
+    loop {
+        if let Some(value) = attempt().await {
+            return value;
+        }
+        assert!(std::time::Instant::now() < deadline, "waited in vain until {what}");
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+}
+
+/// Checks that a call failed for good, with a message that has these words in it.
+#[track_caller]
+pub fn assert_fatal<T>(outcome: tarn_connectors::Result<T>, words: &str) {
+    match outcome.err() {
+        Some(tarn_connectors::Error::Fatal(text)) => assert!(text.contains(words), "{text:?} lacks {words:?}"),
+        other => panic!("expected a fatal error with {words:?}, but got {other:?}"),
+    }
+}
