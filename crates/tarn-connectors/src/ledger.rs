@@ -17,7 +17,8 @@ pub trait Ledger: Send + Sync {
     /// Returns once every entry is as durable as committed output. Calls may overlap.
     async fn append(&self, entries: &[(TaskId, Bytes)]) -> Result<()>;
 
-    /// Every entry of the task that was confirmed before this call and has not been trimmed, and perhaps others.
+    /// Every entry of the task that was confirmed before this call and has not been trimmed.
+    /// It may also give entries of the task that were not confirmed, but never another task's.
     async fn read(&self, task: TaskId) -> Result<Vec<Bytes>>;
 
     /// Notes where the ledger ends now.

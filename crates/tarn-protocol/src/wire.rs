@@ -7,7 +7,7 @@ use serde::{Serialize, de::DeserializeOwned};
 pub const VERSION: u32 = 1;
 
 /// A packet's header: the length of its contents, then their CRC-32C.
-const HEADER_BYTES: usize = 8;
+pub const HEADER_BYTES: usize = 8;
 
 /// Why bytes were refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,14 +65,18 @@ impl OpenPacket {
     }
 }
 
+/// The length of the contents of the packet that `buffer` starts with, if enough of its header is there.
+pub fn contents_length(buffer: &[u8], limit: usize) -> Result<Option<usize>, Malformed> {
+    match buffer.first_chunk().map(|length| u32::from_le_bytes(*length) as usize) {
+        Some(length) if length > limit => Err(Malformed::TooLong { length, limit }),
+        length => Ok(length),
+    }
+}
+
 /// Takes the first packet off `buffer` and gives its contents, or `None` if it has not all arrived.
 pub fn take_packet<'a>(buffer: &mut &'a [u8], limit: usize) -> Result<Option<&'a [u8]>, Malformed> {
-    let Some((length, rest)) = buffer.split_first_chunk() else { return Ok(None) };
-    let length = u32::from_le_bytes(*length) as usize;
-    if length > limit {
-        return Err(Malformed::TooLong { length, limit });
-    }
-    let Some((checksum, rest)) = rest.split_first_chunk() else { return Ok(None) };
+    let Some(length) = contents_length(buffer, limit)? else { return Ok(None) };
+    let Some((checksum, rest)) = buffer[4..].split_first_chunk() else { return Ok(None) };
     let Some((contents, rest)) = rest.split_at_checked(length) else { return Ok(None) };
     if crc32c::crc32c(contents) != u32::from_le_bytes(*checksum) {
         return Err(Malformed::Checksum);

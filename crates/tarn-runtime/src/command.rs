@@ -2,9 +2,8 @@
 
 use crate::program::Program;
 use crate::settings::{Given, Settings};
-use crate::{coordinator, worker};
+use crate::{coordinator, threads, worker};
 use anyhow::{Context, Result};
-use rustix::process::{Signal, getpid, kill_process};
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -71,7 +70,5 @@ fn prepare(given: &Given) -> Result<Settings> {
 /// The launcher holds the other end of standard input, and the kernel closes it however the launcher ends.
 fn exit_with_stdin() {
     let _ = io::copy(&mut io::stdin(), &mut io::sink());
-    tracing::warn!("the launcher is gone; exiting");
-    // An orderly exit would run RocksDB's static destructors under threads that still use them.
-    let _ = kill_process(getpid(), Signal::KILL);
+    threads::die("the launcher is gone");
 }

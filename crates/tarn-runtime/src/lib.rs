@@ -1,11 +1,16 @@
 //! Worker and coordinator processes: the links, disks, threads and HTTP that drive the protocol.
 
+mod clock;
 mod command;
 mod coordinator;
+mod job;
+mod net;
 pub mod program;
+mod retry;
 pub mod settings;
 pub mod status;
 pub mod stores;
+mod threads;
 mod worker;
 
 pub use command::{Command, exit_code, run, set_up_process};

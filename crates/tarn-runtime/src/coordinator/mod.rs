@@ -1,10 +1,232 @@
-//! The coordinator process.
+//! The coordinator process. One thread runs it all: it carries no data, and its work for each tick is small.
 
+mod attendance;
+mod chores;
+mod http;
+mod timeline;
+mod view;
+
+use crate::clock::Clock;
+use crate::job::{Instance, Job};
+use crate::net::{self, FromWorker, Notice};
 use crate::program::Program;
 use crate::settings::Settings;
+use crate::status::Status;
+use crate::threads::{self, Errand};
+use anyhow::{Result, bail, ensure};
+use attendance::Line;
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use tarn_protocol::coordinator::Action;
+use tarn_protocol::{Coordinator, CoordinatorId, Epoch, Record, Tick, WorkerId, wire};
+use timeline::Timeline;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot, watch};
+
+/// Connections wait when this many notes are unread.
+const NOTES_MAX: usize = 4096;
+
+/// What the coordinator's tasks share.
+struct Process {
+    job: Job,
+    me: Notice,
+    clock: Clock,
+    notes: mpsc::Sender<Note>,
+    /// The notice board as last read.
+    notices: watch::Sender<Vec<Notice>>,
+}
+
+/// Something that has happened in another task.
+enum Note {
+    Joined(Line),
+    /// From the worker's connection with this number.
+    Said(WorkerId, u64, FromWorker),
+    Left {
+        worker: WorkerId,
+        line: u64,
+        reset: bool,
+    },
+    /// The answer to a read or a swap.
+    Store(tarn_connectors::Result<Record>),
+    SinksFenced(Epoch, Result<Tick, String>),
+    LedgerMarked(Vec<u64>),
+    /// Gets the status if this is the leader, and otherwise who is.
+    Status(oneshot::Sender<Result<Status, CoordinatorId>>),
+}
+
+struct Desk {
+    process: Arc<Process>,
+    coordinator: Coordinator,
+    lines: BTreeMap<WorkerId, Line>,
+    timeline: Timeline,
+    instance: Option<Instance>,
+    /// Where the object store's slow work is done.
+    bulk: Handle,
+    /// One errand of each kind at a time.
+    store_call: Option<Errand>,
+    fencing: Option<Errand>,
+    marking: Option<Errand>,
+    tidying: Option<Errand>,
+    /// Why a rollback's sinks can never be fenced, until that is stored.
+    halt: Option<(Epoch, String)>,
+}
 
 /// Runs a coordinator until it fails.
-pub fn run(_settings: Settings, _program: Arc<dyn Program>) -> anyhow::Result<()> {
-    anyhow::bail!("the coordinator is not built yet")
+pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(settings, program))
+}
+
+async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
+    let (listener, web) = (net::listen(settings.listen)?, settings.http.map(net::listen).transpose()?);
+    let me = Notice {
+        id: CoordinatorId(rand::random()),
+        name: settings.name.clone(),
+        address: settings.advertised(listener.local_addr()?),
+        http: web.as_ref().map(|web| anyhow::Ok(http::advertised(&settings, web.local_addr()?))).transpose()?,
+        pid: std::process::id(),
+    };
+    tracing::info!("coordinator {} is listening at {}", me.name, me.address);
+    let (job, (notes, mut inbox)) = (Job::new(settings, program.as_ref())?, mpsc::channel(NOTES_MAX));
+    let coordinator = Coordinator::new(me.id, job.description.clone(), job.config(), job.topology.clone());
+    let process = Arc::new(Process { job, me, clock: Clock::start(), notes, notices: watch::Sender::default() });
+    let here = Handle::current();
+    let _attending = Errand::start(&here, attendance::serve(process.clone(), listener));
+    let _announcing = Errand::start(&here, chores::announce(process.clone()));
+    let _serving = web.map(|web| Errand::start(&here, http::serve(process.clone(), web)));
+    let mut desk = Desk {
+        process,
+        coordinator,
+        lines: BTreeMap::new(),
+        timeline: Timeline::default(),
+        instance: None,
+        bulk: threads::runtime("bulk")?,
+        store_call: None,
+        fencing: None,
+        marking: None,
+        tidying: None,
+        halt: None,
+    };
+    let mut alarm = Box::pin(tokio::time::sleep(std::time::Duration::ZERO));
+    loop {
+        let must_poll = tokio::select! {
+            biased;
+            () = &mut alarm => true,
+            Some(note) = inbox.recv() => desk.take(note)?,
+        };
+        if must_poll {
+            // Whatever has already arrived counts in this decision.
+            for _ in 0..inbox.len() {
+                desk.take(inbox.try_recv()?)?;
+            }
+            desk.poll();
+            alarm.as_mut().reset(desk.process.clock.instant(desk.coordinator.next_poll_at()).into());
+        }
+        while let Some(action) = desk.coordinator.poll_action() {
+            desk.perform(action);
+        }
+    }
+}
+
+impl Desk {
+    /// Returns whether the note should be acted on before the next tick.
+    fn take(&mut self, note: Note) -> Result<bool> {
+        let now = self.process.clock.now();
+        match note {
+            Note::Joined(line) => drop(self.lines.insert(line.member.id, line)),
+            Note::Said(worker, number, said) => {
+                let Some(line) = self.lines.get_mut(&worker).filter(|line| line.number == number) else {
+                    return Ok(false);
+                };
+                match said {
+                    FromWorker::Report(report) => self.coordinator.on_report(now, &line.member, report),
+                    FromWorker::Counters(counters) => line.counters = counters,
+                    FromWorker::Reached(incarnation, phase) => self.timeline.reached(now, incarnation, phase),
+                    FromWorker::Clock(_) => {}
+                }
+            }
+            Note::Left { worker, line, reset } => {
+                if self.lines.get(&worker).is_some_and(|own| own.number == line) {
+                    self.lines.remove(&worker);
+                    if reset {
+                        self.coordinator.on_reset(worker);
+                        return Ok(true);
+                    }
+                }
+            }
+            Note::Store(Ok(record)) => {
+                self.adopt(record)?;
+                return Ok(true);
+            }
+            Note::Store(Err(tarn_connectors::Error::Fatal(reason))) => bail!(reason),
+            Note::Store(Err(_)) => self.coordinator.on_store(now, None),
+            Note::SinksFenced(rollback, Ok(highest)) => self.coordinator.on_sinks_fenced(rollback, highest),
+            Note::SinksFenced(rollback, Err(reason)) => self.halt = Some((rollback, reason)),
+            Note::LedgerMarked(mark) => self.coordinator.on_ledger_marked(mark),
+            Note::Status(reply) => drop(reply.send(self.status())),
+        }
+        Ok(false)
+    }
+
+    fn adopt(&mut self, record: Record) -> Result<()> {
+        let (Process { job, clock, .. }, old) = (&*self.process, self.coordinator.record().clone());
+        let is_same_run = old.version == 0 || record.assignment.instance == old.assignment.instance;
+        ensure!(
+            is_same_run && record.version >= old.version,
+            "the control store has lost this job's record: it was at version {}, and is now at {}",
+            old.version,
+            record.version
+        );
+        if record.version > 0 && self.instance.is_none() {
+            job.check_against(&record.assignment)?;
+            self.instance = Some(job.instance(record.assignment.instance)?);
+        }
+        self.coordinator.on_store(clock.now(), Some(record));
+        if self.coordinator.is_leader() {
+            self.timeline.stored(clock, &old, self.coordinator.record());
+        } else {
+            // A deposed leader's fences would only get in the new one's way.
+            self.fencing = None;
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self) {
+        let now = self.process.clock.now();
+        if let Some((rollback, reason)) = &self.halt {
+            self.coordinator.halt(now, *rollback, reason.clone());
+        }
+        self.coordinator.poll(now);
+        self.timeline.watch(now, &self.coordinator, self.process.job.settings.tolerate as usize);
+    }
+
+    fn perform(&mut self, action: Action) {
+        let (process, here) = (self.process.clone(), Handle::current());
+        let instance = || self.instance.clone().expect("only a leader acts, and it has read a record");
+        let is_idle = |errand: &Option<Errand>| errand.as_ref().is_none_or(Errand::is_finished);
+        match action {
+            Action::Broadcast(order) => {
+                let packet = wire::encode(&order);
+                self.lines.values().for_each(|line| line.send(packet.clone()));
+            }
+            Action::Send(worker, order) => {
+                self.lines.get(&worker).into_iter().for_each(|l| l.send(wire::encode(&order)))
+            }
+            Action::Read => self.store_call = Some(Errand::start(&here, chores::read(process))),
+            Action::Swap { record, new_epoch, cause } => {
+                self.timeline.proposed(process.clock.now(), cause);
+                self.store_call = Some(Errand::start(&here, chores::swap(process, record, new_epoch)));
+            }
+            Action::FenceSinks { rollback, sinks, is_new } => {
+                self.fencing = Some(Errand::start(&here, chores::fence(process, instance(), rollback, sinks, is_new)));
+            }
+            Action::MarkLedger if is_idle(&self.marking) => {
+                self.marking = Some(Errand::start(&here, chores::mark(process, instance())));
+            }
+            Action::Tidy { checkpoint, mark } if is_idle(&self.tidying) => {
+                self.tidying = Some(Errand::start(&self.bulk, chores::tidy(instance(), checkpoint, mark)));
+            }
+            // The next one does this one's work too.
+            Action::MarkLedger | Action::Tidy { .. } => {}
+        }
+    }
 }

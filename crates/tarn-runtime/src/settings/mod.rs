@@ -69,6 +69,10 @@ pub struct Settings {
     #[arg(long = "rebuild-rate", value_name = "SIZE/s", value_parser = values::rate, default_value = "200MiB/s")]
     pub rebuild_bytes_per_second: u64,
 
+    /// How much disk a worker's sent log may take before the worker pushes back
+    #[arg(long = "sent-log-quota", value_name = "SIZE", value_parser = values::size, default_value = "16GiB")]
+    pub sent_log_quota_bytes: u64,
+
     /// The folder that this process keeps its files in
     #[arg(long, default_value = "./tarn-data")]
     pub dir: PathBuf,

@@ -1,10 +1,89 @@
 //! The worker process.
+//!
+//! One thread runs the protocol, every primary's steps and every link, in rounds (`rounds.rs`), so a record crosses no
+//! thread between its source and its sink. Whatever can wait or block is done beside it, and ends in a note in its
+//! [`inbox`]. To use more cores, run more workers with the same host label.
 
+mod archive;
+mod connection;
+mod counters;
+mod errands;
+mod folder;
+mod hands;
+mod holding;
+mod inbox;
+mod liaison;
+mod links;
+mod listener;
+mod rounds;
+mod running;
+mod seeding;
+mod sink;
+mod source;
+
+use crate::clock::Clock;
+use crate::job::Job;
 use crate::program::Program;
 use crate::settings::Settings;
+use crate::{net, threads};
+use anyhow::Result;
+use std::path::PathBuf;
 use std::sync::Arc;
+use tarn_protocol::{Member, WorkerId};
+use tarn_state::Pool;
+use tokio::runtime::Handle;
+
+/// What all of a worker's threads share.
+struct Process {
+    job: Job,
+    me: Member,
+    clock: Clock,
+    /// Where roles keep their files. It starts empty.
+    dir: PathBuf,
+    pool: Pool,
+    inbox: inbox::Inbox,
+    counters: counters::Counters,
+    snapshots: seeding::Snapshots,
+    /// A thread for each kind of waiting, so that none is held up by another: the stores on a record's way; the job's
+    /// own lookups; and copies of state. Heartbeats have a fourth.
+    stores: Handle,
+    lookups: Handle,
+    bulk: Handle,
+}
 
 /// Runs a worker until it fails.
-pub fn run(_settings: Settings, _program: Arc<dyn Program>) -> anyhow::Result<()> {
-    anyhow::bail!("the worker is not built yet")
+pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
+    let (dir, _lock) = folder::claim(&settings.dir)?;
+    let (stores, lookups, bulk) =
+        (threads::runtime("stores")?, threads::runtime("lookups")?, threads::runtime("bulk")?);
+    let _inside = stores.enter();
+    let listener = net::listen(settings.listen)?;
+    let me = Member {
+        id: WorkerId(rand::random()),
+        name: settings.name.clone(),
+        host: settings.host.clone(),
+        address: settings.advertised(listener.local_addr()?),
+        pid: std::process::id(),
+    };
+    tracing::info!("worker {} on host {} is listening at {}", me.name, me.host, me.address);
+    let job = Job::new(settings, program.as_ref())?;
+    let poll = mio::Poll::new()?;
+    let (inbox, notes) = inbox::Inbox::new(&poll)?;
+    let process = Arc::new(Process {
+        pool: Pool::new(job.state_memory_bytes())?,
+        snapshots: seeding::Snapshots::new(job.settings.rebuild_bytes_per_second),
+        counters: counters::Counters::default(),
+        clock: Clock::start(),
+        stores: stores.clone(),
+        job,
+        me,
+        dir,
+        inbox,
+        lookups,
+        bulk,
+    });
+    process.lookups.block_on(async { program.warm_up() });
+    let _listening = threads::Errand::start(&stores, listener::serve(process.clone(), listener));
+    let liaison = liaison::Liaison::start(process.clone())?;
+    rounds::run(process, program, poll, notes, liaison)
 }

@@ -1,0 +1,81 @@
+//! The workers' connections to a coordinator.
+
+use super::{Note, Process};
+use crate::net::{self, FromWorker, Purpose};
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tarn_protocol::Member;
+use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+/// Orders for a worker that is not reading are dropped beyond this. Each is repeated or overtaken by a later one.
+const UNSENT_ORDERS_MAX: usize = 16;
+/// A connection that has been silent this long is closed, to free its socket. Detection does not wait for that.
+const ABANDON_AFTER: Duration = Duration::from_secs(120);
+
+/// One worker's connection.
+pub(super) struct Line {
+    /// Tells it from the same worker's earlier ones.
+    pub number: u64,
+    pub member: Member,
+    pub counters: BTreeMap<String, u64>,
+    orders: mpsc::Sender<Bytes>,
+}
+
+impl Line {
+    pub fn send(&self, packet: Bytes) {
+        let _ = self.orders.try_send(packet);
+    }
+}
+
+pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
+    for number in 0.. {
+        let ((stream, from), process) = (net::accept(&listener).await, process.clone());
+        tokio::spawn(async move {
+            if let Err(error) = attend(&process, number, stream).await {
+                tracing::warn!("dropped a connection from {from}: {error:#}");
+            }
+        });
+    }
+}
+
+async fn attend(process: &Process, number: u64, mut stream: TcpStream) -> Result<()> {
+    let is_for_me = |purpose: &Purpose| matches!(purpose, Purpose::Control { to, .. } if *to == process.me.id);
+    let Purpose::Control { from: member, .. } = net::welcome(&process.job, &mut stream, is_for_me).await? else {
+        return Ok(());
+    };
+    let ((reader, mut writer), welcomed_at) = (stream.into_split(), Instant::now());
+    let mut reader = BufReader::new(reader);
+    let FromWorker::Clock(reading) = timeout(ABANDON_AFTER, net::read(&mut reader, net::GREETING_BYTES_MAX)).await??
+    else {
+        bail!("it did not begin with its clock");
+    };
+    process.clock.meet(reading, welcomed_at.elapsed());
+    net::write(&mut writer, &process.clock.reading()).await?;
+
+    let (worker, name, (orders, mut unsent)) = (member.id, member.name.clone(), mpsc::channel(UNSENT_ORDERS_MAX));
+    tracing::debug!("{name} has connected");
+    process.notes.send(Note::Joined(Line { number, member, counters: BTreeMap::new(), orders })).await?;
+    let listen = async {
+        while let Ok(said) = timeout(ABANDON_AFTER, net::read(&mut reader, net::CONTROL_BYTES_MAX)).await {
+            process.notes.send(Note::Said(worker, number, said?)).await?;
+        }
+        anyhow::Ok(())
+    };
+    let speak = async {
+        while let Some(packet) = unsent.recv().await {
+            writer.write_all(&packet).await?;
+        }
+        Ok(())
+    };
+    let ended = tokio::select! { ended = listen => ended, ended = speak => ended };
+    if let Err(error) = &ended {
+        tracing::info!("lost {name}: {error:#}");
+    }
+    Ok(process.notes.send(Note::Left { worker, line: number, reset: ended.is_err() }).await?)
+}

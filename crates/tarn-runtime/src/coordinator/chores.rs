@@ -1,0 +1,79 @@
+//! A coordinator's dealings with the stores.
+
+use super::{Note, Process};
+use crate::job::Instance;
+use crate::net::Notice;
+use crate::retry::{Backoff, persist};
+use futures::{StreamExt, TryStreamExt, stream};
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_connectors::{Error, LedgerMark};
+use tarn_protocol::{Epoch, Record, Role, Tick, wire};
+
+const NOTICES_INTERVAL: Duration = Duration::from_millis(250);
+const FENCES_AT_ONCE: usize = 64;
+
+/// Keeps this coordinator's notice on the board, and a copy of the others'.
+pub(super) async fn announce(process: Arc<Process>) {
+    let (control, me, mut backoff) = (&process.job.control, &process.me, Backoff::new("reach the control store"));
+    let refresh = || async {
+        let notices: Vec<Notice> = control.notices().await?.iter().filter_map(|n| wire::decode(n).ok()).collect();
+        if !notices.contains(me) {
+            control.announce(&me.name, wire::encode(me)).await?;
+        }
+        process.notices.send_replace(notices);
+        Ok::<(), Error>(())
+    };
+    loop {
+        match refresh().await {
+            Ok(()) => tokio::time::sleep(NOTICES_INTERVAL).await,
+            Err(error) => backoff.wait(error).await,
+        }
+    }
+}
+
+pub(super) async fn read(process: Arc<Process>) {
+    let _ = process.notes.send(Note::Store(process.job.read_record().await)).await;
+}
+
+pub(super) async fn swap(process: Arc<Process>, record: Record, new_epoch: bool) {
+    let assignment = new_epoch.then(|| wire::encode(&record.assignment));
+    let outcome = match process.job.control.swap(record.version - 1, assignment, wire::encode(&record.progress)).await {
+        Ok(true) => Ok(record),
+        Err(fatal @ Error::Fatal(_)) => Err(fatal),
+        // It lost, or may have won unheard. Either way the store knows.
+        Ok(false) | Err(_) => process.job.read_record().await,
+    };
+    let _ = process.notes.send(Note::Store(outcome)).await;
+}
+
+/// Rule 9: fences every sink, and finds the highest frontier that any of them committed.
+pub(super) async fn fence(process: Arc<Process>, instance: Instance, rollback: Epoch, sinks: Vec<Role>, is_new: bool) {
+    let output = &instance.stores.output;
+    let highest = async {
+        persist("claim the output", || output.claim(is_new)).await?;
+        let opened = stream::iter(sinks).map(|sink| persist("fence a sink", move || output.open(sink)));
+        let highest =
+            |highest: Tick, (_, at): (_, tarn_connectors::Position)| async move { Ok(highest.max(at.frontier)) };
+        opened.buffer_unordered(FENCES_AT_ONCE).try_fold(Tick::ZERO, highest).await
+    };
+    let _ = process.notes.send(Note::SinksFenced(rollback, highest.await)).await;
+}
+
+pub(super) async fn mark(process: Arc<Process>, instance: Instance) {
+    if let Ok(LedgerMark(mark)) = instance.stores.ledger.mark().await {
+        let _ = process.notes.send(Note::LedgerMarked(mark)).await;
+    }
+}
+
+/// Rule 6: what a complete checkpoint has made needless.
+pub(super) async fn tidy(instance: Instance, checkpoint: Tick, mark: Option<Vec<u64>>) {
+    if let Some(mark) = mark
+        && let Err(error) = instance.stores.ledger.trim(&LedgerMark(mark)).await
+    {
+        tracing::warn!("cannot trim the ledger until the next checkpoint: {error}");
+    }
+    if let Err(error) = instance.checkpoints.prune(checkpoint).await {
+        tracing::warn!("cannot remove old checkpoints until the next one: {error}");
+    }
+}

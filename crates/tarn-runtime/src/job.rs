@@ -1,0 +1,131 @@
+//! What workers and coordinators both derive from the program and the settings.
+
+use crate::program::{Plan, Program};
+use crate::settings::{self, Settings};
+use crate::stores::{self, Stores};
+use anyhow::{Context, Result, bail};
+use std::sync::Arc;
+use tarn_connectors::{ControlStore, Error, JobIdentity};
+use tarn_protocol::{Assignment, Carry, Config, Limits, Record, Topology, wire};
+use tarn_state::Checkpoints;
+
+/// The share of a frame's payload that the decisions on it may add (see `journal/carry-budget.md`).
+const CARRY_PERCENT: u32 = 10;
+
+/// A job as one process knows it.
+pub(crate) struct Job {
+    pub settings: Settings,
+    pub plan: Arc<Plan>,
+    pub topology: Topology,
+    /// The plan as the control store keeps it, and a hash of that for greetings.
+    pub description: String,
+    pub fingerprint: u64,
+    pub control: Arc<dyn ControlStore>,
+    checkpoints_url: String,
+}
+
+/// The stores of one instance of the job.
+#[derive(Clone)]
+pub(crate) struct Instance {
+    pub id: u64,
+    pub stores: Stores,
+    pub checkpoints: Checkpoints,
+}
+
+impl Job {
+    /// Call it inside the Tokio runtime that the control store should use.
+    pub fn new(settings: Settings, program: &dyn Program) -> Result<Job> {
+        let plan = Arc::new(program.plan(settings.parallelism));
+        let description = serde_json::to_string(&plan)?;
+        let checkpoints_url = settings.checkpoints.clone().context(
+            "checkpoints is not set; give --checkpoints a folder that every process sees, or s3://bucket/prefix",
+        )?;
+        let job = Job {
+            control: stores::control_store(&settings, &plan.name)?,
+            topology: plan.topology(),
+            fingerprint: xxhash_rust::xxh3::xxh3_64(description.as_bytes()),
+            settings,
+            plan,
+            description,
+            checkpoints_url,
+        };
+        // Nothing connects yet, so this only finds bad settings now instead of at the first assignment.
+        job.instance(0)?;
+        Ok(job)
+    }
+
+    /// Call it inside the Tokio runtime that the stores should use.
+    pub fn instance(&self, id: u64) -> Result<Instance> {
+        let (name, outputs) = (self.plan.name.clone(), self.plan.outputs.clone());
+        let checkpoints = Checkpoints::new(&self.checkpoints_url, &name, id)?;
+        let identity = JobIdentity { name, instance: id, outputs, tasks: self.topology.task_count() as u32 };
+        Ok(Instance { id, stores: Stores::new(&self.settings, identity)?, checkpoints })
+    }
+
+    pub fn config(&self) -> Config {
+        let settings = &self.settings;
+        Config {
+            tolerate: settings.tolerate as usize,
+            workers: settings.workers as usize,
+            carry: match settings.carry {
+                settings::Carry::Bounded => Carry::Bounded { percent: CARRY_PERCENT },
+                settings::Carry::Pessimistic => Carry::Pessimistic,
+                settings::Carry::Classic => Carry::Classic,
+            },
+            tick_interval: settings.tick_interval,
+            cut_interval: settings.cut_interval,
+            checkpoint_interval: settings.checkpoint_interval,
+            silence: settings.silence,
+            limits: self.limits(),
+            without: None,
+        }
+    }
+
+    /// Two thirds of a worker's memory is for state. Its primaries share a quarter for their queues.
+    pub fn state_memory_bytes(&self) -> usize {
+        self.settings.memory_bytes as usize / 3 * 2
+    }
+
+    fn limits(&self) -> Limits {
+        let primaries = self.topology.task_count().div_ceil(self.settings.workers as usize);
+        let (share, most) = (self.settings.memory_bytes as usize / 4 / primaries, Limits::default());
+        let within = |bytes: usize, most: usize| bytes.clamp(256 << 10, most);
+        Limits {
+            unsent_bytes: within(share / 8, most.unsent_bytes),
+            unconsumed_bytes: within(share / 2, most.unconsumed_bytes),
+            kept_bytes: within(share / 4, most.kept_bytes),
+            unheld_bytes: within(share / 4, most.unheld_bytes),
+            ..most
+        }
+    }
+
+    /// The control store's record as it is now.
+    pub async fn read_record(&self) -> tarn_connectors::Result<Record> {
+        let stored = self.control.read().await?;
+        if stored.version == 0 {
+            return Ok(Record::default());
+        }
+        let damaged = |error| Error::Fatal(format!("the control store's record is damaged or not Tarn's: {error}"));
+        let assignment = wire::decode(&stored.assignment).map_err(damaged)?;
+        Ok(Record { version: stored.version, assignment, progress: wire::decode(&stored.progress).map_err(damaged)? })
+    }
+
+    /// Refuses to go on with saved state that was made by a job of another shape.
+    pub fn check_against(&self, assignment: &Assignment) -> Result<()> {
+        if assignment.job == self.description {
+            return Ok(());
+        }
+        let saved = serde_json::from_str(&assignment.job).map_or("of an unknown shape".to_owned(), |p| outline(&p));
+        bail!(
+            "the saved job is {saved}, but this one is {}; start the same code with the same --parallelism, or give \
+             this job another name or folder",
+            outline(&self.plan)
+        )
+    }
+}
+
+/// A plan in one line, for errors.
+pub(crate) fn outline(plan: &Plan) -> String {
+    let vertices = plan.vertices.iter().map(|v| format!("{} x{}", v.stages.join("+"), v.shape.parallelism));
+    format!("\"{}\" ({})", plan.name, vertices.collect::<Vec<_>>().join(", "))
+}

@@ -1,0 +1,171 @@
+//! How a job's processes open connections to each other, and what a worker and a coordinator say on theirs.
+
+use crate::clock::Reading;
+use crate::job::{Job, outline};
+use anyhow::{Context, Result, anyhow, bail};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+use tarn_protocol::message::Report;
+use tarn_protocol::{CoordinatorId, Epoch, Member, TaskId, Tick, WorkerId, wire};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// A stranger is believed about lengths only this far. An assignment may be much larger.
+pub(crate) const GREETING_BYTES_MAX: usize = 64 << 10;
+pub(crate) const CONTROL_BYTES_MAX: usize = 16 << 20;
+const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+/// Short, because the kernel's own retries back off, and a healed network should be noticed soon.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+
+/// The first packet on any connection. The version comes first, so that any version can read it.
+#[derive(Serialize, Deserialize)]
+struct Greeting {
+    version: u32,
+    rest: bytes::Bytes,
+}
+
+/// What a connection is for.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// A worker reports to a coordinator.
+    Control { to: CoordinatorId, from: Member },
+    /// Two workers exchange messages.
+    Link { to: WorkerId, from: WorkerId },
+    /// A new standby copies its primary's state.
+    Snapshot { to: WorkerId, task: TaskId, cut: Tick },
+}
+
+/// How to reach a coordinator, as posted in the control store.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    pub id: CoordinatorId,
+    pub name: String,
+    pub address: String,
+    pub http: Option<String>,
+    pub pid: u32,
+}
+
+/// From a worker to a coordinator.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum FromWorker {
+    Clock(Reading),
+    Report(Report),
+    Counters(BTreeMap<String, u64>),
+    /// A primary of this incarnation has come this far.
+    Reached(Epoch, Phase),
+}
+
+/// The phases of a new primary's recovery, each named for its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    Gathered,
+    Replayed,
+    FirstCommit,
+    CaughtUp,
+}
+
+pub(crate) async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> Result<()> {
+    Ok(stream.write_all(&wire::encode(value)).await?)
+}
+
+/// Reads one packet, and not a byte more. Memory grows with what arrives, not with what the header claims.
+pub(crate) async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin), limit: usize) -> Result<T> {
+    let mut packet = vec![0; wire::HEADER_BYTES];
+    stream.read_exact(&mut packet).await?;
+    let length = wire::contents_length(&packet, limit)?.expect("the header is whole");
+    stream.take(length as u64).read_to_end(&mut packet).await?;
+    Ok(wire::decode(&packet)?)
+}
+
+pub(crate) fn listen(address: SocketAddr) -> Result<TcpListener> {
+    let listen = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(4096)
+    };
+    listen().with_context(|| format!("cannot listen on {address}"))
+}
+
+/// The next connection. A failure to accept one, such as for want of files, passes.
+pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => tracing::warn!("cannot accept a connection: {error}"),
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Why a connection could not be made.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum DialError {
+    /// The other end is of another version or another job, so trying again will not help.
+    #[error("{0}")]
+    Incompatible(String),
+    #[error(transparent)]
+    Other(#[from] anyhow::Error),
+}
+
+/// The answer to a greeting.
+#[derive(Serialize, Deserialize)]
+enum Welcome {
+    Incompatible(String),
+    /// The process that was meant has gone, and another has its address.
+    NotMe,
+    ComeIn,
+}
+
+pub(crate) async fn dial(job: &Job, address: &str, purpose: Purpose) -> Result<TcpStream, DialError> {
+    let greet = async {
+        let mut stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        stream.set_nodelay(true)?;
+        let rest = wire::encode(&(&job.plan.name, job.fingerprint, purpose));
+        write(&mut stream, &Greeting { version: wire::VERSION, rest }).await?;
+        let welcome = tokio::time::timeout(GREETING_TIMEOUT, read(&mut stream, GREETING_BYTES_MAX)).await??;
+        anyhow::Ok((stream, welcome))
+    };
+    match greet.await.with_context(|| format!("cannot reach {address}"))? {
+        (stream, Welcome::ComeIn) => Ok(stream),
+        (_, Welcome::NotMe) => Err(anyhow!("another process now listens at {address}").into()),
+        (_, Welcome::Incompatible(why)) => {
+            Err(DialError::Incompatible(format!("{address} refuses this process: {why}")))
+        }
+    }
+}
+
+/// Reads a greeting, and lets the caller in if it is of this job and `is_for_me`.
+pub(crate) async fn welcome(
+    job: &Job,
+    stream: &mut TcpStream,
+    is_for_me: impl Fn(&Purpose) -> bool,
+) -> Result<Purpose> {
+    stream.set_nodelay(true)?;
+    let greeting = tokio::time::timeout(GREETING_TIMEOUT, read(stream, GREETING_BYTES_MAX)).await;
+    let Greeting { version, rest } = greeting.context("it sent no greeting")?.context("its greeting is not Tarn's")?;
+    let why = if version == wire::VERSION {
+        let (name, fingerprint, purpose): (String, u64, Purpose) = wire::decode(&rest)?;
+        if name != job.plan.name || !is_for_me(&purpose) {
+            write(stream, &Welcome::NotMe).await?;
+            bail!("it meant to reach another process");
+        }
+        if fingerprint == job.fingerprint {
+            write(stream, &Welcome::ComeIn).await?;
+            return Ok(purpose);
+        }
+        format!("the job there is {}; start the same code with the same --parallelism", outline(&job.plan))
+    } else {
+        format!("protocol version {version} cannot join version {}; use one build of Tarn throughout", wire::VERSION)
+    };
+    write(stream, &Welcome::Incompatible(why.clone())).await?;
+    bail!(why)
+}
+
+/// Makes a connection fail once its data has gone unacknowledged for `timeout`. Otherwise the kernel's retries grow so
+/// far apart during a partition that a healed one goes unnoticed for as long again.
+pub(crate) fn give_up_after(stream: &TcpStream, timeout: Duration) -> std::io::Result<()> {
+    socket2::SockRef::from(stream).set_tcp_user_timeout(Some(timeout))
+}

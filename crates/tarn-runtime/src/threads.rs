@@ -1,0 +1,42 @@
+//! Background threads, and ending them and the process.
+
+use anyhow::{Context, Result};
+use rustix::process::{Signal, getpid, kill_process};
+use std::fmt::Display;
+use tokio::runtime::{Builder, Handle};
+use tokio::task::AbortHandle;
+
+/// A Tokio runtime on one thread of its own, for the life of the process.
+pub(crate) fn runtime(name: &str) -> Result<Handle> {
+    let runtime = Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
+    Ok(Box::leak(Box::new(runtime.context("cannot start a thread")?)).handle().clone())
+}
+
+/// Background work that ends when its owner is dropped.
+pub(crate) struct Errand(AbortHandle);
+
+impl Errand {
+    pub fn start(runtime: &Handle, work: impl Future<Output = ()> + Send + 'static) -> Errand {
+        let work = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(work));
+        // Whoever waits for this work would otherwise wait for ever, in a process that looks healthy.
+        Errand(runtime.spawn(async { work.await.unwrap_or_else(|_| die("a background task panicked")) }).abort_handle())
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.0.is_finished()
+    }
+}
+
+impl Drop for Errand {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// Ends the process at once. A crash is the one failure that every other process is built to expect, and an orderly
+/// exit would run RocksDB's static destructors under threads that still use them.
+pub(crate) fn die(reason: impl Display) -> ! {
+    tracing::error!("exiting: {reason:#}");
+    let _ = kill_process(getpid(), Signal::KILL);
+    std::process::abort()
+}

@@ -1,0 +1,227 @@
+//! The part of the sent logs that is on disk: frames that have been consumed, kept in case their consumer must replay.
+//!
+//! All of a worker's channels share a few large files, written in order by one thread, in checksummed blocks that
+//! each belong to one channel. A file goes when its last block does. Nothing is synced, since the archive is of no use
+//! once its worker has died.
+
+use super::inbox::Inbox;
+use crate::threads::die;
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use tarn_protocol::worker::Event;
+use tarn_protocol::{Role, wire};
+
+const BLOCK_BYTES: usize = 256 << 10;
+const SEGMENT_BYTES_MAX: u64 = 64 << 20;
+/// Beyond this the disk is not keeping up, and the worker pushes back.
+const QUEUED_BYTES_MAX: u64 = 64 << 20;
+
+pub(super) enum Request {
+    Write { primary: Role, channel: usize, first: u64, frames: Vec<Bytes> },
+    Read { primary: Role, channel: usize, first: u64 },
+    Trim { primary: Role, firsts: Vec<u64> },
+    Retire(Role),
+}
+
+/// The handle that the rounds use.
+pub(super) struct Archive {
+    /// Bounded by `is_full` for writes, and by one for each channel for reads.
+    requests: mpsc::Sender<Request>,
+    pub sizes: Arc<Sizes>,
+    quota_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Sizes {
+    queued_bytes: AtomicU64,
+    pub disk_bytes: AtomicU64,
+    pub disk_frames: AtomicU64,
+}
+
+impl Archive {
+    pub fn start(process: Arc<super::Process>) -> Result<Archive> {
+        let ((requests, receiver), sizes) = (mpsc::channel(), Arc::<Sizes>::default());
+        let (shared, quota_bytes) = (sizes.clone(), process.job.settings.sent_log_quota_bytes);
+        let serve = move || {
+            let mut files = Files::new(process.dir.clone(), quota_bytes, shared);
+            let served = receiver.into_iter().try_for_each(|request| files.serve(request, &process.inbox));
+            served.context("the sent log's disk failed; free or replace it").unwrap_or_else(|error| die(error));
+        };
+        std::thread::Builder::new().name("archive".into()).spawn(serve).context("cannot start a thread")?;
+        Ok(Archive { requests, sizes, quota_bytes })
+    }
+
+    pub fn request(&self, request: Request) {
+        if let Request::Write { frames, .. } = &request {
+            self.sizes.queued_bytes.fetch_add(size_bytes(frames), Relaxed);
+        }
+        self.requests.send(request).unwrap_or_else(|_| die("the sent log's thread has ended"));
+    }
+
+    /// Whether live steps must wait, for the disk or for the next cut to make room.
+    pub fn is_full(&self) -> bool {
+        let queued_bytes = self.sizes.queued_bytes.load(Relaxed);
+        queued_bytes >= QUEUED_BYTES_MAX || queued_bytes + self.sizes.disk_bytes.load(Relaxed) >= self.quota_bytes
+    }
+}
+
+fn size_bytes(frames: &[Bytes]) -> u64 {
+    frames.iter().map(|frame| frame.len() as u64).sum()
+}
+
+struct Files {
+    dir: PathBuf,
+    segment_bytes: u64,
+    sizes: Arc<Sizes>,
+    /// By primary, channel and the number just after the block's last frame.
+    blocks: BTreeMap<(Role, usize, u64), Block>,
+    /// The segment that is being written, for as long as any block is in it.
+    open: std::rc::Weak<Segment>,
+    segments_made: u64,
+}
+
+struct Block {
+    segment: Rc<Segment>,
+    offset: u64,
+    length: usize,
+    frames: u64,
+}
+
+struct Segment {
+    path: PathBuf,
+    file: File,
+    length: std::cell::Cell<u64>,
+    sizes: Arc<Sizes>,
+}
+
+impl Files {
+    fn new(dir: PathBuf, quota_bytes: u64, sizes: Arc<Sizes>) -> Files {
+        let segment_bytes = SEGMENT_BYTES_MAX.min(quota_bytes / 8);
+        Files { dir, segment_bytes, sizes, blocks: BTreeMap::new(), open: std::rc::Weak::new(), segments_made: 0 }
+    }
+
+    fn serve(&mut self, request: Request, inbox: &Inbox) -> Result<()> {
+        match request {
+            Request::Write { primary, channel, first, frames } => {
+                self.write(primary, channel, first, &frames)?;
+                self.sizes.queued_bytes.fetch_sub(size_bytes(&frames), Relaxed);
+            }
+            Request::Read { primary, channel, first } => {
+                inbox.done(Event::Unarchived { primary, channel, first, frames: self.read(primary, channel, first)? });
+            }
+            Request::Trim { primary, firsts } => {
+                self.blocks.retain(|(r, channel, end), _| *r != primary || *end > firsts[*channel])
+            }
+            Request::Retire(primary) => self.blocks.retain(|(role, ..), _| *role != primary),
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, primary: Role, channel: usize, mut end: u64, mut frames: &[Bytes]) -> Result<()> {
+        while !frames.is_empty() {
+            let mut totals = frames.iter().scan(0, |total, frame| {
+                *total += frame.len();
+                Some(*total)
+            });
+            let count = totals.position(|total| total >= BLOCK_BYTES).map_or(frames.len(), |last| last + 1);
+            let bytes = wire::encode(&frames.split_off(..count).expect("they were just counted"));
+            let segment = self.segment()?;
+            let offset = segment.length.replace(segment.length.get() + bytes.len() as u64);
+            self.sizes.disk_bytes.fetch_add(bytes.len() as u64, Relaxed);
+            self.sizes.disk_frames.fetch_add(count as u64, Relaxed);
+            segment.file.write_all_at(&bytes, offset).with_context(|| segment.path.display().to_string())?;
+            end += count as u64;
+            self.blocks
+                .insert((primary, channel, end), Block { segment, offset, length: bytes.len(), frames: count as u64 });
+        }
+        Ok(())
+    }
+
+    /// The frames from `first` to the end of its block.
+    fn read(&self, primary: Role, channel: usize, first: u64) -> Result<Vec<Bytes>> {
+        let found = self.blocks.range((primary, channel, first + 1)..=(primary, channel, u64::MAX)).next();
+        let Some(((.., end), block)) = found.filter(|((.., end), block)| end - block.frames <= first) else {
+            return Ok(Vec::new());
+        };
+        let (mut bytes, place) = (vec![0; block.length], || block.segment.path.display().to_string());
+        block.segment.file.read_exact_at(&mut bytes, block.offset).with_context(place)?;
+        let mut frames: Vec<Bytes> = wire::decode(&bytes).with_context(place)?;
+        Ok(frames.split_off((first - (end - block.frames)) as usize))
+    }
+
+    fn segment(&mut self) -> Result<Rc<Segment>> {
+        if let Some(open) = self.open.upgrade().filter(|open| open.length.get() < self.segment_bytes) {
+            return Ok(open);
+        }
+        self.segments_made += 1;
+        let path = self.dir.join(format!("sent-{:08}.log", self.segments_made));
+        let file = File::create_new(&path).with_context(|| path.display().to_string())?;
+        let segment = Rc::new(Segment { path, file, length: 0.into(), sizes: self.sizes.clone() });
+        self.open = Rc::downgrade(&segment);
+        Ok(segment)
+    }
+}
+
+impl Drop for Block {
+    fn drop(&mut self) {
+        self.segment.sizes.disk_frames.fetch_sub(self.frames, Relaxed);
+    }
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        self.sizes.disk_bytes.fetch_sub(self.length.get(), Relaxed);
+        // Whatever is left goes when the worker next starts.
+        let _ = std::fs::remove_file(&self.path);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn frames(numbers: std::ops::Range<u64>) -> Vec<Bytes> {
+        numbers.map(|number| number.to_le_bytes().repeat(10_000).into()).collect()
+    }
+
+    fn files() -> (tempfile::TempDir, Files) {
+        let dir = tempfile::tempdir().unwrap();
+        let mut files = Files::new(dir.path().to_owned(), 8 << 20, Arc::default());
+        files.write(Role::default(), 0, 5, &frames(5..40)).unwrap();
+        files.write(Role::default(), 1, 0, &frames(100..110)).unwrap();
+        (dir, files)
+    }
+
+    #[test]
+    fn frames_come_back_from_any_number_on() {
+        let (_dir, files) = files();
+        for first in 5..40 {
+            let read = files.read(Role::default(), 0, first).unwrap();
+            assert!(!read.is_empty());
+            assert_eq!(read, frames(first..first + read.len() as u64));
+        }
+        assert!(files.read(Role::default(), 0, 4).unwrap().is_empty());
+        assert!(files.read(Role::default(), 0, 40).unwrap().is_empty());
+    }
+
+    #[test]
+    fn files_go_with_their_last_block() {
+        let (dir, mut files) = files();
+        files.blocks.clear();
+        assert_eq!((std::fs::read_dir(dir.path()).unwrap().count(), files.sizes.disk_bytes.load(Relaxed)), (0, 0));
+    }
+
+    #[test]
+    fn a_damaged_block_is_an_error() {
+        let (_dir, files) = files();
+        files.blocks.values().next().unwrap().segment.file.write_all_at(b"x", 1000).unwrap();
+        assert!(files.read(Role::default(), 0, 5).is_err());
+    }
+}

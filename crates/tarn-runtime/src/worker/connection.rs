@@ -1,0 +1,113 @@
+//! One socket of a link, read without blocking.
+
+use mio::net::TcpStream;
+use std::io::{ErrorKind, Read};
+use tarn_protocol::message::Message;
+use tarn_protocol::wire::{self, Malformed};
+
+/// A frame is whatever one step made, so there is no natural limit. Memory grows only as bytes really arrive.
+const PACKET_BYTES_MAX: usize = 1 << 30;
+/// A buffer that once held something large is not kept at that size.
+const IDLE_BUFFER_BYTES: usize = 512 << 10;
+
+pub(super) struct Connection {
+    pub stream: TcpStream,
+    /// The start of a packet whose end has not arrived.
+    partial: Vec<u8>,
+}
+
+/// Why a connection has ended.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Ended {
+    #[error("it was closed")]
+    Closed,
+    #[error(transparent)]
+    Failed(#[from] std::io::Error),
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+}
+
+impl Connection {
+    pub fn new(stream: TcpStream) -> Connection {
+        Connection { stream, partial: Vec::new() }
+    }
+
+    /// Delivers every whole message that has arrived. Unless the peer is `closing`, a short read shows that the socket
+    /// is empty, which saves a system call.
+    pub fn read(&mut self, scratch: &mut [u8], closing: bool, deliver: &mut impl FnMut(Message)) -> Result<(), Ended> {
+        loop {
+            let count = match self.stream.read(scratch) {
+                Ok(0) => return Err(Ended::Closed),
+                Ok(count) => count,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                Err(error) => return Err(error.into()),
+            };
+            self.take_in(&scratch[..count], deliver)?;
+            if count < scratch.len() && !closing {
+                return Ok(());
+            }
+        }
+    }
+
+    fn take_in(&mut self, mut bytes: &[u8], deliver: &mut impl FnMut(Message)) -> Result<(), Malformed> {
+        // Only a packet that straddles two reads is copied.
+        while !self.partial.is_empty() && !bytes.is_empty() {
+            let whole = wire::HEADER_BYTES + wire::contents_length(&self.partial, PACKET_BYTES_MAX)?.unwrap_or(0);
+            let (more, rest) = bytes.split_at((whole - self.partial.len()).min(bytes.len()));
+            self.partial.extend_from_slice(more);
+            bytes = rest;
+            if decode_packets(&self.partial, deliver)?.is_empty() {
+                shrink(&mut self.partial);
+            }
+        }
+        self.partial.extend_from_slice(decode_packets(bytes, deliver)?);
+        Ok(())
+    }
+}
+
+/// Returns what is left over.
+fn decode_packets<'a>(mut bytes: &'a [u8], deliver: &mut impl FnMut(Message)) -> Result<&'a [u8], Malformed> {
+    while let Some(mut contents) = wire::take_packet(&mut bytes, PACKET_BYTES_MAX)? {
+        while !contents.is_empty() {
+            deliver(wire::take_value(&mut contents)?);
+        }
+    }
+    Ok(bytes)
+}
+
+pub(super) fn shrink(buffer: &mut Vec<u8>) {
+    buffer.clear();
+    buffer.shrink_to(IDLE_BUFFER_BYTES);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn connection() -> Connection {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        Connection::new(TcpStream::connect(listener.local_addr().unwrap()).unwrap())
+    }
+
+    #[test]
+    fn packets_arrive_whole_however_the_bytes_are_split() {
+        let sent = [Message::Ping, Message::Pong, Message::Ping];
+        let bytes: Vec<u8> = sent.iter().flat_map(wire::encode).collect();
+        for size in 1..=bytes.len() {
+            let (mut connection, mut got) = (connection(), Vec::new());
+            bytes.chunks(size).for_each(|chunk| connection.take_in(chunk, &mut |message| got.push(message)).unwrap());
+            assert_eq!(got, sent);
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_is_never_delivered() {
+        let bytes = wire::encode(&Message::Ping);
+        for bit in 0..bytes.len() * 8 {
+            let mut damaged = bytes.to_vec();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            let _ = connection().take_in(&damaged, &mut |message| panic!("{message:?} was delivered"));
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! A worker's totals and gauges, as the status shows them.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// One number. Only the thread that runs the rounds writes it.
+#[derive(Default)]
+pub(super) struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, amount: usize) {
+        self.set(self.get() + amount as u64);
+    }
+
+    pub fn set(&self, value: u64) {
+        self.0.store(value, Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+macro_rules! counters {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        #[derive(Default)]
+        pub(super) struct Counters { $($(#[$doc])* pub $name: Counter,)* }
+
+        impl Counters {
+            pub fn by_name(&self) -> BTreeMap<String, u64> {
+                [$((stringify!($name).to_owned(), self.$name.get()),)*].into()
+            }
+        }
+    };
+}
+
+counters! {
+    rounds,
+    steps,
+    /// Records that steps took in.
+    records,
+    /// Records between tasks.
+    payload_bytes,
+    /// Decisions sent anywhere: the sum of the next three.
+    decision_bytes,
+    decision_bytes_to_standbys,
+    decision_bytes_carried,
+    decision_bytes_to_ledger,
+    /// Headers, acknowledgements and probes on links.
+    overhead_bytes,
+    /// Cuts sent to standbys.
+    state_bytes,
+    /// Writes to links' sockets.
+    writes,
+    commits,
+    /// Letters from or to a role that had been replaced.
+    refused_messages,
+    /// Connections closed because of bytes that made no sense.
+    malformed_packets,
+    resends,
+    /// Gauges.
+    state_memory_bytes,
+    state_disk_bytes,
+    sent_log_disk_bytes,
+    sent_log_disk_frames,
+}

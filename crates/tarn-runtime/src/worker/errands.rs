@@ -1,0 +1,82 @@
+//! A primary's dealings with the object store and the ledger. Each is tried until it works, or its role ends.
+
+use super::Process;
+use super::holding::state_dir;
+use super::inbox::Note;
+use super::seeding::{Kept, unless_disk};
+use crate::job::Instance;
+use crate::retry::persist;
+use crate::threads::die;
+use bytes::Bytes;
+use std::sync::Arc;
+use tarn_connectors::Error;
+use tarn_protocol::worker::Event;
+use tarn_protocol::{Role, TaskId, Tick};
+use tarn_state::State;
+
+/// Rule 9: loads the checkpoint and the ledger side by side.
+pub(super) async fn restore(process: Arc<Process>, instance: Instance, primary: Role, checkpoint: Tick) {
+    let ledger = persist("read the ledger", || instance.stores.ledger.read(primary.task));
+    match tokio::try_join!(load(&process, &instance, primary, checkpoint), ledger) {
+        Ok(((state, part), ledger)) => {
+            process.inbox.post(Note::Loaded(primary, Box::new(state)));
+            process.inbox.done(Event::Restored { primary, part, ledger });
+        }
+        Err(reason) => process.inbox.post(Note::Halt(primary, reason)),
+    }
+}
+
+async fn load(
+    process: &Process,
+    instance: &Instance,
+    primary: Role,
+    checkpoint: Tick,
+) -> Result<(State, Option<Bytes>), String> {
+    let (pool, dir) = (process.pool.clone(), state_dir(process, primary));
+    if checkpoint == Tick::ZERO {
+        return Ok((State::create(&pool, dir), None));
+    }
+    let download = || async { sort(instance.checkpoints.download(primary.task, checkpoint, &dir).await) };
+    let part = persist("download a checkpoint", download).await?;
+    let opened = tokio::task::spawn_blocking(move || State::open(&pool, dir)).await;
+    Ok((opened.unwrap_or_else(|panic| die(panic)).unwrap_or_else(|error| die(error)), Some(part)))
+}
+
+pub(super) async fn upload(
+    process: Arc<Process>,
+    instance: Instance,
+    primary: Role,
+    cut: Tick,
+    kept: Kept,
+    part: Bytes,
+) {
+    let Ok(snapshot) = unless_disk(kept.await) else { return };
+    let upload = || async { sort(instance.checkpoints.upload(primary.task, cut, &snapshot, part.clone()).await) };
+    match persist("upload a checkpoint", upload).await {
+        Ok(()) => process.inbox.done(Event::Uploaded(primary, cut)),
+        Err(reason) => process.inbox.post(Note::Halt(primary, reason)),
+    }
+}
+
+/// `writers` are the primaries whose steps these are.
+pub(super) async fn write_ledger(
+    process: Arc<Process>,
+    instance: Instance,
+    write: u64,
+    entries: Vec<(TaskId, Bytes)>,
+    writers: Vec<Role>,
+) {
+    if let Err(reason) = persist("write the ledger", || instance.stores.ledger.append(&entries)).await {
+        // They report nothing from now on, so the confirmation below only keeps later writes moving.
+        writers.into_iter().for_each(|writer| process.inbox.post(Note::Halt(writer, reason.clone())));
+    }
+    process.inbox.done(Event::InLedger(write));
+}
+
+/// Sorts an object store's failure as a connector would.
+fn sort<T>(outcome: tarn_state::Result<T>) -> tarn_connectors::Result<T> {
+    unless_disk(outcome).map_err(|error| match error {
+        tarn_state::Error::Checkpoint { .. } | tarn_state::Error::Url { .. } => Error::Fatal(error.to_string()),
+        _ => Error::Unavailable(error.to_string()),
+    })
+}

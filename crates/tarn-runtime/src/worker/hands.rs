@@ -1,0 +1,248 @@
+//! The protocol's [`Driver`] in a real process: each call goes to the part that does that work.
+
+use super::archive::{Archive, Request};
+use super::holding::Holding;
+use super::inbox::Note;
+use super::liaison::Liaison;
+use super::links::Links;
+use super::running::Running;
+use super::sink::{Call, Sink};
+use super::{Process, errands, seeding};
+use crate::job::Instance;
+use crate::net::Phase;
+use crate::program::Program;
+use crate::threads::Errand;
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tarn_connectors::Position;
+use tarn_protocol::message::{Body, Letter, Message, Piece, ToStandby};
+use tarn_protocol::worker::{Changed, Driver, Made};
+use tarn_protocol::{Mark, Role, TaskId, Tick, WorkerId};
+use tarn_state::State;
+
+pub(super) struct Hands {
+    pub process: Arc<Process>,
+    pub program: Arc<dyn Program>,
+    /// Known from the first assignment on, and so before any role.
+    pub instance: Option<Instance>,
+    pub holdings: BTreeMap<Role, Holding>,
+    pub links: Links,
+    pub liaison: Liaison,
+    pub archive: Archive,
+    pub ledger_writes: Vec<Errand>,
+    /// What this round has done, which decides when the next one starts.
+    pub stepped: bool,
+    pub has_backlog: bool,
+}
+
+const NOT_STARTED: &str = "the task's stages could not be started";
+
+impl Hands {
+    fn instance(&self) -> Instance {
+        self.instance.clone().expect("roles come with an assignment")
+    }
+
+    fn holding(&mut self, role: Role) -> &mut Holding {
+        self.holdings.get_mut(&role).expect("the protocol speaks only of roles that it has begun")
+    }
+
+    fn at_work(&mut self, role: Role) -> Option<(&mut Running, &mut State)> {
+        self.holding(role).at_work()
+    }
+
+    fn primary_of(&self, task: TaskId) -> Option<Role> {
+        self.holdings.keys().find(|role| role.task == task).copied()
+    }
+
+    /// Whether the disks are keeping up with this task.
+    fn may_step(&mut self, role: Role) -> bool {
+        self.at_work(role).is_some_and(|(_, state)| !state.is_congested())
+    }
+
+    fn call_sink(&mut self, role: Role, call: Call) {
+        let (process, instance) = (self.process.clone(), self.instance());
+        self.holding(role).sink.get_or_insert_with(|| Sink::start(&process, instance, role)).call(call);
+    }
+
+    /// Sorts the bytes of a message into those of the job and those spent on recovery.
+    fn count(&self, message: &Message, size_bytes: usize) {
+        let counters = &self.process.counters;
+        let (mut payload, mut decisions) = (0, 0);
+        match message {
+            Message::Letter(Letter { body: Body::Frames(frames), .. }) => {
+                payload = frames.payloads.iter().map(Bytes::len).sum();
+                decisions = frames.carried.as_ref().map_or(0, |steps| steps.size_bytes());
+                counters.decision_bytes_carried.add(decisions);
+            }
+            Message::Letter(Letter { body: Body::ToStandby(ToStandby::Steps { steps, .. }), .. }) => {
+                decisions = steps.size_bytes();
+                counters.decision_bytes_to_standbys.add(decisions);
+            }
+            Message::Letter(Letter { body: Body::ToStandby(ToStandby::Pieces { pieces, .. }), .. }) => {
+                payload = pieces.iter().map(Piece::size_bytes).sum();
+                counters.state_bytes.add(payload);
+            }
+            _ => {}
+        }
+        counters.decision_bytes.add(decisions);
+        counters.overhead_bytes.add(size_bytes.saturating_sub(payload + decisions));
+    }
+}
+
+impl Driver for Hands {
+    fn send(&mut self, to: WorkerId, message: Message) {
+        let size_bytes = self.links.send(to, &message);
+        self.count(&message, size_bytes);
+    }
+
+    fn mark(&mut self, task: TaskId, mark: Mark) {
+        let phase = match mark {
+            Mark::Fenced => return self.process.counters.refused_messages.add(1),
+            Mark::Resent => return self.process.counters.resends.add(1),
+            Mark::CheckFailed => return tracing::warn!("task {task} lost decisions that a consumer relies on"),
+            Mark::Settled => Phase::Gathered,
+            Mark::WentLive => Phase::Replayed,
+            Mark::FirstCommit => Phase::FirstCommit,
+            _ => return,
+        };
+        tracing::debug!("task {task}: {phase:?}");
+        self.primary_of(task).into_iter().for_each(|role| self.liaison.reached(role.since, phase));
+    }
+
+    fn retire(&mut self, role: Role) {
+        if let Some(mut holding) = self.holdings.remove(&role) {
+            self.process.snapshots.release(role.task, None);
+            self.archive.request(Request::Retire(role));
+            // Freeing a large cache takes longer than a round may.
+            let state = holding.state.take();
+            self.process.bulk.spawn_blocking(|| drop(state));
+        }
+    }
+
+    fn restore(&mut self, primary: Role, checkpoint: Tick) {
+        let restore = errands::restore(self.process.clone(), self.instance(), primary, checkpoint);
+        let errand = Errand::start(&self.process.bulk, restore);
+        self.holdings.insert(primary, Holding::new(&self.process, primary, errand, false));
+    }
+
+    fn promote(&mut self, standby: Role, primary: Role) {
+        let mut holding = self.holdings.remove(&standby).expect("a promotable standby has its state");
+        holding.apply_all();
+        self.holdings.insert(primary, holding);
+    }
+
+    fn start(&mut self, primary: Role, memo: Bytes) {
+        let (process, program, instance) = (self.process.clone(), self.program.clone(), self.instance());
+        let holding = self.holding(primary);
+        let state = holding.state.as_mut().expect("a primary starts once its state is here");
+        match Running::start(&process, program.as_ref(), &instance, primary, &memo, state) {
+            Ok(running) => holding.running = Some(running),
+            Err(reason) => drop(process.inbox.offer(Note::Halt(primary, reason))),
+        }
+    }
+
+    fn can_replay(&mut self, primary: Role, choices: &[u8]) -> bool {
+        self.may_step(primary) && self.at_work(primary).is_some_and(|(running, _)| running.can_replay(choices))
+    }
+
+    fn go_live(&mut self, primary: Role) {
+        let holding = self.holding(primary);
+        holding.is_catching_up = true;
+        holding.running.iter_mut().for_each(Running::go_live);
+    }
+
+    fn room_bytes(&mut self, primary: Role) -> usize {
+        let may_step = self.may_step(primary) && !self.archive.is_full();
+        self.at_work(primary).filter(|_| may_step).map_or(0, |(running, _)| running.room_bytes())
+    }
+
+    fn choose(&mut self, primary: Role, frames_offered: bool) -> Option<Bytes> {
+        if !frames_offered && (!self.may_step(primary) || self.archive.is_full()) {
+            return None;
+        }
+        self.at_work(primary)?.0.choose(frames_offered)
+    }
+
+    fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
+        let (running, state) = self.at_work(primary).ok_or(NOT_STARTED)?;
+        let made = running.run(state, choices, frames)?;
+        let (is_live, was_full) = (running.is_live, running.was_full);
+        self.stepped = true;
+        self.has_backlog |= was_full;
+        if is_live && !was_full && std::mem::take(&mut self.holding(primary).is_catching_up) {
+            self.liaison.reached(primary.since, Phase::CaughtUp);
+        }
+        Ok(made)
+    }
+
+    fn blame(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> String {
+        self.at_work(primary).map_or(NOT_STARTED.to_owned(), |(running, _)| running.blame(logged, replayed))
+    }
+
+    fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String> {
+        let (running, state) = self.at_work(primary).ok_or(NOT_STARTED)?;
+        running.cut(state, wanted)
+    }
+
+    fn keep_snapshot(&mut self, primary: Role, cut: Tick) {
+        let snapshot = self.holding(primary).state.as_mut().expect("it has just been cut").snapshot();
+        self.process.snapshots.keep(primary.task, cut, snapshot);
+    }
+
+    fn release_snapshot(&mut self, primary: Role, cut: Tick) {
+        self.process.snapshots.release(primary.task, Some(cut));
+    }
+
+    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes) {
+        let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
+        let upload = errands::upload(self.process.clone(), self.instance(), primary, checkpoint, kept, part);
+        self.holding(primary).errand = Some(Errand::start(&self.process.bulk, upload));
+    }
+
+    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick) {
+        let address = self.links.address(from).expect("a primary is a member").to_owned();
+        let errand =
+            Errand::start(&self.process.bulk, seeding::copy(self.process.clone(), standby, from, address, cut));
+        self.holdings.insert(standby, Holding::new(&self.process, standby, errand, true));
+    }
+
+    fn apply(&mut self, standby: Role, changes: Bytes) {
+        self.holding(standby).enqueue(changes);
+    }
+
+    fn archive(&mut self, primary: Role, channel: usize, first: u64, frames: Vec<Bytes>) {
+        self.archive.request(Request::Write { primary, channel, first, frames });
+    }
+
+    fn unarchive(&mut self, primary: Role, channel: usize, first: u64, _limit_bytes: usize) {
+        self.archive.request(Request::Read { primary, channel, first });
+    }
+
+    fn trim_archive(&mut self, primary: Role, firsts: &[u64]) {
+        self.archive.request(Request::Trim { primary, firsts: firsts.to_vec() });
+    }
+
+    fn write_ledger(&mut self, write: u64, entries: Vec<(TaskId, Bytes)>) {
+        let size_bytes = entries.iter().map(|(_, entry)| entry.len()).sum();
+        self.process.counters.decision_bytes_to_ledger.add(size_bytes);
+        self.process.counters.decision_bytes.add(size_bytes);
+        let writers = entries.iter().filter_map(|(task, _)| self.primary_of(*task)).collect();
+        let work = errands::write_ledger(self.process.clone(), self.instance(), write, entries, writers);
+        self.ledger_writes.retain(|errand| !errand.is_finished());
+        self.ledger_writes.push(Errand::start(&self.process.stores, work));
+    }
+
+    fn open_sink(&mut self, primary: Role) {
+        self.call_sink(primary, Call::Open);
+    }
+
+    fn read_owner(&mut self, primary: Role) {
+        self.call_sink(primary, Call::ReadOwner);
+    }
+
+    fn commit(&mut self, primary: Role, frames: Vec<Bytes>, count: u64, frontier: Tick) {
+        self.process.counters.commits.add(1);
+        self.call_sink(primary, Call::Commit(frames, Position { count, frontier }));
+    }
+}

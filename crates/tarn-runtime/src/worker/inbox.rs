@@ -1,0 +1,75 @@
+//! How other threads reach the one that runs the rounds.
+
+use std::io;
+use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
+use tarn_protocol::message::Order;
+use tarn_protocol::worker::Event;
+use tarn_protocol::{CoordinatorId, Role, WorkerId};
+use tarn_state::State;
+
+pub(super) const WAKER: mio::Token = mio::Token(usize::MAX);
+
+/// Far more than there can be errands, each of which posts one note and ends.
+const NOTES_MAX: usize = 1 << 14;
+
+/// Something that has happened on another thread.
+pub(super) enum Note {
+    Order(Order),
+    CoordinatorReset(CoordinatorId),
+    /// A link's connection has been made and greeted, by this worker or by its peer.
+    Connected {
+        peer: WorkerId,
+        stream: TcpStream,
+        dialed: bool,
+    },
+    /// A role's state has been restored or copied.
+    Loaded(Role, Box<State>),
+    Done(Event),
+    /// This primary cannot go on, and no other could.
+    Halt(Role, String),
+}
+
+pub(super) struct Inbox {
+    notes: SyncSender<Note>,
+    waker: mio::Waker,
+    /// Set from a wake until the next round starts, so that a round costs at most one system call to wake.
+    woken: AtomicBool,
+}
+
+impl Inbox {
+    pub fn new(poll: &mio::Poll) -> io::Result<(Inbox, Receiver<Note>)> {
+        let (notes, receiver) = sync_channel(NOTES_MAX);
+        Ok((Inbox { notes, waker: mio::Waker::new(poll.registry(), WAKER)?, woken: AtomicBool::new(false) }, receiver))
+    }
+
+    pub fn post(&self, note: Note) {
+        // The receiver lives as long as the process.
+        let _ = self.notes.send(note);
+        self.wake();
+    }
+
+    pub fn done(&self, event: Event) {
+        self.post(Note::Done(event));
+    }
+
+    /// For what may be lost, and whose sender must never wait. Returns whether there was room.
+    pub fn offer(&self, note: Note) -> bool {
+        let outcome = self.notes.try_send(note);
+        self.wake();
+        !matches!(outcome, Err(TrySendError::Full(_)))
+    }
+
+    pub fn wake(&self) {
+        if !self.woken.swap(true, Ordering::AcqRel) {
+            // If it fails, the next tick starts a round anyway.
+            let _ = self.waker.wake();
+        }
+    }
+
+    /// Call it before looking at anything that a wake could be about.
+    pub fn start_round(&self) {
+        self.woken.swap(false, Ordering::AcqRel);
+    }
+}

@@ -1,0 +1,172 @@
+//! A worker's connections to the coordinators, on a thread of their own so that heartbeats bypass every data queue.
+
+use super::Process;
+use super::inbox::Note;
+use super::links::GIVE_UP_SILENCES;
+use crate::net::{self, DialError, FromWorker, Notice, Phase, Purpose};
+use crate::retry::Backoff;
+use crate::threads::{self, Errand, die};
+use anyhow::Result;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tarn_protocol::message::Report;
+use tarn_protocol::{CoordinatorId, Epoch, wire};
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, broadcast, watch};
+use tokio::time::{sleep, timeout};
+
+const HEARTBEATS_PER_SILENCE: u32 = 5;
+const COUNTERS_INTERVAL: Duration = Duration::from_millis(500);
+/// How often the notice board is read, from just after a coordinator was lost to when nothing has changed for long.
+const NOTICES_INTERVALS: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(2)];
+/// A worker whose rounds have stopped for this many silences, while its other threads ran, is stuck for good.
+const STUCK_SILENCES: u32 = 120;
+
+pub(super) struct Liaison {
+    outbox: Outbox,
+    _errands: [Errand; 2],
+}
+
+#[derive(Clone)]
+struct Outbox {
+    /// The latest report, and who leads.
+    report: watch::Sender<(Report, CoordinatorId)>,
+    reached: broadcast::Sender<(Epoch, Phase)>,
+}
+
+impl Liaison {
+    pub fn start(process: Arc<Process>) -> Result<Liaison> {
+        let first = Report { orphaned: true, ..Report::default() };
+        let report = watch::Sender::new((first, CoordinatorId::default()));
+        let (outbox, runtime) =
+            (Outbox { report, reached: broadcast::Sender::new(1024) }, threads::runtime("liaison")?);
+        let finding = Errand::start(&runtime, find_coordinators(process.clone(), outbox.clone()));
+        Ok(Liaison { outbox, _errands: [finding, Errand::start(&runtime, watch_rounds(process))] })
+    }
+
+    pub fn report(&self, report: Report, leader: CoordinatorId) {
+        let latest = (report, leader);
+        self.outbox.report.send_if_modified(|held| std::mem::replace(held, latest) != *held);
+    }
+
+    pub fn reached(&self, incarnation: Epoch, phase: Phase) {
+        // With no coordinator connected, a timeline only misses a milestone.
+        let _ = self.outbox.reached.send((incarnation, phase));
+    }
+}
+
+/// Keeps one connection to each coordinator on the notice board.
+async fn find_coordinators(process: Arc<Process>, outbox: Outbox) {
+    let (lost, mut interval) = (Arc::new(Notify::new()), NOTICES_INTERVALS[0]);
+    let mut known: HashMap<CoordinatorId, Errand> = HashMap::new();
+    let mut backoff = Backoff::new("find the coordinators");
+    loop {
+        let notices: Vec<Notice> = match process.job.control.notices().await {
+            Ok(notices) => notices.iter().filter_map(|notice| wire::decode(notice).ok()).collect(),
+            Err(error) => {
+                backoff.wait(error).await;
+                continue;
+            }
+        };
+        // A store that has lost its notices is no reason to leave a coordinator that answers.
+        if !notices.is_empty() {
+            known.retain(|id, _| notices.iter().any(|notice| notice.id == *id));
+        }
+        for notice in notices {
+            let (id, attend) = (notice.id, attend(process.clone(), outbox.clone(), notice, lost.clone()));
+            known.entry(id).or_insert_with(|| Errand::start(&Handle::current(), attend));
+        }
+        interval = match timeout(interval, lost.notified()).await {
+            Ok(()) => NOTICES_INTERVALS[0],
+            Err(_) => interval.mul_f32(1.3).min(NOTICES_INTERVALS[1]),
+        };
+    }
+}
+
+async fn attend(process: Arc<Process>, outbox: Outbox, coordinator: Notice, lost: Arc<Notify>) {
+    let (Notice { id, name, address, .. }, mut pause) = (coordinator, NOTICES_INTERVALS[0]);
+    loop {
+        match net::dial(&process.job, &address, Purpose::Control { to: id, from: process.me.clone() }).await {
+            Ok(stream) => {
+                tracing::info!("connected to coordinator {name}");
+                let Err(error) = converse(&process, &outbox, id, stream).await;
+                tracing::warn!("lost coordinator {name}: {error:#}");
+                process.inbox.offer(Note::CoordinatorReset(id));
+                lost.notify_one();
+                pause = NOTICES_INTERVALS[0];
+            }
+            Err(DialError::Incompatible(why)) => die(why),
+            Err(error) => tracing::debug!("coordinator {name} does not answer: {error:#}"),
+        }
+        sleep(pause).await;
+        pause = (pause * 2).min(process.job.settings.silence);
+    }
+}
+
+enum Never {}
+
+async fn converse(process: &Process, outbox: &Outbox, coordinator: CoordinatorId, stream: TcpStream) -> Result<Never> {
+    let patience = process.job.settings.silence * GIVE_UP_SILENCES;
+    net::give_up_after(&stream, patience)?;
+    let (reader, mut writer) = stream.into_split();
+    let (mut reader, asked_at) = (BufReader::new(reader), Instant::now());
+    net::write(&mut writer, &FromWorker::Clock(process.clock.reading())).await?;
+    let reading = timeout(patience, net::read(&mut reader, net::GREETING_BYTES_MAX)).await??;
+    process.clock.meet(reading, asked_at.elapsed());
+    tokio::select! {
+        ended = take_orders(process, reader) => ended,
+        ended = send_reports(process, outbox, coordinator, writer) => ended,
+    }
+}
+
+async fn take_orders(process: &Process, mut reader: BufReader<OwnedReadHalf>) -> Result<Never> {
+    loop {
+        process.inbox.offer(Note::Order(net::read(&mut reader, net::CONTROL_BYTES_MAX).await?));
+    }
+}
+
+/// The leader hears of every change. A spare gets only heartbeats, until the leader goes quiet.
+async fn send_reports(
+    process: &Process,
+    outbox: &Outbox,
+    to: CoordinatorId,
+    mut writer: OwnedWriteHalf,
+) -> Result<Never> {
+    let (mut reports, mut reached) = (outbox.report.subscribe(), outbox.reached.subscribe());
+    let heartbeat = process.job.settings.silence / HEARTBEATS_PER_SILENCE;
+    let mut counted_at = Instant::now();
+    loop {
+        let (report, leader) = reports.borrow_and_update().clone();
+        let was_orphaned = report.orphaned;
+        net::write(&mut writer, &FromWorker::Report(report)).await?;
+        if leader == to && counted_at.elapsed() >= COUNTERS_INTERVAL {
+            counted_at = Instant::now();
+            net::write(&mut writer, &FromWorker::Counters(process.counters.by_name())).await?;
+        }
+        let is_news =
+            |(report, now_leader): &(Report, CoordinatorId)| *now_leader == to || report.orphaned != was_orphaned;
+        let news = async { while reports.changed().await.is_ok() && !is_news(&reports.borrow()) {} };
+        let milestone = tokio::select! {
+            _ = timeout(heartbeat, news) => None,
+            milestone = reached.recv() => milestone.ok(),
+        };
+        if let Some((incarnation, phase)) = milestone {
+            net::write(&mut writer, &FromWorker::Reached(incarnation, phase)).await?;
+        }
+    }
+}
+
+/// Counts wake-ups rather than time, so that a pause of the whole process is not taken for being stuck.
+async fn watch_rounds(process: Arc<Process>) {
+    let (mut rounds, mut stuck) = (0, 0);
+    while stuck < STUCK_SILENCES {
+        sleep(process.job.settings.silence).await;
+        let now = process.counters.rounds.get();
+        stuck = if std::mem::replace(&mut rounds, now) == now { stuck + 1 } else { 0 };
+    }
+    die("a step or the disk has held this worker up for too long");
+}

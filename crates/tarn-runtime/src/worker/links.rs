@@ -1,0 +1,244 @@
+//! One link to each other worker, shared by all the channels between the two, and written once a round.
+//!
+//! A link may lose messages when its connection breaks; the protocol notices and sends them again. Of two workers, the
+//! one with the lower id dials ahead of need. The other dials only if it is left waiting, so a link can have two
+//! connections. It reads both and writes to one.
+
+use super::Process;
+use super::connection::{Connection, Ended, shrink};
+use super::inbox::Note;
+use crate::net::{self, Purpose};
+use crate::retry::Backoff;
+use crate::threads::Errand;
+use mio::{Interest, Registry, Token};
+use std::collections::HashMap;
+use std::io::{ErrorKind, Write};
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_protocol::message::Message;
+use tarn_protocol::wire::OpenPacket;
+use tarn_protocol::{Assignment, WorkerId};
+
+const PACKET_BYTES: usize = 64 << 10;
+const SCRATCH_BYTES: usize = 512 << 10;
+/// Credit keeps a link far below this. Beyond it, messages are lost.
+const OUTGOING_BYTES_MAX: usize = 256 << 20;
+const SECOND_DIALER_DELAY: Duration = Duration::from_millis(100);
+/// In silences.
+pub(super) const GIVE_UP_SILENCES: u32 = 4;
+
+pub(super) struct Links {
+    process: Arc<Process>,
+    registry: Registry,
+    assignment: Arc<Assignment>,
+    links: HashMap<WorkerId, Link>,
+    connections: HashMap<Token, (WorkerId, Connection)>,
+    next_token: usize,
+    /// The links that have something to write.
+    dirty: Vec<WorkerId>,
+    scratch: Box<[u8]>,
+}
+
+#[derive(Default)]
+struct Link {
+    /// The connection that the peer made, the one that this worker made, and which of them is written to.
+    accepted: Option<Token>,
+    dialed: Option<Token>,
+    writing: Option<Token>,
+    dialing: Option<Errand>,
+    outgoing: Vec<u8>,
+    written: usize,
+    packet: Option<OpenPacket>,
+    dirty: bool,
+}
+
+impl Links {
+    pub fn new(process: Arc<Process>, registry: Registry) -> Links {
+        Links {
+            process,
+            registry,
+            assignment: Arc::default(),
+            links: HashMap::new(),
+            connections: HashMap::new(),
+            next_token: 0,
+            dirty: Vec::new(),
+            scratch: vec![0; SCRATCH_BYTES].into(),
+        }
+    }
+
+    pub fn address(&self, peer: WorkerId) -> Option<&str> {
+        self.assignment.member(peer).map(|member| member.address.as_str())
+    }
+
+    /// Connects to new members before anything has to be said to them, and lets go of former ones.
+    pub fn follow(&mut self, assignment: &Arc<Assignment>) {
+        if assignment.epoch <= self.assignment.epoch {
+            return;
+        }
+        let (old, me) = (std::mem::replace(&mut self.assignment, assignment.clone()), self.process.me.id);
+        for former in old.members.iter().filter(|member| assignment.member(member.id).is_none()) {
+            let tokens = self.links.remove(&former.id).into_iter().flat_map(|link| [link.accepted, link.dialed]);
+            tokens.flatten().for_each(|token| drop(self.connections.remove(&token)));
+        }
+        if assignment.member(me).is_some() {
+            assignment.members.iter().filter(|member| member.id > me).for_each(|member| self.dial(member.id));
+        }
+    }
+
+    /// Queues a message, and returns its size.
+    pub fn send(&mut self, peer: WorkerId, message: &Message) -> usize {
+        let link = self.links.entry(peer).or_default();
+        if link.outgoing.len() > OUTGOING_BYTES_MAX {
+            return 0;
+        }
+        let before = link.outgoing.len();
+        let packet = link.packet.get_or_insert_with(|| OpenPacket::new(&mut link.outgoing));
+        packet.push(&mut link.outgoing, message);
+        if let Some(full) = link.packet.take_if(|packet| packet.size_bytes(&link.outgoing) >= PACKET_BYTES) {
+            full.close(&mut link.outgoing);
+        }
+        let size = link.outgoing.len() - before;
+        self.mark_dirty(peer);
+        size
+    }
+
+    /// Writes what the sockets will take.
+    pub fn flush(&mut self) {
+        while let Some(peer) = self.dirty.pop() {
+            let Some(link) = self.links.get_mut(&peer) else { continue };
+            link.dirty = false;
+            link.packet.take().into_iter().for_each(|packet| packet.close(&mut link.outgoing));
+            link.writing = link.writing.or(link.accepted).or(link.dialed);
+            let Some((token, (_, connection))) = link.writing.and_then(|t| Some((t, self.connections.get_mut(&t)?)))
+            else {
+                self.dial(peer);
+                continue;
+            };
+            self.process.counters.writes.add(1);
+            if let Err(error) = link.write_to(connection) {
+                self.close(token, error.into());
+            }
+        }
+    }
+
+    pub fn on_connected(&mut self, peer: WorkerId, stream: std::net::TcpStream, dialed: bool) {
+        let (mut stream, token) = (mio::net::TcpStream::from_std(stream), Token(self.next_token));
+        self.next_token += 1;
+        let link = self.links.entry(peer).or_default();
+        link.dialing = None;
+        if let Some(replaced) = if dialed { link.dialed } else { link.accepted } {
+            self.close(replaced, Ended::Closed);
+        }
+        if let Err(error) = self.registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE) {
+            return tracing::warn!("cannot watch a link: {error}");
+        }
+        self.connections.insert(token, (peer, Connection::new(stream)));
+        let link = self.links.entry(peer).or_default();
+        *(if dialed { &mut link.dialed } else { &mut link.accepted }) = Some(token);
+        link.dialing = None;
+        self.mark_dirty(peer);
+    }
+
+    /// Reads what a socket has into `messages`.
+    pub fn on_ready(&mut self, event: &mio::event::Event, messages: &mut Vec<(WorkerId, Message)>) {
+        let Some((peer, connection)) = self.connections.get_mut(&event.token()) else { return };
+        let (peer, closing) = (*peer, event.is_read_closed() || event.is_error());
+        if (event.is_readable() || closing)
+            && let Err(why) = connection.read(&mut self.scratch, closing, &mut |message| messages.push((peer, message)))
+        {
+            return self.close(event.token(), why);
+        }
+        if event.is_writable() {
+            self.mark_dirty(peer);
+        }
+    }
+
+    fn mark_dirty(&mut self, peer: WorkerId) {
+        if let Some(link) = self.links.get_mut(&peer).filter(|link| !link.dirty && !link.outgoing.is_empty()) {
+            link.dirty = true;
+            self.dirty.push(peer);
+        }
+    }
+
+    fn close(&mut self, token: Token, why: Ended) {
+        let Some((peer, _)) = self.connections.remove(&token) else { return };
+        let name = self.assignment.member(peer).map_or("a worker that is not a member", |member| &member.name);
+        if matches!(why, Ended::Malformed(_)) {
+            self.process.counters.malformed_packets.add(1);
+            tracing::warn!("closing the link to {name}: {why}");
+        } else {
+            tracing::debug!("the link to {name} has ended: {why}");
+        }
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        link.accepted.take_if(|own| *own == token);
+        link.dialed.take_if(|own| *own == token);
+        if link.writing.take_if(|own| *own == token).is_some() {
+            // The next connection must start at the start of a packet.
+            (link.outgoing, link.written, link.packet) = (Vec::new(), 0, None);
+        }
+        if self.process.me.id < peer || self.address(peer).is_none() {
+            self.dial(peer);
+        }
+    }
+
+    /// Starts dialing a member that has no connection. A link to anyone else goes with its last connection.
+    fn dial(&mut self, peer: WorkerId) {
+        let address = self.address(peer).map(str::to_owned);
+        let link = self.links.entry(peer).or_default();
+        if link.accepted.is_some() || link.dialed.is_some() || link.dialing.is_some() {
+            return;
+        }
+        match address {
+            Some(address) => {
+                link.dialing = Some(Errand::start(&self.process.stores, dial(self.process.clone(), peer, address)))
+            }
+            None => drop(self.links.remove(&peer)),
+        }
+    }
+}
+
+impl Link {
+    fn write_to(&mut self, connection: &mut Connection) -> std::io::Result<()> {
+        while self.written < self.outgoing.len() {
+            match connection.stream.write(&self.outgoing[self.written..]) {
+                Ok(count) => self.written += count,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        if self.written == self.outgoing.len() {
+            shrink(&mut self.outgoing);
+            self.written = 0;
+        } else if self.written > self.outgoing.len() / 2 {
+            self.outgoing.drain(..std::mem::take(&mut self.written));
+        }
+        Ok(())
+    }
+}
+
+async fn dial(process: Arc<Process>, peer: WorkerId, address: String) {
+    if process.me.id > peer {
+        tokio::time::sleep(SECOND_DIALER_DELAY).await;
+    }
+    let mut backoff = Backoff::new("link to a worker");
+    loop {
+        let dialed = net::dial(&process.job, &address, Purpose::Link { to: peer, from: process.me.id }).await;
+        match dialed.map_err(anyhow::Error::from).and_then(|stream| hand_over(&process, peer, stream, true)) {
+            Ok(()) => return,
+            Err(error) => backoff.wait(error).await,
+        }
+    }
+}
+
+/// Gives a connection that has been greeted to the thread that runs the rounds.
+pub(super) fn hand_over(
+    process: &Process,
+    peer: WorkerId,
+    stream: tokio::net::TcpStream,
+    dialed: bool,
+) -> anyhow::Result<()> {
+    net::give_up_after(&stream, process.job.settings.silence * GIVE_UP_SILENCES)?;
+    process.inbox.post(Note::Connected { peer, stream: stream.into_std()?, dialed });
+    Ok(())
+}

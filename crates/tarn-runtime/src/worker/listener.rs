@@ -1,0 +1,31 @@
+//! A worker's one port, on which other workers open links and fetch snapshots.
+
+use super::{Process, links, seeding};
+use crate::net::{self, Purpose};
+use anyhow::Result;
+use std::sync::Arc;
+use tokio::net::{TcpListener, TcpStream};
+
+pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
+    loop {
+        let (stream, from) = net::accept(&listener).await;
+        let process = process.clone();
+        tokio::spawn(async move {
+            if let Err(error) = receive(process, stream).await {
+                tracing::warn!("dropped a connection from {from}: {error:#}");
+            }
+        });
+    }
+}
+
+async fn receive(process: Arc<Process>, mut stream: TcpStream) -> Result<()> {
+    let is_for_me = |purpose: &Purpose| match purpose {
+        Purpose::Link { to, .. } | Purpose::Snapshot { to, .. } => *to == process.me.id,
+        Purpose::Control { .. } => false,
+    };
+    match net::welcome(&process.job, &mut stream, is_for_me).await? {
+        Purpose::Link { from, .. } => links::hand_over(&process, from, stream, false),
+        Purpose::Snapshot { task, cut, .. } => seeding::serve(process, stream, task, cut).await,
+        Purpose::Control { .. } => Ok(()),
+    }
+}

@@ -1,0 +1,161 @@
+//! The worker's main loop. A round takes in what has arrived, lets each task step, and writes each link once.
+//!
+//! Packets cost far more than bytes. So a round that did any work is not followed by another until the flush interval
+//! has passed, unless there is a backlog: at any rate, a link gets at most one write in that time.
+
+use super::Process;
+use super::archive::Archive;
+use super::hands::Hands;
+use super::inbox::{Note, WAKER};
+use super::liaison::Liaison;
+use super::links::Links;
+use crate::program::Program;
+use crate::threads::die;
+use anyhow::{Result, ensure};
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+use tarn_protocol::message::Order;
+use tarn_protocol::worker::Event;
+use tarn_protocol::{Record, Worker};
+
+/// The least time that a round gives to standbys' changes, if there are any. It gives more if its steps took longer.
+const APPLY_TIME: Duration = Duration::from_millis(1);
+const GAUGES_INTERVAL: Duration = Duration::from_millis(250);
+
+struct Rounds {
+    process: Arc<Process>,
+    worker: Worker,
+    hands: Hands,
+    gauged_at: Instant,
+}
+
+pub(super) fn run(
+    process: Arc<Process>,
+    program: Arc<dyn Program>,
+    mut poll: mio::Poll,
+    notes: Receiver<Note>,
+    liaison: Liaison,
+) -> Result<()> {
+    let hands = Hands {
+        links: Links::new(process.clone(), poll.registry().try_clone()?),
+        archive: Archive::start(process.clone())?,
+        process: process.clone(),
+        program,
+        instance: None,
+        holdings: Default::default(),
+        liaison,
+        ledger_writes: Vec::new(),
+        stepped: false,
+        has_backlog: false,
+    };
+    let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
+    let mut rounds = Rounds { process, worker, hands, gauged_at: Instant::now() };
+    let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
+    loop {
+        match poll.poll(&mut events, Some(wait)) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => die(error),
+            _ => {}
+        }
+        let (started, now) = (Instant::now(), rounds.process.clock.now());
+        rounds.process.inbox.start_round();
+        for note in notes.try_iter() {
+            rounds.take(note).unwrap_or_else(|error| die(error));
+        }
+        for event in events.iter().filter(|event| event.token() != WAKER) {
+            rounds.hands.links.on_ready(event, &mut messages);
+            messages
+                .drain(..)
+                .for_each(|(peer, message)| rounds.worker.on_message(now, &mut rounds.hands, peer, message));
+        }
+        wait = rounds.finish(started);
+    }
+}
+
+impl Rounds {
+    fn take(&mut self, note: Note) -> Result<()> {
+        if let Note::Order(Order::Assign(record)) | Note::Done(Event::OwnerRead(_, record)) = &note {
+            self.prepare_for(record)?;
+        }
+        let Rounds { worker, hands, .. } = self;
+        let now = hands.process.clock.now();
+        match note {
+            Note::Order(order) => worker.on_order(now, hands, order),
+            Note::CoordinatorReset(coordinator) => worker.on_coordinator_reset(coordinator),
+            Note::Connected { peer, stream, dialed } => hands.links.on_connected(peer, stream, dialed),
+            Note::Loaded(role, state) => {
+                if let Some(holding) = hands.holdings.get_mut(&role) {
+                    holding.state = Some(*state);
+                }
+            }
+            Note::Done(event) => worker.on_event(now, hands, event),
+            Note::Halt(role, reason) => worker.halt(role, reason),
+        }
+        Ok(())
+    }
+
+    /// Readies the stores and the links for a record that the protocol is about to read.
+    fn prepare_for(&mut self, record: &Record) -> Result<()> {
+        let Process { job, stores, .. } = &*self.process;
+        let id = record.assignment.instance;
+        if self.hands.instance.is_none() {
+            job.check_against(&record.assignment)?;
+            let output = self.hands.instance.insert(job.instance(id)?).stores.output.clone();
+            // If it fails, the first sink here only starts more slowly.
+            stores.spawn(async move { output.warm_up().await });
+        }
+        let is_same = self.hands.instance.as_ref().is_some_and(|instance| instance.id == id);
+        ensure!(is_same, "the control store now holds another run of this job");
+        self.hands.links.follow(&record.assignment);
+        Ok(())
+    }
+
+    /// Does the round's work. Returns how long the next may wait for something to happen.
+    fn finish(&mut self, started: Instant) -> Duration {
+        let Rounds { process, worker, hands, .. } = self;
+        let mut busy = worker.poll(process.clock.now(), hands);
+        hands.links.flush();
+        hands.liaison.report(worker.report(process.clock.now()), worker.record().assignment.leader);
+        process.counters.rounds.add(1);
+        busy |= std::mem::take(&mut hands.has_backlog);
+        busy |= self.keep_house(started);
+
+        let settings = &self.process.job.settings;
+        if std::mem::take(&mut self.hands.stepped) && !busy {
+            std::thread::sleep(settings.flush_interval.saturating_sub(started.elapsed()));
+        }
+        if busy {
+            return Duration::ZERO;
+        }
+        let timers = self.hands.holdings.values().filter_map(|holding| holding.running.as_ref()?.next_timer_us());
+        let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
+        // A timer that is overdue belongs to a task that is pushed back, and must not make the loop spin.
+        until_timer.map_or(Duration::MAX, Duration::from_micros).clamp(Duration::from_millis(1), settings.silence / 8)
+    }
+
+    /// The work that no record waits for. Returns whether there is more.
+    fn keep_house(&mut self, started: Instant) -> bool {
+        let Rounds { process, worker, hands, .. } = self;
+        let (deadline, mut more) = (Instant::now() + started.elapsed().max(APPLY_TIME), false);
+        let mut caught_up = Vec::new();
+        for (role, holding) in &mut hands.holdings {
+            holding.apply_until(deadline);
+            more |= holding.maintain() | holding.can_apply();
+            if holding.is_up_to_date() && std::mem::take(&mut holding.is_joining) {
+                caught_up.push(*role);
+            }
+        }
+        caught_up.into_iter().for_each(|role| worker.on_event(process.clock.now(), hands, Event::CaughtUp(role)));
+        if self.gauged_at.elapsed() >= GAUGES_INTERVAL {
+            self.gauged_at = Instant::now();
+            let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
+            process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());
+            process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
+            process.counters.sent_log_disk_bytes.set(hands.archive.sizes.disk_bytes.load(Relaxed));
+            process.counters.sent_log_disk_frames.set(hands.archive.sizes.disk_frames.load(Relaxed));
+        }
+        more
+    }
+}

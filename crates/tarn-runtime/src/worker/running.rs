@@ -1,0 +1,202 @@
+//! A primary's code at work: making a step's decisions, and running the stages on them.
+
+use super::Process;
+use super::source::{Positions, Read, Source};
+use crate::job::Instance;
+use crate::program::{Failure, PlannedVertex, Program, Stages, StepInput, StepOutput, TaskSetting};
+use crate::threads::die;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tarn_protocol::worker::{Changed, Made};
+use tarn_protocol::{Role, TaskId, VertexId};
+use tarn_state::State;
+
+/// A step should take about this long at most, since the worker's links and other tasks wait for it.
+const STEP_TIME: Duration = Duration::from_millis(4);
+const STEP_BYTES_MIN: usize = 256;
+/// Small enough that a step's records stay in the processor's cache, and less for a source, so that in a backlog the
+/// tasks downstream drain faster than it fills them.
+const STEP_BYTES_MAX: usize = 512 << 10;
+const SOURCE_STEP_BYTES_MAX: usize = 128 << 10;
+/// The clock of a task that has moved may stand still this long to avoid going back.
+const CLOCK_HOLD_US: u64 = 1_000_000;
+
+/// A step's decisions, beside the order of its frames.
+#[derive(Serialize, Deserialize)]
+struct Choices<'a> {
+    clock_us: u64,
+    seed: [u8; 8],
+    reads: Vec<Read>,
+    answers: &'a [u8],
+}
+
+/// What a task needs, beside its keyed state, to go on from a cut.
+#[derive(Default, Serialize, Deserialize)]
+struct Memo {
+    positions: Positions,
+    clock_us: u64,
+    stages: Bytes,
+}
+
+pub(super) struct Running {
+    process: Arc<Process>,
+    vertex: VertexId,
+    stages: Box<dyn Stages>,
+    source: Option<Source>,
+    output: StepOutput,
+    budget_bytes: usize,
+    clock_us: u64,
+    pub is_live: bool,
+    /// Whether the last step took about all that it was allowed, so that more is probably waiting.
+    pub was_full: bool,
+}
+
+impl Running {
+    pub fn start(
+        process: &Arc<Process>,
+        program: &dyn Program,
+        instance: &Instance,
+        role: Role,
+        memo: &[u8],
+        state: &mut State,
+    ) -> Result<Running, String> {
+        let (job, waker) = (&process.job, process.clone());
+        let memo = if memo.is_empty() { Memo::default() } else { postcard::from_bytes(memo).expect("it was checked") };
+        let (vertex, index) = job.topology.locate(role.task);
+        let planned = &job.plan.vertices[vertex.0];
+        let (input, share) = (instance.stores.input.clone(), (index, planned.shape.parallelism));
+        let source =
+            planned.source.as_ref().map(|name| Source::open(process, input, name, role, share, memo.positions));
+        let (plan, runtime, wake) = (job.plan.clone(), process.lookups.clone(), Arc::new(move || waker.inbox.wake()));
+        let mut stages = program.instantiate(TaskSetting { plan, vertex, index, runtime, wake });
+        stages.restore(&memo.stages, state).map_err(stop_job)?;
+        state.end_step();
+        let channels = vec![Vec::new(); job.topology.consumers(role.task).len()];
+        Ok(Running {
+            process: process.clone(),
+            vertex,
+            stages,
+            source,
+            output: StepOutput { channels, ..StepOutput::default() },
+            budget_bytes: 16 << 10,
+            clock_us: memo.clock_us,
+            is_live: false,
+            was_full: false,
+        })
+    }
+
+    pub fn go_live(&mut self) {
+        self.is_live = true;
+        self.stages.go_live();
+    }
+
+    pub fn room_bytes(&self) -> usize {
+        if self.stages.has_room() { self.budget_bytes } else { 0 }
+    }
+
+    pub fn next_timer_us(&self) -> Option<u64> {
+        self.stages.next_timer_us().filter(|_| self.is_live)
+    }
+
+    pub fn choose(&mut self, frames_offered: bool) -> Option<Bytes> {
+        let room_bytes = self.room_bytes();
+        let reads =
+            self.source.as_mut().filter(|_| room_bytes > 0).map_or(Vec::new(), |source| source.choose(room_bytes));
+        let now_us = self.process.clock.unix_us();
+        let clock_us =
+            if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
+        let timer_due = self.stages.next_timer_us().is_some_and(|due_us| due_us <= clock_us);
+        if !frames_offered && reads.is_empty() && !timer_due && !self.stages.has_answers() {
+            return None;
+        }
+        let choices = Choices { clock_us, seed: rand::random(), reads, answers: &self.stages.take_answers() };
+        Some(postcard::to_stdvec(&choices).expect("choices can always be encoded").into())
+    }
+
+    pub fn can_replay(&mut self, choices: &[u8]) -> bool {
+        self.source.as_mut().is_none_or(|source| source.has(&decode(choices).reads))
+    }
+
+    pub fn run(&mut self, state: &mut State, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
+        let (Choices { clock_us, seed, reads, answers }, started) = (decode(choices), Instant::now());
+        assert!(self.source.as_mut().is_none_or(|source| source.has(&reads)), "a step's messages have been fetched");
+        let topology = &self.process.job.topology;
+        let frames: Vec<_> =
+            frames.iter().map(|(producer, frame)| (topology.locate(*producer).0, &frame[..])).collect();
+        let messages = self.source.as_ref().map_or(Vec::new(), |source| source.messages(&reads));
+        let input =
+            StepInput { clock_us, seed: u64::from_le_bytes(seed), answers, messages: &messages, frames: &frames };
+        self.stages.run(input, state, &mut self.output).map_err(stop_job)?;
+        state.end_step();
+        let sizes = frames.iter().map(|(_, frame)| frame.len()).chain(messages.iter().map(|m| m.value.len() + 16));
+        let taken_bytes = sizes.sum();
+        self.source.iter_mut().for_each(|source| source.advance(&reads));
+        (self.clock_us, self.was_full) = (clock_us, taken_bytes >= self.budget_bytes / 4 * 3);
+        self.adjust_budget(taken_bytes, started.elapsed());
+        Ok(self.take_output())
+    }
+
+    /// A step's cost for each byte depends on the job, and a thousandfold on whether its state is in memory.
+    fn adjust_budget(&mut self, taken_bytes: usize, took: Duration) {
+        let most = if self.source.is_some() { SOURCE_STEP_BYTES_MAX } else { STEP_BYTES_MAX };
+        let affordable = (taken_bytes as f64 * STEP_TIME.div_duration_f64(took)) as usize;
+        if took > STEP_TIME * 2 && taken_bytes > 0 {
+            self.budget_bytes = affordable.max(self.budget_bytes / 2).min(self.budget_bytes).max(STEP_BYTES_MIN);
+        } else {
+            self.budget_bytes = affordable.min(self.budget_bytes * 2).max(self.budget_bytes).min(most);
+        }
+    }
+
+    fn take_output(&mut self) -> Made {
+        let StepOutput { channels, sink, witnesses, records } = &mut self.output;
+        let take = |buffer: &mut Vec<u8>| {
+            let frame = Bytes::copy_from_slice(buffer);
+            buffer.clear();
+            buffer.shrink_to(4 * STEP_BYTES_MAX);
+            frame
+        };
+        let filled = channels.iter_mut().enumerate().filter(|(_, buffer)| !buffer.is_empty());
+        let frames: Vec<_> = filled.map(|(channel, buffer)| (channel, take(buffer))).collect();
+        let counters = &self.process.counters;
+        counters.steps.add(1);
+        counters.records.add(std::mem::take(records) as usize);
+        counters.payload_bytes.add(frames.iter().map(|(_, frame)| frame.len()).sum());
+        Made { frames, sink: take(sink), witnesses: std::mem::take(witnesses) }
+    }
+
+    pub fn cut(&mut self, state: &mut State, wanted: bool) -> Result<Changed, String> {
+        let stages = self.stages.cut(state).map_err(stop_job)?.into();
+        state.end_step();
+        let positions = self.source.as_ref().map(Source::positions).unwrap_or_default();
+        let memo = postcard::to_stdvec(&Memo { positions, clock_us: self.clock_us, stages });
+        Ok(Changed { chunks: state.cut(wanted), memo: memo.expect("a memo can always be encoded").into() })
+    }
+
+    /// Rule 12.
+    pub fn blame(&self, logged: &[u8], replayed: &[u8]) -> String {
+        let PlannedVertex { stages, source, .. } = &self.process.job.plan.vertices[self.vertex.0];
+        let first_to_differ = logged.iter().zip(replayed).position(|(logged, replayed)| logged != replayed);
+        let suspects = first_to_differ.map_or(&stages[..], |index| &stages[index..=index]).join("\" or \"");
+        let upstream = if source.is_some() { "its input stream changed" } else { "a stage before it did" };
+        format!(
+            "stage \"{suspects}\" gave different output when a step was replayed, so the job has stopped before \
+             committing any of it. Most likely it reads a clock, a random source, a hash map's order or a service \
+             directly: use cx.now(), cx.random() and lookup instead. Otherwise {upstream}, the code or its arguments \
+             changed, or the ledger lost what it had confirmed"
+        )
+    }
+}
+
+fn decode(choices: &[u8]) -> Choices<'_> {
+    postcard::from_bytes(choices).expect("choices are checksummed wherever they travel")
+}
+
+/// A stage's failure would happen again on a standby. A disk's would not.
+fn stop_job(failure: Failure) -> String {
+    match failure {
+        Failure::Stage { .. } => failure.to_string(),
+        Failure::State(error) => die(error),
+    }
+}

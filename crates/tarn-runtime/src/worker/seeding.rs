@@ -1,0 +1,135 @@
+//! Rule 11: copying a primary's state to a new standby, in the background, on a connection of its own, and no faster
+//! than the rebuild rate.
+
+use super::Process;
+use super::inbox::Note;
+use crate::net::{self, Purpose};
+use crate::retry::Backoff;
+use crate::threads::die;
+use anyhow::{Context, Result};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::io::{self, BufReader, BufWriter, Write};
+use std::net::{Shutdown, TcpStream};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tarn_protocol::{Role, TaskId, Tick, WorkerId};
+use tarn_state::{Error, PendingSnapshot, Snapshot, State};
+
+const BUFFER_BYTES: usize = 256 << 10;
+/// A copy that stands still for this long starts again.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(super) type Kept = Shared<BoxFuture<'static, tarn_state::Result<Snapshot>>>;
+
+/// The snapshots that this worker's primaries keep, and the pace that all copies of them share.
+pub(super) struct Snapshots {
+    kept: Mutex<HashMap<(TaskId, Tick), Kept>>,
+    bytes_per_second: u64,
+    /// When the bytes sent so far will have been paid for.
+    paid_at: Mutex<Instant>,
+}
+
+impl Snapshots {
+    pub fn new(bytes_per_second: u64) -> Snapshots {
+        Snapshots { kept: Mutex::default(), bytes_per_second, paid_at: Mutex::new(Instant::now()) }
+    }
+
+    pub fn keep(&self, task: TaskId, cut: Tick, snapshot: PendingSnapshot) {
+        self.kept.lock().insert((task, cut), snapshot.ready().boxed().shared());
+    }
+
+    pub fn get(&self, task: TaskId, cut: Tick) -> Option<Kept> {
+        self.kept.lock().get(&(task, cut)).cloned()
+    }
+
+    /// Releases one of a task's snapshots, or all.
+    pub fn release(&self, task: TaskId, cut: Option<Tick>) {
+        self.kept.lock().retain(|kept, _| *kept != (task, cut.unwrap_or(kept.1)));
+    }
+
+    fn pay(&self, bytes: usize) {
+        let (now, mut paid_at) = (Instant::now(), self.paid_at.lock());
+        let start = now.max(*paid_at);
+        *paid_at = start + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
+        drop(paid_at);
+        std::thread::sleep(start - now);
+    }
+}
+
+struct Paced<'a>(&'a Snapshots, TcpStream);
+
+impl Write for Paced<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let count = self.1.write(&bytes[..bytes.len().min(BUFFER_BYTES)])?;
+        self.0.pay(count);
+        Ok(count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.1.flush()
+    }
+}
+
+/// The primary's side.
+pub(super) async fn serve(process: Arc<Process>, stream: tokio::net::TcpStream, task: TaskId, cut: Tick) -> Result<()> {
+    let kept = process.snapshots.get(task, cut).with_context(|| format!("task {task} keeps no snapshot of {cut}"))?;
+    let (snapshot, stream) = (unless_disk(kept.await)?, blocking(stream)?);
+    let send = move || {
+        let mut writer = BufWriter::with_capacity(BUFFER_BYTES, Paced(&process.snapshots, stream));
+        unless_disk(snapshot.send(&mut writer))?;
+        Ok(writer.flush()?)
+    };
+    tokio::task::spawn_blocking(send).await?
+}
+
+/// The standby's side. It tries until it succeeds or is dropped.
+pub(super) async fn copy(process: Arc<Process>, standby: Role, from: WorkerId, address: String, cut: Tick) {
+    let mut backoff = Backoff::new("copy a task's state from its primary");
+    loop {
+        match copy_once(&process, standby, Purpose::Snapshot { to: from, task: standby.task, cut }, &address).await {
+            Ok(state) => return process.inbox.post(Note::Loaded(standby, Box::new(state))),
+            Err(error) => backoff.wait(error).await,
+        }
+    }
+}
+
+async fn copy_once(process: &Process, standby: Role, purpose: Purpose, address: &str) -> Result<State> {
+    let stream = blocking(net::dial(&process.job, address, purpose).await?)?;
+    // Blocking work cannot be aborted, but it ends soon once its socket is shut.
+    let _shut_on_drop = ShutOnDrop(stream.try_clone()?);
+    let (pool, dir) = (process.pool.clone(), super::holding::state_dir(process, standby));
+    let receive = move || {
+        let received = Snapshot::receive(&mut BufReader::with_capacity(BUFFER_BYTES, stream), &dir);
+        let opened = received.and_then(|()| State::open(&pool, dir.clone()));
+        unless_disk(opened.inspect_err(|_| drop(std::fs::remove_dir_all(&dir))))
+    };
+    Ok(tokio::task::spawn_blocking(receive).await??)
+}
+
+struct ShutOnDrop(TcpStream);
+
+impl Drop for ShutOnDrop {
+    fn drop(&mut self) {
+        let _ = self.0.shutdown(Shutdown::Both);
+    }
+}
+
+fn blocking(stream: tokio::net::TcpStream) -> io::Result<TcpStream> {
+    let stream = stream.into_std()?;
+    stream.set_nonblocking(false)?;
+    stream.set_read_timeout(Some(STALL_TIMEOUT))?;
+    stream.set_write_timeout(Some(STALL_TIMEOUT))?;
+    Ok(stream)
+}
+
+/// A worker whose own disk fails gets out of the way, so that standbys take over.
+pub(super) fn unless_disk<T>(outcome: tarn_state::Result<T>) -> tarn_state::Result<T> {
+    outcome.inspect_err(|error| {
+        if matches!(error, Error::Disk { .. }) {
+            die(error)
+        }
+    })
+}

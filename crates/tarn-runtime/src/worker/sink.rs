@@ -1,0 +1,104 @@
+//! Carries out a sink's calls to the output and control stores, one at a time, as the protocol asks for them (rule 4).
+
+use super::Process;
+use super::inbox::Note;
+use crate::job::Instance;
+use crate::retry::{Backoff, persist};
+use crate::threads::Errand;
+use bytes::Bytes;
+use std::sync::Arc;
+use tarn_connectors::{Error, Position, Writer};
+use tarn_protocol::Role;
+use tarn_protocol::worker::Event;
+use tokio::sync::mpsc;
+
+pub(super) enum Call {
+    Open,
+    ReadOwner,
+    Commit(Vec<Bytes>, Position),
+}
+
+pub(super) struct Sink {
+    calls: mpsc::Sender<Call>,
+    _errand: Errand,
+}
+
+impl Sink {
+    pub fn start(process: &Arc<Process>, instance: Instance, role: Role) -> Sink {
+        let (calls, mut receiver) = mpsc::channel(1);
+        let mut caller =
+            Caller { process: process.clone(), instance, role, writer: None, backoff: Backoff::new("commit") };
+        let work = async move {
+            while let Some(call) = receiver.recv().await {
+                let note = caller.make(call).await.map_or_else(|reason| Note::Halt(role, reason), Note::Done);
+                caller.process.inbox.post(note);
+            }
+        };
+        Sink { calls, _errand: Errand::start(&process.stores, work) }
+    }
+
+    pub fn call(&self, call: Call) {
+        assert!(self.calls.try_send(call).is_ok(), "a sink makes one call at a time");
+    }
+}
+
+struct Caller {
+    process: Arc<Process>,
+    instance: Instance,
+    role: Role,
+    writer: Option<Box<dyn Writer>>,
+    backoff: Backoff,
+}
+
+impl Caller {
+    async fn make(&mut self, call: Call) -> Result<Event, String> {
+        let role = self.role;
+        match call {
+            Call::Open => self.open().await,
+            Call::ReadOwner => Ok(Event::OwnerRead(role, self.read_owner().await?)),
+            Call::Commit(frames, position) => {
+                match self.writer.as_mut().expect("a sink opens before it commits").commit(&frames, position).await {
+                    Ok(()) => {
+                        self.backoff.reset();
+                        Ok(Event::Committed(role))
+                    }
+                    Err(Error::Fatal(reason)) => Err(reason),
+                    Err(error) => {
+                        self.writer = None;
+                        self.backoff.wait(error).await;
+                        Ok(Event::CommitFailed(role))
+                    }
+                }
+            }
+        }
+    }
+
+    async fn open(&mut self) -> Result<Event, String> {
+        let mut backoff = Backoff::new("open a sink");
+        loop {
+            match self.instance.stores.output.open(self.role).await {
+                Ok((writer, position)) => {
+                    self.writer = Some(writer);
+                    return Ok(Event::SinkOpened(self.role, position.count));
+                }
+                Err(Error::Fatal(reason)) => return Err(reason),
+                Err(error) => backoff.wait(error).await,
+            }
+            // Each try fences, so one that may have been replaced meanwhile must find out first.
+            let record = self.read_owner().await?;
+            if !record.assignment.is_primary(self.role) {
+                return Ok(Event::OwnerRead(self.role, record));
+            }
+        }
+    }
+
+    async fn read_owner(&mut self) -> Result<tarn_protocol::Record, String> {
+        let job = &self.process.job;
+        let record = persist("read the control store", || job.read_record()).await?;
+        // An emptied store would otherwise look like one that has no news.
+        if record.assignment.instance != self.instance.id || record.assignment.epoch < self.role.since {
+            return Err("the control store has lost this job's record; restore it, or start the job afresh".to_owned());
+        }
+        Ok(record)
+    }
+}

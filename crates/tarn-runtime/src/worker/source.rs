@@ -1,0 +1,236 @@
+//! A source task's partitions. A step's decision is which offsets it read; its replay fetches them again.
+
+use super::Process;
+use super::inbox::Note;
+use crate::retry::{Backoff, persist};
+use crate::threads::Errand;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_connectors::{Batch, Error, Input, Message};
+use tarn_protocol::Role;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// How far each partition is read ahead, beyond the batch that is being fetched.
+const AHEAD_BYTES: usize = 1 << 20;
+/// After a batch smaller than this, the next fetch waits for the next round, so that it brings more.
+const SMALL_BATCH_BYTES: usize = 64 << 10;
+const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
+const PUBLISHES_PER_DISCOVERY: u32 = 5;
+
+/// The offsets that one step took from one partition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Read {
+    partition: u32,
+    start: u64,
+    length: u64,
+}
+
+/// Each partition's next offset.
+pub(super) type Positions = BTreeMap<u32, u64>;
+
+pub(super) struct Source {
+    origin: Origin,
+    partitions: BTreeMap<u32, Partition>,
+    /// Partitions that have been found, each with its first offset.
+    found: mpsc::Receiver<(u32, u64)>,
+    /// Where the last step stopped, so that a backlog in one partition does not starve the rest.
+    turn: u32,
+    published: Arc<Mutex<Positions>>,
+    _watching: Errand,
+}
+
+#[derive(Clone)]
+struct Origin {
+    process: Arc<Process>,
+    input: Arc<dyn Input>,
+    stream: String,
+    role: Role,
+}
+
+struct Partition {
+    position: u64,
+    /// Fetched and not yet used up. The first `skip` messages of the first are.
+    batches: VecDeque<Batch>,
+    skip: usize,
+    fetched_end: u64,
+    fetched: mpsc::Receiver<Batch>,
+    _fetching: Errand,
+}
+
+impl Source {
+    /// The task reads the partitions that leave the remainder `index` when divided by `parallelism`.
+    pub fn open(
+        process: &Arc<Process>,
+        input: Arc<dyn Input>,
+        stream: &str,
+        role: Role,
+        (index, parallelism): (u32, u32),
+        positions: Positions,
+    ) -> Source {
+        let origin = Origin { process: process.clone(), input, stream: stream.to_owned(), role };
+        let ((finder, found), published) = (mpsc::channel(64), Arc::default());
+        let watching = origin.clone().watch(index, parallelism, finder, Arc::clone(&published));
+        Source {
+            partitions: positions
+                .into_iter()
+                .map(|(number, at)| (number, Partition::open(&origin, number, at)))
+                .collect(),
+            _watching: Errand::start(&process.stores, watching),
+            origin,
+            found,
+            turn: 0,
+            published,
+        }
+    }
+
+    pub fn positions(&self) -> Positions {
+        self.partitions.iter().map(|(number, partition)| (*number, partition.position)).collect()
+    }
+
+    /// Decides what a live step reads: about `budget_bytes`, if that much has arrived.
+    pub fn choose(&mut self, mut budget_bytes: usize) -> Vec<Read> {
+        let mut reads = Vec::new();
+        while let Ok((partition, start)) = self.found.try_recv() {
+            // Where a partition starts is a decision too, so it is logged at once.
+            if !self.partitions.contains_key(&partition) {
+                reads.push(Read { partition, start, length: 0 });
+            }
+        }
+        let (later, earlier) = (self.partitions.range(self.turn..), self.partitions.range(..self.turn));
+        for number in later.chain(earlier).map(|(number, _)| *number).collect::<Vec<_>>() {
+            let partition = self.partitions.get_mut(&number).expect("it was just listed");
+            let (start, end) = (partition.position, partition.offer(&mut budget_bytes));
+            reads.extend((end > start).then(|| Read { partition: number, start, length: end - start }));
+            if budget_bytes == 0 {
+                self.turn = number + 1;
+                break;
+            }
+        }
+        reads
+    }
+
+    /// Whether all that a step reads has been fetched.
+    pub fn has(&mut self, reads: &[Read]) -> bool {
+        let mut has_all = true;
+        for read in reads {
+            let open = || Partition::open(&self.origin, read.partition, read.start);
+            let partition = self.partitions.entry(read.partition).or_insert_with(open);
+            assert_eq!(partition.position, read.start, "a step starts reading where the last one stopped");
+            while partition.fetched_end < read.start + read.length && partition.receive() {}
+            has_all &= partition.fetched_end >= read.start + read.length;
+        }
+        has_all
+    }
+
+    pub fn messages(&self, reads: &[Read]) -> Vec<Message<'_>> {
+        let mut messages = Vec::new();
+        for read in reads {
+            let within = self.partitions[&read.partition].unread().take_while(|(at, _)| *at < read.start + read.length);
+            messages.extend(within.map(|(_, message)| message));
+        }
+        messages
+    }
+
+    /// Moves past what a step has read.
+    pub fn advance(&mut self, reads: &[Read]) {
+        for read in reads {
+            let end = read.start + read.length;
+            self.partitions.get_mut(&read.partition).expect("the step read it").advance(end);
+            self.published.lock().insert(read.partition, end);
+        }
+    }
+}
+
+impl Partition {
+    fn open(origin: &Origin, number: u32, position: u64) -> Partition {
+        let (sender, fetched) = mpsc::channel(4);
+        let fetching = Errand::start(&origin.process.stores, origin.clone().fetch(number, position, sender));
+        Partition { position, batches: VecDeque::new(), skip: 0, fetched_end: position, fetched, _fetching: fetching }
+    }
+
+    fn receive(&mut self) -> bool {
+        let Ok(batch) = self.fetched.try_recv() else { return false };
+        self.fetched_end = self.fetched_end.max(batch.end());
+        self.batches.push_back(batch);
+        true
+    }
+
+    fn unread(&self) -> impl Iterator<Item = (u64, Message<'_>)> {
+        self.batches.iter().enumerate().flat_map(|(index, batch)| {
+            (if index == 0 { self.skip } else { 0 }..batch.len()).map(|at| (batch.offset(at), batch.message(at)))
+        })
+    }
+
+    /// Where a step would stop if it spent what it could of `budget_bytes` here.
+    fn offer(&mut self, budget_bytes: &mut usize) -> u64 {
+        while self.batches.iter().skip(1).map(Batch::size_bytes).sum::<usize>() < AHEAD_BYTES && self.receive() {}
+        for (offset, message) in self.unread() {
+            if *budget_bytes == 0 {
+                return offset;
+            }
+            *budget_bytes = budget_bytes.saturating_sub(message.value.len() + 16);
+        }
+        self.fetched_end
+    }
+
+    fn advance(&mut self, end: u64) {
+        self.position = end;
+        while self.batches.pop_front_if(|batch| batch.end() <= end).is_some() {
+            self.skip = 0;
+        }
+        if let Some(batch) = self.batches.front() {
+            self.skip = (self.skip..batch.len()).find(|at| batch.offset(*at) >= end).unwrap_or(batch.len());
+        }
+    }
+}
+
+impl Origin {
+    async fn fetch(self, partition: u32, offset: u64, batches: mpsc::Sender<Batch>) {
+        let (mut reader, mut backoff) = (self.input.read(&self.stream, partition, offset), Backoff::new("read input"));
+        loop {
+            let next_at = Instant::now() + self.process.job.settings.flush_interval;
+            match reader.next().await {
+                Ok(batch) => {
+                    let is_small = batch.size_bytes() < SMALL_BATCH_BYTES;
+                    let Ok(()) = batches.send(batch).await else { return };
+                    self.process.inbox.wake();
+                    backoff.reset();
+                    if is_small && Instant::now() < next_at {
+                        sleep_until(next_at).await;
+                    }
+                }
+                Err(Error::Fatal(reason)) => return self.process.inbox.post(Note::Halt(self.role, reason)),
+                Err(error) => backoff.wait(error).await,
+            }
+        }
+    }
+
+    /// Finds this task's partitions, also those added later, and shows outside tools how far it has read.
+    async fn watch(self, index: u32, parallelism: u32, found: mpsc::Sender<(u32, u64)>, read: Arc<Mutex<Positions>>) {
+        let (input, stream, mut next) = (&self.input, &self.stream, index);
+        let work = async {
+            loop {
+                let count = persist("find an input's partitions", || input.partitions(stream)).await?;
+                while next < count {
+                    let first = persist("find where an input starts", || input.first_offset(stream, next)).await?;
+                    let _ = found.send((next, first)).await;
+                    self.process.inbox.wake();
+                    next += parallelism;
+                }
+                for _ in 0..PUBLISHES_PER_DISCOVERY {
+                    sleep(PUBLISH_INTERVAL).await;
+                    let offsets: Vec<(u32, u64)> = std::mem::take(&mut *read.lock()).into_iter().collect();
+                    if !offsets.is_empty() && input.publish_offsets(stream, &offsets).await.is_err() {
+                        offsets.into_iter().for_each(|(partition, at)| _ = read.lock().entry(partition).or_insert(at));
+                    }
+                }
+            }
+        };
+        let Err(reason): Result<std::convert::Infallible, String> = work.await;
+        self.process.inbox.post(Note::Halt(self.role, reason));
+    }
+}
