@@ -1,1 +1,27 @@
 //! A seeded simulator that attacks the protocol.
+//!
+//! It drives the shipped [`Worker`](tarn_protocol::Worker) and [`Coordinator`](tarn_protocol::Coordinator) on a virtual
+//! clock, with a made-up job, network and stores. A seed picks the job, the cluster and the faults, and repeats the run
+//! exactly. The promises are checked from committed output throughout; then everything is healed, and the job must
+//! finish its input and come to rest. [`Trial`] runs seeds, and [`Sim`] is also the API for scripted scenarios.
+
+mod audit;
+mod failure;
+mod faults;
+mod job;
+mod moment;
+mod nemesis;
+mod nodes;
+mod rest;
+mod script;
+mod setup;
+mod sim;
+mod trial;
+mod world;
+
+pub use failure::{Failure, FailureKind};
+pub use moment::Moment;
+pub use setup::{Fencing, Setup};
+pub use sim::Sim;
+pub use trial::{Outcome, SAFEGUARDS, Summary, Trial};
+pub use world::{BarrierId, Node, Packet, Store};

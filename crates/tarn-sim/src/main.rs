@@ -1,0 +1,105 @@
+//! The simulator's command line.
+
+use clap::{Args, Parser};
+use std::ops::Range;
+use std::process::ExitCode;
+use strum::VariantArray;
+use tarn_protocol::Safeguard;
+use tarn_sim::{FailureKind, Moment, SAFEGUARDS, Trial};
+
+const FAILURES_SHOWN: usize = 20;
+
+/// Attacks Tarn's protocol with seeded faults on a virtual clock.
+#[derive(Parser)]
+#[command(name = "tarn-sim")]
+enum Command {
+    /// Runs seeds on every core, and counts the rare paths that they reach.
+    Run(Seeds),
+    /// Tells the story of one seed.
+    Trace {
+        seed: u64,
+        /// Takes this safeguard away.
+        #[arg(long, value_parser = parse_safeguard)]
+        without: Option<Safeguard>,
+        /// Once adds marks and commits; twice adds every packet.
+        #[arg(short, long, action = clap::ArgAction::Count)]
+        verbose: u8,
+    },
+    /// Takes a safeguard away, or each in turn, and succeeds only if some seed then fails.
+    Without {
+        #[arg(value_parser = parse_safeguard)]
+        safeguard: Option<Safeguard>,
+        #[command(flatten)]
+        seeds: Seeds,
+    },
+}
+
+#[derive(Args)]
+struct Seeds {
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 10_000)]
+    seeds: u64,
+    /// The first of them.
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+}
+
+impl Seeds {
+    fn range(&self) -> Range<u64> {
+        self.first..self.first.saturating_add(self.seeds)
+    }
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    if !matches!(command, Command::Trace { .. }) {
+        // A panic is one more way for a seed to fail, and its trace shows where.
+        std::panic::set_hook(Box::new(|_| {}));
+    }
+    let passed = match command {
+        Command::Run(seeds) => run(&seeds),
+        Command::Trace { seed, without, verbose } => {
+            let failure = Trial { without, verbosity: verbose.saturating_add(1) }.run(seed).failure;
+            println!("seed {seed}: {}", failure.as_ref().map_or("passed".to_owned(), ToString::to_string));
+            failure.is_none()
+        }
+        Command::Without { safeguard, seeds } => {
+            take_away(&safeguard.map_or(SAFEGUARDS.to_vec(), |safeguard| vec![safeguard]), &seeds)
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run(seeds: &Seeds) -> bool {
+    let summary = Trial::default().run_all(seeds.range());
+    for moment in Moment::all() {
+        println!("{moment:24}{:>12}", summary.counts.get(&moment).unwrap_or(&0));
+    }
+    let mut failures: Vec<_> = summary.failures.iter().collect();
+    failures.sort_by_key(|(_, failure)| failure.kind);
+    for (seed, failure) in failures.iter().take(FAILURES_SHOWN) {
+        println!("cargo run --release -p tarn-sim -- trace {seed}    # {failure}");
+    }
+    println!("{} of {} seeds failed", failures.len(), seeds.seeds);
+    failures.is_empty()
+}
+
+fn take_away(safeguards: &[Safeguard], seeds: &Seeds) -> bool {
+    let kinds: String = FailureKind::VARIANTS.iter().map(|kind| format!(" {kind:?} |")).collect();
+    println!("| without | seeds |{kinds} first seed |\n|{}", " --- |".repeat(FailureKind::VARIANTS.len() + 3));
+    let mut all_caught = true;
+    for &safeguard in safeguards {
+        let failures = Trial { without: Some(safeguard), verbosity: 0 }.run_all(seeds.range()).failures;
+        let count = |kind: &FailureKind| failures.values().filter(|failure| failure.kind == *kind).count();
+        let counts: String = FailureKind::VARIANTS.iter().map(|kind| format!(" {} |", count(kind))).collect();
+        let first = failures.keys().next().map_or("none".to_owned(), u64::to_string);
+        println!("| {safeguard:?} | {} |{counts} {first} |", seeds.seeds);
+        all_caught &= !failures.is_empty();
+    }
+    all_caught
+}
+
+fn parse_safeguard(name: &str) -> Result<Safeguard, String> {
+    let is_named = |safeguard: &Safeguard| format!("{safeguard:?}").eq_ignore_ascii_case(&name.replace('-', ""));
+    SAFEGUARDS.into_iter().find(is_named).ok_or_else(|| format!("the safeguards are {SAFEGUARDS:?}"))
+}

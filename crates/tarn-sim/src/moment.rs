@@ -1,0 +1,142 @@
+//! Moments that are counted to show that rare paths are reached, and at which faults are aimed.
+
+use std::fmt;
+use strum::IntoEnumIterator;
+use tarn_protocol::{Mark, Record, TaskId};
+
+/// Something that has just happened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumIter)]
+pub enum Moment {
+    /// A worker marked it.
+    #[strum(disabled)]
+    Worker(Mark),
+    /// A member was dropped.
+    Alarm,
+    /// A standby was named in place of a primary that failed.
+    Takeover,
+    /// The same, before any cut had completed under that primary.
+    TakeoverOfNewPrimary,
+    /// A primary was moved on purpose.
+    Handover,
+    /// A primary or a standby is to be moved.
+    MovePlanned,
+    /// A standby was appointed.
+    StandbyJoining,
+    /// A standby was listed.
+    StandbyListed,
+    /// The job rolled back.
+    Rollback,
+    /// The same, before the last rollback had completed a cut.
+    RollbackOfRollback,
+    /// A rollback's target was stored.
+    TargetStored,
+    /// A checkpoint completed.
+    Checkpoint,
+    /// A spare took the lead.
+    NewLeader,
+    /// The same, and found a rollback with no target.
+    NewLeaderMidRollback,
+    /// A worker was dropped on the word of other workers.
+    Eviction,
+    /// Rule 12 stopped the job.
+    Halt,
+    /// A swap found that another had come first.
+    SwapRefused,
+    /// A swap happened, and its coordinator was told that the store was away.
+    SwapUnknown,
+    /// A transaction was refused because its writer was fenced.
+    CommitFenced,
+    /// A transaction happened, and its sink was told that it failed.
+    CommitUnknown,
+    /// The output store refused an older incarnation.
+    OpenRefused,
+    /// An older incarnation fenced a newer one.
+    ZombieFenced,
+    /// Only some of a ledger write's entries landed.
+    LedgerWriteTorn,
+    /// The ledger let go of entries.
+    LedgerTrimmed,
+    /// Parts of old checkpoints were deleted.
+    CheckpointPruned,
+    /// A protected job lost as many hosts as it tolerates, or fewer, and became protected again.
+    Tolerated,
+}
+
+const MARKS: [Mark; 20] = [
+    Mark::Promoted,
+    Mark::Settled,
+    Mark::WentLive,
+    Mark::CheckFailed,
+    Mark::FirstCommit,
+    Mark::ExtendedByCarried,
+    Mark::ExtendedByFellow,
+    Mark::StoppedAtZombieStep,
+    Mark::InheritedSeal,
+    Mark::ReplaysLedger,
+    Mark::AnswerHeldBack,
+    Mark::LogNeedsMore,
+    Mark::AskedAgain,
+    Mark::Carried,
+    Mark::Resent,
+    Mark::ReadArchive,
+    Mark::HeldForEpoch,
+    Mark::Fenced,
+    Mark::SinkReopened,
+    Mark::CutAbandoned,
+];
+
+impl Moment {
+    /// Every kind of moment.
+    pub fn all() -> impl Iterator<Item = Moment> {
+        MARKS.into_iter().map(Moment::Worker).chain(Moment::iter())
+    }
+
+    /// What a swap from `old` to `new` amounts to, with the task that each moment concerns.
+    pub(crate) fn of_swap(old: &Record, new: &Record) -> Vec<(Moment, Option<TaskId>)> {
+        let (before, after) = (&old.assignment, &new.assignment);
+        let (new_leader, rollback) =
+            (old.version > 0 && before.leader != after.leader, after.rollbacks > before.rollbacks);
+        let of_job = [
+            (Moment::Alarm, before.members.iter().any(|member| after.member(member.id).is_none())),
+            (Moment::Rollback, rollback),
+            (Moment::RollbackOfRollback, rollback && !old.has_cut()),
+            (Moment::TargetStored, old.progress.target.is_none() && new.progress.target.is_some()),
+            (Moment::Checkpoint, new.progress.checkpoints > old.progress.checkpoints),
+            (Moment::NewLeader, new_leader),
+            (Moment::NewLeaderMidRollback, new_leader && after.rollbacks > 0 && new.progress.target.is_none()),
+            (Moment::Halt, old.progress.halt.is_none() && new.progress.halt.is_some()),
+        ];
+        let mut moments: Vec<_> = of_job.into_iter().filter_map(|(moment, is)| is.then_some((moment, None))).collect();
+        if after.epoch == before.epoch || after.rollback != before.rollback {
+            return moments;
+        }
+        for ((task, is), was) in after.placements().zip(&before.tasks) {
+            let (replaced, failed) = (is.incarnation != was.incarnation, after.member(was.primary).is_none());
+            let of_task = [
+                (Moment::Takeover, failed),
+                (Moment::TakeoverOfNewPrimary, failed && old.progress.cut.epoch < was.incarnation),
+                (Moment::Handover, replaced && !failed),
+                (Moment::MovePlanned, is.moving.is_some() && was.moving.is_none()),
+                (Moment::StandbyJoining, is.standbys.iter().any(|seat| seat.since == after.epoch)),
+                (Moment::StandbyListed, is.standbys.iter().any(|seat| seat.listed == Some(after.epoch))),
+            ];
+            moments.extend(of_task.into_iter().filter_map(|(moment, is)| is.then_some((moment, Some(task)))));
+        }
+        moments
+    }
+}
+
+impl From<Mark> for Moment {
+    fn from(mark: Mark) -> Moment {
+        Moment::Worker(mark)
+    }
+}
+
+impl fmt::Display for Moment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Moment::Worker(mark) => f.pad(&format!("{mark:?}")),
+            other => f.pad(&format!("{other:?}")),
+        }
+    }
+}

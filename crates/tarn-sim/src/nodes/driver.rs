@@ -1,0 +1,249 @@
+//! A simulated worker's hands. They panic at any call that [`Driver`]'s documentation does not allow.
+
+use super::node_of;
+use crate::job::{self, Rows, Stages};
+use crate::world::{Call, Cargo, Due, Node, Packet, Reply, World};
+use crate::{FailureKind, Moment};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use tarn_protocol::message::{Body, Message};
+use tarn_protocol::worker::{Changed, Driver, Event, Made};
+use tarn_protocol::{Mark, Role, TaskId, Tick, WorkerId};
+
+/// What a worker's memory and disk hold for each of its roles.
+pub(crate) type Holdings = BTreeMap<Role, Holding>;
+
+#[derive(Default)]
+pub(crate) struct Holding {
+    /// A standby's state, or a primary's until it starts. `None` while it is being fetched.
+    pub rows: Option<Rows>,
+    unapplied: Vec<Bytes>,
+    pub stages: Option<Stages>,
+    is_live: bool,
+    pub snapshots: BTreeMap<Tick, Rows>,
+    /// By channel and number.
+    pub archive: BTreeMap<(usize, u64), Bytes>,
+    uploading: Tick,
+    writer: Option<u64>,
+}
+
+pub(super) struct Hands<'a> {
+    pub me: Node,
+    pub world: &'a mut World,
+    pub holdings: &'a mut Holdings,
+}
+
+impl Hands<'_> {
+    /// Takes the next part of some slow work. Gives the event that ends it, or why it never can end.
+    pub fn carry_on(&mut self, from: Node, cargo: Cargo) -> Result<Option<Event>, (Role, String)> {
+        match cargo {
+            Cargo::Fetch(standby, cut) => {
+                let mut of_task = self.holdings.iter().filter(|(role, _)| role.task == standby.task);
+                let rows = of_task.find_map(|(_, holding)| holding.snapshots.get(&cut)).cloned();
+                self.world.reply(self.me, from, Reply::Fetched(standby, cut, rows));
+                Ok(None)
+            }
+            Cargo::Unarchive { primary, channel, first, limit_bytes } => {
+                let archive = self.holdings.get(&primary).map(|holding| &holding.archive);
+                let (mut frames, mut size_bytes) = (Vec::new(), 0);
+                while let Some(frame) = archive.and_then(|archive| archive.get(&(channel, first + frames.len() as u64)))
+                    && size_bytes < limit_bytes
+                {
+                    size_bytes += frame.len();
+                    frames.push(frame.clone());
+                }
+                Ok(Some(Event::Unarchived { primary, channel, first, frames }))
+            }
+            Cargo::Reply(Reply::Downloaded(primary, None)) => Err((primary, "its checkpoint is gone".to_owned())),
+            Cargo::Reply(reply) => Ok(self.take_reply(from, reply)),
+            cargo => unreachable!("a worker was sent {cargo:?}"),
+        }
+    }
+
+    fn take_reply(&mut self, from: Node, reply: Reply) -> Option<Event> {
+        match reply {
+            Reply::Event(Event::Uploaded(primary, checkpoint)) => {
+                (self.holdings.get(&primary)?.uploading == checkpoint).then_some(Event::Uploaded(primary, checkpoint))
+            }
+            Reply::Event(event) => Some(event),
+            Reply::Opened { sink, writer, count } => {
+                self.holdings.get_mut(&sink)?.writer = Some(writer);
+                Some(Event::SinkOpened(sink, count))
+            }
+            Reply::Downloaded(primary, Some((rows, part))) => {
+                self.holdings.get_mut(&primary)?.rows = Some(rows);
+                self.world.call(self.me, Call::ReadLedger(primary, Some(part)));
+                None
+            }
+            Reply::Fetched(standby, cut, rows) => {
+                let holding = self.holdings.get_mut(&standby)?;
+                let Some(mut rows) = rows else {
+                    self.later(from, Cargo::Fetch(standby, cut));
+                    return None;
+                };
+                holding.unapplied.drain(..).for_each(|chunk| job::apply(&mut rows, &chunk));
+                holding.rows = Some(rows);
+                Some(Event::CaughtUp(standby))
+            }
+            reply => unreachable!("a worker was told {reply:?}"),
+        }
+    }
+
+    fn later(&mut self, to: Node, cargo: Cargo) {
+        let delay = self.world.up_to(self.world.setup.store_latency * 4);
+        self.world.schedule(delay, Due::Arrival(Packet { from: self.me, to, cargo }));
+    }
+
+    fn holding(&mut self, role: Role) -> &mut Holding {
+        self.holdings.get_mut(&role).expect("a role is used only between its start and its retirement")
+    }
+
+    fn stages(&mut self, primary: Role) -> &mut Stages {
+        self.holding(primary).stages.as_mut().expect("a primary runs only once it has started")
+    }
+
+    fn begin(&mut self, role: Role, holding: Holding) {
+        assert!(self.holdings.insert(role, holding).is_none(), "a role starts once");
+    }
+
+    fn check_split(&mut self, what: &str, frames: &[Bytes], limit_bytes: usize) {
+        let size_bytes: usize = frames.iter().map(Bytes::len).sum();
+        if frames.len() > 1 && size_bytes > limit_bytes {
+            self.world.fail(FailureKind::Untidy.because(format!("{what} of {size_bytes} bytes was not split")));
+        }
+    }
+}
+
+impl Driver for Hands<'_> {
+    fn send(&mut self, to: WorkerId, message: Message) {
+        // Frames from the archive have no tick, and are only about the size that was asked for.
+        if let Message::Letter(letter) = &message
+            && let Body::Frames(frames) = &letter.body
+            && frames.tick != Tick::ZERO
+        {
+            self.check_split("a message", &frames.payloads, self.world.setup.config.limits.message_bytes);
+        }
+        self.world.send(self.me, node_of(to), Cargo::Message(message));
+    }
+
+    fn mark(&mut self, task: TaskId, mark: Mark) {
+        self.world.note(Moment::Worker(mark), Some(task));
+    }
+
+    fn retire(&mut self, role: Role) {
+        self.holdings.remove(&role);
+    }
+
+    fn restore(&mut self, primary: Role, checkpoint: Tick) {
+        let is_empty = checkpoint == Tick::ZERO;
+        self.begin(primary, Holding { rows: is_empty.then(Rows::new), ..Holding::default() });
+        let call = if is_empty { Call::ReadLedger(primary, None) } else { Call::Download(primary, checkpoint) };
+        self.world.call(self.me, call);
+    }
+
+    fn promote(&mut self, standby: Role, primary: Role) {
+        let holding = self.holdings.remove(&standby).expect("only a standby that has state is promoted");
+        self.begin(primary, holding);
+    }
+
+    fn start(&mut self, primary: Role, memo: Bytes) {
+        let rows = self.holding(primary).rows.take().expect("a primary starts only once its state is here");
+        self.holding(primary).stages = Some(Stages::start(&self.world.setup.topology, primary.task, rows, &memo));
+    }
+
+    fn can_replay(&mut self, primary: Role, _: &[u8]) -> bool {
+        assert!(!self.holding(primary).is_live, "a live task replays nothing");
+        !self.world.chance(self.world.setup.balk_permille)
+    }
+
+    fn go_live(&mut self, primary: Role) {
+        self.holding(primary).is_live = true;
+    }
+
+    fn room_bytes(&mut self, _: Role) -> usize {
+        // No room at all, or room for a frame or two.
+        if self.world.chance(self.world.setup.balk_permille) { self.world.rng.usize(..2) * 100 } else { 1000 }
+    }
+
+    fn choose(&mut self, primary: Role, frames_offered: bool) -> Option<Bytes> {
+        let holding = &self.holdings[&primary];
+        let stages = holding.stages.as_ref().filter(|_| holding.is_live).expect("only a live task chooses");
+        stages.choose(self.world.now, &mut self.world.rng, self.world.input_ends[primary.task.index()], frames_offered)
+    }
+
+    fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
+        let noise = if self.world.setup.nondeterministic == Some(primary.task) { self.world.rng.u64(..) } else { 0 };
+        Ok(self.stages(primary).run(choices, frames, noise))
+    }
+
+    fn blame(&mut self, primary: Role, _: &[u8], _: &[u8]) -> String {
+        format!("task {} replayed differently", primary.task)
+    }
+
+    fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String> {
+        Ok(self.stages(primary).cut(wanted))
+    }
+
+    fn keep_snapshot(&mut self, primary: Role, cut: Tick) {
+        let rows = self.stages(primary).rows.clone();
+        assert!(self.holding(primary).snapshots.insert(cut, rows).is_none(), "a cut is recorded once");
+    }
+
+    fn release_snapshot(&mut self, primary: Role, cut: Tick) {
+        self.holding(primary).snapshots.remove(&cut).expect("only a kept snapshot is released");
+    }
+
+    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes) {
+        let holding = self.holding(primary);
+        holding.uploading = checkpoint;
+        let rows = holding.snapshots.get(&checkpoint).expect("only a kept snapshot is uploaded").clone();
+        self.world.call(self.me, Call::Upload(primary, checkpoint, rows, part));
+    }
+
+    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick) {
+        self.begin(standby, Holding::default());
+        self.later(node_of(from), Cargo::Fetch(standby, cut));
+    }
+
+    fn apply(&mut self, standby: Role, changes: Bytes) {
+        let holding = self.holding(standby);
+        match &mut holding.rows {
+            Some(rows) => job::apply(rows, &changes),
+            None => holding.unapplied.push(changes),
+        }
+    }
+
+    fn archive(&mut self, primary: Role, channel: usize, first: u64, frames: Vec<Bytes>) {
+        let archive = &mut self.holding(primary).archive;
+        let last = archive.range((channel, 0)..(channel + 1, 0)).next_back();
+        assert!(last.is_none_or(|((_, last), _)| last + 1 == first), "a channel is archived in order");
+        archive.extend((first..).map(|number| (channel, number)).zip(frames));
+    }
+
+    fn unarchive(&mut self, primary: Role, channel: usize, first: u64, limit_bytes: usize) {
+        self.later(self.me, Cargo::Unarchive { primary, channel, first, limit_bytes });
+    }
+
+    fn trim_archive(&mut self, primary: Role, firsts: &[u64]) {
+        self.holding(primary).archive.retain(|(channel, number), _| *number >= firsts[*channel]);
+    }
+
+    fn write_ledger(&mut self, write: u64, entries: Vec<(TaskId, Bytes)>) {
+        self.world.call(self.me, Call::Append(write, entries));
+    }
+
+    fn open_sink(&mut self, primary: Role) {
+        self.holding(primary).writer = None;
+        self.world.call(self.me, Call::Open(primary));
+    }
+
+    fn read_owner(&mut self, primary: Role) {
+        self.world.call(self.me, Call::ReadOwner(primary));
+    }
+
+    fn commit(&mut self, sink: Role, frames: Vec<Bytes>, count: u64, frontier: Tick) {
+        self.check_split("a transaction", &frames, self.world.setup.config.limits.commit_bytes);
+        let writer = self.holding(sink).writer.expect("a sink commits only once it is open");
+        self.world.call(self.me, Call::Commit { sink, writer, frames, count, frontier });
+    }
+}

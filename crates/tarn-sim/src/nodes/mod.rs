@@ -1,0 +1,44 @@
+//! The simulated processes, each of which drives one of the protocol's two machines.
+
+mod coordinator;
+mod driver;
+mod worker;
+
+pub(crate) use coordinator::CoordinatorNode;
+pub(crate) use worker::WorkerNode;
+
+use crate::world::{Cargo, Node, World};
+use tarn_protocol::{Time, WorkerId};
+
+/// What every process has.
+pub(crate) struct Process {
+    /// Which of the cluster's workers, or coordinators, it is. A restarted process has the same slot.
+    pub slot: usize,
+    pub life: Life,
+    /// What has arrived and not been handed over.
+    pub inbox: Vec<(Node, Cargo)>,
+    /// Its clock starts when it does.
+    started_at: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Life {
+    Running,
+    Paused,
+    Dead,
+}
+
+impl Process {
+    fn start(world: &World, slot: usize) -> Process {
+        Process { slot, life: Life::Running, inbox: Vec::new(), started_at: world.now }
+    }
+
+    fn clock(&self, world: &World) -> Time {
+        world.now - self.started_at
+    }
+}
+
+/// The low half of a worker's id is its node's number.
+pub(crate) fn node_of(worker: WorkerId) -> Node {
+    Node::Worker(worker.0 as u32 as usize)
+}

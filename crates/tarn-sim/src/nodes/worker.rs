@@ -1,0 +1,101 @@
+//! A worker process: its rounds and its heartbeats.
+
+use super::driver::{Hands, Holdings};
+use super::{Life, Process};
+use crate::world::{Cargo, Due, Node, World};
+use std::time::Duration;
+use tarn_protocol::message::Report;
+use tarn_protocol::{CoordinatorId, Member, Worker, WorkerId};
+
+const HEARTBEATS_PER_SILENCE: u32 = 4;
+/// The least time between rounds, so that the clock moves however busy a worker is.
+const ROUND_TIME: Duration = Duration::from_micros(100);
+
+pub(crate) struct WorkerNode {
+    pub process: Process,
+    pub member: Member,
+    pub machine: Worker,
+    pub holdings: Holdings,
+    index: usize,
+    has_turn_coming: bool,
+    heartbeat_is_due: bool,
+    last_report: Report,
+}
+
+impl WorkerNode {
+    pub fn start(world: &mut World, index: usize, slot: usize) -> WorkerNode {
+        // Tasks are dealt out by name, and standbys go to the next ids, so this gives each primary its own neighbours.
+        let apart = ((slot % world.setup.topology.task_count()) << 16 | slot) as u32;
+        let rank = if world.setup.roles_apart { apart } else { world.rng.u32(..) };
+        let id = WorkerId(u64::from(rank) << 32 | index as u64);
+        let (name, host) = (format!("worker-{slot}"), format!("host-{}", world.setup.hosts[slot]));
+        let phase = world.up_to(world.setup.config.tick_interval);
+        world.schedule(phase, Due::Heartbeat(index));
+        WorkerNode {
+            process: Process::start(world, slot),
+            member: Member { id, name, host, ..Member::default() },
+            machine: Worker::new(id, world.setup.config.clone(), world.setup.topology.clone()),
+            holdings: Holdings::default(),
+            index,
+            has_turn_coming: false,
+            heartbeat_is_due: false,
+            last_report: Report::default(),
+        }
+    }
+
+    pub fn receive(&mut self, world: &mut World, from: Node, cargo: Cargo) {
+        if self.process.life != Life::Dead {
+            self.process.inbox.push((from, cargo));
+            self.wake(world);
+        }
+    }
+
+    pub fn beat_heart(&mut self, world: &mut World) {
+        if self.process.life != Life::Dead {
+            self.heartbeat_is_due = true;
+            self.wake(world);
+            world.schedule(world.setup.config.silence / HEARTBEATS_PER_SILENCE, Due::Heartbeat(self.index));
+        }
+    }
+
+    /// Sees to it that a round is coming.
+    pub fn wake(&mut self, world: &mut World) {
+        if self.process.life == Life::Running && !std::mem::replace(&mut self.has_turn_coming, true) {
+            let delay = ROUND_TIME + world.up_to(world.setup.flush_interval);
+            world.schedule(delay, Due::Turn(Node::Worker(self.index)));
+        }
+    }
+
+    /// One round, in the order that [`Worker`] asks for. `coordinators` are those that are not dead.
+    pub fn take_turn(&mut self, world: &mut World, ids: &[WorkerId], coordinators: impl Iterator<Item = Node>) {
+        self.has_turn_coming = false;
+        if self.process.life != Life::Running {
+            return;
+        }
+        let (me, now, machine) = (Node::Worker(self.index), self.process.clock(world), &mut self.machine);
+        let mut hands = Hands { me, world, holdings: &mut self.holdings };
+        for (from, cargo) in self.process.inbox.drain(..) {
+            match (from, cargo) {
+                (Node::Worker(sender), Cargo::Message(message)) => {
+                    machine.on_message(now, &mut hands, ids[sender], message);
+                }
+                (_, Cargo::Order(order)) => machine.on_order(now, &mut hands, order),
+                (Node::Coordinator(index), Cargo::Reset) => machine.on_coordinator_reset(CoordinatorId(index as u64)),
+                (from, cargo) => match hands.carry_on(from, cargo) {
+                    Ok(event) => event.into_iter().for_each(|event| machine.on_event(now, &mut hands, event)),
+                    Err((primary, reason)) => machine.halt(primary, reason),
+                },
+            }
+        }
+        let busy = machine.poll(now, &mut hands);
+        let (report, leader) = (machine.report(now), Node::Coordinator(machine.record().assignment.leader.0 as usize));
+        let to_all = std::mem::take(&mut self.heartbeat_is_due);
+        for to in coordinators.filter(|to| to_all || *to == leader && report != self.last_report) {
+            world.send(me, to, Cargo::Report(report.clone()));
+        }
+        self.last_report = report;
+        if busy {
+            self.wake(world);
+        }
+    }
+}

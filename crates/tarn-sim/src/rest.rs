@@ -1,0 +1,127 @@
+//! The end of every run: everything is healed, and the job must finish its input and come to rest.
+
+use crate::nodes::{Life, node_of};
+use crate::world::{Node, Weather};
+use crate::{Failure, FailureKind, Sim};
+use tarn_protocol::{Placement, Time, VertexId};
+
+/// In silences. The longest that the coordinator waits on purpose is 128, before it lets an evicted worker back.
+const DEADLINE: u32 = 400;
+/// In silences: longer than the coordinator waits before it moves anything.
+const QUIET: u32 = 3;
+
+impl Sim {
+    /// Ends every fault, and restarts every process that is dead.
+    pub fn heal(&mut self) {
+        self.world.trace(1, format_args!("everything heals"));
+        self.world.weather = Weather::default();
+        self.world.lift(None);
+        for node in self.nodes() {
+            self.resume(node);
+            if self.process(node).life == Life::Dead {
+                self.restart(node);
+            }
+        }
+    }
+
+    /// Heals, gives each source one last input, and checks that the job comes to rest or has rightly stopped.
+    pub(crate) fn heal_and_check(&mut self) -> Result<(), Failure> {
+        self.heal();
+        self.is_fed = false;
+        self.sources.iter().for_each(|source| self.world.feed(*source));
+        let rested = self.come_to_rest();
+        self.world.failure.clone().map_or(Ok(()), Err)?;
+        self.world.output.audit.check_order().map_err(|detail| FailureKind::Wrong.because(detail))?;
+        rested
+    }
+
+    fn come_to_rest(&mut self) -> Result<(), Failure> {
+        let (silence, checkpoints) = (self.world.setup.config.silence, self.record().progress.checkpoints);
+        let deadline = self.world.now + silence * DEADLINE;
+        let (mut epoch, mut epoch_began_at) = (self.record().assignment.epoch, self.world.now);
+        loop {
+            self.run_to(self.world.now + silence / 2);
+            if self.record().assignment.epoch != epoch {
+                (epoch, epoch_began_at) = (self.record().assignment.epoch, self.world.now);
+            }
+            let quiet: Time = self.world.now - epoch_began_at;
+            if self.world.failure.is_some() || self.record().progress.halt.is_some() && quiet >= silence * QUIET {
+                return Ok(());
+            }
+            let rest = self.check_progress(checkpoints).map_err(|detail| FailureKind::Stuck.because(detail));
+            let rest = rest.and_then(|()| match quiet >= silence * QUIET {
+                true => self.check_tidiness().map_err(|detail| FailureKind::Untidy.because(detail)),
+                false => Err(FailureKind::Stuck.because("the epoch keeps changing")),
+            });
+            if rest.is_ok() || self.world.now >= deadline {
+                return rest;
+            }
+        }
+    }
+
+    fn check_progress(&self, checkpoints_before: u64) -> Result<(), String> {
+        let (record, setup) = (self.record(), &self.world.setup);
+        if let Some(missing) = self.world.output.audit.missing() {
+            return Err(format!("the output lacks {missing:?}"));
+        }
+        let standbys = setup.config.tolerate.min(setup.host_count() - 1);
+        let is_still = |task: &Placement| task.moving.is_none() && task.standbys.len() == standbys;
+        require(self.members_are_sound(), "a dead worker is still a member")?;
+        require(record.assignment.members.len() == setup.hosts.len(), "a worker has not been let in")?;
+        require(record.is_protected(standbys), "the job is not protected")?;
+        require(record.assignment.tasks.iter().all(is_still), "a move never ends")?;
+        require(record.progress.checkpoints > checkpoints_before, "no checkpoint completes")?;
+        require(self.coordinators.iter().any(|node| node.machine.all_are_live()), "no leader sees every task live")
+    }
+
+    /// Whether the job has started, and every member is running.
+    pub(crate) fn members_are_sound(&self) -> bool {
+        let assignment = &self.record().assignment;
+        !assignment.tasks.is_empty()
+            && assignment.members.iter().all(|member| self.process(node_of(member.id)).life == Life::Running)
+    }
+
+    fn check_tidiness(&self) -> Result<(), String> {
+        let (record, stores) = (self.record(), &self.world.stores);
+        for worker in self.workers.iter().filter(|worker| worker.process.life != Life::Dead) {
+            let roles =
+                record.assignment.tasks.iter().flat_map(Placement::workers).filter(|id| *id == worker.member.id);
+            require(worker.holdings.len() == roles.count(), "a role was never retired")?;
+            for (role, holding) in &worker.holdings {
+                require(holding.snapshots.is_empty(), "a snapshot was never released")?;
+                require(holding.archive.is_empty(), "an archive was never trimmed")?;
+                let Node::Worker(primary) = self.primary(role.task) else { unreachable!("only workers run tasks") };
+                let mut running = self.workers[primary].holdings.iter().filter(|(other, _)| other.task == role.task);
+                let rows = running.find_map(|(_, holding)| holding.stages.as_ref()).map(|stages| &stages.rows);
+                require(holding.stages.is_some() || holding.rows.as_ref() == rows, "a standby's state differs")?;
+            }
+        }
+        let oldest = stores.checkpoints.keys().next().map(|(checkpoint, _)| *checkpoint);
+        require(oldest == Some(record.progress.checkpoint), "an old checkpoint was never pruned")?;
+        require(stores.ledger.is_empty(), "the ledger was never trimmed")?;
+        self.check_spread()
+    }
+
+    /// A move needs a host with no copy of the task, so only a cluster that always has one is held to this.
+    fn check_spread(&self) -> Result<(), String> {
+        let (assignment, setup) = (&self.record().assignment, &self.world.setup);
+        if setup.host_count() < setup.hosts.len() || setup.host_count() < setup.config.tolerate + 2 {
+            return Ok(());
+        }
+        let spread = |workers: Vec<_>| {
+            let counts = assignment.members.iter().map(|member| workers.iter().filter(|id| **id == member.id).count());
+            counts.clone().max().unwrap_or(0) - counts.min().unwrap_or(0)
+        };
+        for vertex in (0..setup.topology.vertices().len()).map(VertexId) {
+            let primaries = setup.topology.tasks_of(vertex).map(|task| assignment.tasks[task.index()].primary);
+            require(spread(primaries.collect()) <= 1, "a vertex's primaries are unevenly spread")?;
+        }
+        require(spread(assignment.tasks.iter().map(|task| task.primary).collect()) <= 1, "primaries are uneven")?;
+        let standbys = assignment.tasks.iter().flat_map(|task| &task.standbys).map(|seat| seat.worker);
+        require(spread(standbys.collect()) <= 3, "standbys are unevenly spread")
+    }
+}
+
+fn require(holds: bool, otherwise: &str) -> Result<(), String> {
+    if holds { Ok(()) } else { Err(otherwise.to_owned()) }
+}

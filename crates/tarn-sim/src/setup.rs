@@ -1,0 +1,178 @@
+//! The job, the cluster and the settings of one run.
+
+use fastrand::Rng;
+use std::time::Duration;
+use tarn_protocol::{Carry, Config, Limits, TaskId, Topology, Vertex, VertexId};
+
+/// Everything about a run except its faults.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// Starts the run's one source of randomness.
+    pub seed: u64,
+    /// The job's shape.
+    pub topology: Topology,
+    /// The host of each worker.
+    pub hosts: Vec<usize>,
+    /// How many coordinators there are.
+    pub coordinators: usize,
+    /// The protocol's settings.
+    pub config: Config,
+    /// How the output store fences.
+    pub fencing: Fencing,
+    /// The longest that a sound link takes. Each link has a latency of its own.
+    pub link_latency: Duration,
+    /// The longest that a sound store takes to get a call, and to answer it.
+    pub store_latency: Duration,
+    /// The longest that a worker lets things pile up before a round.
+    pub flush_interval: Duration,
+    /// The mean time between inputs, over all sources.
+    pub input_interval: Duration,
+    /// How often, in a thousand, a task's driver is not ready for a step.
+    pub balk_permille: u32,
+    /// A task whose code reads a random source behind Tarn's back.
+    pub nondeterministic: Option<TaskId>,
+    /// Whether workers' ids are chosen so that, given enough workers, each role starts on one of its own.
+    pub roles_apart: bool,
+}
+
+/// The two kinds of output store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fencing {
+    /// An incarnation older than one that it has seen is refused.
+    RefusesOlder,
+    /// Whoever fences last wins, as in Kafka.
+    LastWins,
+}
+
+/// For each vertex of a shape, its upstreams.
+const SHAPES: [&[&[usize]]; 8] = [
+    &[&[]],
+    &[&[], &[0]],
+    &[&[], &[0], &[1]],
+    &[&[], &[0], &[1], &[2]],
+    &[&[], &[0], &[0]],
+    &[&[], &[0], &[0, 1]],
+    &[&[], &[0], &[0], &[1, 2]],
+    &[&[], &[], &[0, 1], &[2]],
+];
+
+const MILLI: Duration = Duration::from_millis(1);
+
+impl Setup {
+    /// For scripts: a chain of vertices that ends in a sink, with a host for every role and two to spare for each task.
+    pub fn chain(parallelisms: &[u32], tolerate: usize) -> Setup {
+        let vertex = |(id, &parallelism): (usize, &u32)| Vertex {
+            parallelism,
+            upstreams: id.checked_sub(1).map(VertexId).into_iter().collect(),
+            sink: id + 1 == parallelisms.len(),
+        };
+        Setup::roomy(Topology::new(parallelisms.iter().enumerate().map(vertex).collect()), tolerate)
+    }
+
+    /// For scripts: any job, with a host for every role and two to spare for each task.
+    pub fn roomy(topology: Topology, tolerate: usize) -> Setup {
+        let workers = topology.task_count() * (tolerate + 3);
+        Setup {
+            seed: 0,
+            topology,
+            hosts: (0..workers).collect(),
+            coordinators: 2,
+            config: Config {
+                tolerate,
+                workers,
+                carry: Carry::Bounded { percent: 1000 },
+                checkpoint_interval: Duration::from_secs(2),
+                ..Config::default()
+            },
+            fencing: Fencing::LastWins,
+            link_latency: MILLI / 2,
+            store_latency: MILLI,
+            flush_interval: MILLI,
+            input_interval: MILLI * 5,
+            balk_permille: 0,
+            nondeterministic: None,
+            roles_apart: true,
+        }
+    }
+
+    pub(crate) fn draw(rng: &mut Rng) -> Setup {
+        let tolerate = pick(rng, &[0, 1, 1, 1, 1, 2, 2, 3]);
+        let mut hosts: Vec<usize> = (0..tolerate + pick(rng, &[1, 2, 2, 3, 3, 4])).collect();
+        let sharers = pick(rng, &[0, 0, 0, 1, 2]);
+        hosts.extend((0..sharers).map(|_| rng.usize(..hosts.len())).collect::<Vec<_>>());
+        Setup {
+            seed: rng.u64(..),
+            topology: draw_topology(rng),
+            config: draw_config(rng, tolerate, hosts.len()),
+            hosts,
+            coordinators: pick(rng, &[1, 2, 2, 2, 3]),
+            fencing: pick(rng, &[Fencing::RefusesOlder, Fencing::LastWins]),
+            link_latency: MILLI * pick(rng, &[1, 1, 3, 6]),
+            store_latency: MILLI * pick(rng, &[1, 3, 10]),
+            flush_interval: MILLI * pick(rng, &[1, 3]),
+            input_interval: MILLI * pick(rng, &[8, 20, 20, 60]),
+            balk_permille: pick(rng, &[0, 0, 50, 300]),
+            nondeterministic: None,
+            roles_apart: false,
+        }
+    }
+
+    pub(crate) fn host_count(&self) -> usize {
+        self.hosts.iter().max().map_or(0, |last| last + 1)
+    }
+
+    pub(crate) fn sources(&self) -> Vec<TaskId> {
+        self.topology.tasks().filter(|task| self.topology.input_count(*task) == 0).collect()
+    }
+}
+
+fn draw_topology(rng: &mut Rng) -> Topology {
+    let (shape, widest) = (pick(rng, &SHAPES), pick(rng, &[1, 2, 2, 3]));
+    let vertex = |(id, upstreams): (usize, &&[usize])| Vertex {
+        parallelism: rng.u32(1..=widest),
+        upstreams: upstreams.iter().copied().map(VertexId).collect(),
+        sink: rng.u8(..4) == 0 || !shape.iter().any(|upstreams| upstreams.contains(&id)),
+    };
+    Topology::new(shape.iter().enumerate().map(vertex).collect())
+}
+
+/// Timeouts are only a few ticks long, so that a run spends its time on recoveries and not on waiting for them.
+fn draw_config(rng: &mut Rng, tolerate: usize, workers: usize) -> Config {
+    let checkpoint_interval = MILLI * pick(rng, &[100, 300, 600]);
+    let carries = [Carry::Pessimistic, Carry::Classic, Carry::Bounded { percent: 50 }, Carry::Bounded { percent: 900 }];
+    Config {
+        tolerate,
+        workers,
+        carry: pick(rng, &carries),
+        tick_interval: MILLI * pick(rng, &[10, 20]),
+        cut_interval: pick(rng, &[MILLI * 30, MILLI * 80, MILLI * 80, checkpoint_interval]),
+        checkpoint_interval,
+        silence: MILLI * pick(rng, &[100, 140]),
+        limits: if rng.bool() { Limits::default() } else { draw_limits(rng) },
+        without: None,
+    }
+}
+
+/// Each limit is a few frames' worth, or else as shipped.
+fn draw_limits(rng: &mut Rng) -> Limits {
+    let usual = Limits::default();
+    Limits {
+        input_bytes: pick(rng, &[200, 1000, usual.input_bytes]),
+        unsent_bytes: pick(rng, &[100, 1000, usual.unsent_bytes]),
+        unconsumed_bytes: pick(rng, &[800, 3000, usual.unconsumed_bytes]),
+        kept_bytes: pick(rng, &[0, 500, usual.kept_bytes]),
+        unconfirmed_steps: pick(rng, &[3, 10, usual.unconfirmed_steps]),
+        unheld_bytes: pick(rng, &[100, 1000, usual.unheld_bytes]),
+        message_bytes: pick(rng, &[40, 300, usual.message_bytes]),
+        commit_bytes: pick(rng, &[100, 1000, usual.commit_bytes]),
+    }
+}
+
+pub(crate) fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+    choices[rng.usize(..choices.len())]
+}
+
+/// Any duration from nothing to `longest`.
+pub(crate) fn up_to(rng: &mut Rng, longest: Duration) -> Duration {
+    Duration::from_micros(rng.u64(..=longest.as_micros() as u64))
+}

@@ -1,0 +1,102 @@
+//! Running seeds, one or many.
+
+use crate::nemesis::{Nemesis, Regime, check_regime};
+use crate::{Failure, FailureKind, Moment, Setup, Sim};
+use fastrand::Rng;
+use rayon::prelude::*;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use tarn_protocol::Safeguard;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Every safeguard that can be taken away.
+pub const SAFEGUARDS: [Safeguard; 7] = [
+    Safeguard::LedgerGate,
+    Safeguard::CarryOrWait,
+    Safeguard::OrphanCheck,
+    Safeguard::Fence,
+    Safeguard::OwnerCheck,
+    Safeguard::InFlightTail,
+    Safeguard::Seal,
+];
+
+/// How to run seeds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Trial {
+    /// A safeguard to take away.
+    pub without: Option<Safeguard>,
+    /// How much to print; see [`Sim::trace`].
+    pub verbosity: u8,
+}
+
+/// What one seed did.
+#[derive(Debug, PartialEq)]
+pub struct Outcome {
+    /// The promise that it broke, if any.
+    pub failure: Option<Failure>,
+    /// How often each moment came.
+    pub counts: BTreeMap<Moment, u64>,
+    /// A hash of its output, its length and its last random number. Two runs that differ at all differ in this.
+    pub fingerprint: u64,
+}
+
+/// What many seeds did.
+#[derive(Debug, Default)]
+pub struct Summary {
+    /// The seeds that failed.
+    pub failures: BTreeMap<u64, Failure>,
+    /// How often each moment came, over all seeds.
+    pub counts: BTreeMap<Moment, u64>,
+}
+
+impl Trial {
+    /// Runs one seed.
+    pub fn run(self, seed: u64) -> Outcome {
+        let mut rng = Rng::with_seed(xxh3_64_with_seed(b"tarn", seed));
+        let mut setup = Setup::draw(&mut rng);
+        let regime = Regime::draw(&mut rng, &mut setup);
+        setup.config.without = self.without;
+        let mut sim = Sim::new(setup);
+        sim.trace(self.verbosity);
+        sim.world.trace(1, format_args!("{regime:?}, {:?}", sim.world.setup));
+        let run = AssertUnwindSafe(|| {
+            Nemesis::attack(&mut sim, regime, rng);
+            sim.heal_and_check()?;
+            check_regime(&sim, regime)
+        });
+        let result = catch_unwind(run).unwrap_or_else(|panic| {
+            let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            Err(FailureKind::Panicked.because(words.unwrap_or_default()))
+        });
+        let mut counts = BTreeMap::new();
+        sim.world.moments.iter().for_each(|(moment, _)| *counts.entry(*moment).or_default() += 1);
+        let ending = sim.world.rng.u64(..) ^ sim.world.now.as_micros() as u64;
+        let frames = sim.world.output.transactions.iter().flat_map(|transaction| &transaction.frames);
+        let fingerprint = frames.fold(ending, |hash, frame| xxh3_64_with_seed(frame, hash));
+        Outcome { failure: result.err(), counts, fingerprint }
+    }
+
+    /// Runs many seeds, on every core.
+    pub fn run_all(self, seeds: Range<u64>) -> Summary {
+        let summarize = |seed| {
+            let Outcome { failure, counts, .. } = self.run(seed);
+            Summary { failures: failure.map(|failure| (seed, failure)).into_iter().collect(), counts }
+        };
+        seeds.into_par_iter().map(summarize).reduce(Summary::default, Summary::merge)
+    }
+
+    /// The lowest of some seeds that fails.
+    pub fn first_failure(self, seeds: Range<u64>) -> Option<(u64, Failure)> {
+        let seeds: Vec<u64> = seeds.collect();
+        seeds.par_iter().by_exponential_blocks().find_map_first(|&seed| Some((seed, self.run(seed).failure?)))
+    }
+}
+
+impl Summary {
+    fn merge(mut self, other: Summary) -> Summary {
+        self.failures.extend(other.failures);
+        other.counts.into_iter().for_each(|(moment, count)| *self.counts.entry(moment).or_default() += count);
+        self
+    }
+}

@@ -1,0 +1,134 @@
+//! The network. A sound link keeps order; weather and barriers make it lose, repeat, reorder and stall.
+
+use super::{Cargo, Due, Node, Packet, Reply, World};
+use serde::{Serialize, de::DeserializeOwned};
+use std::time::Duration;
+use tarn_protocol::wire;
+
+/// The share of messages that go through their wire format. All would only make runs slower.
+const WIRE_PERMILLE: u32 = 30;
+
+/// Faults that strike at random, each so many times in a thousand.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Weather {
+    /// Between workers.
+    pub loss_permille: u32,
+    /// Between a worker and a coordinator.
+    pub control_loss_permille: u32,
+    pub repeat_permille: u32,
+    /// Anything may be late, by up to `lateness`, and so be overtaken.
+    pub late_permille: u32,
+    pub lateness: Duration,
+    /// A call to a store fails, and may or may not take effect.
+    pub store_error_permille: u32,
+}
+
+/// Names a barrier, so that it can be lifted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BarrierId(u32);
+
+/// What a barrier does to the packets that reach it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Effect {
+    /// Messages are lost, and calls fail.
+    Lose,
+    /// Everything arrives once the barrier is lifted, even if its sender has died since.
+    Hold,
+}
+
+struct Barrier {
+    id: BarrierId,
+    effect: Effect,
+    stops: Box<dyn Fn(&Packet) -> bool>,
+    held: Vec<Packet>,
+}
+
+#[derive(Default)]
+pub(super) struct Barriers {
+    standing: Vec<Barrier>,
+    raised: u32,
+}
+
+impl World {
+    pub fn send(&mut self, from: Node, to: Node, mut cargo: Cargo) {
+        if self.chance(WIRE_PERMILLE) {
+            cargo = copy_by_wire(&cargo).unwrap_or(cargo);
+        }
+        let Weather { loss_permille, control_loss_permille, repeat_permille, .. } = self.weather;
+        let loss_permille = match cargo {
+            Cargo::Message(_) => loss_permille,
+            Cargo::Report(_) | Cargo::Order(_) => control_loss_permille,
+            _ => 0,
+        };
+        if self.chance(repeat_permille)
+            && let Some(cargo) = copy_by_wire(&cargo)
+        {
+            self.dispatch(Packet { from, to, cargo });
+        }
+        if !self.chance(loss_permille) {
+            self.dispatch(Packet { from, to, cargo });
+        }
+    }
+
+    pub fn reply(&mut self, from: Node, to: Node, reply: Reply) {
+        self.send(from, to, Cargo::Reply(reply));
+    }
+
+    fn dispatch(&mut self, packet: Packet) {
+        let mut delay = match (packet.from, packet.to) {
+            (Node::Worker(a) | Node::Coordinator(a), Node::Worker(b) | Node::Coordinator(b)) => {
+                let link_seed = self.setup.seed ^ ((a as u64) << 32 | b as u64);
+                crate::setup::up_to(&mut fastrand::Rng::with_seed(link_seed), self.setup.link_latency)
+            }
+            _ => self.up_to(self.setup.store_latency),
+        };
+        if self.chance(self.weather.late_permille) {
+            delay += self.up_to(self.weather.lateness);
+        }
+        self.schedule(delay, Due::Arrival(packet));
+    }
+
+    /// Gives back a packet that no barrier stops. Barriers act on arrival, so they also catch what was in flight.
+    pub fn pass_barriers(&mut self, packet: Packet) -> Option<Packet> {
+        let Some(barrier) = self.barriers.standing.iter_mut().find(|barrier| (barrier.stops)(&packet)) else {
+            return Some(packet);
+        };
+        match (barrier.effect, packet) {
+            (Effect::Lose, Packet { from, cargo: Cargo::Call(call), .. }) => self.turn_away(from, call),
+            (
+                Effect::Lose,
+                Packet { cargo: Cargo::Message(_) | Cargo::Report(_) | Cargo::Order(_) | Cargo::Reset, .. },
+            ) => {}
+            // A driver would ask again until it had its answer, which comes to the same as a late one.
+            (_, packet) => barrier.held.push(packet),
+        }
+        None
+    }
+
+    pub fn raise(&mut self, effect: Effect, stops: impl Fn(&Packet) -> bool + 'static) -> BarrierId {
+        self.barriers.raised += 1;
+        let id = BarrierId(self.barriers.raised);
+        self.barriers.standing.push(Barrier { id, effect, stops: Box::new(stops), held: Vec::new() });
+        id
+    }
+
+    /// Lifts one barrier, or all.
+    pub fn lift(&mut self, id: Option<BarrierId>) {
+        let lifted = self.barriers.standing.extract_if(.., |barrier| id.is_none_or(|id| id == barrier.id));
+        for packet in lifted.flat_map(|barrier| barrier.held).collect::<Vec<_>>() {
+            self.schedule(Duration::ZERO, Due::Arrival(packet));
+        }
+    }
+}
+
+fn copy_by_wire(cargo: &Cargo) -> Option<Cargo> {
+    fn copy<T: Serialize + DeserializeOwned + PartialEq>(value: &T) -> T {
+        wire::decode(&wire::encode(value)).ok().filter(|copy| copy == value).expect("the wire changes nothing")
+    }
+    match cargo {
+        Cargo::Message(message) => Some(Cargo::Message(copy(message))),
+        Cargo::Report(report) => Some(Cargo::Report(copy(report))),
+        Cargo::Order(order) => Some(Cargo::Order(copy(order))),
+        _ => None,
+    }
+}

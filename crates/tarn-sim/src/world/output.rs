@@ -1,0 +1,77 @@
+//! The output store. All that it commits goes straight to the audit.
+
+use super::World;
+use crate::audit::Audit;
+use crate::{FailureKind, Fencing, Moment};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use tarn_protocol::{Epoch, Role, TaskId, Tick};
+
+#[derive(Default)]
+pub(crate) struct Output {
+    pub audit: Audit,
+    pub transactions: Vec<Transaction>,
+    sinks: BTreeMap<TaskId, Sink>,
+}
+
+pub(crate) struct Transaction {
+    pub sink: TaskId,
+    pub frames: Vec<Bytes>,
+    count: u64,
+    frontier: Tick,
+}
+
+#[derive(Default)]
+struct Sink {
+    /// The one writer that may commit.
+    writer: u64,
+    newest: Epoch,
+}
+
+impl World {
+    /// Fences a sink's earlier writers. Gives the new writer, the count and the frontier, unless it is refused.
+    pub(super) fn open_output(&mut self, role: Role) -> Option<(u64, u64, Tick)> {
+        if role.since < self.output.sinks.entry(role.task).or_default().newest {
+            if self.setup.fencing == Fencing::RefusesOlder {
+                self.note(Moment::OpenRefused, Some(role.task));
+                return None;
+            }
+            self.note(Moment::ZombieFenced, Some(role.task));
+        }
+        let sink = self.output.sinks.entry(role.task).or_default();
+        *sink = Sink { writer: sink.writer + 1, newest: sink.newest.max(role.since) };
+        let last = self.output.transactions.iter().rfind(|transaction| transaction.sink == role.task);
+        Some(last.map_or((sink.writer, 0, Tick::ZERO), |last| (sink.writer, last.count, last.frontier)))
+    }
+
+    /// Returns whether the transaction happened. The count is stored as given: only the audit judges it.
+    pub(super) fn commit(&mut self, sink: TaskId, writer: u64, frames: Vec<Bytes>, count: u64, frontier: Tick) -> bool {
+        if self.output.sinks[&sink].writer != writer {
+            self.note(Moment::CommitFenced, Some(sink));
+            return false;
+        }
+        self.trace(2, format_args!("task {sink} commits up to {count} at {frontier}"));
+        self.publish(Transaction { sink, frames, count, frontier });
+        true
+    }
+
+    /// Loses the last `count` transactions and every connection, as a store that is restored from a backup does.
+    pub fn lose_output(&mut self, count: usize) {
+        let mut kept = std::mem::take(&mut self.output.transactions);
+        kept.truncate(kept.len().saturating_sub(count));
+        self.output.sinks.values_mut().for_each(|sink| sink.writer += 1);
+        self.output.audit = Audit::default();
+        for (task, end) in self.setup.topology.tasks().zip(&self.input_ends) {
+            (0..*end).for_each(|offset| self.output.audit.expect(&self.setup.topology, task, offset));
+        }
+        kept.into_iter().for_each(|transaction| self.publish(transaction));
+    }
+
+    fn publish(&mut self, transaction: Transaction) {
+        let read = transaction.frames.iter().try_for_each(|frame| self.output.audit.read(&self.setup.topology, frame));
+        if let Err(detail) = read {
+            self.fail(FailureKind::Wrong.because(detail));
+        }
+        self.output.transactions.push(transaction);
+    }
+}

@@ -1,0 +1,153 @@
+//! What travels between processes and stores.
+
+use crate::job::Rows;
+use bytes::Bytes;
+use tarn_protocol::message::{Body, Letter, Message, Order, Report};
+use tarn_protocol::worker::Event;
+use tarn_protocol::{Epoch, Record, Role, TaskId, Tick};
+
+/// A process or a store. Processes are numbered as they start, so a restarted one is another node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Node {
+    /// A worker.
+    Worker(usize),
+    /// A coordinator.
+    Coordinator(usize),
+    /// A store.
+    Store(Store),
+}
+
+/// The durable stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray)]
+pub enum Store {
+    /// Holds the record.
+    Control,
+    /// Holds decisions.
+    Ledger,
+    /// Holds committed output.
+    Output,
+    /// Holds the parts of checkpoints.
+    Checkpoints,
+}
+
+/// Something on its way.
+#[derive(Debug)]
+pub struct Packet {
+    /// Its sender.
+    pub from: Node,
+    /// Its receiver.
+    pub to: Node,
+    pub(crate) cargo: Cargo,
+}
+
+#[derive(Debug)]
+pub(crate) enum Cargo {
+    Message(Message),
+    Report(Report),
+    Order(Order),
+    /// The connection from the sender was reset.
+    Reset,
+    Call(Call),
+    Reply(Reply),
+    /// A new standby asks for its primary's snapshot.
+    Fetch(Role, Tick),
+    /// A worker's own disk gets round to reading the archive.
+    Unarchive {
+        primary: Role,
+        channel: usize,
+        first: u64,
+        limit_bytes: usize,
+    },
+}
+
+/// A request to a store.
+#[derive(Clone, Debug)]
+pub(crate) enum Call {
+    Read,
+    ReadOwner(Role),
+    Swap(Record),
+    Append(u64, Vec<(TaskId, Bytes)>),
+    ReadLedger(Role, Option<Bytes>),
+    MarkLedger,
+    TrimLedger(u64),
+    Open(Role),
+    /// Fences the last of `sinks`, and goes on to the others.
+    Fence {
+        rollback: Epoch,
+        sinks: Vec<Role>,
+        highest: Tick,
+    },
+    Commit {
+        sink: Role,
+        writer: u64,
+        frames: Vec<Bytes>,
+        count: u64,
+        frontier: Tick,
+    },
+    Upload(Role, Tick, Rows, Bytes),
+    Download(Role, Tick),
+    Prune(Tick),
+}
+
+#[derive(Debug)]
+pub(crate) enum Reply {
+    /// One that a worker's driver only passes on.
+    Event(Event),
+    Opened {
+        sink: Role,
+        writer: u64,
+        count: u64,
+    },
+    /// `None` if the part is not there.
+    Downloaded(Role, Option<(Rows, Bytes)>),
+    /// `None` if the primary does not keep it.
+    Fetched(Role, Tick, Option<Rows>),
+    Stored(Option<Record>),
+    Fenced(Epoch, Tick),
+    Marked(u64),
+}
+
+impl Node {
+    /// Whether it is a worker.
+    pub fn is_worker(self) -> bool {
+        matches!(self, Node::Worker(_))
+    }
+
+    /// Whether it is a coordinator.
+    pub fn is_coordinator(self) -> bool {
+        matches!(self, Node::Coordinator(_))
+    }
+
+    /// Whether it is a store.
+    pub fn is_store(self) -> bool {
+        matches!(self, Node::Store(_))
+    }
+}
+
+impl Packet {
+    /// The letter that it holds, if it holds one.
+    pub fn letter(&self) -> Option<&Letter> {
+        if let Cargo::Message(Message::Letter(letter)) = &self.cargo { Some(letter) } else { None }
+    }
+
+    /// The body of that letter.
+    pub fn body(&self) -> Option<&Body> {
+        self.letter().map(|letter| &letter.body)
+    }
+
+    /// The order that it holds, if it holds one.
+    pub fn order(&self) -> Option<&Order> {
+        if let Cargo::Order(order) = &self.cargo { Some(order) } else { None }
+    }
+}
+
+impl Call {
+    pub fn store(&self) -> Store {
+        match self {
+            Call::Read | Call::ReadOwner(_) | Call::Swap(_) => Store::Control,
+            Call::Append(..) | Call::ReadLedger(..) | Call::MarkLedger | Call::TrimLedger(_) => Store::Ledger,
+            Call::Open(_) | Call::Fence { .. } | Call::Commit { .. } => Store::Output,
+            Call::Upload(..) | Call::Download(..) | Call::Prune(_) => Store::Checkpoints,
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! The control store, the ledger and the checkpoints, and how calls to any store succeed and fail.
+
+use super::{Call, Cargo, Due, Node, Packet, Reply, World};
+use crate::Moment;
+use crate::job::Rows;
+use bytes::Bytes;
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt::Write;
+use tarn_protocol::worker::Event;
+use tarn_protocol::{Record, TaskId, Tick};
+
+#[derive(Default)]
+pub(crate) struct Stores {
+    pub record: Record,
+    /// Each entry with its number.
+    pub ledger: VecDeque<(u64, TaskId, Bytes)>,
+    ledger_end: u64,
+    pub checkpoints: BTreeMap<(Tick, TaskId), (Rows, Bytes)>,
+}
+
+impl World {
+    pub fn call(&mut self, caller: Node, call: Call) {
+        self.send(caller, Node::Store(call.store()), Cargo::Call(call));
+    }
+
+    /// A call has reached its store.
+    pub fn serve(&mut self, caller: Node, call: Call) {
+        let store = Node::Store(call.store());
+        if !self.chance(self.weather.store_error_permille) {
+            return self.perform(caller, call).into_iter().for_each(|reply| self.reply(store, caller, reply));
+        }
+        if self.rng.bool() {
+            self.perform_unconfirmed(caller, call.clone());
+        }
+        self.turn_away(caller, call);
+    }
+
+    /// Does what a driver does about a call that has failed.
+    pub(super) fn turn_away(&mut self, caller: Node, call: Call) {
+        let store = Node::Store(call.store());
+        match call {
+            Call::Read | Call::Swap(_) => self.reply(store, caller, Reply::Stored(None)),
+            Call::Commit { sink, .. } => self.reply(store, caller, Reply::Event(Event::CommitFailed(sink))),
+            Call::MarkLedger | Call::TrimLedger(_) | Call::Prune(_) => {}
+            call => {
+                let again = Packet { from: caller, to: store, cargo: Cargo::Call(call) };
+                self.schedule(self.setup.config.tick_interval * 2, Due::Arrival(again));
+            }
+        }
+    }
+
+    /// Lets a call that seems to have failed take effect: now, in part, or after its caller has moved on.
+    fn perform_unconfirmed(&mut self, caller: Node, call: Call) {
+        match call {
+            Call::Append(write, mut entries) => {
+                entries.retain(|_| self.rng.bool());
+                self.note(Moment::LedgerWriteTorn, None);
+                self.perform(caller, Call::Append(write, entries));
+            }
+            Call::Swap(_) | Call::Commit { .. } | Call::Open(_) => {
+                // It comes from the store itself, so the answer goes nowhere.
+                let (store, delay) = (Node::Store(call.store()), self.up_to(self.setup.store_latency * 3));
+                self.schedule(delay, Due::Arrival(Packet { from: store, to: store, cargo: Cargo::Call(call) }));
+            }
+            _ => {}
+        }
+    }
+
+    fn perform(&mut self, caller: Node, call: Call) -> Option<Reply> {
+        let Stores { record, ledger, ledger_end, checkpoints } = &mut self.stores;
+        match call {
+            Call::Read => Some(Reply::Stored(Some(record.clone()))),
+            Call::ReadOwner(sink) => Some(Reply::Event(Event::OwnerRead(sink, record.clone()))),
+            Call::Swap(next) => Some(Reply::Stored(Some(self.swap(caller, next)))),
+            Call::Append(write, entries) => {
+                for (task, entry) in entries {
+                    ledger.push_back((*ledger_end, task, entry));
+                    *ledger_end += 1;
+                }
+                Some(Reply::Event(Event::InLedger(write)))
+            }
+            Call::ReadLedger(primary, part) => {
+                let entries = ledger.iter().filter(|(_, task, _)| *task == primary.task);
+                let mut ledger: Vec<Bytes> = entries.map(|(.., entry)| entry.clone()).collect();
+                self.rng.shuffle(&mut ledger);
+                Some(Reply::Event(Event::Restored { primary, part, ledger }))
+            }
+            Call::MarkLedger => Some(Reply::Marked(*ledger_end)),
+            Call::TrimLedger(mark) => {
+                if ledger.drain(..ledger.partition_point(|(number, ..)| *number < mark)).count() > 0 {
+                    self.note(Moment::LedgerTrimmed, None);
+                }
+                None
+            }
+            Call::Open(sink) => self.open_output(sink).map(|(writer, count, _)| Reply::Opened { sink, writer, count }),
+            Call::Fence { rollback, mut sinks, highest } => {
+                let Some(sink) = sinks.pop() else { return Some(Reply::Fenced(rollback, highest)) };
+                let (_, _, frontier) = self.open_output(sink)?;
+                self.call(caller, Call::Fence { rollback, sinks, highest: highest.max(frontier) });
+                None
+            }
+            Call::Commit { sink, writer, frames, count, frontier } => {
+                let committed = self.commit(sink.task, writer, frames, count, frontier);
+                if committed && caller.is_store() {
+                    self.note(Moment::CommitUnknown, Some(sink.task));
+                }
+                Some(Reply::Event(if committed { Event::Committed(sink) } else { Event::CommitFailed(sink) }))
+            }
+            Call::Upload(primary, checkpoint, rows, part) => {
+                checkpoints.insert((checkpoint, primary.task), (rows, part));
+                Some(Reply::Event(Event::Uploaded(primary, checkpoint)))
+            }
+            Call::Download(primary, checkpoint) => {
+                Some(Reply::Downloaded(primary, checkpoints.get(&(checkpoint, primary.task)).cloned()))
+            }
+            Call::Prune(keep_from) => {
+                if checkpoints.extract_if(..(keep_from, TaskId(0)), |_, _| true).count() > 0 {
+                    self.note(Moment::CheckpointPruned, None);
+                }
+                None
+            }
+        }
+    }
+
+    /// Gives what the control store holds afterwards.
+    fn swap(&mut self, caller: Node, next: Record) -> Record {
+        if next.version != self.stores.record.version + 1 {
+            self.note(Moment::SwapRefused, None);
+            return self.stores.record.clone();
+        }
+        if caller.is_store() {
+            self.note(Moment::SwapUnknown, None);
+        }
+        let old = std::mem::replace(&mut self.stores.record, next.clone());
+        if self.verbosity > 0 {
+            self.trace(1, format_args!("stored {}", describe(&next, next.assignment.epoch != old.assignment.epoch)));
+        }
+        Moment::of_swap(&old, &next).into_iter().for_each(|(moment, task)| self.note(moment, task));
+        next
+    }
+}
+
+/// A record in a line. Workers go by their nodes' numbers, and a standby that is still joining has a question mark.
+fn describe(Record { assignment, progress, .. }: &Record, with_assignment: bool) -> String {
+    let target = progress.target.map_or("none".to_owned(), |target| target.to_string());
+    let mut line = format!("cut {}, checkpoint {}, target {target}", progress.cut, progress.checkpoint);
+    if with_assignment {
+        let members: Vec<u32> = assignment.members.iter().map(|member| member.id.0 as u32).collect();
+        let (epoch, rollback, leader) = (assignment.epoch, assignment.rollback, assignment.leader.0);
+        _ = write!(line, "; EPOCH {epoch}, rollback {rollback}, leader {leader}, members {members:?}");
+        for (task, placement) in assignment.placements() {
+            _ = write!(line, " | {task}: {}@{}", placement.primary.0 as u32, placement.incarnation);
+            for seat in &placement.standbys {
+                _ = write!(line, " {}{}", seat.worker.0 as u32, if seat.listed.is_some() { "" } else { "?" });
+            }
+            line.extend(placement.moving.map(|_| " moving"));
+        }
+    }
+    line
+}
