@@ -4,6 +4,7 @@
 
 mod http;
 mod launcher;
+mod measure;
 mod people;
 
 use rustix::process::{Pid, Signal, kill_process};
