@@ -1,6 +1,6 @@
 //! The two ends of a numbered flow that outlives any connection. Frames, steps and cuts all travel this way.
 //!
-//! Nothing is sent twice on a guess. A sender that has heard nothing for a while sends a *probe*, an empty message
+//! Nothing is sent twice on a guess. A sender that has heard nothing new for a while sends a *probe*, an empty message
 //! that says where it is. Only a receiver that sees a gap asks for a resend, so a slow link is never made slower.
 
 use crate::Time;
@@ -30,9 +30,12 @@ impl Outflow {
     }
 
     pub fn on_receipt(&mut self, receipt: Receipt) {
+        // A receipt that says nothing new must not put off the probe: the request for a resend may have been lost.
+        if receipt.received > self.acked || receipt.resend {
+            self.quiet_since = None;
+        }
         self.acked = self.acked.max(receipt.received);
         self.sent = if receipt.resend { self.acked } else { self.sent.max(self.acked) };
-        self.quiet_since = None;
     }
 
     /// Nothing below `floor` is needed any more.
