@@ -49,6 +49,10 @@ impl Sink {
         self.log.push(payload, tick, 0);
     }
 
+    pub fn has_found_count(&self) -> bool {
+        self.found.is_some()
+    }
+
     pub fn go_live(&mut self) {
         self.inherited = Some(self.log.end());
     }

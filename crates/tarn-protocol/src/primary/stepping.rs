@@ -37,6 +37,9 @@ impl Primary {
         let mut made_bytes = 0;
         for _ in 0..REPLAY_STEPS_MAX {
             let Some(step) = self.log.get(self.offset).cloned() else {
+                if self.awaits_sink_count(cx) {
+                    return Ok(false);
+                }
                 self.finish_replay(cx);
                 return Ok(true);
             };
@@ -82,6 +85,12 @@ impl Primary {
             || self.outlets.sizes.unconsumed + uncommitted_bytes >= unconsumed_bytes
             || self.log.end() - self.confirmed(cx.config()) >= unconfirmed_steps
             || self.replicas.unheld_bytes >= unheld_bytes
+    }
+
+    /// Rule 12: only a sink's count can show that the ledger has lost the end of its log. Were it to report a tick
+    /// before it had seen that count, other sinks could commit output that contradicts its own.
+    fn awaits_sink_count(&self, cx: &Cx) -> bool {
+        self.role.since == cx.assignment().rollback && self.sink.as_ref().is_some_and(|sink| !sink.has_found_count())
     }
 
     /// Replay never blocks on its own output, since a consumer's replay may be waiting for a later frame. But a
