@@ -42,6 +42,8 @@ struct Recipe {
 struct Primary {
     stages: Box<dyn Stages>,
     state: State,
+    /// Used again for each step, as a worker does.
+    output: StepOutput,
     busy: Duration,
 }
 
@@ -76,7 +78,7 @@ impl Replicated {
             return Ok(None);
         }
         let step = Logged { clock_us, seed, answers, inbox };
-        let output = self.primary.run(&step, self.recipe.consumers.len())?;
+        let output = self.primary.run(&step)?;
         let frames = self.recipe.consumers.iter().copied().zip(output.channels.iter().cloned());
         let made = (frames.filter(|(_, frame)| !frame.is_empty()).collect(), output.sink.clone());
         self.log.push((step, output));
@@ -101,7 +103,7 @@ impl Replicated {
     pub fn crash(&mut self) -> Result<(), Error> {
         self.primary = self.recipe.promote(&self.changes, &self.memo)?;
         for (step, original) in &self.log {
-            let replayed = self.primary.run(step, self.recipe.consumers.len())?;
+            let replayed = self.primary.run(step)?;
             if (&replayed.channels, &replayed.sink) != (&original.channels, &original.sink) {
                 let stages = &self.recipe.setting.plan.vertices[self.recipe.setting.vertex.0].stages;
                 let witness = replayed.witnesses.iter().zip(&original.witnesses).position(|(now, then)| now != then);
@@ -126,24 +128,31 @@ impl Recipe {
         let mut stages = self.program.instantiate(self.setting.clone());
         stages.restore(memo, &mut state)?;
         state.end_step();
-        Ok(Primary { stages, state, busy: Duration::ZERO })
+        let output = StepOutput { channels: vec![Vec::new(); self.consumers.len()], ..StepOutput::default() };
+        Ok(Primary { stages, state, output, busy: Duration::ZERO })
     }
 }
 
 impl Primary {
-    fn run(&mut self, step: &Logged, channels: usize) -> Result<StepOutput, Error> {
+    fn run(&mut self, step: &Logged) -> Result<StepOutput, Error> {
         let Logged { clock_us, seed, ref answers, ref inbox } = *step;
         let messages =
             inbox.messages.iter().map(|message| Message { key: message.key.as_deref(), value: &message.value });
         let messages: Vec<_> = messages.collect();
         let frames: Vec<_> = inbox.frames.iter().map(|(from, frame)| (*from, &frame[..])).collect();
         let input = StepInput { clock_us, seed, answers, messages: &messages, frames: &frames };
-        let mut output = StepOutput { channels: vec![Vec::new(); channels], ..StepOutput::default() };
+        self.output.channels.iter_mut().chain([&mut self.output.sink]).for_each(Vec::clear);
         let start = Instant::now();
-        self.stages.run(input, &mut self.state, &mut output)?;
+        self.stages.run(input, &mut self.state, &mut self.output)?;
         self.busy += start.elapsed();
         self.state.end_step();
         self.state.maintain()?;
-        Ok(output)
+        let StepOutput { channels, sink, witnesses, .. } = &self.output;
+        Ok(StepOutput {
+            channels: channels.clone(),
+            sink: sink.clone(),
+            witnesses: witnesses.clone(),
+            ..StepOutput::default()
+        })
     }
 }

@@ -1,0 +1,30 @@
+# The encoding of records and state
+
+**The problem.** A Kestrel payment is encoded and decoded at four shuffles, and six values of state are decoded and
+encoded for it. The types must stay ordinary serde types.
+
+**Measured** in a loop over one value of random words, best of five, in ns, on a shared 32-core Xeon VM. In brackets
+is the same with one codegen unit.
+
+| | a 26-word record | a 256-byte profile | a 2,048-byte profile |
+| --- | --- | --- | --- |
+| postcard, encode | 226 (218) | 280 (276) | 2,200 (2,195) |
+| postcard, decode | 190 (130) | 236 (190) | 1,696 (1,364) |
+| bincode with fixed integers, encode into a `Vec` | 46 (19) | 27 (24) | 190 (188) |
+| the same, measured first and encoded into a slice | 47 (6) | 15 (12) | 51 (63) |
+| the same, decode | 79 (36) | 58 (31) | 293 (186) |
+| the same, decode in place | 22 (5) | 34 (12) | 238 (50) |
+| bytes, postcard / bincode | 247 / 208 | 307 / 272 | 2,434 / 2,064 |
+
+**The choice** is bincode 1.3 with fixed integers. Hashes and ids do not shrink as varints, though small numbers would.
+A value also keeps its length and layout when a field changes, which lets the state patch it where it lies. State is
+decoded in place, so a `Vec` in it costs no allocation. Lookup answers and the memo's frame, which are mostly small
+numbers, use postcard.
+
+**What did not pay.** Measuring first and encoding into a slice, straight into the frame, wins in the table. In Kestrel
+with 256-byte profiles it made no difference that could be told from noise (2,081, 2,089 and 2,535 ns a payment,
+against 2,117, 2,172 and 2,227), so it was taken out. It was not tried there with large profiles.
+
+**Consequences.** The form has no field names, so serde's `flatten` and `untagged` and `serde_json::Value` cannot cross
+a shuffle; the error says so. A value whose encoding equals that of the default is deleted, and one that has not changed
+is not written. Text and byte keys lose their length prefix, so that they hash as Kafka's producers hash them.
