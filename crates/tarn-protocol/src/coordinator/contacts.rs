@@ -23,7 +23,9 @@ pub(super) struct Contact {
     pub member: Member,
     /// `None` for a member that this coordinator has only read about.
     pub report: Option<Report>,
+    /// When it last spoke or was forgiven, and when it last spoke.
     heard_at: Time,
+    spoke_at: Option<Time>,
     /// Its connection was reset, or a worker of the same name has started since.
     pub reset: bool,
     /// When it was last sent the assignment.
@@ -46,7 +48,7 @@ impl Contacts {
             Some(_) => {}
         }
         let contact = self.contacts.entry(member.id).or_insert_with(|| Contact::of(member, now));
-        (contact.heard_at, contact.reset, contact.report) = (now, false, Some(report));
+        (contact.heard_at, contact.spoke_at, contact.reset, contact.report) = (now, Some(now), false, Some(report));
         contact
     }
 
@@ -104,6 +106,11 @@ impl Contacts {
     pub fn heard(&self, now: Time) -> impl Iterator<Item = (&Contact, &Report)> {
         let heard = self.contacts.values().filter(move |contact| !contact.reset && !self.is_silent(now, contact));
         heard.filter_map(|contact| Some((contact, contact.report.as_ref()?)))
+    }
+
+    /// Whether a worker's heartbeats are arriving, forgiveness aside.
+    pub fn is_speaking(&self, now: Time, worker: WorkerId) -> bool {
+        self.get(worker).and_then(|contact| contact.spoke_at).is_some_and(|at| now < at + self.silence / 2)
     }
 
     /// The workers that could be given roles, in order of id.
