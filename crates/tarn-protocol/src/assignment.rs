@@ -62,6 +62,8 @@ pub struct Placement {
     pub primary: WorkerId,
     /// When that worker was appointed.
     pub incarnation: Epoch,
+    /// The latest few incarnations before that one. A rollback looks for their seals.
+    pub predecessors: Vec<Epoch>,
     /// Its standbys, joining ones included.
     pub standbys: Vec<Seat>,
     /// A move that is under way, for which it has one standby more than usual.
@@ -140,6 +142,11 @@ impl Placement {
     /// The standbys that could take over, given the last complete cut.
     pub fn promotable(&self, cut: Tick) -> impl Iterator<Item = &Seat> {
         self.standbys.iter().filter(move |seat| seat.is_promotable(cut))
+    }
+
+    /// The incarnation that ran it during `epoch`, if that is still known.
+    pub(crate) fn predecessor_in(&self, epoch: Epoch) -> Option<Epoch> {
+        self.predecessors.iter().copied().rfind(|incarnation| *incarnation <= epoch)
     }
 
     /// Whether the primary is about to be replaced on purpose.

@@ -33,6 +33,15 @@ pub(super) fn take_over(next: &mut Assignment, failed: &[WorkerId], cut: Tick) {
 /// Only the standbys that are known to hold the cut stay. The others were copying from a primary that is now gone.
 pub(super) fn promote(placement: &mut Placement, worker: WorkerId, epoch: Epoch, cut: Tick) {
     placement.standbys.retain(|seat| seat.worker != worker && seat.is_promotable(cut));
+    appoint(placement, worker, epoch);
+}
+
+fn appoint(placement: &mut Placement, worker: WorkerId, epoch: Epoch) {
+    const PREDECESSORS_MAX: usize = 8;
+    if placement.predecessors.len() == PREDECESSORS_MAX {
+        placement.predecessors.remove(0);
+    }
+    placement.predecessors.push(placement.incarnation);
     (placement.primary, placement.incarnation, placement.moving) = (worker, epoch, None);
 }
 
@@ -41,9 +50,11 @@ pub(super) fn roll_back(next: &mut Assignment, progress: &mut Progress, topology
     let mut by_name: Vec<&Member> = members.iter().collect();
     by_name.sort_by_key(|member| (member.name.len(), &member.name));
     // Tasks are numbered vertex by vertex, so dealing them out in turn spreads each vertex evenly.
-    let deal =
-        |(_, member): (_, &&Member)| Placement { primary: member.id, incarnation: next.epoch, ..Default::default() };
-    next.tasks = topology.tasks().zip(by_name.iter().cycle()).map(deal).collect();
+    next.tasks.resize_with(topology.task_count(), Placement::default);
+    for (placement, member) in next.tasks.iter_mut().zip(by_name.iter().cycle()) {
+        placement.standbys.clear();
+        appoint(placement, member.id, next.epoch);
+    }
     (next.members, next.rollback) = (members, next.epoch);
     next.rollbacks += u64::from(progress.started);
     (progress.cut, progress.target, progress.halt) = (progress.checkpoint, None, None);

@@ -18,7 +18,7 @@ use crate::cut::Cut;
 use crate::log::{Fragments, Log, Steps};
 use crate::message::{Body, FromStandby};
 use crate::worker::{Cx, Event};
-use crate::{Epoch, Mark, Role, TaskId, Tick, Time, WorkerId, wire};
+use crate::{Epoch, Mark, Role, Safeguard, TaskId, Tick, Time, WorkerId, wire};
 use bytes::Bytes;
 use cuts::Cuts;
 use inlets::Inlets;
@@ -80,6 +80,7 @@ impl Primary {
         let mut primary = Primary::new(cx, role, cut.unwrap_or_default());
         let target = cx.progress().target.expect("a restore starts only once there is a target");
         let inherited_end = primary.settle(cx, steps, target, Vec::new());
+        primary.check_seal(cx, target, inherited_end)?;
         // These steps are final and came from the ledger, so writing them again would add nothing.
         (primary.to_ledger, primary.in_ledger) = (inherited_end, inherited_end);
         if inherited_end > primary.offset {
@@ -87,6 +88,18 @@ impl Primary {
         }
         primary.follow_assignment(cx);
         Ok(primary)
+    }
+
+    /// Rule 12: whoever ran this task at the target had its seal in the ledger. If that is gone, the steps that it hid
+    /// are back, and they could replay without a fault into a history that is not the committed one.
+    fn check_seal(&self, cx: &Cx, target: Tick, inherited_end: u64) -> Result<(), String> {
+        let (task, last_by) = (self.role.task, self.log.range(0, inherited_end).last().map_or(self.by, |step| step.by));
+        match cx.placement(task).predecessor_in(target.epoch) {
+            Some(due) if last_by < due && cx.config().keeps(Safeguard::Seal) => Err(format!(
+                "the ledger has lost decisions that it confirmed: task {task}'s log has nothing of incarnation {due}"
+            )),
+            _ => Ok(()),
+        }
     }
 
     fn new(cx: &mut Cx, role: Role, cut: Cut) -> Primary {
