@@ -119,8 +119,8 @@ impl Inlets {
             has_all = false;
             let needs = inlet.taken() + run.len() as u64;
             // The step may have been logged under larger limits, and then ordinary credit would never cover it.
-            if inlet.step_needs < needs && (!inlet.queue.is_empty() || inlet.untold_bytes > 0) {
-                inlet.step_needs = needs;
+            let is_news = std::mem::replace(&mut inlet.step_needs, needs) < needs;
+            if is_news && (!inlet.queue.is_empty() || inlet.untold_bytes > 0) {
                 self.hurry(input);
             }
         }
@@ -215,8 +215,10 @@ impl Inlets {
 
     pub fn sweep(&mut self, cx: &Cx) {
         for input in 0..self.inlets.len() {
-            self.inlets[input].carried.drop_final(cx.shared.frontier);
-            if self.inlets[input].untold {
+            let inlet = &mut self.inlets[input];
+            inlet.carried.drop_final(cx.shared.frontier);
+            // A replay that is kept waiting says so again and again, in case its producer has nothing to send.
+            if inlet.untold || inlet.step_needs > inlet.flow.received {
                 self.hurry(input);
             }
         }

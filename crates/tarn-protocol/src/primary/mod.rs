@@ -16,7 +16,7 @@ mod takeover;
 
 use crate::cut::Cut;
 use crate::log::{Fragments, Log, Steps};
-use crate::message::{Body, FromStandby};
+use crate::message::{Ack, Body, FromStandby};
 use crate::worker::{Cx, Event};
 use crate::{Epoch, Mark, Role, Safeguard, TaskId, Tick, Time, WorkerId, wire};
 use bytes::Bytes;
@@ -59,6 +59,8 @@ enum Phase {
     Live,
     /// Rule 8's check failed.
     LostDecisions,
+    /// After a rollback, this consumer's log needs frames that this task's did not make.
+    LostLedger(TaskId),
 }
 
 impl Primary {
@@ -138,7 +140,7 @@ impl Primary {
     pub fn handle(&mut self, cx: &mut Cx, sender: WorkerId, from: TaskId, body: Body) {
         match body {
             Body::Frames(frames) => self.inlets.on_frames(cx, from, frames),
-            Body::Ack(ack) => self.outlets.on_ack(cx, from, ack),
+            Body::Ack(ack) => self.on_ack(cx, from, ack),
             Body::Ask => self.on_ask(cx, from),
             Body::Answer { carried, needs } => self.on_consumer_answer(cx, from, carried, needs),
             Body::FromStandby(FromStandby::Answer(log)) => self.on_fellow_answer(cx, sender, log),
@@ -146,6 +148,15 @@ impl Primary {
             Body::FromStandby(FromStandby::Pieces(receipt)) => self.replicas.on_pieces_receipt(sender, receipt),
             Body::ToStandby(_) => {}
         }
+    }
+
+    /// Rule 12: a rollback asks nobody what they need, so a consumer's wait is the only sign of a log that is too short.
+    fn on_ack(&mut self, cx: &mut Cx, consumer: TaskId, ack: Ack) {
+        let is_overdrawn = self.outlets.made_for(consumer).is_some_and(|made| made < ack.credited);
+        if is_overdrawn && matches!(self.phase, Phase::Live) && !cx.shared.record.has_cut() {
+            self.phase = Phase::LostLedger(consumer);
+        }
+        self.outlets.on_ack(cx, consumer, ack);
     }
 
     pub fn on_event(&mut self, cx: &mut Cx, event: Event) {
@@ -169,6 +180,13 @@ impl Primary {
             Phase::Live => self.work(cx)?,
             Phase::Gathering(_) => false,
             Phase::LostDecisions => return Ok(false),
+            Phase::LostLedger(consumer) => {
+                return Err(format!(
+                    "the ledger has lost decisions that it confirmed: task {consumer} consumed more than task {}'s \
+                     log explains",
+                    self.role.task
+                ));
+            }
         };
         self.pass_on(cx)?;
         Ok(busy)

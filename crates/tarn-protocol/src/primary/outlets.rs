@@ -92,6 +92,11 @@ impl Outlets {
         self.outlets.iter().map(|outlet| (&outlet.log, outlet.consumed))
     }
 
+    /// How many frames have been made for `consumer`.
+    pub fn made_for(&self, consumer: TaskId) -> Option<u64> {
+        Some(self.outlets[self.channel_to(consumer)?].log.end())
+    }
+
     /// Starts afresh with each consumer that is new to this task, and returns their channels.
     pub fn follow_assignment(&mut self, cx: &mut Cx) -> Vec<usize> {
         let is_new = |outlet: &Outlet| cx.placement(outlet.consumer).incarnation != outlet.peer.incarnation;
