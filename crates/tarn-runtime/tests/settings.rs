@@ -1,6 +1,6 @@
 //! Settings from flags and files. Variables are tested through `tarn`, in processes of their own.
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 use std::time::Duration;
 use tarn_runtime::settings::{Carry, Given, Settings};
 
@@ -80,5 +80,14 @@ fn every_bad_setting_is_refused_with_a_remedy() {
     ] {
         let error = resolve(flags, file).unwrap_err();
         assert!(error.contains(expected), "{flags}{file} gave: {error}");
+    }
+}
+
+#[test]
+fn the_reference_has_every_setting() {
+    let reference = include_str!("../../../docs/configuration.md");
+    for setting in Settings::command().get_arguments().filter(|setting| !setting.is_hide_set()) {
+        let name = setting.get_long().unwrap();
+        assert!(reference.contains(&format!("\n| `{name}` |")), "docs/configuration.md lacks {name}");
     }
 }
