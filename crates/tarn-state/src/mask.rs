@@ -73,6 +73,9 @@ impl Mask {
 
     #[inline]
     pub fn marked_bytes(self, body_bytes: usize) -> usize {
-        self.stretches(body_bytes).map(|stretch| stretch.len()).sum()
+        let shift = block_shift(body_bytes);
+        let (full_blocks, rest_bytes) = ((body_bytes >> shift) as u32, body_bytes & ((1 << shift) - 1));
+        let marked_full = (self.0 & !u64::MAX.unbounded_shl(full_blocks)).count_ones() as usize;
+        (marked_full << shift) + rest_bytes * (self.0.unbounded_shr(full_blocks) & 1) as usize
     }
 }

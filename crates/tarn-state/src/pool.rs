@@ -1,5 +1,6 @@
 //! What the states of one worker share: memory and threads.
 
+use crate::cache::Spares;
 use crate::error::{At, Result};
 use parking_lot::Mutex;
 use std::path::Path;
@@ -30,6 +31,7 @@ struct Shared {
     cached_bytes: AtomicUsize,
     usages: Mutex<Vec<Arc<Usage>>>,
     block_cache: OnceLock<rocksdb::Cache>,
+    spares: Spares,
     writers: Threads,
     readers: Threads,
 }
@@ -48,6 +50,7 @@ impl Pool {
             cached_bytes: AtomicUsize::new(0),
             usages: Mutex::default(),
             block_cache: OnceLock::new(),
+            spares: Spares::default(),
             writers: Threads::new("state-write", WRITERS_MAX)?,
             readers: Threads::new("state-read", READERS_MAX)?,
         })))
@@ -58,7 +61,7 @@ impl Pool {
         let in_transit_bytes: usize =
             self.0.usages.lock().iter().map(|usage| usage.in_transit_bytes.load(Relaxed)).sum();
         let block_bytes = self.0.block_cache.get().map_or(0, rocksdb::Cache::get_usage);
-        self.0.cached_bytes.load(Relaxed) + in_transit_bytes + block_bytes
+        self.0.cached_bytes.load(Relaxed) + in_transit_bytes + block_bytes + self.0.spares.size_bytes()
     }
 
     pub(crate) fn budget_bytes(&self) -> usize {
@@ -70,8 +73,19 @@ impl Pool {
     }
 
     /// How much more could be cached before anything is evicted.
-    pub(crate) fn spare_bytes(&self) -> usize {
+    pub(crate) fn free_bytes(&self) -> usize {
         self.share_bytes(ROWS_PERCENT).saturating_sub(self.0.cached_bytes.load(Relaxed))
+    }
+
+    pub(crate) fn spares(&self) -> Spares {
+        self.0.spares.clone()
+    }
+
+    /// Replaces, in the background, the spare segments that have been taken.
+    pub(crate) fn restock(&self) {
+        if let Some(work) = self.0.spares.restocking() {
+            self.read_in_background(work);
+        }
     }
 
     pub(crate) fn block_cache(&self) -> &rocksdb::Cache {

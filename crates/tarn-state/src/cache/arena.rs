@@ -6,12 +6,13 @@
 
 use super::header::{ALIGN_BYTES, Flag, Header, RowMut, RowRef};
 use super::prefetch;
+use super::spares::Spares;
 use std::collections::VecDeque;
 use std::ops::Range;
 
 const SEGMENT_BYTES_MIN: usize = 2 << 10;
 /// Only a row that is larger gets a larger segment, all to itself.
-const SEGMENT_BYTES_MAX: usize = 2 << 20;
+pub(super) const SEGMENT_BYTES_MAX: usize = 2 << 20;
 const SCRATCH_BYTES_KEPT: usize = 256 << 10;
 const OFFSET_BITS: u32 = (SEGMENT_BYTES_MAX / ALIGN_BYTES).ilog2();
 pub(crate) const SEGMENTS_MAX: usize = 1 << (u32::BITS - OFFSET_BITS);
@@ -46,6 +47,7 @@ struct Segment {
 
 #[derive(Default)]
 pub(crate) struct Arena {
+    spares: Spares,
     segments: Vec<Segment>,
     vacant: Vec<usize>,
     log: VecDeque<usize>,
@@ -76,6 +78,10 @@ impl Address {
 }
 
 impl Arena {
+    pub(super) fn new(spares: Spares) -> Arena {
+        Arena { spares, ..Arena::default() }
+    }
+
     #[inline]
     pub fn row(&self, address: Address) -> RowRef<'_> {
         RowRef::new(&self.segments[address.segment()].bytes[address.offset()..])
@@ -173,7 +179,9 @@ impl Arena {
         let number = self.vacant.pop().unwrap_or(self.segments.len());
         assert!(number < SEGMENTS_MAX, "a state took steps while it was congested, and ran out of addresses");
         self.segments.resize_with(self.segments.len().max(number + 1), Segment::default);
-        self.segments[number] = Segment { bytes: Vec::with_capacity(size_bytes), area, dirtied_in: 0 };
+        let spare = if size_bytes == SEGMENT_BYTES_MAX { self.spares.take() } else { None };
+        let bytes = spare.unwrap_or_else(|| Vec::with_capacity(size_bytes));
+        self.segments[number] = Segment { bytes, area, dirtied_in: 0 };
         self.allocated_bytes += self.segments[number].bytes.capacity();
         match area {
             Area::Log => {
@@ -186,7 +194,9 @@ impl Arena {
     }
 
     fn free(&mut self, number: usize) {
-        self.allocated_bytes -= std::mem::take(&mut self.segments[number].bytes).capacity();
+        let bytes = std::mem::take(&mut self.segments[number].bytes);
+        self.allocated_bytes -= bytes.capacity();
+        self.spares.give(bytes);
         self.vacant.push(number);
     }
 

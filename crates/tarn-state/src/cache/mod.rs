@@ -4,10 +4,12 @@ mod arena;
 mod header;
 mod index;
 mod prefetch;
+mod spares;
 
 pub(crate) use arena::{Address, Area, Arena, Position, SEGMENTS_MAX};
 pub(crate) use header::{Flag, HEADER_BYTES, Header, RowMut, RowRef};
 pub(crate) use index::Hash;
+pub(crate) use spares::Spares;
 
 use index::Index;
 use std::hash::BuildHasher;
@@ -24,6 +26,10 @@ pub(crate) struct Cache {
 }
 
 impl Cache {
+    pub fn new(spares: Spares) -> Cache {
+        Cache { arena: Arena::new(spares), ..Cache::default() }
+    }
+
     #[inline]
     fn hash(&self, key: &[u8]) -> Hash {
         Hash::new(self.hasher.hash_one(key) as u32).unwrap_or(Hash::MIN)
@@ -68,6 +74,10 @@ impl Cache {
 
     pub fn rows(&self) -> usize {
         self.index.rows()
+    }
+
+    pub fn usual_row_bytes(&self) -> usize {
+        self.arena.live_bytes() / self.rows().max(1)
     }
 
     pub fn allocated_bytes(&self) -> usize {

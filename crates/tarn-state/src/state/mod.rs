@@ -71,7 +71,7 @@ impl State {
     /// `dir` at once, while this state's files are still being removed.
     pub fn create(pool: &Pool, dir: PathBuf) -> State {
         State {
-            cache: Cache::default(),
+            cache: Cache::new(pool.spares()),
             changes: Changes::default(),
             sweeps: Sweeps::new(false),
             store: Store::new(pool, Folder::own(folder::sibling(&dir, "store"))),

@@ -65,14 +65,14 @@ impl State {
     /// True if every row has been loaded.
     fn load_tables(&mut self) -> Result<bool> {
         let pool = self.account.pool.clone();
-        if self.store.written().stored_bytes > pool.spare_bytes() as u64 {
+        if self.store.written().stored_bytes > pool.free_bytes() as u64 {
             return Ok(false);
         }
         let outcome = self.store.rocks().clone().scan(|key, body| {
             let record = Record { key, body_bytes: body.len(), patch: None, data: body };
             let is_loaded = self.apply_record(self.cache.prepare(key), &record, Stored::Already).is_ok();
             self.account.report(self.cached_bytes(), 0);
-            if is_loaded && pool.spare_bytes() > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            if is_loaded && pool.free_bytes() > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         Ok(outcome.is_continue())
     }

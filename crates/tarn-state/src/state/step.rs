@@ -19,7 +19,7 @@ impl State {
     pub fn resolve(&mut self, keys: &[&[u8]], rows: &mut Vec<Row>) -> Result<()> {
         self.is_in_step = true;
         rows.reserve(keys.len());
-        let usual_bytes = self.cache.arena.live_bytes() / self.cache.rows().max(1);
+        let usual_bytes = self.cache.usual_row_bytes();
         let first_new = self.unsettled.len();
         for group in keys.chunks(GROUP_KEYS) {
             let mut hashes = [Hash::MIN; GROUP_KEYS];

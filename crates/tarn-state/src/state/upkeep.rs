@@ -12,9 +12,8 @@ use crate::sweep::{Kind, Progress, VISIT_BYTES};
 const SLICE_BYTES: usize = 768 << 10;
 /// A state that is no larger is left alone: it would free next to nothing, and RocksDB itself takes more.
 const EVICTED_FROM_BYTES: usize = 16 << 10;
-/// Bounds the time that a cut takes. Beyond it, the oldest changes are encoded early.
-const CHANGES_MAX: usize = 1 << 16;
-const CHANGES_IN_SLICE: usize = 4096;
+/// Bounds the time that a cut takes. Once the changed rows are about this large, the oldest are encoded early.
+const CHANGED_BYTES_MAX: usize = 12 << 20;
 /// With this many batches waiting, steps are changing rows that sweeps are owed faster than the disk takes them.
 const JOBS_CONGESTED: usize = 8;
 
@@ -37,6 +36,7 @@ impl State {
         if self.is_in_step {
             return Ok(false);
         }
+        self.account.pool.restock();
         self.report_memory();
         let more = [self.shorten_changes(), self.move_hand(), self.sweep()];
         self.report_memory();
@@ -65,10 +65,11 @@ impl State {
     }
 
     fn shorten_changes(&mut self) -> bool {
-        let count_max = (self.account.pool.budget_bytes() >> 10).min(CHANGES_MAX);
-        let excess = self.changes.count().saturating_sub(count_max);
-        self.changes.retire_oldest(excess.min(CHANGES_IN_SLICE), &self.cache.arena);
-        excess > CHANGES_IN_SLICE
+        let each_bytes = VISIT_BYTES + self.cache.usual_row_bytes();
+        let count_max = (self.account.pool.budget_bytes() / 4).min(CHANGED_BYTES_MAX) / each_bytes;
+        let (excess, in_slice) = (self.changes.count().saturating_sub(count_max), SLICE_BYTES.div_ceil(each_bytes));
+        self.changes.retire_oldest(excess.min(in_slice), &self.cache.arena);
+        excess > in_slice
     }
 
     fn sweep(&mut self) -> bool {
