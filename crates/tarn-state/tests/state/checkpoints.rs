@@ -184,6 +184,19 @@ async fn a_state_does_not_count_on_objects_of_an_epoch_before_another_primarys_c
 }
 
 #[tokio::test]
+async fn a_state_that_is_primary_for_a_second_time_does_not_count_on_what_it_uploaded_the_first() {
+    for place in Place::all() {
+        let worker = Worker::new(ROOMY);
+        let mut state = worker.create();
+        place.upload(tick(1, 1), &snapshot_of(&mut state, 400, 1)).await;
+        place.upload(tick(2, 1), &snapshot_of(&mut worker.create(), 400, 1)).await;
+        place.upload(tick(3, 1), &snapshot(&mut state)).await;
+        place.prune(tick(2, 1)).await;
+        place.verify(tick(3, 1), 400, 1).await;
+    }
+}
+
+#[tokio::test]
 async fn a_restored_state_has_the_store_copy_its_files_instead_of_sending_them() {
     for place in Place::all() {
         let (worker, other) = (Worker::new(ROOMY), Worker::new(ROOMY));
