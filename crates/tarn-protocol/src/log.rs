@@ -133,6 +133,10 @@ impl Fragments {
         }
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
     /// One past the highest offset.
     pub(crate) fn end(&self) -> u64 {
         self.0.last_key_value().map_or(0, |(offset, _)| offset.saturating_add(1))

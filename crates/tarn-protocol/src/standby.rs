@@ -5,7 +5,7 @@ use crate::cut::{Cut, Piece};
 use crate::flow::Inflow;
 use crate::log::Fragments;
 use crate::message::{Body, FromStandby, ToStandby};
-use crate::worker::Cx;
+use crate::worker::{Backlog, Cx};
 use crate::{Epoch, Role, Tick, wire};
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -56,6 +56,11 @@ impl Standby {
     /// What a new primary starts from, if this standby is at the cut that the assignment names.
     pub fn into_inheritance(self, named: Tick) -> Option<(Cut, Fragments)> {
         Some((self.applied.filter(|cut| cut.tick == named)?, self.log))
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        let changes = self.feed.held.iter().flat_map(|(changes, _)| changes).chain(&self.feed.changes);
+        Backlog { steps: self.log.len(), cut_bytes: changes.map(Bytes::len).sum(), ..Backlog::default() }
     }
 
     pub fn handle(&mut self, cx: &mut Cx, message: ToStandby) {

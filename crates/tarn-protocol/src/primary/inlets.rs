@@ -65,6 +65,14 @@ impl Inlets {
         self.inlets.iter().map(Inlet::taken).collect()
     }
 
+    pub fn queued_bytes(&self) -> usize {
+        self.inlets.iter().flat_map(|inlet| &inlet.queue).map(|(_, payload)| payload.len()).sum()
+    }
+
+    pub fn carried_steps(&self) -> usize {
+        self.inlets.iter().map(|inlet| inlet.carried.len()).sum()
+    }
+
     /// Tells each producer that is new to this task where to start.
     pub fn follow_assignment(&mut self, cx: &Cx) {
         for input in 0..self.inlets.len() {

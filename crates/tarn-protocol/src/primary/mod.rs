@@ -17,7 +17,7 @@ mod takeover;
 use crate::cut::Cut;
 use crate::log::{Fragments, Log, Steps};
 use crate::message::{Ack, Body, FromStandby};
-use crate::worker::{Cx, Event};
+use crate::worker::{Backlog, Cx, Event};
 use crate::{Epoch, Mark, Role, Safeguard, TaskId, Tick, Time, WorkerId, wire};
 use bytes::Bytes;
 use cuts::Cuts;
@@ -216,6 +216,16 @@ impl Primary {
         self.outlets.sweep(cx);
         self.replicas.sweep(cx);
         self.ask_again_if_overdue(cx);
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        let uncommitted_bytes = self.sink.as_ref().map_or(0, |sink| sink.log().bytes_from(0));
+        Backlog {
+            input_bytes: self.inlets.queued_bytes(),
+            output_bytes: self.outlets.sizes.unconsumed + self.outlets.sizes.kept + uncommitted_bytes,
+            steps: (self.log.end() - self.log.first()) as usize + self.inlets.carried_steps(),
+            cut_bytes: self.replicas.unheld_bytes,
+        }
     }
 
     /// The steps that the ledger has not been given, in runs that any store will take.

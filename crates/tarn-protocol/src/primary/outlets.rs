@@ -27,7 +27,7 @@ pub(super) struct Sizes {
     pub unsent: usize,
     /// Includes the unsent.
     pub unconsumed: usize,
-    kept: usize,
+    pub kept: usize,
 }
 
 struct Outlet {

@@ -4,6 +4,7 @@
 //! [`Worker::report`] to the leading coordinator if that has changed. It also sends the report to every coordinator
 //! several times in each [`silence`](Config::silence), and starts a round at least that often.
 
+mod backlog;
 mod cx;
 mod driver;
 mod gate;
@@ -11,6 +12,7 @@ mod ledger;
 mod links;
 mod roles;
 
+pub use backlog::Backlog;
 pub(crate) use cx::Cx;
 pub use driver::{Changed, Driver, Event, Made};
 
@@ -57,6 +59,15 @@ impl Worker {
     /// Steps at or below this tick are final.
     pub fn frontier(&self) -> Tick {
         self.shared.frontier
+    }
+
+    /// What each running primary and each standby holds. It takes time in proportion to that.
+    pub fn backlogs(&self) -> impl Iterator<Item = (Role, Backlog)> {
+        self.roles.0.values().filter_map(|duty| match duty {
+            Duty::Primary(primary) => Some((primary.role, primary.backlog())),
+            Duty::Standby(standby) => Some((standby.role, standby.backlog())),
+            Duty::Appointed(_) | Duty::Restoring(_) | Duty::Stranded(_) | Duty::Halted(..) => None,
+        })
     }
 
     /// Asks for the job to be stopped, because something that `primary` cannot do without is gone.
