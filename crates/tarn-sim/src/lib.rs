@@ -7,7 +7,6 @@
 
 mod audit;
 mod failure;
-mod faults;
 mod job;
 mod moment;
 mod nemesis;

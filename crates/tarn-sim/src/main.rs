@@ -1,13 +1,14 @@
 //! The simulator's command line.
 
 use clap::{Args, Parser};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::process::ExitCode;
 use strum::VariantArray;
 use tarn_protocol::Safeguard;
-use tarn_sim::{FailureKind, Moment, SAFEGUARDS, Trial};
+use tarn_sim::{Failure, FailureKind, Moment, SAFEGUARDS, Trial};
 
-const FAILURES_SHOWN: usize = 20;
+const FAILURES_SHOWN: usize = 8;
 
 /// Attacks Tarn's protocol with seeded faults on a virtual clock.
 #[derive(Parser)]
@@ -75,13 +76,18 @@ fn run(seeds: &Seeds) -> bool {
     for moment in Moment::all() {
         println!("{moment:24}{:>12}", summary.counts.get(&moment).unwrap_or(&0));
     }
-    let mut failures: Vec<_> = summary.failures.iter().collect();
-    failures.sort_by_key(|(_, failure)| failure.kind);
-    for (seed, failure) in failures.iter().take(FAILURES_SHOWN) {
-        println!("cargo run --release -p tarn-sim -- trace {seed}    # {failure}");
+    show(&summary.failures, "");
+    println!("{} of {} seeds failed", summary.failures.len(), seeds.seeds);
+    summary.failures.is_empty()
+}
+
+/// Prints the commands that replay the first few failures of each kind.
+fn show(failures: &BTreeMap<u64, Failure>, flags: &str) {
+    for kind in FailureKind::VARIANTS {
+        for (seed, failure) in failures.iter().filter(|(_, failure)| failure.kind == *kind).take(FAILURES_SHOWN) {
+            println!("cargo run --release -p tarn-sim -- trace {seed}{flags}    # {failure}");
+        }
     }
-    println!("{} of {} seeds failed", failures.len(), seeds.seeds);
-    failures.is_empty()
 }
 
 fn take_away(safeguards: &[Safeguard], seeds: &Seeds) -> bool {
@@ -94,6 +100,9 @@ fn take_away(safeguards: &[Safeguard], seeds: &Seeds) -> bool {
         let counts: String = FailureKind::VARIANTS.iter().map(|kind| format!(" {} |", count(kind))).collect();
         let first = failures.keys().next().map_or("none".to_owned(), u64::to_string);
         println!("| {safeguard:?} | {} |{counts} {first} |", seeds.seeds);
+        if safeguards.len() == 1 {
+            show(&failures, &format!(" --without {safeguard:?}"));
+        }
         all_caught &= !failures.is_empty();
     }
     all_caught

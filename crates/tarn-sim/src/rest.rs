@@ -3,6 +3,7 @@
 use crate::nodes::{Life, node_of};
 use crate::world::{Node, Weather};
 use crate::{Failure, FailureKind, Sim};
+use tarn_protocol::worker::Backlog;
 use tarn_protocol::{Placement, Time, VertexId};
 
 /// In silences. The longest that the coordinator waits on purpose is 128, before it lets an evicted worker back.
@@ -87,6 +88,10 @@ impl Sim {
             let roles =
                 record.assignment.tasks.iter().flat_map(Placement::workers).filter(|id| *id == worker.member.id);
             require(worker.holdings.len() == roles.count(), "a role was never retired")?;
+            if let Some((role, backlog)) = worker.machine.backlogs().find(|(_, backlog)| *backlog != Backlog::default())
+            {
+                return Err(format!("{role:?} never let go of {backlog:?}"));
+            }
             for (role, holding) in &worker.holdings {
                 require(holding.snapshots.is_empty(), "a snapshot was never released")?;
                 require(holding.archive.is_empty(), "an archive was never trimmed")?;

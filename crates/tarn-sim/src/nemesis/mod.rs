@@ -1,10 +1,13 @@
 //! Decides which faults strike, and when. What a run must show depends on how hard it is hit.
 
-use crate::faults::{Fault, HOST_LOSSES, Remedy};
+mod faults;
+mod plots;
+
 use crate::setup::{pick, up_to};
 use crate::world::Weather;
 use crate::{Failure, FailureKind, Moment, Node, Setup, Sim};
 use fastrand::Rng;
+use faults::{Fault, HOST_LOSSES, Remedy};
 use std::time::Duration;
 use strum::VariantArray;
 use tarn_protocol::{Mark, TaskId, Time};
@@ -124,19 +127,21 @@ impl Nemesis<'_> {
             self.wait_for(self.silence * 10, Sim::is_protected);
         }
         for _ in 0..self.rng.u8(1..=8) {
-            if self.rng.u8(..4) == 0 {
-                self.wait_for(self.silence * 8, Sim::is_protected);
+            match self.rng.u8(..8) {
+                0 | 1 if self.has_started() => self.plot(),
+                2 => _ = self.wait_for(self.silence * 8, Sim::is_protected),
+                // An idle task has corners of its own.
+                3 => self.sim.set_input_flowing(self.rng.bool()),
+                _ => {}
             }
             let task = self.lie_in_wait(&AMBUSHES).unwrap_or_else(|| self.any_task());
-            let has_started = !self.sim.record().assignment.tasks.is_empty();
-            let victim = if has_started { self.sim.worker_near(task) } else { self.sim.any_worker() };
+            let victim = if self.has_started() { self.sim.worker_near(task) } else { self.sim.any_worker() };
             self.perhaps_stall(victim, self.silence);
             let fault = pick(&mut self.rng, &faults);
             self.strike(fault, victim);
             self.sabotage(regime, task, victim);
         }
-        let aftermath = up_to(&mut self.rng, self.silence * 6);
-        self.wait(aftermath);
+        self.wait_up_to(self.silence * 6);
     }
 
     fn draw_weather(&mut self) {
@@ -170,8 +175,8 @@ impl Nemesis<'_> {
 
     fn perhaps_stall(&mut self, victim: Node, longest: Duration) {
         if self.rng.bool() {
-            let (remedy, lead) = (self.sim.stall_some_links(victim), up_to(&mut self.rng, longest));
-            self.wait(lead);
+            let remedy = self.sim.stall_some_links(victim);
+            self.wait_up_to(longest);
             self.plan(vec![remedy]);
         }
     }
@@ -193,16 +198,20 @@ impl Nemesis<'_> {
     /// Waits a random time, or until just after one of `moments`. Gives the task that the moment concerned.
     fn lie_in_wait(&mut self, moments: &[Moment]) -> Option<TaskId> {
         let wanted: Vec<Moment> = (0..self.rng.u8(..4)).map(|_| pick(&mut self.rng, moments)).collect();
-        let (mut seen, mut found) = (self.sim.world.moments.len(), None);
         let longest = up_to(&mut self.rng, self.silence * if wanted.is_empty() { 2 } else { 5 });
+        let task = self.wait_for_any(longest, &wanted);
+        let reflex = self.silence * pick(&mut self.rng, &[0, 1, 4]) / 16;
+        self.wait_up_to(reflex);
+        task
+    }
+
+    fn wait_for_any(&mut self, longest: Duration, wanted: &[Moment]) -> Option<TaskId> {
+        let (mut seen, mut found) = (self.sim.world.moments.len(), None);
         self.wait_for(longest, |sim| {
             found = sim.world.moments[seen..].iter().find(|(moment, _)| wanted.contains(moment)).copied();
             seen = sim.world.moments.len();
             found.is_some()
         });
-        let reflex = self.silence * pick(&mut self.rng, &[0, 1, 4]) / 16;
-        let reflex = up_to(&mut self.rng, reflex);
-        self.wait(reflex);
         found?.1
     }
 
@@ -210,6 +219,11 @@ impl Nemesis<'_> {
         if !self.wait_for(self.silence * 400, Sim::is_protected) {
             self.sim.world.fail(FailureKind::Stuck.because("the job does not become protected"));
         }
+    }
+
+    fn wait_up_to(&mut self, longest: Duration) {
+        let duration = up_to(&mut self.rng, longest);
+        self.wait(duration);
     }
 
     fn wait(&mut self, duration: Duration) {
@@ -229,6 +243,10 @@ impl Nemesis<'_> {
             }
         }
         true
+    }
+
+    fn has_started(&self) -> bool {
+        !self.sim.record().assignment.tasks.is_empty()
     }
 
     fn any_task(&mut self) -> TaskId {

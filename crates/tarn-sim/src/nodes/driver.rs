@@ -10,6 +10,11 @@ use tarn_protocol::message::{Body, Message};
 use tarn_protocol::worker::{Changed, Driver, Event, Made};
 use tarn_protocol::{Mark, Role, TaskId, Tick, WorkerId};
 
+/// How many bytes of frames a step takes, unless the driver balks.
+pub(super) const ROOM_BYTES: usize = 1000;
+/// What the protocol counts for a frame beside its records.
+const FRAME_OVERHEAD_BYTES: usize = 64;
+
 /// What a worker's memory and disk hold for each of its roles.
 pub(crate) type Holdings = BTreeMap<Role, Holding>;
 
@@ -19,7 +24,9 @@ pub(crate) struct Holding {
     pub rows: Option<Rows>,
     unapplied: Vec<Bytes>,
     pub stages: Option<Stages>,
-    is_live: bool,
+    pub is_live: bool,
+    /// How much output it held at the last heartbeat, if it was live then.
+    pub live_output_bytes: Option<usize>,
     pub snapshots: BTreeMap<Tick, Rows>,
     /// By channel and number.
     pub archive: BTreeMap<(usize, u64), Bytes>,
@@ -162,7 +169,7 @@ impl Driver for Hands<'_> {
 
     fn room_bytes(&mut self, _: Role) -> usize {
         // No room at all, or room for a frame or two.
-        if self.world.chance(self.world.setup.balk_permille) { self.world.rng.usize(..2) * 100 } else { 1000 }
+        if self.world.chance(self.world.setup.balk_permille) { self.world.rng.usize(..2) * 100 } else { ROOM_BYTES }
     }
 
     fn choose(&mut self, primary: Role, frames_offered: bool) -> Option<Bytes> {
@@ -173,7 +180,11 @@ impl Driver for Hands<'_> {
 
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
         let noise = if self.world.setup.nondeterministic == Some(primary.task) { self.world.rng.u64(..) } else { 0 };
-        Ok(self.stages(primary).run(choices, frames, noise))
+        let made = self.stages(primary).run(choices, frames, noise);
+        let frames = made.frames.iter().map(|(_, frame)| frame).chain([&made.sink]);
+        let size_bytes = frames.map(|frame| frame.len() + FRAME_OVERHEAD_BYTES).sum();
+        self.world.largest_step_bytes = self.world.largest_step_bytes.max(size_bytes);
+        Ok(made)
     }
 
     fn blame(&mut self, primary: Role, _: &[u8], _: &[u8]) -> String {

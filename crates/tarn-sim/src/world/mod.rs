@@ -28,6 +28,8 @@ pub(crate) struct World {
     pub output: output::Output,
     /// How many inputs each task's partition holds.
     pub input_ends: Vec<u32>,
+    /// The most output that any step has made.
+    pub largest_step_bytes: usize,
     pub moments: Vec<(Moment, Option<TaskId>)>,
     /// The first promise to be broken, which ends the run.
     pub failure: Option<Failure>,
@@ -64,6 +66,7 @@ impl World {
             stores: stores::Stores::default(),
             output: output::Output::default(),
             input_ends: vec![0; setup.topology.task_count()],
+            largest_step_bytes: 0,
             moments: Vec::new(),
             failure: None,
             verbosity: 0,

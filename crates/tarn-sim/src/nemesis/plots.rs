@@ -1,0 +1,103 @@
+//! Faults of several acts. Each sets up one of the corners that the rules' small clauses are for, which single faults
+//! at random reach once in many thousand seeds.
+
+use super::Nemesis;
+use super::faults::{Fault, Remedy};
+use crate::setup::pick;
+use crate::world::{Call, Cargo};
+use crate::{Moment, Node, Packet, Sim, Store};
+use tarn_protocol::message::{Body, Order};
+use tarn_protocol::{Mark, TaskId};
+
+impl Nemesis<'_> {
+    /// Plays one plot, on a job that has started.
+    pub(super) fn plot(&mut self) {
+        self.wait_for(self.silence * 8, Sim::is_protected);
+        self.sim.set_input_flowing(true);
+        let task = self.any_task();
+        match self.rng.u8(..5) {
+            0 | 1 => self.orphan_consumers(),
+            2 => self.strand_steps_in_ledger(task),
+            3 => self.raise_zombie_sink(),
+            _ => self.keep_in_the_dark(task),
+        }
+    }
+
+    /// Decisions miss one standby, and then their maker dies with all the others that hold them, as far as that leaves
+    /// every task a copy.
+    fn orphan_consumers(&mut self) {
+        let topology = self.sim.world.setup.topology.clone();
+        let producers: Vec<TaskId> = topology.tasks().filter(|task| !topology.consumers(*task).is_empty()).collect();
+        let Some(task) = self.rng.choice(producers) else { return };
+        let starved = self.starve_standby(task);
+        let consumers = topology.consumers(task).into_iter().map(|consumer| self.sim.primary(consumer));
+        let holders = [self.sim.primary(task)].into_iter().chain(self.sim.standbys(task)).chain(consumers);
+        let mut victims = Vec::new();
+        for holder in holders.filter(|holder| Some(*holder) != starved) {
+            let stays = |worker: &Node| *worker != holder && !victims.contains(worker);
+            if topology.tasks().all(|task| stays(&self.sim.primary(task)) || self.sim.standbys(task).iter().any(stays))
+            {
+                victims.push(holder);
+            }
+        }
+        let fault = pick(&mut self.rng, &[Fault::Crash, Fault::Crash, Fault::Vanish, Fault::Isolate]);
+        victims.into_iter().for_each(|victim| self.strike(fault, victim));
+    }
+
+    /// Decisions reach only the ledger, a takeover leaves them behind, and then a rollback reads them.
+    fn strand_steps_in_ledger(&mut self, task: TaskId) {
+        let (victim, no_checkpoints) = (self.sim.primary(task), Node::Store(Store::Checkpoints));
+        let no_checkpoints = self.sim.hold(move |packet| packet.to == no_checkpoints);
+        let mute = self.sim.lose(move |packet| packet.from == victim && packet.to.is_worker());
+        self.wait_up_to(self.silence);
+        self.sim.set_input_flowing(self.rng.bool());
+        self.strike(Fault::Crash, victim);
+        self.wait_for(self.silence * 8, Sim::is_protected);
+        self.strike(Fault::CrashWithStandbys, self.sim.primary(task));
+        self.sim.set_input_flowing(true);
+        self.plan(vec![Remedy::Lift(mute), Remedy::Lift(no_checkpoints)]);
+    }
+
+    /// A sink with final output in hand is left behind by a rollback, and its request to fence lands afterwards.
+    fn raise_zombie_sink(&mut self) {
+        let topology = &self.sim.world.setup.topology;
+        let sinks: Vec<TaskId> = topology.tasks().filter(|task| topology.is_sink(*task)).collect();
+        let task = pick(&mut self.rng, &sinks);
+        let zombie = self.sim.primary(task);
+        let fencing = self.sim.hold(move |p| p.from == zombie && matches!(p.cargo, Cargo::Call(Call::Open(_))));
+        let failing = self.sim.lose(move |p| p.from == zombie && matches!(p.cargo, Cargo::Call(Call::Commit { .. })));
+        self.wait_up_to(self.silence * 2);
+        self.sim.lift(failing);
+        let alone = self.sim.lose(move |&Packet { from, to, .. }| {
+            (from == zombie) != (to == zombie) && !from.is_store() && !to.is_store()
+        });
+        self.sim.standbys(task).into_iter().for_each(|standby| self.strike(Fault::Crash, standby));
+        let awaited = pick(&mut self.rng, &[Moment::TargetStored, Mark::FirstCommit.into()]);
+        self.wait_for_any(self.silence * 8, &[awaited]);
+        self.plan(vec![Remedy::Lift(fencing), Remedy::Lift(alone)]);
+    }
+
+    /// One worker is slow to hear of new epochs, or to be asked or to answer, while its neighbour is replaced.
+    fn keep_in_the_dark(&mut self, task: TaskId) {
+        let (slow, of_epochs) = (self.sim.worker_near(task), self.rng.bool());
+        let dark = self.sim.hold(move |packet| match of_epochs {
+            true => packet.to == slow && matches!(packet.order(), Some(Order::Assign(_))),
+            false => (packet.to == slow || packet.from == slow) && matches!(packet.body(), Some(Body::Answer { .. })),
+        });
+        self.starve_standby(task);
+        let fault = pick(&mut self.rng, &[Fault::Crash, Fault::CutOffFromCoordinators, Fault::CrashWithStandbys]);
+        self.strike(fault, self.sim.primary(task));
+        self.plan(vec![Remedy::Lift(dark)]);
+    }
+
+    /// Lets a task run for a while without reaching one of its standbys, and says which.
+    fn starve_standby(&mut self, task: TaskId) -> Option<Node> {
+        let (primary, standby) = (self.sim.primary(task), self.rng.choice(self.sim.standbys(task)));
+        let barrier = self.sim.lose(move |packet| {
+            (packet.from, Some(packet.to)) == (primary, standby) && matches!(packet.body(), Some(Body::ToStandby(_)))
+        });
+        self.wait_up_to(self.silence);
+        self.plan(vec![Remedy::Lift(barrier)]);
+        standby
+    }
+}
