@@ -1,6 +1,6 @@
 //! The record in the control store: who runs what, and how far the job has come.
 
-use crate::{CoordinatorId, Epoch, Role, TaskId, Tick, WorkerId};
+use crate::{CoordinatorId, Epoch, Grid, Role, TaskId, Tick, WorkerId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -28,6 +28,8 @@ pub struct Assignment {
     pub job: String,
     /// The workers that may hold roles, in order of id.
     pub members: Vec<Member>,
+    /// How their messages travel.
+    pub grid: Grid,
     /// Each task's copies. Empty until the job first starts.
     pub tasks: Vec<Placement>,
     /// The epoch of the last rollback. A job's first start is a rollback to nothing.

@@ -11,6 +11,10 @@ pub struct Config {
     pub workers: usize,
     /// When a frame may carry decisions instead of waiting for the standbys.
     pub carry: Carry,
+    /// From this many members on, frames go by way of relays instead of directly.
+    pub relays_from: usize,
+    /// From this many members on, ticks and reports go by way of a tree.
+    pub tree_from: usize,
     /// The time between ticks.
     pub tick_interval: Duration,
     /// The time between cuts, which bounds a takeover's replay.
@@ -90,6 +94,11 @@ impl Config {
         self.silence / 8
     }
 
+    /// How often a worker sends every coordinator its report, whether or not that has changed.
+    pub fn heartbeat_interval(&self) -> Duration {
+        self.silence / 5
+    }
+
     pub(crate) fn keeps(&self, safeguard: Safeguard) -> bool {
         self.without != Some(safeguard)
     }
@@ -108,6 +117,8 @@ impl Default for Config {
             tolerate: 1,
             workers: 1,
             carry: Carry::Bounded { percent: 10 },
+            relays_from: 40,
+            tree_from: 40,
             tick_interval: Duration::from_millis(10),
             cut_interval: Duration::from_millis(200),
             checkpoint_interval: Duration::from_secs(30),

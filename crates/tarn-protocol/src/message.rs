@@ -13,15 +13,31 @@ pub use crate::log::{Fragments, Step, Steps};
 pub enum Message {
     /// Between two roles.
     Letter(Letter),
-    /// Something has gone unacknowledged: is the link alive?
-    Ping,
+    /// Something has gone unacknowledged: is this path alive?
+    Ping(Path),
     /// It is.
-    Pong,
+    Pong(Path),
+    /// From the head of a row: a tick from the coordinator.
+    Beat(Box<Beat>),
+    /// To the head of a row: the sender's standing in this epoch.
+    Standing(Epoch, Standing),
+}
+
+/// The way from one worker to another.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Path {
+    /// Where it starts.
+    pub from: WorkerId,
+    /// Where it ends.
+    pub to: WorkerId,
+    /// Whether it leads through a relay.
+    pub relayed: bool,
 }
 
 /// From a role of one task to a role of the same or another task.
 ///
-/// The epoch names the incarnations at both ends: they are those of that epoch's assignment.
+/// The epoch names the incarnations at both ends: they are those of that epoch's assignment. So a letter between
+/// primaries says all that a relay needs to know.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Letter {
     /// The sender's epoch.
@@ -117,14 +133,12 @@ pub enum FromStandby {
 /// From a worker to the coordinators: one report for all its tasks, which is also its heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
-    /// The epoch of the assignment that it follows. The next five fields speak of its roles in that one.
+    /// The epoch of the assignment that it follows. The next fields speak of its roles in that one.
     pub epoch: Epoch,
-    /// The highest tick that all its primaries report (rule 3), if they all report one.
-    pub tick: Option<Tick>,
-    /// The latest cut that the standbys of all its primaries hold.
-    pub cut_held: Tick,
-    /// The latest checkpoint whose parts all its primaries have uploaded.
-    pub uploaded: Tick,
+    /// How far its primaries have come.
+    pub standing: Standing,
+    /// If it is the head of a row, how far those of the rest of the row have.
+    pub row: Option<Standing>,
     /// Its joining standbys that have nearly caught up.
     pub caught_up: Vec<Role>,
     /// A takeover failed rule 8's check, so the job must roll back.
@@ -137,10 +151,34 @@ pub struct Report {
     pub orphaned: bool,
 }
 
-impl Report {
-    /// For a worker with a primary that is not running.
-    pub(crate) fn vouch_for_nothing(&mut self) {
-        (self.tick, self.cut_held, self.uploaded) = (None, Tick::ZERO, Tick::ZERO);
+/// What holds for every one of some primaries. The default vouches for nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The highest tick that they report (rule 3), or [`Tick::ZERO`].
+    pub tick: Tick,
+    /// The latest cut that their standbys hold.
+    pub cut_held: Tick,
+    /// The latest checkpoint whose parts they have uploaded.
+    pub uploaded: Tick,
+}
+
+impl Standing {
+    /// What holds for two sets of primaries together.
+    pub(crate) fn lower(self, other: Standing) -> Standing {
+        self.combine(other, Tick::min)
+    }
+
+    /// The better of two accounts of the same primaries in the same epoch. Neither ever becomes untrue.
+    pub(crate) fn higher(self, other: Standing) -> Standing {
+        self.combine(other, Tick::max)
+    }
+
+    fn combine(self, other: Standing, pick: fn(Tick, Tick) -> Tick) -> Standing {
+        Standing {
+            tick: pick(self.tick, other.tick),
+            cut_held: pick(self.cut_held, other.cut_held),
+            uploaded: pick(self.uploaded, other.uploaded),
+        }
     }
 }
 

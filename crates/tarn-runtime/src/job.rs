@@ -1,7 +1,7 @@
 //! What workers and coordinators both derive from the program and the settings.
 
 use crate::program::{Plan, Program};
-use crate::settings::{self, Settings};
+use crate::settings::{self, Settings, When};
 use crate::stores::{self, Stores};
 use anyhow::{Context, Result, bail};
 use std::sync::Arc;
@@ -63,7 +63,12 @@ impl Job {
     }
 
     pub fn config(&self) -> Config {
-        let settings = &self.settings;
+        let (settings, usual) = (&self.settings, Config::default());
+        let threshold = |when, usual| match when {
+            When::Auto => usual,
+            When::Always => 0,
+            When::Never => usize::MAX,
+        };
         Config {
             tolerate: settings.tolerate as usize,
             workers: settings.workers as usize,
@@ -72,6 +77,8 @@ impl Job {
                 settings::Carry::Pessimistic => Carry::Pessimistic,
                 settings::Carry::Classic => Carry::Classic,
             },
+            relays_from: threshold(settings.relays, usual.relays_from),
+            tree_from: threshold(settings.report_tree, usual.tree_from),
             tick_interval: settings.tick_interval,
             cut_interval: settings.cut_interval,
             checkpoint_interval: settings.checkpoint_interval,

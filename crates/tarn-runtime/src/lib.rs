@@ -1,5 +1,6 @@
 //! Worker and coordinator processes: the links, disks, threads and HTTP that drive the protocol.
 
+mod amendment;
 mod clock;
 mod command;
 mod coordinator;

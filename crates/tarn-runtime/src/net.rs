@@ -1,5 +1,6 @@
 //! How a job's processes open connections to each other, and what a worker and a coordinator say on theirs.
 
+use crate::amendment::Amendment;
 use crate::clock::Reading;
 use crate::job::{Job, outline};
 use anyhow::{Context, Result, anyhow, bail};
@@ -7,7 +8,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
-use tarn_protocol::message::Report;
+use tarn_protocol::message::{Order, Report};
 use tarn_protocol::{CoordinatorId, Epoch, Member, TaskId, Tick, WorkerId, wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -45,6 +46,14 @@ pub(crate) struct Notice {
     pub address: String,
     pub http: Option<String>,
     pub pid: u32,
+}
+
+/// From a coordinator to a worker.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ToWorker {
+    Order(Order),
+    /// A new record, as its difference from the last one on this connection.
+    Amend(Amendment),
 }
 
 /// From a worker to a coordinator.

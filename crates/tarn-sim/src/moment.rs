@@ -79,6 +79,8 @@ const MARKS: [Mark; 20] = [
     Mark::Carried,
     Mark::Resent,
     Mark::ReadArchive,
+    Mark::Relayed,
+    Mark::Rerouted,
     Mark::HeldForEpoch,
     Mark::Fenced,
     Mark::SinkReopened,

@@ -144,6 +144,8 @@ fn draw_config(rng: &mut Rng, tolerate: usize, workers: usize) -> Config {
         tolerate,
         workers,
         carry: pick(rng, &carries),
+        relays_from: pick(rng, &[0, 5, usize::MAX]),
+        tree_from: pick(rng, &[0, 5, usize::MAX]),
         tick_interval: MILLI * pick(rng, &[10, 20]),
         cut_interval: pick(rng, &[MILLI * 30, MILLI * 80, MILLI * 80, checkpoint_interval]),
         checkpoint_interval,

@@ -221,7 +221,12 @@ impl Coordinator {
         if self.pulse.beat(now, &self.config, progress, !self.store_is_busy) {
             let Pulse { tick, frontier, .. } = self.pulse;
             let beat = Beat { tick, frontier, version: *version, progress: progress.clone() };
-            self.actions.push_back(Action::Broadcast(Order::Beat(beat)));
+            match self.pulse.audience(now, &self.config) {
+                Some(heads) => {
+                    self.actions.extend(heads.iter().map(|head| Action::Send(*head, Order::Beat(beat.clone()))))
+                }
+                None => self.actions.push_back(Action::Broadcast(Order::Beat(beat))),
+            }
         }
         if self.pulse.mark_is_due(now, &self.config) {
             self.actions.push_back(Action::MarkLedger);
@@ -240,7 +245,7 @@ impl Coordinator {
             progress.target = self.fence_sinks();
             progress.started |= progress.target.is_some();
         }
-        self.pulse.note_completions(&self.contacts, &mut progress);
+        self.pulse.note_completions(&mut progress);
         let cut_completes = progress.cut != self.record.progress.cut;
         let is_idle = self.pulse.is_settled() && progress.cut.epoch == self.record.assignment.epoch;
         let may_plan = cut_completes || is_idle && now >= self.planned_at + self.config.sweep_interval();
@@ -304,7 +309,16 @@ impl Coordinator {
         Assignment { epoch: next.epoch.next(), leader: self.me, ..next }
     }
 
-    fn propose(&mut self, now: Time, Change { assignment, progress, cause }: Change) {
+    fn propose(&mut self, now: Time, Change { mut assignment, progress, cause }: Change) {
+        if let Some(Assignment { members, grid, .. }) = assignment.as_mut().map(Arc::make_mut) {
+            // Losing a few members is no reason to remake every link.
+            let reaches = |from: usize, was_on: bool| members.len() >= if was_on { from - from / 4 } else { from };
+            grid.follow(
+                members,
+                reaches(self.config.relays_from, grid.relays),
+                reaches(self.config.tree_from, grid.tree),
+            );
+        }
         let new_epoch = assignment.is_some();
         let assignment = assignment.unwrap_or_else(|| self.record.assignment.clone());
         let record = Record { version: self.record.version + 1, assignment, progress };

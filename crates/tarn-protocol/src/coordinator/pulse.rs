@@ -4,9 +4,9 @@
 //! when anything is slow, cuts grow rarer instead of piling up.
 
 use super::contacts::Contacts;
-use crate::message::Report;
+use crate::message::Standing;
 use crate::{Assignment, Config, Progress, Record, Tick, Time, WorkerId};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 /// How many times in a checkpoint interval the ledger's end is noted. A rollback reads this fraction more than it must.
 const LEDGER_MARKS: u32 = 8;
@@ -17,8 +17,13 @@ pub(super) struct Pulse {
     pub tick: Tick,
     pub frontier: Tick,
     next_beat_at: Time,
-    /// The workers that have primaries, whose reports are the ones that count.
-    runners: BTreeSet<WorkerId>,
+    /// The workers that have primaries, whose reports are the ones that count, each with the head that speaks for it.
+    runners: BTreeMap<WorkerId, Option<WorkerId>>,
+    /// What they all stood at when reports were last counted.
+    standing: Standing,
+    /// The heads of the rows, if ticks go by tree, and when one last went to every worker directly.
+    heads: Vec<WorkerId>,
+    broadcast_at: Time,
     open_cut: Option<Tick>,
     cut_opened_at: Time,
     /// A checkpoint whose cut is complete and whose parts are being uploaded.
@@ -45,7 +50,12 @@ impl Pulse {
             return;
         }
         (self.tick, self.open_cut, self.next_beat_at) = (Tick::start_of(assignment.epoch), None, now);
-        self.runners = assignment.tasks.iter().map(|placement| placement.primary).collect();
+        self.runners = assignment.tasks.iter().map(|placement| (placement.primary, None)).collect();
+        (self.standing, self.heads) = Default::default();
+        for row in assignment.grid.rows().filter(|_| assignment.grid.tree) {
+            self.heads.push(row[0]);
+            row[1..].iter().for_each(|worker| _ = self.runners.entry(*worker).and_modify(|head| *head = Some(row[0])));
+        }
         // A new primary has no snapshot of an earlier cut.
         self.uploading = self.uploading.filter(|cut| assignment.tasks.iter().all(|task| task.incarnation <= cut.epoch));
         if assignment.rollback != old.assignment.rollback || assignment.leader != old.assignment.leader {
@@ -69,8 +79,15 @@ impl Pulse {
 
     /// Rule 3: only ticks of this epoch count.
     pub fn count_reports(&mut self, contacts: &Contacts) {
-        let own = |report: &Report| report.tick.filter(|tick| tick.epoch == self.tick.epoch);
-        self.frontier = self.frontier.max(self.lowest(contacts, own).unwrap_or_default());
+        let report = |worker| contacts.report(worker, self.tick.epoch);
+        let standing = |(worker, head): (&WorkerId, &Option<WorkerId>)| {
+            let own = report(*worker).map(|report| report.standing).unwrap_or_default();
+            own.higher(head.and_then(|head| report(head)?.row).unwrap_or_default())
+        };
+        self.standing = self.runners.iter().map(standing).reduce(Standing::lower).unwrap_or_default();
+        if self.standing.tick.epoch == self.tick.epoch {
+            self.frontier = self.frontier.max(self.standing.tick);
+        }
     }
 
     /// Issues the next tick if it is time, and with it opens a cut if one is due and `may_open`.
@@ -93,13 +110,21 @@ impl Pulse {
         true
     }
 
+    /// Who should be sent the tick just issued, or `None` for everyone.
+    pub fn audience(&mut self, now: Time, config: &Config) -> Option<&[WorkerId]> {
+        if self.heads.is_empty() || now >= self.broadcast_at + config.heartbeat_interval() {
+            self.broadcast_at = now;
+            return None;
+        }
+        Some(&self.heads)
+    }
+
     /// Rule 6: notes in `progress` the cut and the checkpoint that have become complete.
-    pub fn note_completions(&self, contacts: &Contacts, progress: &mut Progress) {
-        let all_reach = |cut: Tick, field: fn(&Report) -> Tick| self.lowest(contacts, |r| Some(field(r))) >= Some(cut);
-        if let Some(cut) = self.open_cut.filter(|cut| *cut <= self.frontier && all_reach(*cut, |r| r.cut_held)) {
+    pub fn note_completions(&self, progress: &mut Progress) {
+        if let Some(cut) = self.open_cut.filter(|cut| *cut <= self.frontier.min(self.standing.cut_held)) {
             progress.cut = cut;
         }
-        if let Some(checkpoint) = self.uploading.filter(|cut| all_reach(*cut, |r| r.uploaded)) {
+        if let Some(checkpoint) = self.uploading.filter(|cut| *cut <= self.standing.uploaded) {
             (progress.checkpoint, progress.checkpoints) = (checkpoint, progress.checkpoints + 1);
         }
     }
@@ -129,10 +154,5 @@ impl Pulse {
     pub fn take_mark_before(&mut self, checkpoint: Tick) -> Option<Vec<u64>> {
         let count = self.marks.partition_point(|(tick, _)| *tick < checkpoint);
         self.marks.drain(..count).next_back().map(|(_, mark)| mark)
-    }
-
-    /// The lowest of something over the reports that count, or `None` if any is missing.
-    fn lowest(&self, contacts: &Contacts, field: impl Fn(&Report) -> Option<Tick>) -> Option<Tick> {
-        self.runners.iter().map(|worker| field(contacts.report(*worker, self.tick.epoch)?)).min().flatten()
     }
 }

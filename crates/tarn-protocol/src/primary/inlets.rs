@@ -11,6 +11,8 @@ use std::collections::VecDeque;
 
 /// Acknowledging this much promptly is cheaper than having it copied into the producer's next cut.
 const PROMPT_ACK_BYTES: usize = 4 << 10;
+/// Any longer, and the producer would probe.
+const PUT_OFF_SWEEPS: u8 = 2;
 
 pub(super) struct Inlets {
     task: TaskId,
@@ -41,6 +43,8 @@ struct Inlet {
     /// Whether the producer has news coming, and how many bytes were taken since it last had any.
     untold: bool,
     untold_bytes: usize,
+    /// How many sweeps that news has waited for.
+    put_off: u8,
     urgent: bool,
 }
 
@@ -216,7 +220,7 @@ impl Inlets {
             let inlet = &mut self.inlets[input];
             let credited = inlet.taken().max(inlet.step_needs);
             let ack = Ack { receipt: inlet.flow.receipt(), credited, consumed: inlet.consumed };
-            (inlet.untold, inlet.untold_bytes, inlet.urgent) = (false, 0, false);
+            (inlet.untold, inlet.untold_bytes, inlet.put_off, inlet.urgent) = (false, 0, 0, false);
             cx.tell(self.task, inlet.producer, Body::Ack(ack));
         }
     }
@@ -225,8 +229,11 @@ impl Inlets {
         for input in 0..self.inlets.len() {
             let inlet = &mut self.inlets[input];
             inlet.carried.drop_final(cx.shared.frontier);
+            // On a quiet channel, one acknowledgement can say both that a frame arrived and that it was consumed.
+            inlet.put_off = inlet.put_off.saturating_add(u8::from(inlet.untold));
+            let is_due = inlet.untold && (inlet.consumed == inlet.flow.received || inlet.put_off > PUT_OFF_SWEEPS);
             // A replay that is kept waiting says so again and again, in case its producer has nothing to send.
-            if inlet.untold || inlet.step_needs > inlet.flow.received {
+            if is_due || inlet.step_needs > inlet.flow.received {
                 self.hurry(input);
             }
         }

@@ -67,7 +67,7 @@ impl Primary {
     /// Rule 7: starts from a standby's cut and log, and sets about gathering the rest.
     pub fn take_over(cx: &mut Cx, role: Role, cut: Cut, log: Fragments) -> Primary {
         let mut primary = Primary::new(cx, role, cut);
-        primary.phase = Phase::Gathering(Gathering::new(log, primary.outlets.len(), cx.now));
+        primary.phase = Phase::Gathering(Gathering::new(log, primary.outlets.len()));
         primary
     }
 
@@ -134,7 +134,7 @@ impl Primary {
         let replaced = self.outlets.follow_assignment(cx);
         self.replicas.follow_assignment(cx, self.log.first());
         self.release_snapshots(cx);
-        self.ask_newcomers(cx, &replaced);
+        self.ask_anew(cx, &replaced);
     }
 
     pub fn handle(&mut self, cx: &mut Cx, sender: WorkerId, from: TaskId, body: Body) {

@@ -109,6 +109,12 @@ impl Outlets {
                 self.outlets[channel].probe(cx, self.role.task);
             }
         }
+        for outlet in self.outlets.iter().filter(|outlet| outlet.peer.flow.acked < outlet.peer.flow.sent) {
+            if cx.post.links.is_rerouted(cx.placement(outlet.consumer).primary) {
+                cx.driver.mark(self.role.task, Mark::Rerouted);
+                outlet.probe(cx, self.role.task);
+            }
+        }
         replaced
     }
 
@@ -188,10 +194,12 @@ impl Outlets {
 
     pub fn sweep(&mut self, cx: &mut Cx) {
         for outlet in &mut self.outlets {
-            let waiting = !outlet.peer.located || outlet.consumed.min(outlet.peer.flow.acked) < outlet.log.end();
-            if outlet.peer.flow.probe_is_due(cx.now, waiting, cx.config().probe_after()) {
+            // While the frontier stands still nothing is consumed anywhere, which is no reason for a storm of probes.
+            let (is_stuck, config) = (outlet.is_undelivered(), cx.config());
+            let patience = if is_stuck { config.probe_after() } else { config.silence * 4 };
+            if outlet.peer.flow.probe_is_due(cx.now, is_stuck || outlet.consumed < outlet.log.end(), patience) {
                 outlet.probe(cx, self.role.task);
-                cx.doubt(cx.placement(outlet.consumer).primary);
+                cx.doubt(outlet.consumer);
             }
         }
     }
@@ -220,6 +228,10 @@ impl Sizes {
 }
 
 impl Outlet {
+    fn is_undelivered(&self) -> bool {
+        !self.peer.located || self.peer.flow.acked < self.log.end()
+    }
+
     fn sizes(&self) -> Sizes {
         let unconsumed = self.log.bytes_from(self.consumed);
         let unsent = self.log.bytes_from(self.consumed.max(self.peer.flow.sent));

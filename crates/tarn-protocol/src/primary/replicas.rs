@@ -154,7 +154,7 @@ impl Replicas {
             });
             for probe in steps.into_iter().chain(pieces) {
                 tell(cx, self.task, replica.worker, probe);
-                cx.doubt(replica.worker);
+                cx.doubt_standby(replica.worker);
             }
         }
     }

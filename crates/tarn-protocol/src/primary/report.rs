@@ -2,16 +2,17 @@
 //! acknowledged by every standby.
 
 use super::{Phase, Primary};
-use crate::message::Report;
+use crate::message::Standing;
 use crate::{Config, Safeguard, Tick};
 
 impl Primary {
-    /// Lowers a worker's report to what holds for this task too.
-    pub fn add_to_report(&self, config: &Config, report: &mut Report) {
-        report.tick = report.tick.min(self.reportable_tick(config));
-        report.cut_held = report.cut_held.min(self.cuts.held_by(&self.replicas));
-        report.uploaded = report.uploaded.min(self.cuts.uploaded);
-        report.lost_decisions |= matches!(self.phase, Phase::LostDecisions);
+    pub fn standing(&self, config: &Config) -> Standing {
+        let tick = self.reportable_tick(config).unwrap_or_default();
+        Standing { tick, cut_held: self.cuts.held_by(&self.replicas), uploaded: self.cuts.uploaded }
+    }
+
+    pub fn has_lost_decisions(&self) -> bool {
+        matches!(self.phase, Phase::LostDecisions)
     }
 
     /// How much of the log is safe.

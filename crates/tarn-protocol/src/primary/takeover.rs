@@ -15,15 +15,13 @@ pub(super) struct Gathering {
     /// Each consumer's answer. It stays good if the consumer is replaced, whose log cannot need more than it had.
     needs: Vec<Option<u64>>,
     fellows_answered: Vec<WorkerId>,
-    /// Whether anyone has been asked yet, and when the silent last were.
-    has_asked: bool,
-    asked_at: Time,
+    asked_at: Option<Time>,
 }
 
 impl Gathering {
-    pub fn new(steps: Fragments, consumers: usize, now: Time) -> Gathering {
+    pub fn new(steps: Fragments, consumers: usize) -> Gathering {
         let needs = vec![None; consumers];
-        Gathering { steps, needs, fellows_answered: Vec::new(), has_asked: false, asked_at: now }
+        Gathering { steps, needs, fellows_answered: Vec::new(), asked_at: None }
     }
 
     fn merge(&mut self, cx: &mut Cx, task: TaskId, steps: Fragments, if_longer: Mark) {
@@ -35,36 +33,30 @@ impl Gathering {
 }
 
 impl Primary {
-    /// At a new assignment: asks everyone the first time, and later the consumers that were `replaced` unanswered.
-    pub(super) fn ask_newcomers(&mut self, cx: &mut Cx, replaced: &[usize]) {
+    /// Asks at each new assignment, since a consumer or a relay may have been `replaced` before the answer came.
+    pub(super) fn ask_anew(&mut self, cx: &mut Cx, replaced: &[usize]) {
         let Phase::Gathering(gathering) = &mut self.phase else { return };
-        if !std::mem::replace(&mut gathering.has_asked, true) {
-            self.ask_the_silent(cx);
-            return;
-        }
-        for &channel in replaced.iter().filter(|channel| gathering.needs[**channel].is_none()) {
+        if gathering.asked_at.replace(cx.now).is_some() && replaced.iter().any(|at| gathering.needs[*at].is_none()) {
             cx.driver.mark(self.role.task, Mark::AskedAgain);
-            cx.tell(self.role.task, self.outlets.consumer(channel), Body::Ask);
         }
+        self.ask_the_silent(cx);
     }
 
     pub(super) fn ask_again_if_overdue(&mut self, cx: &mut Cx) {
         let Phase::Gathering(gathering) = &mut self.phase else { return };
-        if cx.now >= gathering.asked_at + cx.config().probe_after() {
-            gathering.asked_at = cx.now;
-            self.ask_the_silent(cx).into_iter().for_each(|worker| cx.doubt(worker));
+        if gathering.asked_at.is_some_and(|at| cx.now >= at + cx.config().probe_after()) {
+            gathering.asked_at = Some(cx.now);
+            let (consumers, fellows) = self.ask_the_silent(cx);
+            consumers.into_iter().for_each(|consumer| cx.doubt(consumer));
+            fellows.into_iter().for_each(|fellow| cx.doubt_standby(fellow));
         }
     }
 
-    /// Returns the workers that were asked.
-    fn ask_the_silent(&self, cx: &mut Cx) -> Vec<WorkerId> {
-        let (task, (consumers, mut workers)) = (self.role.task, self.silent());
-        workers.iter().for_each(|fellow| replicas::tell(cx, task, *fellow, ToStandby::Ask));
-        for consumer in consumers {
-            cx.tell(task, consumer, Body::Ask);
-            workers.push(cx.placement(consumer).primary);
-        }
-        workers
+    fn ask_the_silent(&self, cx: &mut Cx) -> (Vec<TaskId>, Vec<WorkerId>) {
+        let (task, (consumers, fellows)) = (self.role.task, self.silent());
+        consumers.iter().for_each(|consumer| cx.tell(task, *consumer, Body::Ask));
+        fellows.iter().for_each(|fellow| replicas::tell(cx, task, *fellow, ToStandby::Ask));
+        (consumers, fellows)
     }
 
     /// The consumers, and the fellow standbys still listed, that have yet to answer.

@@ -61,13 +61,19 @@ impl<'a> Cx<'a> {
 
     /// Sends to another task's primary.
     pub fn tell(&mut self, from: TaskId, to: TaskId, body: Body) {
-        self.send(self.placement(to).primary, from, to, body);
+        self.send(self.post.links.hop(self.placement(to).primary), from, to, body);
     }
 
-    /// Notes that `worker` is late with an answer, so that its link gets tested.
-    pub fn doubt(&mut self, worker: WorkerId) {
+    /// Notes that another task's primary is late with an answer, so that the way to it gets tested.
+    pub fn doubt(&mut self, task: TaskId) {
+        let worker = self.placement(task).primary;
         if worker != self.shared.me {
-            self.post.links.doubt(self.now, worker);
+            self.post.links.doubt(self.now, worker, self.post.links.hop(worker));
         }
+    }
+
+    /// The same for a standby, which is always spoken to directly.
+    pub fn doubt_standby(&mut self, worker: WorkerId) {
+        self.post.links.doubt(self.now, worker, worker);
     }
 }

@@ -29,21 +29,21 @@ impl Gate {
     }
 }
 
-/// Whether the role that wrote a letter still exists.
-pub(super) fn sender_stands(assignment: &Assignment, sender: WorkerId, letter: &Letter) -> bool {
-    stands(assignment, letter.from, sender, matches!(letter.body, Body::FromStandby(_)), letter.epoch)
+/// Whether the role that wrote a letter still exists. It was handed over by `sender`, who wrote it or relays it.
+pub(super) fn writer_stands(assignment: &Assignment, sender: WorkerId, letter: &Letter) -> bool {
+    stands(assignment, letter.from, matches!(letter.body, Body::FromStandby(_)).then_some(sender), letter.epoch)
 }
 
 /// Whether the role that a letter was meant for still exists.
-pub(super) fn receiver_stands(assignment: &Assignment, me: WorkerId, letter: &Letter) -> bool {
-    stands(assignment, letter.to, me, matches!(letter.body, Body::ToStandby(_)), letter.epoch)
+pub(super) fn reader_stands(assignment: &Assignment, me: WorkerId, letter: &Letter) -> bool {
+    stands(assignment, letter.to, matches!(letter.body, Body::ToStandby(_)).then_some(me), letter.epoch)
 }
 
-fn stands(assignment: &Assignment, task: TaskId, worker: WorkerId, standby: bool, written: Epoch) -> bool {
+/// For a task's standby on some worker, or else for its primary.
+fn stands(assignment: &Assignment, task: TaskId, standby: Option<WorkerId>, written: Epoch) -> bool {
     let Some(placement) = assignment.tasks.get(task.index()) else { return false };
-    if standby {
-        placement.seat(worker).is_some_and(|seat| seat.since <= written)
-    } else {
-        placement.primary == worker && placement.incarnation <= written
+    match standby {
+        Some(worker) => placement.seat(worker).is_some_and(|seat| seat.since <= written),
+        None => placement.incarnation <= written,
     }
 }

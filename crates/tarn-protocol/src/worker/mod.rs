@@ -1,8 +1,8 @@
 //! A worker: it follows the assignment, runs primaries and standbys, and reports for them all.
 //!
 //! Its driver works in rounds. In each it hands over whatever has arrived, calls [`Worker::poll`], and sends the
-//! [`Worker::report`] to the leading coordinator if that has changed. It also sends the report to every coordinator
-//! several times in each [`silence`](Config::silence), and starts a round at least that often.
+//! [`Worker::report`] to the leading coordinator if that [is news](Worker::is_news). It also sends the report to
+//! every coordinator once in each [heartbeat interval](Config::heartbeat_interval), and starts a round at least that often.
 
 mod backlog;
 mod cx;
@@ -11,18 +11,20 @@ mod gate;
 mod ledger;
 mod links;
 mod roles;
+mod tree;
 
 pub use backlog::Backlog;
 pub(crate) use cx::Cx;
 pub use driver::{Changed, Driver, Event, Made};
 
-use crate::message::{Beat, Body, Letter, Message, Order, Report};
+use crate::message::{Beat, Body, Letter, Message, Order, Report, Standing};
 use crate::primary::Primary;
-use crate::{Config, CoordinatorId, Mark, Record, Role, Safeguard, Tick, Time, Topology, WorkerId};
+use crate::{Config, CoordinatorId, Mark, Record, Role, Safeguard, TaskId, Tick, Time, Topology, WorkerId};
 use cx::{Post, Shared};
 use gate::Gate;
 use ledger::LedgerWriter;
 use roles::{Duty, Roles};
+use tree::Tree;
 
 /// One worker's share of the protocol.
 pub struct Worker {
@@ -30,6 +32,7 @@ pub struct Worker {
     post: Post,
     roles: Roles,
     gate: Gate,
+    tree: Tree,
     ledger: LedgerWriter,
     /// When the leader last spoke. `None` if it never has, or its connection has been reset since.
     led_at: Option<Time>,
@@ -45,6 +48,7 @@ impl Worker {
             post: Post::default(),
             roles: Roles::default(),
             gate: Gate::default(),
+            tree: Tree::default(),
             ledger: LedgerWriter::default(),
             led_at: None,
             swept_at: Time::ZERO,
@@ -95,11 +99,15 @@ impl Worker {
 
     /// Takes a message from another worker.
     pub fn on_message(&mut self, now: Time, driver: &mut dyn Driver, sender: WorkerId, message: Message) {
-        self.post.links.heard_from(sender);
+        self.post.links.heard_from(sender, false);
+        let me = self.shared.me;
         match message {
             Message::Letter(letter) => self.open(now, driver, sender, letter),
-            Message::Ping => driver.send(sender, Message::Pong),
-            Message::Pong => {}
+            Message::Ping(path) | Message::Pong(path) if path.to != me => driver.send(path.to, message),
+            Message::Ping(path) => self.post.links.pong(driver, path),
+            Message::Pong(path) => self.post.links.heard_from(path.from, path.relayed),
+            Message::Beat(beat) => self.on_beat(now, driver, *beat),
+            Message::Standing(epoch, standing) => self.tree.on_standing(sender, epoch, standing),
         }
     }
 
@@ -161,44 +169,59 @@ impl Worker {
             next = self.roles.0.range(task..).nth(1).map(|(task, _)| *task);
         }
         self.ledger.poll(self.shared.heard, &mut self.roles, driver);
+        if self.tree.has_head() {
+            self.tree.pass_up(driver, self.standing());
+        }
         busy
     }
 
     /// What the coordinators should know now.
     pub fn report(&self, now: Time) -> Report {
-        let Shared { config, record, heard, .. } = &self.shared;
+        let Shared { config, record, .. } = &self.shared;
         let mut report = Report {
             epoch: record.assignment.epoch,
-            tick: Some(*heard),
-            cut_held: Tick::MAX,
-            uploaded: Tick::MAX,
+            standing: self.standing(),
+            row: self.tree.row_standing(),
             unreachable: self.post.links.unreachable(now, config.silence),
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
             ..Report::default()
         };
         for (task, duty) in &self.roles.0 {
             match duty {
-                Duty::Primary(primary) => primary.add_to_report(config, &mut report),
+                Duty::Primary(primary) => report.lost_decisions |= primary.has_lost_decisions(),
                 Duty::Standby(standby) => {
                     let seat = record.assignment.tasks[task.index()].seat(self.shared.me);
                     let joining = seat.is_some_and(|seat| seat.listed.is_none());
                     report.caught_up.extend((joining && standby.caught_up).then_some(standby.role));
                 }
-                Duty::Appointed(_) | Duty::Restoring(_) => report.vouch_for_nothing(),
-                Duty::Stranded(_) => {
-                    report.vouch_for_nothing();
-                    report.lost_decisions = true;
-                }
-                Duty::Halted(_, reason) => {
-                    report.vouch_for_nothing();
-                    report.halt.get_or_insert_with(|| reason.clone());
-                }
+                Duty::Appointed(_) | Duty::Restoring(_) => {}
+                Duty::Stranded(_) => report.lost_decisions = true,
+                Duty::Halted(_, reason) => drop(report.halt.get_or_insert_with(|| reason.clone())),
             }
         }
-        if record.progress.halt.is_some() {
-            report.vouch_for_nothing();
-        }
         report
+    }
+
+    /// Whether the leader should be sent `report` at once, rather than with the next heartbeat, given the `last` one.
+    pub fn is_news(&self, last: &Report, report: &Report) -> bool {
+        // The head of the row passes the standing on.
+        if self.tree.has_head() {
+            Report { standing: report.standing, ..last.clone() } != *report
+        } else {
+            last != report
+        }
+    }
+
+    fn standing(&self) -> Standing {
+        let Shared { config, record, heard, .. } = &self.shared;
+        let of = |duty: &Duty| match duty {
+            Duty::Primary(primary) => Some(primary.standing(config)),
+            Duty::Standby(_) => None,
+            _ => Some(Standing::default()),
+        };
+        let unhindered = Standing { tick: *heard, cut_held: Tick::MAX, uploaded: Tick::MAX };
+        let standing = self.roles.0.values().filter_map(of).fold(unhindered, Standing::lower);
+        if record.progress.halt.is_some() { Standing::default() } else { standing }
     }
 
     fn on_beat(&mut self, now: Time, driver: &mut dyn Driver, beat: Beat) {
@@ -207,6 +230,7 @@ impl Worker {
         if beat.tick.epoch != record.assignment.epoch {
             return;
         }
+        self.tree.pass_down(driver, &beat);
         self.led_at = Some(now);
         *heard = beat.tick.max(*heard);
         *frontier = beat.frontier.max(*frontier);
@@ -234,7 +258,8 @@ impl Worker {
             return self.roles.retire_all(cx);
         }
         if new_epoch {
-            cx.post.links.forget_former_members(cx.assignment());
+            cx.post.links.follow_assignment(cx.assignment(), cx.shared.me);
+            self.tree = Tree::new(cx.assignment(), cx.shared.me);
             self.roles.follow_assignment(cx);
         }
         self.roles.follow_progress(cx);
@@ -249,9 +274,17 @@ impl Worker {
             driver.mark(letter.to, Mark::HeldForEpoch);
             return self.gate.hold(sender, letter);
         }
-        let sender_stands = gate::sender_stands(assignment, sender, &letter) || !config.keeps(Safeguard::Fence);
-        if !sender_stands || !gate::receiver_stands(assignment, *me, &letter) {
+        let writer_stands = gate::writer_stands(assignment, sender, &letter) || !config.keeps(Safeguard::Fence);
+        if !writer_stands || !gate::reader_stands(assignment, *me, &letter) {
             return driver.mark(letter.to, Mark::Fenced);
+        }
+        let primary_of = |task: TaskId| assignment.tasks[task.index()].primary;
+        if !matches!(letter.body, Body::ToStandby(_) | Body::FromStandby(_)) {
+            if primary_of(letter.to) != *me {
+                driver.mark(letter.to, Mark::Relayed);
+                return driver.send(primary_of(letter.to), Message::Letter(letter));
+            }
+            self.post.links.heard_from(primary_of(letter.from), true);
         }
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         match (self.roles.0.get_mut(&letter.to), letter.body) {
@@ -270,6 +303,6 @@ impl Worker {
         self.swept_at = now;
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         self.roles.primaries_mut().for_each(|primary| primary.sweep(cx));
-        self.post.links.ping(driver);
+        self.post.links.ping(driver, self.shared.me);
     }
 }

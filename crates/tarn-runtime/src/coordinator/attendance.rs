@@ -1,13 +1,16 @@
 //! The workers' connections to a coordinator.
 
 use super::{Note, Process};
-use crate::net::{self, FromWorker, Purpose};
+use crate::amendment::Amendment;
+use crate::net::{self, FromWorker, Purpose, ToWorker};
 use anyhow::{Result, bail};
 use bytes::Bytes;
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tarn_protocol::Member;
+use tarn_protocol::message::Order;
+use tarn_protocol::{Assignment, Epoch, Member, wire};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -25,11 +28,21 @@ pub(super) struct Line {
     pub member: Member,
     pub counters: BTreeMap<String, u64>,
     orders: mpsc::Sender<Bytes>,
+    /// The epoch of the last assignment sent on it.
+    told: Option<Epoch>,
 }
 
-impl Line {
-    pub fn send(&self, packet: Bytes) {
-        let _ = self.orders.try_send(packet);
+/// Sends an order, encoding it once for all. A line that has the `previous` assignment gets only what has changed.
+pub(super) fn send<'a>(lines: impl Iterator<Item = &'a mut Line>, order: &Order, previous: &Assignment) {
+    let record = if let Order::Assign(record) = order { Some(record) } else { None };
+    let whole = LazyCell::new(|| wire::encode(&ToWorker::Order(order.clone())));
+    let amendment =
+        LazyCell::new(|| record.map(|record| wire::encode(&ToWorker::Amend(Amendment::between(previous, record)))));
+    for line in lines {
+        let amended = (line.told == Some(previous.epoch)).then(|| amendment.clone()).flatten();
+        if line.orders.try_send(amended.unwrap_or_else(|| whole.clone())).is_ok() {
+            line.told = record.map(|record| record.assignment.epoch).or(line.told);
+        }
     }
 }
 
@@ -60,7 +73,7 @@ async fn attend(process: &Process, number: u64, mut stream: TcpStream) -> Result
 
     let (worker, name, (orders, mut unsent)) = (member.id, member.name.clone(), mpsc::channel(UNSENT_ORDERS_MAX));
     tracing::debug!("{name} has connected");
-    process.notes.send(Note::Joined(Line { number, member, counters: BTreeMap::new(), orders })).await?;
+    process.notes.send(Note::Joined(Line { number, member, counters: BTreeMap::new(), orders, told: None })).await?;
     let listen = async {
         while let Ok(said) = timeout(ABANDON_AFTER, net::read(&mut reader, net::CONTROL_BYTES_MAX)).await {
             process.notes.send(Note::Said(worker, number, said?)).await?;

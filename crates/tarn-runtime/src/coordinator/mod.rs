@@ -18,7 +18,8 @@ use attendance::Line;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tarn_protocol::coordinator::Action;
-use tarn_protocol::{Coordinator, CoordinatorId, Epoch, Record, Tick, WorkerId, wire};
+use tarn_protocol::message::Order;
+use tarn_protocol::{Assignment, Coordinator, CoordinatorId, Epoch, Record, Tick, WorkerId};
 use timeline::Timeline;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -58,6 +59,8 @@ struct Desk {
     process: Arc<Process>,
     coordinator: Coordinator,
     lines: BTreeMap<WorkerId, Line>,
+    /// The last assignment that was sent to them all.
+    announced: Arc<Assignment>,
     timeline: Timeline,
     instance: Option<Instance>,
     /// Where the object store's slow work is done.
@@ -97,6 +100,7 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         process,
         coordinator,
         lines: BTreeMap::new(),
+        announced: Arc::default(),
         timeline: Timeline::default(),
         instance: None,
         bulk: threads::runtime("bulk")?,
@@ -205,11 +209,13 @@ impl Desk {
         let is_idle = |errand: &Option<Errand>| errand.as_ref().is_none_or(Errand::is_finished);
         match action {
             Action::Broadcast(order) => {
-                let packet = wire::encode(&order);
-                self.lines.values().for_each(|line| line.send(packet.clone()));
+                attendance::send(self.lines.values_mut(), &order, &self.announced);
+                if let Order::Assign(record) = order {
+                    self.announced = record.assignment;
+                }
             }
             Action::Send(worker, order) => {
-                self.lines.get(&worker).into_iter().for_each(|l| l.send(wire::encode(&order)))
+                attendance::send(self.lines.get_mut(&worker).into_iter(), &order, &self.announced)
             }
             Action::Read => self.store_call = Some(Errand::start(&here, chores::read(process))),
             Action::Swap { record, new_epoch, cause } => {

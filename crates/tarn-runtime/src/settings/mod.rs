@@ -48,6 +48,14 @@ pub struct Settings {
     #[arg(long, value_name = "MODE", default_value = "bounded")]
     pub carry: Carry,
 
+    /// Whether frames go by way of relays, so that a worker has about 2√N links instead of N; auto is from 40 workers
+    #[arg(long, value_name = "WHEN", default_value = "auto")]
+    pub relays: When,
+
+    /// Whether ticks and reports go by way of a tree instead of directly; auto is from 40 workers
+    #[arg(long, value_name = "WHEN", default_value = "auto")]
+    pub report_tree: When,
+
     /// The time between the coordinator's ticks, and so between commits of output
     #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "10ms")]
     pub tick_interval: Duration,
@@ -145,6 +153,17 @@ pub enum Carry {
     Pessimistic,
     /// The whole log, to every consumer
     Classic,
+}
+
+/// When to use something that pays only in a large job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum When {
+    /// If there are many workers
+    Auto,
+    /// However few there are
+    Always,
+    /// However many there are
+    Never,
 }
 
 /// Below this a worker could not hold one round's buffers.

@@ -85,6 +85,10 @@ pub(super) fn shrink(buffer: &mut Vec<u8>) {
 mod tests {
     use super::*;
 
+    fn message(epoch: u32) -> Message {
+        Message::Standing(tarn_protocol::Epoch(epoch), Default::default())
+    }
+
     fn connection() -> Connection {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         Connection::new(TcpStream::connect(listener.local_addr().unwrap()).unwrap())
@@ -92,7 +96,7 @@ mod tests {
 
     #[test]
     fn packets_arrive_whole_however_the_bytes_are_split() {
-        let sent = [Message::Ping, Message::Pong, Message::Ping];
+        let sent = [message(1), message(2), message(300)];
         let bytes: Vec<u8> = sent.iter().flat_map(wire::encode).collect();
         for size in 1..=bytes.len() {
             let (mut connection, mut got) = (connection(), Vec::new());
@@ -103,7 +107,7 @@ mod tests {
 
     #[test]
     fn a_flipped_bit_is_never_delivered() {
-        let bytes = wire::encode(&Message::Ping);
+        let bytes = wire::encode(&message(1));
         for bit in 0..bytes.len() * 8 {
             let mut damaged = bytes.to_vec();
             damaged[bit / 8] ^= 1 << (bit % 8);

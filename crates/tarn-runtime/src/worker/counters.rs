@@ -48,6 +48,8 @@ counters! {
     decision_bytes_to_ledger,
     /// Headers, acknowledgements and probes on links.
     overhead_bytes,
+    /// Letters passed on for other workers.
+    relayed_bytes,
     /// Cuts sent to standbys.
     state_bytes,
     /// Writes to links' sockets.

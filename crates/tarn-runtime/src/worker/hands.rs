@@ -70,6 +70,7 @@ impl Hands {
         let counters = &self.process.counters;
         let (mut payload, mut decisions) = (0, 0);
         match message {
+            Message::Letter(letter) if self.links.is_relaying(letter) => return counters.relayed_bytes.add(size_bytes),
             Message::Letter(Letter { body: Body::Frames(frames), .. }) => {
                 payload = frames.payloads.iter().map(Bytes::len).sum();
                 decisions = frames.carried.as_ref().map_or(0, |steps| steps.size_bytes());

@@ -3,15 +3,15 @@
 use super::Process;
 use super::inbox::Note;
 use super::links::GIVE_UP_SILENCES;
-use crate::net::{self, DialError, FromWorker, Notice, Phase, Purpose};
+use crate::net::{self, DialError, FromWorker, Notice, Phase, Purpose, ToWorker};
 use crate::retry::Backoff;
 use crate::threads::{self, Errand, die};
 use anyhow::Result;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tarn_protocol::message::Report;
-use tarn_protocol::{CoordinatorId, Epoch, wire};
+use tarn_protocol::message::{Order, Report};
+use tarn_protocol::{CoordinatorId, Epoch, Record, Time, Worker, wire};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -19,7 +19,6 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, broadcast, watch};
 use tokio::time::{sleep, timeout};
 
-const HEARTBEATS_PER_SILENCE: u32 = 5;
 const COUNTERS_INTERVAL: Duration = Duration::from_millis(500);
 /// How often the notice board is read, from just after a coordinator was lost to when nothing has changed for long.
 const NOTICES_INTERVALS: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(2)];
@@ -48,9 +47,9 @@ impl Liaison {
         Ok(Liaison { outbox, _errands: [finding, Errand::start(&runtime, watch_rounds(process))] })
     }
 
-    pub fn report(&self, report: Report, leader: CoordinatorId) {
-        let latest = (report, leader);
-        self.outbox.report.send_if_modified(|held| std::mem::replace(held, latest) != *held);
+    pub fn report(&self, worker: &Worker, now: Time) {
+        let latest = (worker.report(now), worker.record().assignment.leader);
+        self.outbox.report.send_if_modified(|held| worker.is_news(&std::mem::replace(held, latest).0, &held.0));
     }
 
     pub fn reached(&self, incarnation: Epoch, phase: Phase) {
@@ -124,8 +123,16 @@ async fn converse(process: &Process, outbox: &Outbox, coordinator: CoordinatorId
 }
 
 async fn take_orders(process: &Process, mut reader: BufReader<OwnedReadHalf>) -> Result<Never> {
+    let mut last = Record::default();
     loop {
-        process.inbox.offer(Note::Order(net::read(&mut reader, net::CONTROL_BYTES_MAX).await?));
+        let order = match net::read(&mut reader, net::CONTROL_BYTES_MAX).await? {
+            ToWorker::Order(order) => order,
+            ToWorker::Amend(amendment) => Order::Assign(amendment.apply(&last.assignment)?),
+        };
+        if let Order::Assign(record) = &order {
+            last = record.clone();
+        }
+        process.inbox.offer(Note::Order(order));
     }
 }
 
@@ -137,7 +144,7 @@ async fn send_reports(
     mut writer: OwnedWriteHalf,
 ) -> Result<Never> {
     let (mut reports, mut reached) = (outbox.report.subscribe(), outbox.reached.subscribe());
-    let heartbeat = process.job.settings.silence / HEARTBEATS_PER_SILENCE;
+    let heartbeat = process.job.config().heartbeat_interval();
     let mut counted_at = Instant::now();
     loop {
         let (report, leader) = reports.borrow_and_update().clone();

@@ -11,11 +11,11 @@ use crate::net::{self, Purpose};
 use crate::retry::Backoff;
 use crate::threads::Errand;
 use mio::{Interest, Registry, Token};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io::{ErrorKind, Write};
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_protocol::message::Message;
+use tarn_protocol::message::{Body, Letter, Message};
 use tarn_protocol::wire::OpenPacket;
 use tarn_protocol::{Assignment, WorkerId};
 
@@ -31,6 +31,8 @@ pub(super) struct Links {
     process: Arc<Process>,
     registry: Registry,
     assignment: Arc<Assignment>,
+    /// The members to which a link is kept ready. Others, such as standbys, are dialed when they are first needed.
+    neighbours: BTreeSet<WorkerId>,
     links: HashMap<WorkerId, Link>,
     connections: HashMap<Token, (WorkerId, Connection)>,
     next_token: usize,
@@ -58,6 +60,7 @@ impl Links {
             process,
             registry,
             assignment: Arc::default(),
+            neighbours: BTreeSet::new(),
             links: HashMap::new(),
             connections: HashMap::new(),
             next_token: 0,
@@ -80,9 +83,18 @@ impl Links {
             let tokens = self.links.remove(&former.id).into_iter().flat_map(|link| [link.accepted, link.dialed]);
             tokens.flatten().for_each(|token| drop(self.connections.remove(&token)));
         }
+        let everyone = || assignment.members.iter().map(|member| member.id).collect();
+        self.neighbours = assignment.grid.neighbours(me).unwrap_or_else(everyone);
         if assignment.member(me).is_some() {
-            assignment.members.iter().filter(|member| member.id > me).for_each(|member| self.dial(member.id));
+            let higher: Vec<WorkerId> = self.neighbours.iter().copied().filter(|peer| *peer > me).collect();
+            higher.into_iter().for_each(|peer| self.dial(peer));
         }
+    }
+
+    /// Whether this worker only passes a letter on.
+    pub fn is_relaying(&self, letter: &Letter) -> bool {
+        let writer = self.assignment.tasks.get(letter.from.index());
+        !matches!(letter.body, Body::FromStandby(_)) && writer.is_some_and(|task| task.primary != self.process.me.id)
     }
 
     /// Queues a message, and returns its size.
@@ -102,8 +114,9 @@ impl Links {
         size
     }
 
-    /// Writes what the sockets will take.
-    pub fn flush(&mut self) {
+    /// Writes what the sockets will take, and returns how many it wrote to.
+    pub fn flush(&mut self) -> u32 {
+        let mut writes = 0;
         while let Some(peer) = self.dirty.pop() {
             let Some(link) = self.links.get_mut(&peer) else { continue };
             link.dirty = false;
@@ -114,11 +127,13 @@ impl Links {
                 self.dial(peer);
                 continue;
             };
-            self.process.counters.writes.add(1);
+            writes += 1;
             if let Err(error) = link.write_to(connection) {
                 self.close(token, error.into());
             }
         }
+        self.process.counters.writes.add(writes as usize);
+        writes
     }
 
     pub fn on_connected(&mut self, peer: WorkerId, stream: std::net::TcpStream, dialed: bool) {
@@ -176,7 +191,7 @@ impl Links {
             // The next connection must start at the start of a packet.
             (link.outgoing, link.written, link.packet) = (Vec::new(), 0, None);
         }
-        if self.process.me.id < peer || self.address(peer).is_none() {
+        if self.process.me.id < peer && self.neighbours.contains(&peer) || self.address(peer).is_none() {
             self.dial(peer);
         }
     }
@@ -184,13 +199,15 @@ impl Links {
     /// Starts dialing a member that has no connection. A link to anyone else goes with its last connection.
     fn dial(&mut self, peer: WorkerId) {
         let address = self.address(peer).map(str::to_owned);
+        let is_second = self.process.me.id > peer && self.neighbours.contains(&peer);
         let link = self.links.entry(peer).or_default();
         if link.accepted.is_some() || link.dialed.is_some() || link.dialing.is_some() {
             return;
         }
         match address {
             Some(address) => {
-                link.dialing = Some(Errand::start(&self.process.stores, dial(self.process.clone(), peer, address)))
+                link.dialing =
+                    Some(Errand::start(&self.process.stores, dial(self.process.clone(), peer, address, is_second)))
             }
             None => drop(self.links.remove(&peer)),
         }
@@ -217,8 +234,8 @@ impl Link {
     }
 }
 
-async fn dial(process: Arc<Process>, peer: WorkerId, address: String) {
-    if process.me.id > peer {
+async fn dial(process: Arc<Process>, peer: WorkerId, address: String, is_second: bool) {
+    if is_second {
         tokio::time::sleep(SECOND_DIALER_DELAY).await;
     }
     let mut backoff = Backoff::new("link to a worker");

@@ -23,6 +23,10 @@ use tarn_protocol::{Record, Worker};
 
 /// The least time that a round gives to standbys' changes, if there are any. It gives more if its steps took longer.
 const APPLY_TIME: Duration = Duration::from_millis(1);
+/// A round that writes to more links than this is followed by a longer wait, which bounds a worker's packets a second.
+const WRITES_PER_FLUSH_INTERVAL: u32 = 10;
+/// A round that took no step and wrote to no more links than this, as when it only acknowledged, costs no wait.
+const FREE_WRITES: u32 = 2;
 const GAUGES_INTERVAL: Duration = Duration::from_millis(250);
 
 struct Rounds {
@@ -116,18 +120,20 @@ impl Rounds {
     fn finish(&mut self, started: Instant) -> Duration {
         let Rounds { process, worker, hands, .. } = self;
         let mut busy = worker.poll(process.clock.now(), hands);
-        hands.links.flush();
-        hands.liaison.report(worker.report(process.clock.now()), worker.record().assignment.leader);
+        let writes = hands.links.flush();
+        hands.liaison.report(worker, process.clock.now());
         process.counters.rounds.add(1);
         busy |= std::mem::take(&mut hands.has_backlog);
         busy |= self.keep_house(started);
 
         let settings = &self.process.job.settings;
-        if std::mem::take(&mut self.hands.stepped) && !busy {
-            std::thread::sleep(settings.flush_interval.saturating_sub(started.elapsed()));
-        }
+        let stepped = std::mem::take(&mut self.hands.stepped);
         if busy {
             return Duration::ZERO;
+        }
+        if stepped || writes > FREE_WRITES {
+            let pace = (settings.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL).max(settings.flush_interval);
+            std::thread::sleep(pace.min(settings.silence / 16).saturating_sub(started.elapsed()));
         }
         let timers = self.hands.holdings.values().filter_map(|holding| holding.running.as_ref()?.next_timer_us());
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));

@@ -110,7 +110,7 @@ impl WorkerNode {
         let busy = machine.poll(now, &mut hands);
         let (report, leader) = (machine.report(now), Node::Coordinator(machine.record().assignment.leader.0 as usize));
         let to_all = std::mem::take(&mut self.heartbeat_is_due);
-        for to in coordinators.filter(|to| to_all || *to == leader && report != self.last_report) {
+        for to in coordinators.filter(|to| to_all || *to == leader && machine.is_news(&self.last_report, &report)) {
             world.send(me, to, Cargo::Report(report.clone()));
         }
         self.last_report = report;
