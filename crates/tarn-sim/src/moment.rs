@@ -62,7 +62,7 @@ pub enum Moment {
     Tolerated,
 }
 
-const MARKS: [Mark; 20] = [
+const MARKS: [Mark; 22] = [
     Mark::Promoted,
     Mark::Settled,
     Mark::WentLive,
