@@ -44,6 +44,8 @@ counting `memcpy`, the allocator or page faults. The largest single share was th
 buffers, where a worker uses its own again; with that put right it was 2,300 to 2,400 ns. Compiling the job's crate as
 one codegen unit then gave 2,100 to 2,200 ns, so the workspace does that for Kestrel, and other jobs should too.
 
-**A limit.** A lookup's `CallId` is drawn from the step's seed, so it is stable once the step is logged. A step that is
-lost with its primary is taken afresh and draws other ids. Ids from a counter for each key would survive even that,
-but would leave a row for every key that ever made a call.
+**A lookup's id.** At first a `CallId` was drawn from the step's seed, so it was stable only once the step was logged: a
+step that was lost with its primary drew other ids. Ids from a counter for each key would survive that, but would leave
+a row for every key that ever made a call. Now each record has a 64-bit *lineage*: its message's partition and offset,
+scrambled with its index at each stage. A timer takes that of the record that set it, since its due time is a clock
+reading and may change. The lineage costs 8 bytes a record, and only on the edges that lead to a lookup.

@@ -60,6 +60,8 @@ impl Plan {
 pub struct TaskSetting {
     /// What [`Program::plan`] gave.
     pub plan: Arc<Plan>,
+    /// Tells this job from an earlier one of the same name. It never changes, whatever fails.
+    pub instance: u64,
     /// The task's vertex.
     pub vertex: VertexId,
     /// Its index among that vertex's tasks.
@@ -111,10 +113,21 @@ pub struct StepInput<'a> {
     /// What [`Stages::take_answers`] gave.
     pub answers: &'a [u8],
     /// For a source, the messages to process, in order.
-    pub messages: &'a [Message<'a>],
+    pub messages: &'a [Fetched<'a>],
     /// For any other task, the frames to process, in order, each with the vertex that sent it. A frame is exactly
     /// what one step of one upstream task put in its channel to this task.
     pub frames: &'a [(VertexId, &'a [u8])],
+}
+
+/// A source's message, with its place in the stream.
+#[derive(Clone, Copy)]
+pub struct Fetched<'a> {
+    /// Its partition.
+    pub partition: u32,
+    /// Its offset there.
+    pub offset: u64,
+    /// The message.
+    pub message: Message<'a>,
 }
 
 /// What a step makes. The runtime hands it over with every buffer empty.

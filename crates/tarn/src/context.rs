@@ -1,6 +1,7 @@
 //! A stage's one door to time and chance. What comes through it is logged, and is the same in a replay.
 
 use crate::encoding::{Data, decode_key};
+use crate::lineage::Lineage;
 use crate::operators::timers::Timers;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::RngCore;
@@ -54,6 +55,8 @@ impl<K: Data> Context<'_, K> {
 pub struct TimerContext<'a, K> {
     pub(crate) context: Context<'a, K>,
     pub(crate) timers: &'a mut Timers,
+    /// That of the record or timer at hand, if a lookup lies ahead, and how many timers it has set.
+    pub(crate) lineage: Option<(Lineage, u64)>,
 }
 
 impl<K> TimerContext<'_, K> {
@@ -69,7 +72,9 @@ impl<K> TimerContext<'_, K> {
     /// Like [`set_timer`](Self::set_timer), for a time in microseconds since 1970.
     #[inline]
     pub fn set_timer_at_us(&mut self, due_us: u64) {
-        self.timers.set(due_us, self.context.key);
+        let Some((lineage, count)) = &mut self.lineage else { return self.timers.set(due_us, self.context.key) };
+        self.timers.set(due_us, &[&lineage.timer(*count).0.to_le_bytes(), self.context.key].concat());
+        *count += 1;
     }
 }
 

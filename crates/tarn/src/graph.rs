@@ -33,6 +33,7 @@ pub(crate) struct Vertex {
     pub source: Option<String>,
     pub parallelism: Option<u32>,
     pub sink: bool,
+    pub has_lookup: bool,
     pub edges_in: Vec<Edge>,
     /// Each after those that feed it.
     pub nodes: Vec<Node>,
@@ -100,6 +101,16 @@ impl Graph {
         self.vertices[vertex.0].nodes.push(Node { label, operator });
     }
 
+    /// Whether a lookup may yet see what comes of the records in `vertex`, which must then keep their lineages.
+    pub fn leads_to_lookup(&self, vertex: VertexId) -> bool {
+        let mut reached = vec![false; self.vertices.len()];
+        reached[vertex.0] = true;
+        self.vertices.iter().enumerate().skip(vertex.0).any(|(index, later)| {
+            reached[index] |= later.edges_in.iter().any(|edge| reached[edge.from.0]);
+            reached[index] && later.has_lookup
+        })
+    }
+
     pub fn output_id(&mut self, stream: &str) -> StreamId {
         let index = self.outputs.iter().position(|output| output == stream).unwrap_or_else(|| {
             self.outputs.push(stream.to_owned());
@@ -154,6 +165,10 @@ pub(crate) struct Wiring<'a> {
 }
 
 impl Wiring<'_> {
+    pub fn keeps_lineage(&self) -> bool {
+        self.graph.leads_to_lookup(self.setting.vertex)
+    }
+
     pub fn writer<T: Data>(&mut self, port: Port<T>) -> Rc<Pipe<T>> {
         let pipe = Pipe::new();
         self.pipes.insert(port.number, pipe.clone());

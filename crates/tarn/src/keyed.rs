@@ -3,7 +3,7 @@
 use crate::context::{Context, TimerContext};
 use crate::encoding::Data;
 use crate::operators::lookup::LookupStage;
-use crate::operators::reorder::Line;
+use crate::operators::reorder::Reorder;
 use crate::operators::stateful::Stateful;
 use crate::service::{Lookup, Outcome, Service};
 use crate::stream::Stream;
@@ -76,7 +76,9 @@ impl<T: Data, K: Data> Stream<T, K> {
         J: IntoIterator<Item = U>,
     {
         let functions = Arc::new((on_record, on_timer));
-        self.add_stage(name, move |input, output, _| Stateful::new(input, output, functions.clone()))
+        self.add_stage(name, move |input, output, wiring| {
+            Stateful::new(input, output, functions.clone(), wiring.keeps_lineage())
+        })
     }
 
     /// Asks a service about each record for which `ask` gives a request, and has `finish` combine record and outcome.
@@ -122,6 +124,8 @@ impl<T: Data, K: Data> Stream<T, K> {
         let (service, mut graph) = (lookup.service.clone(), self.graph.borrow_mut());
         graph.mistakes.extend(lookup.mistake().map(|mistake| format!("in stage \"{name}\" {mistake}")));
         graph.warm_ups.push(Box::new(move || service.warm_up()));
+        let vertex = self.flow.place(&mut graph).port.vertex;
+        graph.vertices[vertex.0].has_lookup = true;
         drop(graph);
         let (stage, functions) = (name.to_owned(), Arc::new((ask, finish)));
         self.add_stage(name, move |input, output, wiring| {
@@ -148,6 +152,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     /// # Ok::<(), tarn::Error>(())
     /// ```
     pub fn reorder(self, name: &str, first: u64, number_of: impl Fn(&T) -> u64 + Send + Sync + 'static) -> Self {
-        self.process(name, move |record, line: &mut Line<T>, _| line.admit(record, first, &number_of))
+        let number_of = Arc::new(number_of);
+        self.add_stage(name, move |input, output, _| Reorder::new(input, output, first, number_of.clone()))
     }
 }

@@ -51,6 +51,7 @@ mod graph;
 mod job;
 mod keyed;
 mod launch;
+mod lineage;
 mod operators;
 mod pipe;
 mod service;

@@ -4,6 +4,7 @@
 //! would lose the order of records which take different branches, so each record carries its [`Rank`].
 
 use crate::encoding::{Data, encode};
+use crate::lineage::Lineage;
 use crate::step::KeyId;
 use std::any::Any;
 use std::cell::{Cell, RefCell, RefMut};
@@ -32,6 +33,15 @@ pub(crate) struct Tag {
     pub rank: Rank,
     /// In a stream that has no key, an empty one.
     pub key: KeyId,
+    pub lineage: Lineage,
+}
+
+impl Tag {
+    /// For the record at `index` among those that this tag's gives rise to.
+    #[inline]
+    pub fn child(self, index: u64) -> Tag {
+        Tag { lineage: self.lineage.child(index), ..self }
+    }
 }
 
 pub(crate) struct Pipe<T> {
@@ -91,8 +101,8 @@ impl<T> Writer<'_, T> {
     /// Pushes all that one record gave rise to.
     #[inline]
     pub fn extend(&mut self, tag: Tag, records: impl IntoIterator<Item = T>) {
-        for record in records {
-            self.push(tag, record);
+        for (index, record) in (0..).zip(records) {
+            self.push(tag.child(index), record);
         }
     }
 }

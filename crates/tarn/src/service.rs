@@ -25,12 +25,14 @@ pub trait Service: Send + Sync + 'static {
     fn warm_up(&self) {}
 }
 
-/// An idempotency key. No two records' calls share one, and a call that is repeated, after an error, a takeover or a
-/// rollback, has the one that it had before.
+/// An idempotency key: the same for every call about one record, and different for any other record, stage or job.
 ///
-/// The exception is a call made in the last moments before a crash, by a step that no standby had heard of. That step
-/// is taken afresh, with new random words and so with new ids, and nothing that it did is ever committed. If a service
-/// must recognise even those calls, put something that identifies the record in the request.
+/// It comes from the partition and offset of the record's message, and from the way that the record took from there.
+/// So no error, takeover or rollback changes it, even when the step that made the first call is lost.
+///
+/// Such a step is taken afresh, though. A request that holds a clock reading, a random word or state may then differ
+/// from the one that first had its id. And a record that a stage emits is known by the record or timer that the stage
+/// was handling, so one that a stage held back in its own state goes by whatever released it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CallId(pub u128);
 
@@ -47,7 +49,7 @@ pub enum Outcome<A> {
     NotAsked,
     /// The service answered.
     Answered(A),
-    /// The whole timeout passed without an answer.
+    /// The whole timeout passed without an answer, or every attempt that was allowed failed.
     TimedOut,
 }
 
@@ -63,6 +65,7 @@ pub(crate) struct Limits {
     pub timeout: Duration,
     pub concurrency: usize,
     pub waiting_max: usize,
+    pub attempts_max: u32,
     pub backoff_first: Duration,
     pub backoff_max: Duration,
 }
@@ -80,6 +83,7 @@ impl<S: Service> Lookup<S> {
             timeout: Duration::from_secs(10),
             concurrency: 1024,
             waiting_max: 16_384,
+            attempts_max: u32::MAX,
             backoff_first: Duration::from_millis(5),
             backoff_max: Duration::from_millis(500),
         };
@@ -105,6 +109,12 @@ impl<S: Service> Lookup<S> {
         self
     }
 
+    /// How many times a call may be tried. The count starts again at a takeover. By default only the timeout ends it.
+    pub fn attempts_max(mut self, attempts: u32) -> Self {
+        self.limits.attempts_max = attempts;
+        self
+    }
+
     /// The pause after a call's first error, which doubles after each further one up to `max`. The defaults are 5 ms
     /// and 500 ms.
     pub fn backoff(mut self, first: Duration, max: Duration) -> Self {
@@ -113,11 +123,12 @@ impl<S: Service> Lookup<S> {
     }
 
     pub(crate) fn mistake(&self) -> Option<String> {
-        let Limits { timeout, concurrency, waiting_max, backoff_first, backoff_max } = self.limits;
+        let Limits { timeout, concurrency, waiting_max, attempts_max, backoff_first, backoff_max } = self.limits;
         let limits = [
             ("timeout", timeout.is_zero()),
             ("concurrency", concurrency == 0),
             ("waiting_max", waiting_max == 0),
+            ("attempts_max", attempts_max == 0),
             ("backoff", backoff_first.min(backoff_max).is_zero()),
         ];
         limits.iter().find(|(_, is_zero)| *is_zero).map(|(limit, _)| format!("the lookup's {limit} is 0, so raise it"))

@@ -23,7 +23,7 @@ use std::sync::Arc;
 #[must_use = "a stream's records go nowhere until it ends in a sink"]
 pub struct Stream<T, K = Unkeyed> {
     pub(crate) graph: Rc<RefCell<Graph>>,
-    flow: Rc<Flow<T>>,
+    pub(crate) flow: Rc<Flow<T>>,
     key_type: PhantomData<fn() -> K>,
 }
 

@@ -70,7 +70,7 @@ impl Running {
         let source =
             planned.source.as_ref().map(|name| Source::open(process, input, name, role, share, memo.positions));
         let (plan, runtime, wake) = (job.plan.clone(), process.lookups.clone(), Arc::new(move || waker.inbox.wake()));
-        let mut stages = program.instantiate(TaskSetting { plan, vertex, index, runtime, wake });
+        let mut stages = program.instantiate(TaskSetting { plan, instance: instance.id, vertex, index, runtime, wake });
         stages.restore(&memo.stages, state).map_err(stop_job)?;
         state.end_step();
         let channels = vec![Vec::new(); job.topology.consumers(role.task).len()];
@@ -130,7 +130,8 @@ impl Running {
             StepInput { clock_us, seed: u64::from_le_bytes(seed), answers, messages: &messages, frames: &frames };
         self.stages.run(input, state, &mut self.output).map_err(stop_job)?;
         state.end_step();
-        let sizes = frames.iter().map(|(_, frame)| frame.len()).chain(messages.iter().map(|m| m.value.len() + 16));
+        let sizes =
+            frames.iter().map(|(_, frame)| frame.len()).chain(messages.iter().map(|m| m.message.value.len() + 16));
         let taken_bytes = sizes.sum();
         self.source.iter_mut().for_each(|source| source.advance(&reads));
         (self.clock_us, self.was_full) = (clock_us, taken_bytes >= self.budget_bytes / 4 * 3);

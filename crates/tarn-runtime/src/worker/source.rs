@@ -2,6 +2,7 @@
 
 use super::Process;
 use super::inbox::Note;
+use crate::program::Fetched;
 use crate::retry::{Backoff, persist};
 use crate::threads::Errand;
 use parking_lot::Mutex;
@@ -126,11 +127,11 @@ impl Source {
         has_all
     }
 
-    pub fn messages(&self, reads: &[Read]) -> Vec<Message<'_>> {
+    pub fn messages(&self, reads: &[Read]) -> Vec<Fetched<'_>> {
         let mut messages = Vec::new();
         for read in reads {
             let within = self.partitions[&read.partition].unread().take_while(|(at, _)| *at < read.start + read.length);
-            messages.extend(within.map(|(_, message)| message));
+            messages.extend(within.map(|(offset, message)| Fetched { partition: read.partition, offset, message }));
         }
         messages
     }

@@ -139,9 +139,9 @@ impl<S: Service> Shared<S> {
         let mut last_error = None;
         let attempts = AssertUnwindSafe(self.attempt_until_answered(&call, &mut last_error)).catch_unwind();
         let reply = match tokio::time::timeout(self.lookup.limits.timeout, attempts).await {
-            Ok(Ok(answer)) => Reply::Answered(answer),
+            Ok(Ok(Some(answer))) => Reply::Answered(answer),
             Ok(Err(panic)) => Reply::Failed(format!("its service panicked: {}", panic_message(&*panic))),
-            Err(_) => {
+            Ok(Ok(None)) | Err(_) => {
                 self.warn_of_timeout(last_error);
                 Reply::TimedOut
             }
@@ -153,13 +153,14 @@ impl<S: Service> Shared<S> {
         &self,
         call: &Call<S::Request>,
         last_error: &mut Option<crate::Error>,
-    ) -> S::Answer {
-        let mut pause = self.lookup.limits.backoff_first;
+    ) -> Option<S::Answer> {
+        let (mut pause, mut attempts_left) = (self.lookup.limits.backoff_first, self.lookup.limits.attempts_max);
         loop {
             match self.lookup.service.call(&call.request, call.id).await {
-                Ok(answer) => return answer,
+                Ok(answer) => return Some(answer),
                 Err(error) => *last_error = Some(error),
             }
+            attempts_left = attempts_left.checked_sub(1).filter(|left| *left > 0)?;
             // Boxed, because every call's future would otherwise carry room for a timer that few of them need.
             Box::pin(tokio::time::sleep(pause)).await;
             pause = pause.saturating_mul(2).min(self.lookup.limits.backoff_max);

@@ -6,11 +6,11 @@ use super::caller::{Call, Caller, Reply};
 use super::{Operator, Restore};
 use crate::encoding::{Data, decode, encode};
 use crate::fault::{Fault, Result, panic_message};
+use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Reader, Tag};
-use crate::service::{CallId, Lookup, Outcome, Service};
+use crate::service::{Lookup, Outcome, Service};
 use crate::step::{KeyBytes, Step};
 use foldhash::HashMap;
-use rand_xoshiro::rand_core::RngCore;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -18,6 +18,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use tarn_runtime::program::TaskSetting;
 use tarn_state::State;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 pub(crate) struct LookupStage<T, U, S: Service, F, G> {
     input: Reader<T>,
@@ -26,6 +27,8 @@ pub(crate) struct LookupStage<T, U, S: Service, F, G> {
     functions: Arc<(F, G)>,
     lanes: Lanes<T, S::Answer>,
     waiting_max: usize,
+    /// Keeps its ids apart from those of other stages and other jobs.
+    salt: u128,
     caller: Caller<S>,
 }
 
@@ -41,6 +44,7 @@ struct Lanes<T, A> {
 #[derive(Serialize, Deserialize)]
 struct Waiting<T, A> {
     record: T,
+    lineage: Lineage,
     /// The number of its call or, if it made none, of the last call before it. So numbers never fall along a lane,
     /// and a call is the first with its number.
     call: u64,
@@ -49,7 +53,7 @@ struct Waiting<T, A> {
 
 #[derive(Serialize, Deserialize)]
 enum Progress<A> {
-    Asking(CallId),
+    Asking,
     Done(Outcome<A>),
 }
 
@@ -65,13 +69,14 @@ impl<T, U, S: Service, F, G> LookupStage<T, U, S, F, G> {
         let (by_key, unanswered) = Default::default();
         let lanes = Lanes { by_key, unanswered, waiting_count: 0, next_call: 0 };
         let waiting_max = lookup.limits.waiting_max;
-        LookupStage { input, output, functions, lanes, waiting_max, caller: Caller::new(stage, lookup, setting) }
+        let salt = xxh3_128_with_seed(stage.as_bytes(), setting.instance);
+        LookupStage { input, output, functions, lanes, waiting_max, salt, caller: Caller::new(stage, lookup, setting) }
     }
 }
 
 impl<T, A> Lanes<T, A> {
     fn join(&mut self, key: &[u8], waiting: Waiting<T, A>) {
-        if let Progress::Asking(_) = waiting.progress {
+        if let Progress::Asking = waiting.progress {
             self.unanswered.insert(waiting.call, key.into());
         }
         self.by_key.entry(key.into()).or_default().push_back(waiting);
@@ -79,17 +84,22 @@ impl<T, A> Lanes<T, A> {
     }
 
     /// Notes the outcome of a call, and gives `leave` the records that it frees, in order, with their key.
-    fn settle(&mut self, call: u64, outcome: Outcome<A>, mut leave: impl FnMut(&[u8], T, Outcome<A>)) -> Result<()> {
+    fn settle(
+        &mut self,
+        call: u64,
+        outcome: Outcome<A>,
+        mut leave: impl FnMut(&[u8], Lineage, T, Outcome<A>),
+    ) -> Result<()> {
         let key = self.unanswered.remove(&call).ok_or_else(|| {
             Fault::new("its log answers a call that it did not make; does a stage read a clock or a random source?")
         })?;
         let lane = self.by_key.get_mut(&key).expect("an unanswered call has a lane");
         let position = lane.partition_point(|waiting| waiting.call < call);
         lane[position].progress = Progress::Done(outcome);
-        while let Some(Waiting { record, progress: Progress::Done(outcome), .. }) =
+        while let Some(Waiting { record, lineage, progress: Progress::Done(outcome), .. }) =
             lane.pop_front_if(|waiting| matches!(waiting.progress, Progress::Done(_)))
         {
-            leave(&key, record, outcome);
+            leave(&key, lineage, record, outcome);
             self.waiting_count -= 1;
         }
         if lane.is_empty() {
@@ -117,20 +127,20 @@ where
                 Reply::TimedOut => Outcome::TimedOut,
                 Reply::Failed(reason) => return Err(Fault::new(reason)),
             };
-            lanes.settle(call, outcome, |key, record, outcome| {
-                output.push(Tag { rank: Rank::FIRST, key: step.keys.add(key) }, finish(record, outcome));
+            lanes.settle(call, outcome, |key, lineage, record, outcome| {
+                output.push(Tag { rank: Rank::FIRST, key: step.keys.add(key), lineage }, finish(record, outcome));
             })?;
         }
         for (tag, record) in self.input.read() {
-            let key = step.keys.bytes(tag.key);
+            let (key, lineage) = (step.keys.bytes(tag.key), tag.lineage);
             if let Some(request) = ask(&record) {
-                let id = CallId(u128::from(step.random.next_u64()) << 64 | u128::from(step.random.next_u64()));
+                let id = lineage.call_id(self.salt, key);
                 self.caller.queue(Call { number: lanes.next_call, id, request });
-                lanes.join(key, Waiting { record, call: lanes.next_call, progress: Progress::Asking(id) });
+                lanes.join(key, Waiting { record, lineage, call: lanes.next_call, progress: Progress::Asking });
                 lanes.next_call += 1;
             } else if lanes.by_key.contains_key(key) {
                 let progress = Progress::Done(Outcome::NotAsked);
-                lanes.join(key, Waiting { record, call: lanes.next_call - 1, progress });
+                lanes.join(key, Waiting { record, lineage, call: lanes.next_call - 1, progress });
             } else {
                 output.push(tag, finish(record, Outcome::NotAsked));
             }
@@ -167,11 +177,13 @@ where
     }
 
     fn go_live(&mut self) {
-        let mut waiting: Vec<_> = self.lanes.by_key.values().flatten().collect();
-        waiting.sort_unstable_by_key(|waiting| waiting.call);
+        let lanes = self.lanes.by_key.iter();
+        let mut waiting: Vec<_> = lanes.flat_map(|(key, lane)| lane.iter().map(move |one| (key, one))).collect();
+        waiting.sort_unstable_by_key(|(_, waiting)| waiting.call);
         self.caller.start();
-        for Waiting { record, call, progress } in waiting {
-            let Progress::Asking(id) = *progress else { continue };
+        for (key, Waiting { record, lineage, call, progress }) in waiting {
+            let Progress::Asking = progress else { continue };
+            let id = lineage.call_id(self.salt, key);
             match catch_unwind(AssertUnwindSafe(|| (self.functions.0)(record))) {
                 Ok(Some(request)) => self.caller.queue(Call { number: *call, id, request }),
                 Ok(None) => self.caller.fail(*call, "it asked about a record once, but not the second time".to_owned()),

@@ -7,6 +7,10 @@ use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
 use std::rc::Rc;
 
+/// A record may come by both sides, and is then two records.
+const LEFT: u64 = 0;
+const RIGHT: u64 = 1;
+
 pub(crate) struct Merge<L, R, U, F, G> {
     pub left: Reader<L>,
     pub right: Reader<R>,
@@ -21,11 +25,11 @@ impl<L: Data, R: Data, U, F: Fn(L) -> U, G: Fn(R) -> U> Operator for Merge<L, R,
         let mut output = self.output.write();
         for (tag, record) in left {
             while let Some((earlier, record)) = right.next_if(|(other, _)| other.rank < tag.rank) {
-                output.push(earlier, (self.from_right)(record));
+                output.push(earlier.child(RIGHT), (self.from_right)(record));
             }
-            output.push(tag, (self.from_left)(record));
+            output.push(tag.child(LEFT), (self.from_left)(record));
         }
-        right.for_each(|(tag, record)| output.push(tag, (self.from_right)(record)));
+        right.for_each(|(tag, record)| output.push(tag.child(RIGHT), (self.from_right)(record)));
         Ok(())
     }
 }

@@ -1,15 +1,32 @@
 //! Restores a key's order. Its waiting records are ordinary state, so they spill to disk and cuts carry only changes.
 
+use super::values::Values;
+use super::{Operator, Restore};
+use crate::encoding::Data;
+use crate::fault::Result;
+use crate::lineage::Lineage;
+use crate::pipe::{Pipe, Reader, Tag};
+use crate::step::Step;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+
+pub(crate) struct Reorder<T, F> {
+    input: Reader<T>,
+    output: Rc<Pipe<T>>,
+    first: u64,
+    number_of: Arc<F>,
+    lines: Values<Line<T>>,
+}
 
 /// One key's state.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Line<T> {
+struct Line<T> {
     /// The number whose turn it is.
     next: u64,
     /// In the order of their numbers, all of which are beyond `next`.
-    waiting: VecDeque<T>,
+    waiting: VecDeque<(Lineage, T)>,
 }
 
 impl<T> Default for Line<T> {
@@ -18,28 +35,48 @@ impl<T> Default for Line<T> {
     }
 }
 
+impl<T, F> Reorder<T, F> {
+    pub fn new(input: Reader<T>, output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>) -> Self {
+        Reorder { input, output, first, number_of, lines: Values::default() }
+    }
+}
+
+impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
+        let mut output = self.output.write();
+        step.keys.resolve(step.state)?;
+        self.lines.begin_step(step.keys);
+        for (tag, record) in self.input.read() {
+            self.lines.update(step.state, step.keys.resolved(tag.key), |line| {
+                line.next = line.next.max(self.first);
+                let leave = |lineage, record| output.push(Tag { lineage, ..tag }, record);
+                line.admit(tag.lineage, record, &*self.number_of, leave);
+            })?;
+        }
+        self.lines.end_step(step.state)
+    }
+
+    fn restore(&mut self, from: Restore<'_>) -> Result<()> {
+        self.lines = Values::new(from.slots.claim(from.stage)?)?;
+        Ok(())
+    }
+}
+
 impl<T> Line<T> {
-    /// Gives `record` back if its turn has come, followed by those that were waiting for it.
+    /// Gives `leave` the record if its turn has come, and then those that were waiting for it.
     #[inline]
-    pub fn admit<F: Fn(&T) -> u64>(
-        &mut self,
-        record: T,
-        first: u64,
-        number_of: &F,
-    ) -> impl Iterator<Item = T> + use<T, F> {
-        self.next = self.next.max(first);
+    fn admit(&mut self, lineage: Lineage, record: T, number_of: impl Fn(&T) -> u64, mut leave: impl FnMut(Lineage, T)) {
         let number = number_of(&record);
         if number > self.next {
-            self.waiting.insert(self.waiting.partition_point(|other| number_of(other) <= number), record);
-            return None.into_iter().chain(Vec::new());
+            let position = self.waiting.partition_point(|(_, other)| number_of(other) <= number);
+            return self.waiting.insert(position, (lineage, record));
         }
         self.pass(number);
-        let mut released = Vec::new();
-        while let Some(other) = self.waiting.pop_front_if(|other| number_of(other) <= self.next) {
+        leave(lineage, record);
+        while let Some((lineage, other)) = self.waiting.pop_front_if(|(_, other)| number_of(other) <= self.next) {
             self.pass(number_of(&other));
-            released.push(other);
+            leave(lineage, other);
         }
-        Some(record).into_iter().chain(released)
     }
 
     fn pass(&mut self, number: u64) {

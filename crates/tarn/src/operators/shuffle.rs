@@ -2,11 +2,13 @@
 //!
 //! A frame is a run of `key, record`, each after its length. Only where several edges join the same two vertices does
 //! each also have `edge, rank` in front, from which the receiver restores the order that they had across edges.
+//! And only on the way to a lookup does each have its lineage behind.
 
 use super::Operator;
 use crate::encoding::{Data, decode, encode, put_field, put_number, take_field, take_number};
 use crate::fault::{Fault, Result};
 use crate::graph::Wiring;
+use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Reader, Tag};
 use crate::step::Step;
 use std::collections::BTreeMap;
@@ -49,6 +51,7 @@ pub(crate) struct Exit<T> {
     route: Route<T>,
     /// Its number among the edges to the same vertex, if there are several.
     edge: Option<u64>,
+    sends_lineage: bool,
     first_channel: usize,
     consumers: u32,
     own_index: u32,
@@ -65,6 +68,7 @@ impl<T> Exit<T> {
             input,
             route,
             edge: (edges > 1).then_some(edge as u64),
+            sends_lineage: wiring.graph.leads_to_lookup(to),
             first_channel: earlier.map(|vertex| vertex.shape.parallelism as usize).sum(),
             consumers: planned[to.0].shape.parallelism,
             own_index: wiring.setting.index,
@@ -97,6 +101,9 @@ impl<T: Data> Operator for Exit<T> {
             self.record.clear();
             encode(record, &mut self.record)?;
             put_field(&self.record, frame);
+            if self.sends_lineage {
+                frame.extend_from_slice(&tag.lineage.0.to_le_bytes());
+            }
         }
         Ok(())
     }
@@ -123,11 +130,19 @@ pub(crate) struct Entry {
     inlets: Vec<Box<dyn Inlet>>,
     /// For each upstream vertex, the inlets of its edges.
     edges: BTreeMap<VertexId, Vec<usize>>,
+    gets_lineage: bool,
+}
+
+/// One record of a frame.
+struct Packed<'a> {
+    key: &'a [u8],
+    record: &'a [u8],
+    lineage: Lineage,
 }
 
 impl Entry {
     pub fn new(wiring: &mut Wiring<'_>) -> Entry {
-        let mut entry = Entry { inlets: Vec::new(), edges: BTreeMap::new() };
+        let mut entry = Entry { inlets: Vec::new(), edges: BTreeMap::new(), gets_lineage: wiring.keeps_lineage() };
         for edge in &wiring.graph.vertices[wiring.setting.vertex.0].edges_in {
             entry.edges.entry(edge.from).or_default().push(entry.inlets.len());
             entry.inlets.push((edge.inlet)(wiring));
@@ -135,28 +150,32 @@ impl Entry {
         entry
     }
 
-    /// Gives `arrive` the inlet, key and bytes of each record of a frame, in the order in which they were made.
-    fn unpack<'a>(
-        &self,
-        from: VertexId,
-        mut frame: &'a [u8],
-        mut arrive: impl FnMut(usize, &'a [u8], &'a [u8]),
-    ) -> Option<()> {
+    /// Gives `arrive` each record of a frame with its inlet, in the order in which they were made.
+    fn unpack<'a>(&self, from: VertexId, mut frame: &'a [u8], mut arrive: impl FnMut(usize, Packed<'a>)) -> Option<()> {
         let (inlets, frame) = (self.edges.get(&from)?, &mut frame);
         if let [inlet] = inlets[..] {
             while !frame.is_empty() {
-                arrive(inlet, take_field(frame)?, take_field(frame)?);
+                arrive(inlet, self.take(frame)?);
             }
             return Some(());
         }
         let mut records = Vec::new();
         while !frame.is_empty() {
             let inlet = *inlets.get(take_number(frame)? as usize)?;
-            records.push((take_number(frame)?, inlet, take_field(frame)?, take_field(frame)?));
+            records.push((take_number(frame)?, inlet, self.take(frame)?));
         }
         records.sort_by_key(|(rank, ..)| *rank);
-        records.into_iter().for_each(|(_, inlet, key, record)| arrive(inlet, key, record));
+        records.into_iter().for_each(|(_, inlet, packed)| arrive(inlet, packed));
         Some(())
+    }
+
+    #[inline]
+    fn take<'a>(&self, frame: &mut &'a [u8]) -> Option<Packed<'a>> {
+        let mut packed = Packed { key: take_field(frame)?, record: take_field(frame)?, lineage: Lineage::default() };
+        if self.gets_lineage {
+            packed.lineage = Lineage(u64::from_le_bytes(*frame.split_off(..size_of::<u64>())?.first_chunk()?));
+        }
+        Some(packed)
     }
 }
 
@@ -165,8 +184,8 @@ impl Operator for Entry {
         let mut arrivals = vec![Vec::new(); self.inlets.len()];
         let mut count = 0;
         for &(from, frame) in step.input.frames {
-            let unpacked = self.unpack(from, frame, |inlet, key, record| {
-                arrivals[inlet].push((Tag { rank: Rank::of_input(count), key: step.keys.add(key) }, record));
+            let unpacked = self.unpack(from, frame, |inlet, Packed { key, record, lineage }| {
+                arrivals[inlet].push((Tag { rank: Rank::of_input(count), key: step.keys.add(key), lineage }, record));
                 count += 1;
             });
             unpacked.ok_or_else(|| Fault::new("it got a frame that it cannot read; run one binary on every worker"))?;

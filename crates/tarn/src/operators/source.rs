@@ -4,10 +4,12 @@ use super::Operator;
 use crate::encoding::Data;
 use crate::fault::{Fault, Result};
 use crate::format::{Decode, Message, Rejected};
+use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Tag};
 use crate::step::Step;
 use std::rc::Rc;
 use std::sync::Arc;
+use tarn_runtime::program::Fetched;
 
 /// How much of a bad message an error shows.
 const EXCERPT_BYTES: usize = 80;
@@ -24,8 +26,8 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let (mut records, mut rejects) = (self.records.write(), self.rejects.write());
         let key = step.keys.add(&[]);
-        for (index, &message) in (0..).zip(step.input.messages) {
-            let tag = Tag { rank: Rank::of_input(index), key };
+        for (index, &Fetched { partition, offset, message }) in (0..).zip(step.input.messages) {
+            let tag = Tag { rank: Rank::of_input(index), key, lineage: Lineage::of_message(partition, offset) };
             match self.format.decode(message) {
                 Ok(record) => records.push(tag, record),
                 Err(error) if self.keeps_rejects => {

@@ -6,8 +6,9 @@ use super::{Operator, Restore};
 use crate::context::{Context, TimerContext};
 use crate::encoding::Data;
 use crate::fault::Result;
+use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Reader, Tag};
-use crate::step::{KeyId, Step};
+use crate::step::Step;
 use std::marker::PhantomData;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -24,14 +25,16 @@ pub(crate) struct Stateful<T, U, K, S, F, G> {
     functions: Arc<(F, G)>,
     values: Values<S>,
     timers: Timers,
-    due: Vec<KeyId>,
+    /// If so, each timer has its lineage in front of its key.
+    keeps_lineage: bool,
+    due: Vec<Tag>,
     key: PhantomData<K>,
 }
 
 impl<T, U, K, S: Data + Default, F, G> Stateful<T, U, K, S, F, G> {
-    pub fn new(input: Reader<T>, output: Rc<Pipe<U>>, functions: Arc<(F, G)>) -> Self {
+    pub fn new(input: Reader<T>, output: Rc<Pipe<U>>, functions: Arc<(F, G)>, keeps_lineage: bool) -> Self {
         let (values, timers, due, key) = Default::default();
-        Stateful { input, output, functions, values, timers, due, key }
+        Stateful { input, output, functions, values, timers, keeps_lineage, due, key }
     }
 }
 
@@ -47,20 +50,24 @@ where
         let (on_record, on_timer) = &*self.functions;
         let (records, mut output) = (self.input.read(), self.output.write());
 
-        self.timers.fire(input.clock_us, STEP_TIMERS_MAX + records.len(), |key| self.due.push(keys.add(key)));
+        self.timers.fire(input.clock_us, STEP_TIMERS_MAX + records.len(), |timer| {
+            let split = timer.split_first_chunk().filter(|_| self.keeps_lineage);
+            let (lineage, key) = split.map_or((0, timer), |(lineage, key)| (u64::from_le_bytes(*lineage), key));
+            self.due.push(Tag { rank: Rank::FIRST, key: keys.add(key), lineage: Lineage(lineage) });
+        });
         keys.resolve(state)?;
         self.values.begin_step(keys);
 
-        for key in self.due.drain(..) {
-            let context = Context::new(input.clock_us, random, keys.bytes(key));
-            let cx = &mut TimerContext { context, timers: &mut self.timers };
-            self.values.update(state, keys.resolved(key), |value| {
-                output.extend(Tag { rank: Rank::FIRST, key }, on_timer(value, cx));
-            })?;
+        for tag in self.due.drain(..) {
+            let context = Context::new(input.clock_us, random, keys.bytes(tag.key));
+            let lineage = self.keeps_lineage.then_some((tag.lineage, 0));
+            let cx = &mut TimerContext { context, timers: &mut self.timers, lineage };
+            self.values.update(state, keys.resolved(tag.key), |value| output.extend(tag, on_timer(value, cx)))?;
         }
         for (tag, record) in records {
             let context = Context::new(input.clock_us, random, keys.bytes(tag.key));
-            let cx = &mut TimerContext { context, timers: &mut self.timers };
+            let lineage = self.keeps_lineage.then_some((tag.lineage, 0));
+            let cx = &mut TimerContext { context, timers: &mut self.timers, lineage };
             let resolved = keys.resolved(tag.key);
             self.values.update(state, resolved, |value| output.extend(tag, on_record(record, value, cx)))?;
         }

@@ -30,6 +30,7 @@ pub struct TestRun {
     tasks: Vec<Replicated>,
     inboxes: Vec<Inbox>,
     outputs: BTreeMap<String, Vec<RawMessage>>,
+    sent_count: u64,
     clock_us: u64,
     seeds: Xoshiro256PlusPlus,
     // These two must outlive the tasks, so they come last.
@@ -54,13 +55,14 @@ impl TestRun {
         for task in topology.tasks() {
             let (vertex, index) = topology.locate(task);
             let (plan, runtime) = (plan.clone(), runtime.handle().clone());
-            let setting = TaskSetting { plan, vertex, index, runtime, wake: Arc::new(|| ()) };
+            let setting = TaskSetting { plan, instance: 0, vertex, index, runtime, wake: Arc::new(|| ()) };
             let (consumers, dir) = (topology.consumers(task), dir.path().join(task.to_string()));
             tasks.push(Replicated::start(program.clone(), setting, consumers, pool.clone(), dir)?);
         }
         Ok(TestRun {
             inboxes: tasks.iter().map(|_| Inbox::default()).collect(),
             outputs: plan.outputs.iter().map(|stream| (stream.clone(), Vec::new())).collect(),
+            sent_count: 0,
             clock_us: CLOCK_START_US,
             seeds: Xoshiro256PlusPlus::seed_from_u64(0),
             plan,
@@ -86,7 +88,8 @@ impl TestRun {
         for vertex in &self.plan.vertices {
             if vertex.source.as_deref() == Some(stream) {
                 let task = first_task + partition_of(key.unwrap_or_default(), vertex.shape.parallelism);
-                self.inboxes[task as usize].messages.push(Message { key, value }.into());
+                self.inboxes[task as usize].messages.push((self.sent_count, Message { key, value }.into()));
+                self.sent_count += 1;
             }
             first_task += vertex.shape.parallelism;
         }

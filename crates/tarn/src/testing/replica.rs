@@ -7,13 +7,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::{TaskId, VertexId};
-use tarn_runtime::program::{Program, Stages, StepInput, StepOutput, TaskSetting};
+use tarn_runtime::program::{Fetched, Program, Stages, StepInput, StepOutput, TaskSetting};
 use tarn_state::{Pool, State};
 
 /// What has been sent to a task.
 #[derive(Default)]
 pub(super) struct Inbox {
-    pub messages: Vec<RawMessage>,
+    /// Each with its offset.
+    pub messages: Vec<(u64, RawMessage)>,
     pub frames: Vec<(VertexId, Vec<u8>)>,
 }
 
@@ -136,8 +137,11 @@ impl Recipe {
 impl Primary {
     fn run(&mut self, step: &Logged) -> Result<StepOutput, Error> {
         let Logged { clock_us, seed, ref answers, ref inbox } = *step;
-        let messages =
-            inbox.messages.iter().map(|message| Message { key: message.key.as_deref(), value: &message.value });
+        let messages = inbox.messages.iter().map(|(offset, raw)| Fetched {
+            partition: 0,
+            offset: *offset,
+            message: Message { key: raw.key.as_deref(), value: &raw.value },
+        });
         let messages: Vec<_> = messages.collect();
         let frames: Vec<_> = inbox.frames.iter().map(|(from, frame)| (*from, &frame[..])).collect();
         let input = StepInput { clock_us, seed, answers, messages: &messages, frames: &frames };

@@ -142,3 +142,50 @@ fn a_service_that_panics_stops_the_job_by_name() -> Outcome {
     assert!(error.contains("stage \"ask\"") && error.contains("out of order"), "{error}");
     Ok(())
 }
+
+#[test]
+fn a_call_ends_when_its_attempts_are_spent() -> Outcome {
+    let (mut run, gate) = start(|lookup| lookup.attempts_max(2))?;
+    gate.release([FAILS_TWICE]);
+    send(&mut run, "in", [('a', FAILS_TWICE)]);
+    run.step_until(|run| run.written("out") == 1)?;
+    assert_eq!(take::<Finished>(&mut run, "out"), [(FAILS_TWICE, tarn::Outcome::TimedOut)]);
+    assert_eq!(gate.attempts().len(), 2);
+    Ok(())
+}
+
+/// Sends each number down every way that a record can take to a lookup, and gives the calls that were made.
+fn calls_in_steps_of(step_size: usize) -> Result<BTreeSet<(u64, CallId)>, tarn::Error> {
+    let (job, gate) = (Job::new("test"), Gate::default());
+    let doubled = job.source("read", "in", Json).flat_map("double", |number: u64, _| [number; 2]).key_by(|_| ());
+    let set_two = |number, last: &mut u64, cx: &mut tarn::TimerContext<()>| {
+        *last = number;
+        (0..2).for_each(|_| cx.set_timer(Duration::from_secs(1)));
+        None
+    };
+    let delayed = doubled.clone().process_with_timers("delay", set_two, |_, _| Some(9));
+    let sorted = doubled.clone().reorder("sort", 1, |number| *number);
+    let all = doubled.clone().union(doubled).union(delayed).union(sorted).key_by(|number| *number);
+    let asked = all.lookup("ask", Lookup::new(gate.clone()), |number| Some(*number), |number, _| number);
+    asked.lookup("again", Lookup::new(gate.clone()), |number| Some(*number), |number, _| number).sink("out", Json);
+
+    let mut run = TestRun::new(job, 2)?;
+    gate.release(0..10);
+    for numbers in [3, 1, 4, 2].chunks(step_size) {
+        send(&mut run, "in", numbers);
+        run.step()?;
+        run.cut()?;
+        run.crash()?;
+        run.advance(Duration::from_secs(2));
+    }
+    run.step_until(|run| run.written("out") == 4 * 2 * 5)?;
+    Ok(gate.attempts().into_iter().collect())
+}
+
+#[test]
+fn a_record_has_an_id_of_its_own_however_its_steps_fall() -> Outcome {
+    let calls = calls_in_steps_of(1)?;
+    assert_eq!(BTreeSet::from_iter(calls.iter().map(|(_, id)| id)).len(), 4 * 2 * 5 * 2);
+    assert_eq!(calls, calls_in_steps_of(3)?);
+    Ok(())
+}

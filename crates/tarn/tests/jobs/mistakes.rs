@@ -76,8 +76,14 @@ fn a_frame_that_is_cut_short_is_an_error_and_no_panic() -> Outcome {
     job.source::<u64>("read", "in", Json).key_by(|number| *number as u8).sink("out", Json);
     let (program, dir) = (job.build()?, tempfile::tempdir()?);
     let (plan, runtime) = (Arc::new(program.plan(1)), tokio::runtime::Builder::new_current_thread().build()?);
-    let setting =
-        TaskSetting { plan, vertex: VertexId(1), index: 0, runtime: runtime.handle().clone(), wake: Arc::new(|| ()) };
+    let setting = TaskSetting {
+        plan,
+        instance: 0,
+        vertex: VertexId(1),
+        index: 0,
+        runtime: runtime.handle().clone(),
+        wake: Arc::new(|| ()),
+    };
     let mut state = State::create(&Pool::new(1 << 26)?, dir.path().join("state"));
 
     let frame = [1, 7, 8, 7, 0, 0, 0, 0, 0, 0, 0];

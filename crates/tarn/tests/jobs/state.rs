@@ -6,7 +6,7 @@ use tarn::Job;
 use tarn::format::{Json, Message};
 use tarn::testing::TestRun;
 use tarn_protocol::VertexId;
-use tarn_runtime::program::{StepInput, StepOutput, TaskSetting};
+use tarn_runtime::program::{Fetched, StepInput, StepOutput, TaskSetting};
 use tarn_state::{Pool, State};
 
 /// Collects each key's items, and gives them all up at an item of 0.
@@ -91,7 +91,7 @@ fn state_is_found_by_name_when_new_code_puts_a_stage_in_front() -> Outcome {
         counted.sink("out", Json);
         let program = job.build()?;
         let (plan, runtime) = (Arc::new(program.plan(1)), runtime.handle().clone());
-        let setting = TaskSetting { plan, vertex: VertexId(0), index: 0, runtime, wake: Arc::new(|| ()) };
+        let setting = TaskSetting { plan, instance: 0, vertex: VertexId(0), index: 0, runtime, wake: Arc::new(|| ()) };
         let mut source = program.instantiate(setting.clone());
         let mut task = program.instantiate(TaskSetting { vertex: VertexId(1), ..setting });
         source.restore(&[], &mut state)?;
@@ -99,7 +99,14 @@ fn state_is_found_by_name_when_new_code_puts_a_stage_in_front() -> Outcome {
 
         let (mut sent, mut written) = (StepOutput { channels: vec![vec![]], ..<_>::default() }, StepOutput::default());
         let messages = &[Message { key: None, value: b"[]" }];
-        source.run(StepInput { messages, ..<_>::default() }, &mut state, &mut sent)?;
+        source.run(
+            StepInput {
+                messages: &messages.map(|message| Fetched { partition: 0, offset: 0, message }),
+                ..<_>::default()
+            },
+            &mut state,
+            &mut sent,
+        )?;
         task.run(
             StepInput { frames: &[(VertexId(0), &sent.channels[0])], ..<_>::default() },
             &mut state,

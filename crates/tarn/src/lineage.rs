@@ -1,0 +1,41 @@
+//! Names a record by where it came from, and by nothing that a task chose.
+//!
+//! A step that is lost with its primary, or undone by a rollback, is taken afresh with another clock reading, seed and
+//! batch. Its records still have the lineages that they had, so a lookup can give the service the same [`CallId`].
+
+use crate::service::CallId;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+/// It crosses between tasks only on the way to a lookup. Elsewhere it is meaningless, and nothing reads it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Lineage(pub u64);
+
+impl Lineage {
+    /// That of a source's message. Two sources' messages are told apart where their streams are merged.
+    #[inline]
+    pub fn of_message(partition: u32, offset: u64) -> Lineage {
+        Lineage(u64::from(partition).reverse_bits() ^ offset)
+    }
+
+    /// That of the record at `index` among those that this one gives rise to.
+    ///
+    /// The scrambling can be undone, so stages that give one record for one never make two lineages equal.
+    #[inline]
+    pub fn child(self, index: u64) -> Lineage {
+        let word = (self.0 ^ self.0 >> 31).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        Lineage((word ^ word >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9).wrapping_add(index))
+    }
+
+    /// That of the timer at `index` among those that this record sets.
+    #[inline]
+    pub fn timer(self, index: u64) -> Lineage {
+        self.child(!index)
+    }
+
+    /// The key goes in too, so that only records of one key could ever share an id by chance.
+    pub fn call_id(self, stage_salt: u128, key: &[u8]) -> CallId {
+        let parts = [stage_salt, xxh3_128(key), u128::from(self.0)].map(u128::to_le_bytes);
+        CallId(xxh3_128(parts.as_flattened()))
+    }
+}
