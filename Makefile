@@ -16,6 +16,7 @@ build:
 test: lint build
 	scripts/servers install
 	$(CARGO) test $(WHOLE)
+	target/release/tarn-bench faults --short
 
 lint:
 	$(CARGO) fmt --all --check

@@ -8,6 +8,7 @@ const INTRODUCTION: &str = "\
 Kestrel scores card payments in twelve stages, with clocks, random numbers, timers and calls to a service.
 This runs it on real processes, kills one of them under load, and then checks every verdict from outside.
 A wait is the time from when a payment is due until its verdict is committed and read.
+The service itself takes up to 200 ms now and then, which shows in the worst waits even without a crash.
 ";
 
 pub fn run(mut options: Options) -> Result<Report> {
@@ -23,11 +24,10 @@ pub fn run(mut options: Options) -> Result<Report> {
         run.hold(half)
     })?;
     if report.correct {
-        let Report { verdicts_checked, worst_wait_ms, rollbacks, .. } = report;
+        let Report { verdicts_checked, worst_wait_ms, gap_ms, rollbacks, .. } = report;
         eprintln!("\nAll {verdicts_checked} verdicts are right: none lost, none doubled, and every chain recomputes.");
-        eprintln!(
-            "The longest that any payment waited, crash included, was {worst_wait_ms} ms. Rollbacks: {rollbacks}.\n"
-        );
+        eprintln!("Crash included, output never paused for more than {gap_ms} ms, with {rollbacks} rollbacks.");
+        eprintln!("The longest that any payment waited was {worst_wait_ms} ms.\n");
     }
     Ok(report)
 }
