@@ -86,9 +86,11 @@ impl Coordinator {
         }
         let evictions = |worker: WorkerId| self.contacts.get(worker).map_or(0, |contact| contact.evictions);
         let suspects = blame.iter().filter(|(_, (links, _))| *links == most);
-        let suspects =
-            suspects.map(|(&id, (_, accusers))| (roles::survives(&self.record, &[id]), evictions(id), accusers, id));
-        let (survivable, _, _, culprit) = suspects.max().expect("someone has the most");
+        // Nothing says which end of one link is at fault, so an end that costs nothing to lose is tried first.
+        let suspects = suspects.map(|(&id, (_, accusers))| {
+            (roles::survives(&self.record, &[id]), !roles::relies_on(&self.record, id), evictions(id), accusers, id)
+        });
+        let (survivable, .., culprit) = suspects.max().expect("someone has the most");
         if !survivable && now < since + self.config.silence * BROKEN_LINK_BEFORE_ROLLBACK {
             return Verdict::Waiting;
         }

@@ -11,6 +11,12 @@ pub(super) fn survives(record: &Record, failed: &[WorkerId]) -> bool {
     record.assignment.tasks.iter().all(has_copy)
 }
 
+/// Whether a worker holds a primary or a promotable standby.
+pub(super) fn relies_on(record: &Record, worker: WorkerId) -> bool {
+    let holds = |task: &Placement| task.promotable(record.progress.cut).any(|seat| seat.worker == worker);
+    record.assignment.tasks.iter().any(|task| task.primary == worker || holds(task))
+}
+
 /// Drops the `failed` workers, which the job [`survives`], and promotes standbys in place of their primaries.
 pub(super) fn take_over(next: &mut Assignment, failed: &[WorkerId], cut: Tick) {
     next.members.retain(|member| !failed.contains(&member.id));
