@@ -41,7 +41,9 @@ impl Sim {
         let deadline = self.world.now + silence * DEADLINE;
         let (mut epoch, mut epoch_began_at) = (self.record().assignment.epoch, self.world.now);
         loop {
-            self.run_to(self.world.now + silence / 2);
+            // Cuts never stop, and the one moment at which none is on its way is just as one completes.
+            let (version, next_look_at) = (self.record().version, self.world.now + silence / 2);
+            while self.record().version == version && self.step(next_look_at) {}
             if self.record().assignment.epoch != epoch {
                 (epoch, epoch_began_at) = (self.record().assignment.epoch, self.world.now);
             }
