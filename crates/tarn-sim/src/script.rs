@@ -3,6 +3,7 @@
 use crate::nodes::node_of;
 use crate::world::Effect;
 use crate::{BarrierId, Moment, Node, Packet, Setup, Sim};
+use std::ops::Range;
 use std::time::Duration;
 use tarn_protocol::TaskId;
 
@@ -55,9 +56,12 @@ impl Sim {
         self.is_fed = flowing;
     }
 
-    /// Gives a source one input.
+    /// Gives a source one input, which starts a round on its worker.
     pub fn feed(&mut self, source: TaskId) {
         self.world.feed(source);
+        if let Node::Worker(index) = self.primary(source) {
+            self.workers[index].wake(&mut self.world);
+        }
     }
 
     /// Loses the messages, and fails the calls, that `stops` picks, until the barrier is lifted.
@@ -75,13 +79,21 @@ impl Sim {
         self.world.lift(Some(barrier));
     }
 
-    /// Makes the ledger lose a task's last `count` entries, though it had confirmed them.
-    pub fn lose_ledger_entries(&mut self, task: TaskId, count: usize) {
+    /// The numbers of the entries that the ledger holds, if none has been lost.
+    pub fn ledger_entries(&self) -> Range<u64> {
+        let stores = &self.world.stores;
+        stores.ledger.front().map_or(stores.ledger_end, |(number, ..)| *number)..stores.ledger_end
+    }
+
+    /// Makes the ledger lose a task's entries from number `first` on, though it had confirmed them.
+    pub fn lose_ledger_from(&mut self, task: TaskId, first: u64) {
         self.may_halt = true;
-        let ledger = &mut self.world.stores.ledger;
-        let lost = ledger.iter().rev().filter(|(_, of, _)| *of == task).take(count).last();
-        let first_lost = lost.map_or(u64::MAX, |(number, ..)| *number);
-        ledger.retain(|(number, of, _)| *of != task || *number < first_lost);
+        self.world.stores.ledger.retain(|(number, of, _)| *of != task || *number < first);
+    }
+
+    /// Kills a task's primary and all its standbys, which forces a rollback.
+    pub fn crash_every_copy(&mut self, task: TaskId) {
+        self.standbys(task).into_iter().chain([self.primary(task)]).for_each(|worker| self.crash(worker));
     }
 
     /// Makes the output store lose its last `count` transactions, though it had confirmed them.
@@ -99,7 +111,7 @@ impl Sim {
 
     /// Runs until just after `condition` comes to hold.
     #[track_caller]
-    pub fn run_until(&mut self, condition: impl Fn(&Sim) -> bool) {
+    pub fn run_until(&mut self, mut condition: impl FnMut(&Sim) -> bool) {
         let deadline = self.world.now + PATIENCE;
         while !condition(self) {
             let went_on = self.step(deadline);
@@ -111,15 +123,24 @@ impl Sim {
     /// Runs until something next happens, to any task.
     #[track_caller]
     pub fn run_until_next(&mut self, moment: impl Into<Moment>) {
-        let (moment, seen) = (moment.into(), self.world.moments.len());
-        self.run_until(|sim| sim.world.moments[seen..].iter().any(|(other, _)| *other == moment));
+        let moment = moment.into();
+        self.run_until_noted(|(other, _)| *other == moment);
     }
 
     /// Runs until something next happens to `task`.
     #[track_caller]
     pub fn run_until_task(&mut self, task: TaskId, moment: impl Into<Moment>) {
-        let (wanted, seen) = ((moment.into(), Some(task)), self.world.moments.len());
-        self.run_until(|sim| sim.world.moments[seen..].contains(&wanted));
+        let wanted = (moment.into(), Some(task));
+        self.run_until_noted(|noted| *noted == wanted);
+    }
+
+    #[track_caller]
+    fn run_until_noted(&mut self, is_wanted: impl Fn(&(Moment, Option<TaskId>)) -> bool) {
+        let mut seen = self.world.moments.len();
+        self.run_until(|sim| {
+            let moments = &sim.world.moments;
+            moments[std::mem::replace(&mut seen, moments.len())..].iter().any(&is_wanted)
+        });
     }
 
     /// Runs until the next cut is stored as complete.
@@ -129,13 +150,14 @@ impl Sim {
         self.run_until(|sim| sim.record().progress.cut > cut);
     }
 
-    /// Runs until every member is running, and every task has all its standbys.
+    /// Runs until the job [`is_protected`](Sim::is_protected).
     #[track_caller]
     pub fn run_until_protected(&mut self) {
         self.run_until(|sim| sim.is_protected());
     }
 
-    pub(crate) fn is_protected(&self) -> bool {
+    /// Whether every member is running, and every task has all its standbys.
+    pub fn is_protected(&self) -> bool {
         self.record().is_protected(self.world.setup.config.tolerate) && self.members_are_sound()
     }
 

@@ -162,7 +162,9 @@ impl Nemesis<'_> {
         match regime {
             Regime::ForgetfulLedger if self.rng.bool() => {
                 self.sim.world.trace(1, format_args!("the ledger loses {count} entries of task {task}"));
-                self.sim.lose_ledger_entries(task, count);
+                let entries = self.sim.world.stores.ledger.iter().rev().filter(|(_, of, _)| *of == task);
+                let first_lost = entries.take(count).last().map_or(u64::MAX, |(number, ..)| *number);
+                self.sim.lose_ledger_from(task, first_lost);
                 self.strike(Fault::CrashWithStandbys, victim);
             }
             Regime::ForgetfulOutput if self.rng.bool() => {

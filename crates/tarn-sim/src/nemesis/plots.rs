@@ -4,7 +4,6 @@
 use super::Nemesis;
 use super::faults::{Fault, Remedy};
 use crate::setup::pick;
-use crate::world::{Call, Cargo};
 use crate::{Moment, Node, Packet, Sim, Store};
 use tarn_protocol::message::{Body, Order};
 use tarn_protocol::{Mark, TaskId};
@@ -64,8 +63,8 @@ impl Nemesis<'_> {
         let sinks: Vec<TaskId> = topology.tasks().filter(|task| topology.is_sink(*task)).collect();
         let task = pick(&mut self.rng, &sinks);
         let zombie = self.sim.primary(task);
-        let fencing = self.sim.hold(move |p| p.from == zombie && matches!(p.cargo, Cargo::Call(Call::Open(_))));
-        let failing = self.sim.lose(move |p| p.from == zombie && matches!(p.cargo, Cargo::Call(Call::Commit { .. })));
+        let fencing = self.sim.hold(move |packet| packet.from == zombie && packet.opens_sink());
+        let failing = self.sim.lose(move |packet| packet.from == zombie && packet.committer().is_some());
         self.wait_up_to(self.silence * 2);
         self.sim.lift(failing);
         let alone = self.sim.lose(move |&Packet { from, to, .. }| {

@@ -135,6 +135,21 @@ impl Packet {
         self.letter().map(|letter| &letter.body)
     }
 
+    /// Whether it asks the output store to fence a sink's earlier writers, on behalf of that sink.
+    pub fn opens_sink(&self) -> bool {
+        matches!(self.cargo, Cargo::Call(Call::Open(_)))
+    }
+
+    /// Whether it is a write to the ledger.
+    pub fn appends_to_ledger(&self) -> bool {
+        matches!(self.cargo, Cargo::Call(Call::Append(..)))
+    }
+
+    /// The sink whose transaction it holds, if it holds one.
+    pub fn committer(&self) -> Option<TaskId> {
+        if let Cargo::Call(Call::Commit { sink, .. }) = &self.cargo { Some(sink.task) } else { None }
+    }
+
     /// The order that it holds, if it holds one.
     pub fn order(&self) -> Option<&Order> {
         if let Cargo::Order(order) = &self.cargo { Some(order) } else { None }

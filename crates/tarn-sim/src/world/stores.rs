@@ -14,7 +14,7 @@ pub(crate) struct Stores {
     pub record: Record,
     /// Each entry with its number.
     pub ledger: VecDeque<(u64, TaskId, Bytes)>,
-    ledger_end: u64,
+    pub ledger_end: u64,
     pub checkpoints: BTreeMap<(Tick, TaskId), (Rows, Bytes)>,
 }
 

@@ -1,0 +1,79 @@
+//! Scripted scenarios. [`Sim::finish`] ends each by checking that all input is committed exactly once.
+
+mod corners;
+mod found;
+mod rules;
+
+use tarn_protocol::message::{Body, Order, ToStandby};
+use tarn_protocol::{TaskId, Topology, Vertex, VertexId};
+use tarn_sim::{BarrierId, Node, Packet, Setup, Sim, Store};
+
+const SOURCE: TaskId = TaskId(0);
+const MIDDLE: TaskId = TaskId(1);
+const SINK: TaskId = TaskId(2);
+
+/// A source, a middle and a sink, each role on a host of its own.
+fn chain(tolerate: usize) -> Setup {
+    Setup::chain(&[1, 1, 1], tolerate)
+}
+
+/// A job with one task to a vertex, each given as its upstreams and whether it is a sink.
+fn graph(vertices: &[(&[usize], bool)]) -> Setup {
+    let vertex = |(upstreams, sink): &(&[usize], bool)| Vertex {
+        parallelism: 1,
+        upstreams: upstreams.iter().copied().map(VertexId).collect(),
+        sink: *sink,
+    };
+    Setup::roomy(Topology::new(vertices.iter().map(vertex).collect()), 1)
+}
+
+/// Loses the steps that a task's primary sends to its first standby.
+fn starve_standby(sim: &mut Sim, task: TaskId) -> BarrierId {
+    let link = (sim.primary(task), sim.standbys(task)[0]);
+    sim.lose(move |packet| (packet.from, packet.to) == link && has_steps(packet))
+}
+
+/// Loses all that a task's primary sends to other workers. It still reaches the ledger.
+fn mute(sim: &mut Sim, task: TaskId) -> BarrierId {
+    let primary = sim.primary(task);
+    sim.lose(move |packet| packet.from == primary && packet.to.is_worker())
+}
+
+/// Stops the flow of input, and lets all that came before be committed.
+fn go_idle(sim: &mut Sim) {
+    sim.set_input_flowing(false);
+    sim.run_for_millis(300);
+}
+
+/// Has the source take one step for each of `count` inputs, and lets those steps go as far as they can.
+fn feed_one_by_one(sim: &mut Sim, count: usize) {
+    for _ in 0..count {
+        sim.feed(SOURCE);
+        sim.run_for_millis(2);
+    }
+    sim.run_for_millis(30);
+}
+
+fn is_for(packet: &Packet, store: Store) -> bool {
+    packet.to == Node::Store(store)
+}
+
+fn has_steps(packet: &Packet) -> bool {
+    matches!(packet.body(), Some(Body::ToStandby(ToStandby::Steps { .. })))
+}
+
+fn has_pieces(packet: &Packet) -> bool {
+    matches!(packet.body(), Some(Body::ToStandby(ToStandby::Pieces { .. })))
+}
+
+fn has_frames_for(packet: &Packet, consumer: TaskId) -> bool {
+    packet.letter().is_some_and(|letter| letter.to == consumer && matches!(letter.body, Body::Frames(_)))
+}
+
+fn is_answer(packet: &Packet) -> bool {
+    matches!(packet.body(), Some(Body::Answer { .. }))
+}
+
+fn is_assignment(packet: &Packet) -> bool {
+    matches!(packet.order(), Some(Order::Assign(_)))
+}

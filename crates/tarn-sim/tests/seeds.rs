@@ -1,0 +1,43 @@
+//! A few thousand seeds, and the evidence that they would notice a bug.
+
+use tarn_protocol::TaskId;
+use tarn_sim::{Moment, SAFEGUARDS, Setup, Sim, Trial};
+
+#[test]
+fn seeds_keep_every_promise_and_reach_every_rare_path() {
+    let summary = Trial::default().run_all(0..5000);
+    assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED`");
+    let unreached: Vec<Moment> = Moment::all().filter(|moment| !summary.counts.contains_key(moment)).collect();
+    assert_eq!(unreached, []);
+}
+
+#[test]
+fn a_seed_repeats_its_run_exactly() {
+    for seed in 0..50 {
+        assert_eq!(Trial::default().run(seed), Trial::default().run(seed));
+    }
+    assert_ne!(Trial::default().run(0).fingerprint, Trial::default().run(1).fingerprint);
+}
+
+#[test]
+fn taking_away_any_safeguard_makes_some_seed_fail() {
+    for safeguard in SAFEGUARDS {
+        let trial = Trial { without: Some(safeguard), ..Trial::default() };
+        let (seed, _) = trial.first_failure(0..20_000).unwrap_or_else(|| panic!("no seed needs {safeguard:?}"));
+        assert_eq!(Trial::default().run(seed).failure, None, "seed {seed} fails even with {safeguard:?}");
+    }
+}
+
+#[test]
+fn a_thousand_workers_survive_the_loss_of_one() {
+    let mut setup = Setup::chain(&[100, 800, 100], 1);
+    (setup.hosts, setup.config.workers, setup.roles_apart) = ((0..1000).collect(), 1000, false);
+    let mut sim = Sim::new(setup);
+    while !sim.is_protected() {
+        sim.run_for_millis(50);
+    }
+    sim.crash(sim.primary(TaskId(500)));
+    sim.run_until_next(Moment::Takeover);
+    sim.finish();
+    assert_eq!((sim.count(Moment::Alarm), sim.count(Moment::Rollback)), (1, 0));
+}
