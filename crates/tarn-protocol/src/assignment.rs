@@ -158,6 +158,10 @@ impl Placement {
 }
 
 impl Seat {
+    pub(crate) fn joining(worker: WorkerId, since: Epoch) -> Seat {
+        Seat { worker, since, listed: None }
+    }
+
     /// Rule 11: a standby is promotable once a cut completes in the epoch that lists it, or a later one.
     pub fn is_promotable(&self, cut: Tick) -> bool {
         self.listed.is_some_and(|listed| listed <= cut.epoch)

@@ -182,6 +182,15 @@ impl Standing {
     }
 }
 
+/// From a worker to the leader, about twice in a silence: how it has spent its time since it last said.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Effort {
+    /// The share in which it had work to do, but was held up by the processor, a disk or a pause.
+    pub lost_percent: u8,
+    /// The thousandths of a core that each primary cost.
+    pub tasks: Vec<(TaskId, u16)>,
+}
+
 /// From the leading coordinator to a worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {

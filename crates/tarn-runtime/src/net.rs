@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
-use tarn_protocol::message::{Order, Report};
+use tarn_protocol::message::{Effort, Order, Report};
 use tarn_protocol::{CoordinatorId, Epoch, Member, TaskId, Tick, WorkerId, wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -57,10 +57,11 @@ pub(crate) enum ToWorker {
 }
 
 /// From a worker to a coordinator.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum FromWorker {
     Clock(Reading),
     Report(Report),
+    Effort(Effort),
     Counters(BTreeMap<String, u64>),
     /// A primary of this incarnation has come this far.
     Reached(Epoch, Phase),

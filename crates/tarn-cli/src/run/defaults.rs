@@ -4,6 +4,7 @@ use super::folder;
 use anyhow::{Result, bail};
 use clap::Arg;
 use std::path::Path;
+use std::time::Duration;
 use tarn_runtime::settings::Given;
 
 /// These differ between the job's processes, so only the launcher can set them.
@@ -33,6 +34,12 @@ pub fn fill_in(given: Given) -> Result<Given> {
     given.set_default("workers", workers.to_string());
     given.set_default("parallelism", parallelism.to_string());
     given.set_default("memory", format!("{memory_mib}MiB"));
+    // With several workers to a core, rounds and ticks must be fewer or they would use it all up.
+    if let crowding @ 3.. = workers / cores {
+        let within_silence = |each: Duration| humantime::format_duration((each * crowding).min(asked.silence / 8));
+        given.set_default("flush-interval", within_silence(Duration::from_micros(1500)).to_string());
+        given.set_default("tick-interval", within_silence(Duration::from_micros(3500)).to_string());
+    }
     given.set_default("http", "127.0.0.1:7070");
     Ok(given)
 }

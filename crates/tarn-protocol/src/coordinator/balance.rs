@@ -3,17 +3,30 @@
 //! A move first gives the task one standby more than it needs. Once all are promotable, one copy is let go: the old
 //! standby, or the primary, by a takeover that no failure caused.
 
+use super::effort::Efforts;
 use super::load::Load;
+use super::relief;
 use super::roles::promote;
-use crate::{Assignment, Move, Placement, Tick, Topology, VertexId};
+use crate::{Assignment, Move, Seat, TaskId, Tick, Topology, VertexId};
 
-/// Plans the moves that would even out primaries, or failing that standbys. Returns whether it planned any.
-pub(super) fn plan(next: &mut Assignment, topology: &Topology, tolerate: usize) -> bool {
-    let mut load = Load::of(next);
+const SHORT_OF_HEAVY: f32 = 0.9;
+
+/// Plans the moves that would even out primaries, or failing that standbys, and if the job has been `steady` for
+/// long enough to be measured, its work. Returns whether it planned any.
+pub(super) fn plan(
+    next: &mut Assignment,
+    topology: &Topology,
+    efforts: &Efforts,
+    tolerate: usize,
+    steady: bool,
+) -> bool {
+    let mut load = Load::of(next, efforts);
     if next.tasks.iter().any(|placement| placement.moving.is_some()) || load.host_count() < tolerate + 2 {
         return false;
     }
-    plan_primaries(next, topology, &mut load) || plan_standbys(next, &mut load)
+    plan_primaries(next, topology, &mut load)
+        || plan_standbys(next, &mut load)
+        || steady && relief::plan(next, &mut load)
 }
 
 /// Tasks of one vertex cost about the same and those of different vertices do not, so it evens out each vertex first,
@@ -37,17 +50,20 @@ fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) -
                     break;
                 }
                 let target = load.worker(to);
-                let can_move = |placement: &Placement| {
-                    placement.primary == load.worker(from)
+                let can_move = |task: &TaskId| {
+                    let (placement, after) = (&next.tasks[task.index()], load.work[to] + load.weight(*task));
+                    // Counts must not undo what was done for the sake of measured work.
+                    (after <= load.heavy * SHORT_OF_HEAVY || after < load.work[from])
+                        && placement.primary == load.worker(from)
                         && placement.moving.is_none()
                         && (placement.seat(target).is_some() || load.is_free_for(placement, to))
                 };
-                let movable = topology.tasks_of(VertexId(vertex)).filter(|task| can_move(&next.tasks[task.index()]));
+                let movable = topology.tasks_of(VertexId(vertex)).filter(can_move);
                 // Other things being equal, the task that was displaced last goes back.
                 let Some(task) = movable.max_by_key(|task| next.tasks[task.index()].incarnation) else { break };
                 next.tasks[task.index()].moving = Some(Move::PrimaryTo(target));
                 (counts[from], counts[to]) = (counts[from] - 1, counts[to] + 1);
-                (load.primaries[from], load.primaries[to]) = (load.primaries[from] - 1, load.primaries[to] + 1);
+                load.move_primary(task, from, to);
                 planned = true;
             }
         }
@@ -59,15 +75,15 @@ fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) -
 fn plan_standbys(next: &mut Assignment, load: &mut Load) -> bool {
     const SLACK: usize = 3;
     let mut planned = false;
-    for placement in &mut next.tasks {
+    for (task, placement) in (0..).map(TaskId).zip(&mut next.tasks) {
         let busiest = placement.standbys.iter().map(|seat| seat.worker).max_by_key(|w| load.standbys[load.index(*w)]);
         let fewest = load.standbys.iter().copied().min().unwrap_or(0);
         let Some(from) = busiest.filter(|from| load.standbys[load.index(*from)] >= fewest + SLACK) else { continue };
-        let Some(to) = load.best_for_standby(placement) else { continue };
+        let Some(to) = load.best_for_standby(task, placement) else { continue };
         let from_index = load.index(from);
         if load.standbys[from_index] >= load.standbys[load.index(to)] + SLACK {
             placement.moving = Some(Move::StandbyFrom(from));
-            placement.standbys.push(crate::Seat { worker: to, since: next.epoch, listed: None });
+            placement.standbys.push(Seat::joining(to, next.epoch));
             load.standbys[from_index] -= 1;
             load.add_standby(placement.primary, to);
             planned = true;

@@ -11,6 +11,7 @@ const WAIT_FOR_WORKERS: u32 = 2;
 const WAIT_FOR_WORKERS_AT_START: u32 = 20;
 /// How long a broken link may hold the job up before it is worth a rollback.
 const BROKEN_LINK_BEFORE_ROLLBACK: u32 = 120;
+const DIFFUSE_SILENCES: u32 = 20;
 
 /// Since when each trouble has lasted.
 #[derive(Default)]
@@ -77,11 +78,15 @@ impl Coordinator {
         }
         let Some(most) = blame.values().map(|(links, _)| *links).max() else {
             self.troubles.broken_link = None;
-            return Verdict::Healthy;
+            return self.judge_pace(now);
         };
         // The first complaint may come from the culprit, so the others get a moment to speak.
         let since = *self.troubles.broken_link.get_or_insert(now);
-        if now < since + self.config.sweep_interval() * 2 {
+        // If no one worker explains much of it, the cause is more likely overload, which an eviction would worsen.
+        let is_diffuse = most * 6 < blame.values().map(|(links, _)| *links).sum();
+        if now
+            < since + if is_diffuse { self.config.silence * DIFFUSE_SILENCES } else { self.config.sweep_interval() * 2 }
+        {
             return Verdict::Waiting;
         }
         let evictions = |worker: WorkerId| self.contacts.get(worker).map_or(0, |contact| contact.evictions);
@@ -104,9 +109,21 @@ impl Coordinator {
         }
     }
 
+    /// Evicts a worker that answers, but is far too slow. That is never worth a rollback, nor a task's last standby
+    /// while another failure is still being mended.
+    fn judge_pace(&mut self, now: Time) -> Verdict {
+        let is_spare = |worker: &WorkerId| {
+            let has_room = self.record.assignment.members.len() > self.config.tolerate + 1;
+            has_room && self.record.is_protected(self.config.tolerate) && roles::survives(&self.record, &[*worker])
+        };
+        let Some(laggard) = self.efforts.laggard(&self.config).filter(is_spare) else { return Verdict::Healthy };
+        self.contacts.bar(now, laggard);
+        Verdict::Act(self.take_over(&[laggard], format!("{} was far too slow", self.name(laggard))))
+    }
+
     fn take_over(&self, failed: &[WorkerId], cause: String) -> Change {
         let mut next = self.next_assignment();
-        roles::take_over(&mut next, failed, self.record.progress.cut);
+        roles::take_over(&mut next, &self.efforts, failed, self.record.progress.cut);
         Change { assignment: Some(next.into()), progress: self.record.progress.clone(), cause: Some(cause) }
     }
 

@@ -1,10 +1,19 @@
 //! How roles are spread over the members, for choosing where the next one goes.
 
-use crate::{Assignment, Placement, WorkerId};
+use super::effort::Efforts;
+use crate::{Assignment, Placement, TaskId, WorkerId};
 use std::collections::BTreeMap;
 
-/// Counts of roles, by each member's place in the assignment.
-pub(super) struct Load {
+/// A worker is heavy if it uses more than this share of its core, and this many times the average.
+const HEAVY_WORK: f32 = 0.6;
+const HEAVY_RATIO: f32 = 1.25;
+
+/// Counts of roles, and measured work, by each member's place in the assignment.
+pub(super) struct Load<'a> {
+    efforts: &'a Efforts,
+    /// In cores. It is zero until the tasks have been measured.
+    pub work: Vec<f32>,
+    pub heavy: f32,
     workers: Vec<WorkerId>,
     /// Members on one host have the same number here.
     hosts: Vec<usize>,
@@ -14,24 +23,28 @@ pub(super) struct Load {
     pairs: BTreeMap<(usize, usize), usize>,
 }
 
-impl Load {
-    pub fn of(assignment: &Assignment) -> Load {
+impl Load<'_> {
+    pub fn of<'a>(assignment: &Assignment, efforts: &'a Efforts) -> Load<'a> {
         let members = &assignment.members;
         let mut numbers = BTreeMap::new();
         let mut load = Load {
+            efforts,
+            work: vec![0.0; members.len()],
+            heavy: HEAVY_WORK,
             workers: members.iter().map(|member| member.id).collect(),
             hosts: members.iter().enumerate().map(|(i, member)| *numbers.entry(&member.host).or_insert(i)).collect(),
             primaries: vec![0; members.len()],
             standbys: vec![0; members.len()],
             pairs: BTreeMap::new(),
         };
-        for placement in &assignment.tasks {
+        for (task, placement) in assignment.placements() {
             // A primary that has just failed is no longer a member.
             if let Ok(primary) = load.workers.binary_search(&placement.primary) {
-                load.primaries[primary] += 1;
+                load.add_primary(task, primary);
                 placement.standbys.iter().for_each(|seat| load.add_standby(placement.primary, seat.worker));
             }
         }
+        load.heavy = HEAVY_WORK.max(HEAVY_RATIO * load.work.iter().sum::<f32>() / load.len() as f32);
         load
     }
 
@@ -51,6 +64,26 @@ impl Load {
         self.hosts.iter().enumerate().filter(|(index, host)| index == *host).count()
     }
 
+    pub fn weight(&self, task: TaskId) -> f32 {
+        self.efforts.weight(task)
+    }
+
+    /// Whether the member at `index` could run `task` as well and still keep up.
+    pub fn could_promote(&self, task: TaskId, index: usize) -> bool {
+        self.work[index] + self.weight(task) < 1.0
+    }
+
+    pub fn add_primary(&mut self, task: TaskId, index: usize) {
+        self.primaries[index] += 1;
+        self.work[index] += self.weight(task);
+    }
+
+    pub fn move_primary(&mut self, task: TaskId, from: usize, to: usize) {
+        self.primaries[from] -= 1;
+        self.work[from] -= self.weight(task);
+        self.add_primary(task, to);
+    }
+
     pub fn add_standby(&mut self, primary: WorkerId, standby: WorkerId) {
         let pair = (self.index(primary), self.index(standby));
         self.standbys[pair.1] += 1;
@@ -64,13 +97,14 @@ impl Load {
 
     /// The best place for one more standby. One worker's standbys are scattered, so that when it fails the replay, the
     /// extra load and the rebuilding are shared by many.
-    pub fn best_for_standby(&self, placement: &Placement) -> Option<WorkerId> {
+    pub fn best_for_standby(&self, task: TaskId, placement: &Placement) -> Option<WorkerId> {
         let primary = self.index(placement.primary);
         let taken: Vec<usize> = placement.workers().map(|worker| self.hosts[self.index(worker)]).collect();
         let mut shared = vec![0; self.len()];
         self.pairs.range((primary, 0)..(primary + 1, 0)).for_each(|((_, standby), count)| shared[*standby] = *count);
         let free =
             (1..self.len()).map(|step| (primary + step) % self.len()).filter(|i| !taken.contains(&self.hosts[*i]));
-        free.min_by_key(|index| (self.standbys[*index] + 2 * shared[*index], shared[*index])).map(|i| self.workers[i])
+        free.min_by_key(|i| (!self.could_promote(task, *i), self.standbys[*i] + 2 * shared[*i], shared[*i]))
+            .map(|i| self.workers[i])
     }
 }

@@ -9,20 +9,26 @@
 
 mod balance;
 mod contacts;
+mod effort;
 mod election;
 mod failures;
 mod load;
 mod pulse;
+mod relief;
 mod roles;
 mod standbys;
 
-use crate::message::{Beat, Order, Report};
+use crate::message::{Beat, Effort, Order, Report};
 use crate::{Assignment, Config, CoordinatorId, Epoch, Member, Progress, Record, Role, Tick, Time, Topology, WorkerId};
 use contacts::Contacts;
+use effort::Efforts;
 use failures::{Troubles, Verdict};
 use pulse::Pulse;
 use std::collections::VecDeque;
 use std::sync::Arc;
+
+/// How long an assignment must have stood before tasks are moved for the sake of their measured work.
+const STEADY_SILENCES: u32 = 40;
 
 /// Something for a coordinator's driver to do.
 #[derive(Debug)]
@@ -71,6 +77,7 @@ pub struct Coordinator {
     topology: Topology,
     record: Record,
     contacts: Contacts,
+    efforts: Efforts,
     pulse: Pulse,
     troubles: Troubles,
     /// The highest frontier that any sink committed, for the rollback that has been asked about.
@@ -105,6 +112,7 @@ impl Coordinator {
             config,
             topology,
             record: Record::default(),
+            efforts: Efforts::default(),
             pulse: Pulse::default(),
             troubles: Troubles::default(),
             fencing: None,
@@ -143,6 +151,11 @@ impl Coordinator {
             contact.told_at = Some(now);
             self.actions.push_back(Action::Send(from.id, Order::Assign(self.record.clone())));
         }
+    }
+
+    /// Takes a worker's account of its time.
+    pub fn on_effort(&mut self, now: Time, worker: WorkerId, effort: Effort) {
+        self.efforts.on_effort(now, &self.record.assignment, worker, effort);
     }
 
     /// Notes that a worker's connection was reset.
@@ -282,11 +295,12 @@ impl Coordinator {
         changed |= standbys::list(&mut next, &self.contacts, epoch, quiet >= silence);
         let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
         if !changed && is_protected && self.record.is_protected(tolerate) && quiet >= silence * 2 {
-            changed = balance::plan(&mut next, &self.topology, tolerate);
+            changed =
+                balance::plan(&mut next, &self.topology, &self.efforts, tolerate, quiet >= silence * STEADY_SILENCES);
         }
         // A worker that is being restarted is the best home for the standbys that are missing, so it gets a moment.
         if changed || next.members.len() >= workers || quiet >= silence {
-            changed |= standbys::fill(&mut next, tolerate);
+            changed |= standbys::fill(&mut next, &self.efforts, tolerate);
         }
         changed.then_some(next)
     }
@@ -338,6 +352,7 @@ impl Coordinator {
         if assignment.epoch != old.assignment.epoch {
             self.epoch_seen_at = now;
             self.contacts.follow_assignment(now, assignment);
+            self.efforts.follow_assignment(assignment);
             if self.is_leader() {
                 self.contacts.mark_all_told(now);
                 self.actions.push_back(Action::Broadcast(Order::Assign(self.record.clone())));

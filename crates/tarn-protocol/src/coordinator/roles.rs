@@ -1,7 +1,8 @@
 //! The two answers to a failure: a takeover (rule 7), or else a rollback (rule 9).
 
+use super::effort::Efforts;
 use super::load::Load;
-use crate::{Assignment, Epoch, Member, Placement, Progress, Record, Tick, Topology, WorkerId};
+use crate::{Assignment, Epoch, Member, Placement, Progress, Record, TaskId, Tick, Topology, WorkerId};
 
 /// Whether every task would still have a primary or a promotable standby.
 pub(super) fn survives(record: &Record, failed: &[WorkerId]) -> bool {
@@ -18,18 +19,22 @@ pub(super) fn relies_on(record: &Record, worker: WorkerId) -> bool {
 }
 
 /// Drops the `failed` workers, which the job [`survives`], and promotes standbys in place of their primaries.
-pub(super) fn take_over(next: &mut Assignment, failed: &[WorkerId], cut: Tick) {
+pub(super) fn take_over(next: &mut Assignment, efforts: &Efforts, failed: &[WorkerId], cut: Tick) {
     next.members.retain(|member| !failed.contains(&member.id));
     for placement in &mut next.tasks {
         placement.standbys.retain(|seat| !failed.contains(&seat.worker));
         // Plans were made for other members.
         placement.moving = None;
     }
-    let (mut load, mut promoted) = (Load::of(next), false);
-    for placement in next.tasks.iter_mut().filter(|placement| failed.contains(&placement.primary)) {
+    let (mut load, mut promoted) = (Load::of(next, efforts), false);
+    for (task, placement) in
+        (0..).map(TaskId).zip(&mut next.tasks).filter(|(_, placement)| failed.contains(&placement.primary))
+    {
         let candidates = placement.promotable(cut).map(|seat| load.index(seat.worker));
-        let chosen = candidates.min_by_key(|index| load.primaries[*index]).expect("the job survives this failure");
-        load.primaries[chosen] += 1;
+        let chosen = candidates
+            .min_by_key(|index| (!load.could_promote(task, *index), load.primaries[*index]))
+            .expect("the job survives this failure");
+        load.add_primary(task, chosen);
         promote(placement, load.worker(chosen), next.epoch, cut);
         promoted = true;
     }

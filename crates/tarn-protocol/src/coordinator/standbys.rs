@@ -1,25 +1,26 @@
 //! Rule 11: a standby joins, is listed once it has nearly caught up, and is promotable after a cut.
 
 use super::contacts::Contacts;
+use super::effort::Efforts;
 use super::load::Load;
-use crate::{Assignment, Epoch, Move, Role, Seat};
+use crate::{Assignment, Epoch, Move, Role, Seat, TaskId};
 
 /// Gives every task the standbys that it lacks, as far as there are hosts for them. Returns whether it added any.
-pub(super) fn fill(next: &mut Assignment, tolerate: usize) -> bool {
+pub(super) fn fill(next: &mut Assignment, efforts: &Efforts, tolerate: usize) -> bool {
     let wanted = |moving: Option<Move>| tolerate + usize::from(moving.is_some());
     if next.tasks.iter().all(|placement| placement.standbys.len() >= wanted(placement.moving)) {
         return false;
     }
-    let (mut load, mut added) = (Load::of(next), false);
-    for placement in &mut next.tasks {
+    let (mut load, mut added) = (Load::of(next, efforts), false);
+    for (task, placement) in (0..).map(TaskId).zip(&mut next.tasks) {
         while placement.standbys.len() < wanted(placement.moving) {
             let chosen = match placement.moving {
                 Some(Move::PrimaryTo(worker)) if placement.seat(worker).is_none() => Some(worker),
-                _ => load.best_for_standby(placement),
+                _ => load.best_for_standby(task, placement),
             };
             let Some(worker) = chosen else { break };
             load.add_standby(placement.primary, worker);
-            placement.standbys.push(Seat { worker, since: next.epoch, listed: None });
+            placement.standbys.push(Seat::joining(worker, next.epoch));
             added = true;
         }
     }

@@ -7,6 +7,7 @@ use clap::{Arg, ArgMatches, Args, Command, CommandFactory, FromArgMatches, Parse
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 /// The settings that were given by flag, variable or file. Flatten it into a command to accept them all.
 #[derive(Clone, Default)]
@@ -22,7 +23,13 @@ impl Given {
     pub fn resolve(&self) -> Result<Settings> {
         refuse_misspelt_variables()?;
         let given = self.clone().with_file()?;
-        parse(&given.values)?.checked()
+        let mut settings = parse(&given.values)?;
+        if !given.has("tick-interval") {
+            // Each tick costs every worker a ledger write and a commit, and the stores serve them all.
+            let for_size = Duration::from_micros(50) * settings.workers.min(600);
+            settings.tick_interval = settings.tick_interval.max(for_size.min(settings.silence / 8));
+        }
+        settings.checked()
     }
 
     /// Adds what the `--config` file says about settings that no flag or variable gave.

@@ -9,7 +9,7 @@ use super::running::Running;
 use super::sink::{Call, Sink};
 use super::{Process, errands, seeding};
 use crate::job::Instance;
-use crate::net::Phase;
+use crate::net::{FromWorker, Phase};
 use crate::program::Program;
 use crate::threads::Errand;
 use bytes::Bytes;
@@ -108,7 +108,7 @@ impl Driver for Hands {
             _ => return,
         };
         tracing::debug!("task {task}: {phase:?}");
-        self.primary_of(task).into_iter().for_each(|role| self.liaison.reached(role.since, phase));
+        self.primary_of(task).into_iter().for_each(|role| self.liaison.mention(FromWorker::Reached(role.since, phase)));
     }
 
     fn retire(&mut self, role: Role) {
@@ -172,7 +172,7 @@ impl Driver for Hands {
         self.stepped = true;
         self.has_backlog |= was_full;
         if is_live && !was_full && std::mem::take(&mut self.holding(primary).is_catching_up) {
-            self.liaison.reached(primary.since, Phase::CaughtUp);
+            self.liaison.mention(FromWorker::Reached(primary.since, Phase::CaughtUp));
         }
         Ok(made)
     }

@@ -3,7 +3,7 @@
 use super::Process;
 use super::inbox::Note;
 use super::links::GIVE_UP_SILENCES;
-use crate::net::{self, DialError, FromWorker, Notice, Phase, Purpose, ToWorker};
+use crate::net::{self, DialError, FromWorker, Notice, Purpose, ToWorker};
 use crate::retry::Backoff;
 use crate::threads::{self, Errand, die};
 use anyhow::Result;
@@ -11,8 +11,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::message::{Order, Report};
-use tarn_protocol::{CoordinatorId, Epoch, Record, Time, Worker, wire};
-use tokio::io::BufReader;
+use tarn_protocol::{CoordinatorId, Record, Time, Worker, wire};
+use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::runtime::Handle;
@@ -34,15 +34,15 @@ pub(super) struct Liaison {
 struct Outbox {
     /// The latest report, and who leads.
     report: watch::Sender<(Report, CoordinatorId)>,
-    reached: broadcast::Sender<(Epoch, Phase)>,
+    /// News for the leader alone.
+    news: broadcast::Sender<FromWorker>,
 }
 
 impl Liaison {
     pub fn start(process: Arc<Process>) -> Result<Liaison> {
         let first = Report { orphaned: true, ..Report::default() };
         let report = watch::Sender::new((first, CoordinatorId::default()));
-        let (outbox, runtime) =
-            (Outbox { report, reached: broadcast::Sender::new(1024) }, threads::runtime("liaison")?);
+        let (outbox, runtime) = (Outbox { report, news: broadcast::Sender::new(1024) }, threads::runtime("liaison")?);
         let finding = Errand::start(&runtime, find_coordinators(process.clone(), outbox.clone()));
         Ok(Liaison { outbox, _errands: [finding, Errand::start(&runtime, watch_rounds(process))] })
     }
@@ -52,9 +52,9 @@ impl Liaison {
         self.outbox.report.send_if_modified(|held| worker.is_news(&std::mem::replace(held, latest).0, &held.0));
     }
 
-    pub fn reached(&self, incarnation: Epoch, phase: Phase) {
-        // With no coordinator connected, a timeline only misses a milestone.
-        let _ = self.outbox.reached.send((incarnation, phase));
+    /// Tells the leader something that it can do without.
+    pub fn mention(&self, news: FromWorker) {
+        let _ = self.outbox.news.send(news);
     }
 }
 
@@ -143,26 +143,30 @@ async fn send_reports(
     to: CoordinatorId,
     mut writer: OwnedWriteHalf,
 ) -> Result<Never> {
-    let (mut reports, mut reached) = (outbox.report.subscribe(), outbox.reached.subscribe());
+    let (mut reports, mut news) = (outbox.report.subscribe(), outbox.news.subscribe());
     let heartbeat = process.job.config().heartbeat_interval();
     let mut counted_at = Instant::now();
+    let (mut packets, mut mentioned) = (Vec::new(), None);
     loop {
         let (report, leader) = reports.borrow_and_update().clone();
         let was_orphaned = report.orphaned;
-        net::write(&mut writer, &FromWorker::Report(report)).await?;
-        if leader == to && counted_at.elapsed() >= COUNTERS_INTERVAL {
+        let counters = (leader == to && counted_at.elapsed() >= COUNTERS_INTERVAL).then(|| {
             counted_at = Instant::now();
-            net::write(&mut writer, &FromWorker::Counters(process.counters.by_name())).await?;
+            FromWorker::Counters(process.counters.by_name())
+        });
+        for said in [Some(FromWorker::Report(report)), counters, mentioned.take()].iter().flatten() {
+            packets.extend_from_slice(&wire::encode(said));
         }
-        let is_news =
-            |(report, now_leader): &(Report, CoordinatorId)| *now_leader == to || report.orphaned != was_orphaned;
-        let news = async { while reports.changed().await.is_ok() && !is_news(&reports.borrow()) {} };
-        let milestone = tokio::select! {
-            _ = timeout(heartbeat, news) => None,
-            milestone = reached.recv() => milestone.ok(),
-        };
-        if let Some((incarnation, phase)) = milestone {
-            net::write(&mut writer, &FromWorker::Reached(incarnation, phase)).await?;
+        writer.write_all(&packets).await?;
+        packets.clear();
+        let is_urgent = |(report, leader): &(Report, CoordinatorId)| *leader == to || report.orphaned != was_orphaned;
+        let change = async { while reports.changed().await.is_ok() && !is_urgent(&reports.borrow()) {} };
+        tokio::select! {
+            _ = timeout(heartbeat, change) => {}
+            said = news.recv(), if leader == to => mentioned = said.ok(),
+        }
+        if leader != to {
+            news = news.resubscribe();
         }
     }
 }

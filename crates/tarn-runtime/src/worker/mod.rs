@@ -7,6 +7,7 @@
 mod archive;
 mod connection;
 mod counters;
+mod effort;
 mod errands;
 mod folder;
 mod hands;

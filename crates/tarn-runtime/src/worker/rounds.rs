@@ -5,10 +5,12 @@
 
 use super::Process;
 use super::archive::Archive;
+use super::effort::Meter;
 use super::hands::Hands;
 use super::inbox::{Note, WAKER};
 use super::liaison::Liaison;
 use super::links::Links;
+use crate::net::FromWorker;
 use crate::program::Program;
 use crate::threads::die;
 use anyhow::{Result, ensure};
@@ -27,13 +29,12 @@ const APPLY_TIME: Duration = Duration::from_millis(1);
 const WRITES_PER_FLUSH_INTERVAL: u32 = 10;
 /// A round that took no step and wrote to no more links than this, as when it only acknowledged, costs no wait.
 const FREE_WRITES: u32 = 2;
-const GAUGES_INTERVAL: Duration = Duration::from_millis(250);
 
 struct Rounds {
     process: Arc<Process>,
     worker: Worker,
     hands: Hands,
-    gauged_at: Instant,
+    meter: Meter,
 }
 
 pub(super) fn run(
@@ -56,10 +57,10 @@ pub(super) fn run(
         has_backlog: false,
     };
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
-    let mut rounds = Rounds { process, worker, hands, gauged_at: Instant::now() };
+    let mut rounds = Rounds { process, worker, hands, meter: Meter::start() };
     let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
     loop {
-        match poll.poll(&mut events, Some(wait)) {
+        match rounds.meter.wait(wait, || poll.poll(&mut events, Some(wait))) {
             Err(error) if error.kind() != ErrorKind::Interrupted => die(error),
             _ => {}
         }
@@ -133,7 +134,8 @@ impl Rounds {
         }
         if stepped || writes > FREE_WRITES {
             let pace = (settings.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL).max(settings.flush_interval);
-            std::thread::sleep(pace.min(settings.silence / 16).saturating_sub(started.elapsed()));
+            let pause = pace.min(settings.silence / 16).saturating_sub(started.elapsed());
+            self.meter.wait(pause, || std::thread::sleep(pause));
         }
         let timers = self.hands.holdings.values().filter_map(|holding| holding.running.as_ref()?.next_timer_us());
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
@@ -154,14 +156,22 @@ impl Rounds {
             }
         }
         caught_up.into_iter().for_each(|role| worker.on_event(process.clock.now(), hands, Event::CaughtUp(role)));
-        if self.gauged_at.elapsed() >= GAUGES_INTERVAL {
-            self.gauged_at = Instant::now();
-            let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
-            process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());
-            process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
-            process.counters.sent_log_disk_bytes.set(hands.archive.sizes.disk_bytes.load(Relaxed));
-            process.counters.sent_log_disk_frames.set(hands.archive.sizes.disk_frames.load(Relaxed));
+        if self.meter.elapsed() >= process.job.settings.silence / 2 {
+            self.take_readings();
         }
         more
+    }
+
+    fn take_readings(&mut self) {
+        let Rounds { process, hands, meter, .. } = self;
+        let running =
+            hands.holdings.iter_mut().filter_map(|(role, holding)| Some((role.task, holding.running.as_mut()?)));
+        let stepping = running.map(|(task, running)| (task, std::mem::take(&mut running.stepping))).collect();
+        hands.liaison.mention(FromWorker::Effort(meter.take(stepping)));
+        let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
+        process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());
+        process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
+        process.counters.sent_log_disk_bytes.set(hands.archive.sizes.disk_bytes.load(Relaxed));
+        process.counters.sent_log_disk_frames.set(hands.archive.sizes.disk_frames.load(Relaxed));
     }
 }

@@ -51,6 +51,8 @@ pub(super) struct Running {
     pub is_live: bool,
     /// Whether the last step took about all that it was allowed, so that more is probably waiting.
     pub was_full: bool,
+    /// How long its steps have taken since this was last emptied.
+    pub stepping: Duration,
 }
 
 impl Running {
@@ -84,6 +86,7 @@ impl Running {
             clock_us: memo.clock_us,
             is_live: false,
             was_full: false,
+            stepping: Duration::ZERO,
         })
     }
 
@@ -141,6 +144,7 @@ impl Running {
 
     /// A step's cost for each byte depends on the job, and a thousandfold on whether its state is in memory.
     fn adjust_budget(&mut self, taken_bytes: usize, took: Duration) {
+        self.stepping += took;
         let most = if self.source.is_some() { SOURCE_STEP_BYTES_MAX } else { STEP_BYTES_MAX };
         let affordable = (taken_bytes as f64 * STEP_TIME.div_duration_f64(took)) as usize;
         if took > STEP_TIME * 2 && taken_bytes > 0 {

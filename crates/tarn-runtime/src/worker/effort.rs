@@ -1,0 +1,48 @@
+//! Where the rounds' time goes: to each task, to waiting for work, or to something outside Tarn's control.
+
+use rustix::time::{ClockId, clock_gettime};
+use std::time::{Duration, Instant};
+use tarn_protocol::TaskId;
+use tarn_protocol::message::Effort;
+
+/// Measures the thread that made it.
+pub(super) struct Meter {
+    since: Instant,
+    cpu_then: Duration,
+    /// Time spent waiting by choice. Oversleeping is not.
+    idle: Duration,
+}
+
+impl Meter {
+    pub fn start() -> Meter {
+        Meter { since: Instant::now(), cpu_then: thread_cpu(), idle: Duration::ZERO }
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.since.elapsed()
+    }
+
+    /// Runs something that waits for `at_most`.
+    pub fn wait<T>(&mut self, at_most: Duration, wait: impl FnOnce() -> T) -> T {
+        let (began, outcome) = (Instant::now(), wait());
+        self.idle += began.elapsed().min(at_most);
+        outcome
+    }
+
+    /// Ends the period. The thread's processor time is shared out by how long each task's steps took.
+    pub fn take(&mut self, stepping: Vec<(TaskId, Duration)>) -> Effort {
+        let ended = std::mem::replace(self, Meter::start());
+        let (period, cpu) = (self.since - ended.since, self.cpu_then - ended.cpu_then);
+        let all_steps = stepping.iter().map(|(_, time)| *time).sum::<Duration>().max(Duration::from_nanos(1));
+        let permille =
+            |time: Duration| (1000.0 * cpu.div_duration_f32(period) * time.div_duration_f32(all_steps)) as u16;
+        Effort {
+            lost_percent: (100.0 * period.saturating_sub(cpu + ended.idle).div_duration_f32(period)) as u8,
+            tasks: stepping.into_iter().map(|(task, time)| (task, permille(time))).collect(),
+        }
+    }
+}
+
+fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
