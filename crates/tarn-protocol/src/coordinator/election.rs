@@ -7,7 +7,7 @@ use super::Coordinator;
 use crate::Time;
 
 /// In silences: how often a leader that hears any worker writes the record, even with nothing to say; and for how long
-/// it must have failed to before one worker's word is enough.
+/// it must have failed to, with the control store in reach, before a spare that hears any worker bids.
 pub(super) const RENEW_SILENCES: u32 = 2;
 const LAPSE_SILENCES: u32 = 6;
 
@@ -18,11 +18,15 @@ impl Coordinator {
         if self.record.version > 0 && now < self.leader_seen_at + self.config.silence {
             return false;
         }
+        // A leader that cannot write the record can still tick, so its workers are content. But it completes no cut,
+        // and can answer no failure.
+        if now >= self.record_seen_at.max(self.store_failed_at) + self.config.silence * LAPSE_SILENCES {
+            return self.contacts.heard(now).next().is_some();
+        }
         let orphans = || self.contacts.heard(now).filter(|(_, report)| report.orphaned);
         let orphaned_members = orphans().filter(|(contact, _)| assignment.member(contact.member.id).is_some()).count();
         let may_be_content = |id| self.contacts.get(id).is_none_or(|contact| !contact.reset);
         let content = assignment.members.iter().filter(|member| may_be_content(member.id)).count() - orphaned_members;
-        let lapsed = now >= self.record_seen_at + self.config.silence * LAPSE_SILENCES;
-        orphans().count() > if lapsed { 0 } else { content }
+        orphans().count() > content
     }
 }

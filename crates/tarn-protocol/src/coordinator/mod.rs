@@ -86,6 +86,8 @@ pub struct Coordinator {
     store_is_busy: bool,
     has_read: bool,
     store_asked_at: Option<Time>,
+    /// When it last failed or was slow to answer, as it may then have for the leader too.
+    store_failed_at: Time,
     /// When the record, its epoch and its leader were last seen to change.
     record_seen_at: Time,
     epoch_seen_at: Time,
@@ -119,6 +121,7 @@ impl Coordinator {
             store_is_busy: false,
             has_read: false,
             store_asked_at: None,
+            store_failed_at: Time::ZERO,
             record_seen_at: Time::ZERO,
             epoch_seen_at: Time::ZERO,
             leader_seen_at: Time::ZERO,
@@ -166,6 +169,9 @@ impl Coordinator {
     /// Takes the answer to a read or a swap: what the control store holds, or `None` if it could not be reached.
     pub fn on_store(&mut self, now: Time, record: Option<Record>) {
         self.store_is_busy = false;
+        if record.is_none() || self.store_asked_at.is_some_and(|at| now >= at + self.config.silence) {
+            self.store_failed_at = now;
+        }
         let Some(record) = record else { return };
         self.has_read = true;
         if record.version > self.record.version {
@@ -204,7 +210,7 @@ impl Coordinator {
         // One that was itself stalled accuses nobody.
         if now >= std::mem::replace(&mut self.polled_at, now) + self.config.silence / 2 {
             self.contacts.forgive_all(now);
-            self.leader_seen_at = now;
+            (self.leader_seen_at, self.store_failed_at) = (now, now);
         }
         if self.is_leader() {
             self.lead(now);
