@@ -8,9 +8,11 @@ use crate::{Assignment, Epoch, Member, Time, WorkerId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// In silences: how long an evicted worker is first kept out, and how long a gone one is remembered.
+/// In silences: how long an evicted worker is first kept out, how much longer a deaf one is given than a silent one,
+/// and how long a gone one is remembered.
 const BAR_SILENCES: u32 = 4;
 const BAR_DOUBLINGS_MAX: u32 = 5;
+const DEAF_SILENCES: u32 = 1;
 const FORGET_SILENCES: u32 = 600;
 
 pub(super) struct Contacts {
@@ -28,6 +30,8 @@ pub(super) struct Contact {
     spoke_at: Option<Time>,
     /// Its connection was reset, or a worker of the same name has started since.
     pub reset: bool,
+    /// Since when it has said that it hears no leader, if this coordinator leads.
+    deaf_since: Option<Time>,
     /// When it was last sent the assignment.
     pub told_at: Option<Time>,
     /// How often it has been evicted, and until when it is kept out.
@@ -40,7 +44,7 @@ impl Contacts {
         Contacts { silence, contacts: BTreeMap::new() }
     }
 
-    pub fn on_report(&mut self, now: Time, member: &Member, report: Report) -> &mut Contact {
+    pub fn on_report(&mut self, now: Time, member: &Member, report: Report, is_leader: bool) -> &mut Contact {
         match self.contacts.get(&member.id) {
             None => self.namesakes(member).for_each(|earlier| earlier.reset = true),
             // If one is back from silence, the others may be about to follow.
@@ -48,6 +52,7 @@ impl Contacts {
             Some(_) => {}
         }
         let contact = self.contacts.entry(member.id).or_insert_with(|| Contact::of(member, now));
+        contact.deaf_since = contact.deaf_since.or(Some(now)).filter(|_| is_leader && report.orphaned);
         (contact.heard_at, contact.spoke_at, contact.reset, contact.report) = (now, Some(now), false, Some(report));
         contact
     }
@@ -77,7 +82,7 @@ impl Contacts {
             if now >= contact.heard_at + self.silence {
                 contact.report = None;
             }
-            contact.heard_at = now;
+            (contact.heard_at, contact.deaf_since) = (now, None);
         }
     }
 
@@ -115,17 +120,27 @@ impl Contacts {
 
     /// The workers that could be given roles, in order of id.
     pub fn available(&self, now: Time) -> impl Iterator<Item = &Member> {
-        self.heard(now).filter(move |(contact, _)| now >= contact.barred_until).map(|(contact, _)| &contact.member)
+        let heard = self.heard(now).map(|(contact, _)| contact);
+        heard
+            .filter(move |contact| now >= contact.barred_until && !self.is_deaf(now, contact, 1))
+            .map(|contact| &contact.member)
     }
 
-    /// The members that have been reset, or silent for `silences` silences.
+    /// The members that have been reset, or silent or deaf for `silences` silences.
     pub fn failed(&self, now: Time, assignment: &Assignment, silences: u32) -> Vec<WorkerId> {
-        let has_failed = |contact: &Contact| contact.reset || now >= contact.heard_at + self.silence * silences;
+        let has_failed = |contact: &Contact| {
+            contact.reset || now >= contact.heard_at + self.silence * silences || self.is_deaf(now, contact, silences)
+        };
         assignment.members.iter().map(|member| member.id).filter(|id| self.get(*id).is_none_or(has_failed)).collect()
     }
 
     fn is_silent(&self, now: Time, contact: &Contact) -> bool {
         now >= contact.heard_at + self.silence
+    }
+
+    /// A worker that is heard and cannot hear holds the frontier back as surely as a dead one.
+    fn is_deaf(&self, now: Time, contact: &Contact, silences: u32) -> bool {
+        contact.deaf_since.is_some_and(|since| now >= since + self.silence * (silences + DEAF_SILENCES))
     }
 
     fn namesakes(&mut self, member: &Member) -> impl Iterator<Item = &mut Contact> {

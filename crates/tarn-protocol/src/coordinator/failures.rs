@@ -67,9 +67,9 @@ impl Coordinator {
     /// Evicts one end of the links that workers say are broken: the end that is on most of them.
     fn judge_links(&mut self, now: Time) -> Verdict {
         let mut blame: BTreeMap<WorkerId, (usize, usize)> = BTreeMap::new();
-        // A worker that has gone quiet is about to fail on its own account, and must not take its accuser with it.
+        // A worker that has gone quiet or deaf is about to fail on its own account, and must take no other with it.
         let is_present = |id| self.record.assignment.member(id).is_some() && self.contacts.is_speaking(now, id);
-        for (witness, report) in self.reports().filter(|(witness, _)| is_present(*witness)) {
+        for (witness, report) in self.reports().filter(|(witness, report)| is_present(*witness) && !report.orphaned) {
             for &accused in report.unreachable.iter().filter(|accused| is_present(**accused)) {
                 blame.entry(witness).or_default().0 += 1;
                 let (links, accusers) = blame.entry(accused).or_default();

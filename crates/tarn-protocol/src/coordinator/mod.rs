@@ -149,7 +149,7 @@ impl Coordinator {
     /// Takes a worker's report.
     pub fn on_report(&mut self, now: Time, from: &Member, report: Report) {
         let (epoch, reported, is_leader) = (self.record.assignment.epoch, report.epoch, self.is_leader());
-        let contact = self.contacts.on_report(now, from, report);
+        let contact = self.contacts.on_report(now, from, report, is_leader);
         if is_leader && reported < epoch && contact.told_at.is_none_or(|at| now >= at + self.config.probe_after()) {
             contact.told_at = Some(now);
             self.actions.push_back(Action::Send(from.id, Order::Assign(self.record.clone())));
