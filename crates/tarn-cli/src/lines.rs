@@ -7,6 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use std::collections::BTreeMap;
 use tarn_connectors::Message;
 use tarn_connectors::local::packed;
 
@@ -48,6 +49,15 @@ pub fn parse(line: &[u8], number: usize, messages: &mut Vec<u8>) -> Result<(), S
     let value = value.ok_or_else(|| explain("it has no value".into()))?;
     packed::append(messages, Message { key: key.as_deref(), value: &value });
     Ok(())
+}
+
+/// Whether the line is a JSON object with no field for a key or a value, and so can only be meant as a value itself.
+pub fn is_bare(line: &[u8]) -> bool {
+    let is_ours = |name: &String| {
+        let form = name.strip_prefix("key").or(name.strip_prefix("value"));
+        matches!(form, Some("" | "_words" | "_base64"))
+    };
+    serde_json::from_slice::<BTreeMap<String, IgnoredAny>>(line).is_ok_and(|fields| !fields.keys().any(is_ours))
 }
 
 fn bytes_of(

@@ -25,7 +25,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 #[command(after_help = r#"Lines look like these. The key is optional, and has the same three forms as the value.
   {"key": "alice", "value": {"amount": 5}}
   {"key_words": [7], "value_words": [1, 7, 500]}
-  {"value_base64": "AAEC"}"#)]
+  {"value_base64": "AAEC"}
+An object with none of those fields, such as {"amount": 5}, is itself the value, and has no key."#)]
 pub struct Options {
     /// The stream to append to
     stream: String,
@@ -93,7 +94,7 @@ fn read_line(input: &mut impl BufRead, raw: bool, number: usize, parcel: &mut Ve
     }
     ensure!(line.len() <= LINE_BYTES_MAX, "line {number} is over the limit of {} MiB", LINE_BYTES_MAX >> 20);
     let line = line.strip_suffix(b"\n").unwrap_or(&line);
-    if raw {
+    if raw || lines::is_bare(line) {
         packed::append(parcel, Message { key: None, value: line });
     } else {
         lines::parse(line, number, parcel)

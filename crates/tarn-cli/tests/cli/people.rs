@@ -19,6 +19,16 @@ fn what_tail_prints_send_accepts() {
 }
 
 #[test]
+fn send_takes_a_plain_object_for_a_value_but_not_a_misspelt_message() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start(&dir, "--partitions 1");
+    outcome(&mut launcher.tarn("send in"), r#"{"shop": "quay"}"#).unwrap();
+    assert!(outcome(&mut launcher.tarn("send in"), r#"{"key": 1, "vaule": 2}"#).unwrap_err().contains("`vaule`"));
+    let printed = outcome(&mut launcher.tarn("tail in --no-follow"), "").unwrap();
+    assert_eq!(printed.trim(), r#"{"partition":0,"offset":0,"value":{"shop": "quay"}}"#);
+}
+
+#[test]
 fn send_stops_at_a_bad_line_and_says_how_far_it_came() {
     let dir = TempDir::new().unwrap();
     let launcher = Launcher::start(&dir, "");
