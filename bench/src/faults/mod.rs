@@ -1,11 +1,13 @@
 //! The fault suite: named cases that strike real processes under load. The checker judges each, and so do the case's own
 //! expectations.
 
+mod cluster;
 mod garbage;
 mod hidden_clock;
 mod outages;
 mod workers;
 
+use crate::rig::sandbox;
 use crate::run::{Options, Report};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
@@ -13,8 +15,9 @@ use serde::Serialize;
 use std::thread;
 use std::time::{Duration, Instant};
 
-/// A case takes about this many cores, clients included.
+/// A case takes about this many cores, clients included: under `tarn run`, and on a cluster with its servers.
 const CORES_PER_CASE: usize = 2;
+const CORES_PER_CLUSTER_CASE: usize = 4;
 /// How long a case lets the load run before a fault, so that there are cuts, timers and lookups for it to upset.
 const RUN_UP: Duration = Duration::from_secs(1);
 
@@ -36,7 +39,7 @@ const fn long(name: &'static str, run: fn(&str, Options) -> Result<Report>, prom
     Case { name, is_short: false, promise, run }
 }
 
-/// The slowest come first, so that the suite ends sooner when cases run side by side.
+/// The cases that need only `tarn run`. The slowest come first, so that the suite ends sooner when cases run side by side.
 #[rustfmt::skip]
 const CASES: &[Case] = &[
     short("kill-each-role", workers::kill_each_role, "a standby takes over, and no other task is restarted"),
@@ -52,7 +55,7 @@ const CASES: &[Case] = &[
     short("hidden-clock", hidden_clock::run, "a stage that reads the clock itself is named, and nothing wrong commits"),
     long("kill-during-recovery", workers::kill_during_recovery, "a second death, at any point, gives no wrong answer"),
     long("risk-outage", outages::risk_service, "lookups time out only after the whole timeout, and then resume"),
-    long("kill-through-kafka", workers::kill_through_kafka, "takeovers and fencing hold with a real broker"),
+    long("kill-through-kafka", workers::kill_through_kafka, "takeovers and fencing hold with a single broker"),
 ];
 
 /// Which cases to run, and how.
@@ -61,9 +64,12 @@ const CASES: &[Case] = &[
 pub struct Suite {
     /// The cases to run [default: all]
     names: Vec<String>,
-    /// Only the cases that need no other server and suit two cores
+    /// Only the cases that `make test` runs
     #[arg(long)]
     short: bool,
+    /// Leave this case out; may be repeated
+    #[arg(long, value_name = "NAME")]
+    skip: Vec<String>,
     /// List the cases, and run none
     #[arg(long)]
     list: bool,
@@ -99,32 +105,58 @@ pub struct Summary {
     pub passed: Vec<&'static str>,
     /// The names of the others.
     pub failed: Vec<&'static str>,
+    /// The names of those that this machine cannot run.
+    pub skipped: Vec<&'static str>,
 }
 
 impl Suite {
     /// Runs the chosen cases, and tells of each as it ends.
     pub fn run(&self) -> Result<Summary> {
-        for name in &self.names {
-            ensure!(CASES.iter().any(|case| case.name == name), "there is no case {name:?}; --list shows them all");
+        for name in self.names.iter().chain(&self.skip) {
+            let is_known = CASES.iter().chain(cluster::CASES).any(|case| case.name == name);
+            ensure!(is_known, "there is no case {name:?}; --list shows them all");
         }
-        let is_named = |case: &Case| self.names.is_empty() || self.names.iter().any(|name| name == case.name);
-        let chosen = CASES.iter().filter(|case| is_named(case) && (case.is_short || !self.short));
+        let (mut sandboxed, plain) = (self.choose(cluster::CASES), self.choose(CASES));
+        let mut summary = Summary::default();
         if self.list {
-            for Case { name, is_short, promise, .. } in chosen {
+            for Case { name, is_short, promise, .. } in plain.into_iter().chain(sandboxed) {
                 eprintln!("{name:<22} {:<6} {promise}", if *is_short { "short" } else { "" });
             }
-            return Ok(Summary::default());
+            return Ok(summary);
         }
+        if !sandboxed.is_empty() {
+            match sandbox::check() {
+                Ok(()) => sandbox::enter()?,
+                Err(why) if self.short => {
+                    summary.skipped = sandboxed.drain(..).map(|case| case.name).collect();
+                    eprintln!("SKIPPED {}, because no cluster can be made here: {why:#}", summary.skipped.join(", "));
+                }
+                Err(why) => {
+                    return Err(why.context("no cluster can be made here; --short runs the cases that need none"));
+                }
+            }
+        }
+        let summary = Mutex::new(summary);
+        self.run_side_by_side(sandboxed, plain, &summary);
+        Ok(summary.into_inner())
+    }
 
-        let (queue, summary) = (Mutex::new(chosen), Mutex::new(Summary::default()));
-        let next = || queue.lock().next();
+    fn choose(&self, cases: &'static [Case]) -> Vec<&'static Case> {
+        let is_in = |names: &[String], case: &Case| names.iter().any(|name| name == case.name);
+        let is_named = |case: &&Case| (self.names.is_empty() || is_in(&self.names, case)) && !is_in(&self.skip, case);
+        cases.iter().filter(is_named).filter(|case| case.is_short || !self.short).collect()
+    }
+
+    fn run_side_by_side(&self, sandboxed: Vec<&Case>, plain: Vec<&Case>, summary: &Mutex<Summary>) {
+        let cores_each = if sandboxed.is_empty() { CORES_PER_CASE } else { CORES_PER_CLUSTER_CASE };
         let cores = thread::available_parallelism().map_or(1, usize::from);
+        let queue = Mutex::new(sandboxed.into_iter().chain(plain));
+        let next = || queue.lock().next();
         thread::scope(|scope| {
-            for _ in 0..self.jobs.map_or((cores / CORES_PER_CASE).clamp(1, 16), usize::from) {
-                scope.spawn(|| std::iter::from_fn(next).for_each(|case| self.run_case(case, &summary)));
+            for _ in 0..self.jobs.map_or((cores / cores_each).clamp(1, 16), usize::from) {
+                scope.spawn(|| std::iter::from_fn(next).for_each(|case| self.run_case(case, summary)));
             }
         });
-        Ok(summary.into_inner())
     }
 
     fn run_case(&self, case: &Case, summary: &Mutex<Summary>) {
@@ -132,27 +164,21 @@ impl Suite {
         let outcome = (case.run)(name, self.options.clone());
         let seconds = began.elapsed().as_secs();
         let mut summary = summary.lock();
-        match outcome {
-            Ok(Report {
-                correct: true,
-                verdicts_checked,
-                takeovers,
-                rollbacks,
-                refused_messages,
-                refused_commits,
-                ..
-            }) => {
+        match &outcome {
+            Ok(report) if report.correct => {
                 summary.passed.push(name);
+                let Report { verdicts_checked, takeovers, rollbacks, worst_wait_ms, .. } = report;
                 eprintln!(
-                    "ok      {name:<22} {seconds:>3} s  {verdicts_checked:>7} checked, takeovers {takeovers}, \
-                     rollbacks {rollbacks}, refused messages {refused_messages} and commits {refused_commits}"
+                    "ok      {name:<22} {seconds:>4} s  {verdicts_checked:>7} checked, takeovers {takeovers}, \
+                     rollbacks {rollbacks}, worst wait {worst_wait_ms:.0} ms"
                 );
             }
             failure => {
                 summary.failed.push(name);
-                eprintln!("FAILED  {name:<22} {seconds:>3} s  it should show that {}", case.promise);
-                failure.map_or_else(|error| eprintln!("{name}: {error:#}"), |report| report.explain());
+                eprintln!("FAILED  {name:<22} {seconds:>4} s  it should show that {}", case.promise);
+                failure.as_ref().map_or_else(|error| eprintln!("{name}: {error:#}"), Report::explain);
             }
         }
+        outcome.iter().flat_map(|report| &report.notes).for_each(|note| eprintln!("        {note}"));
     }
 }

@@ -126,12 +126,12 @@ pub fn kill_through_kafka(name: &str, mut options: Options) -> Result<Report> {
 
 pub fn expect_takeover(aftermath: &Aftermath) -> Result<()> {
     let (takeovers, rollbacks) = (aftermath.takeovers(), aftermath.rollbacks());
-    ensure!(takeovers > 0 && rollbacks == 0, "expected a takeover, but had {takeovers}, with {rollbacks} rollbacks");
+    ensure!(takeovers > 0 && rollbacks == 0, "expected a takeover and no rollback, but had {:?}", aftermath.causes());
     Ok(())
 }
 
 /// The victim's tasks go to their standbys, and every other task and worker carries on as it was.
-fn expect_takeover_alone(aftermath: &Aftermath, victim: &Worker) -> Result<()> {
+pub fn expect_takeover_alone(aftermath: &Aftermath, victim: &Worker) -> Result<()> {
     let Aftermath { before, noticed, after } = aftermath;
     if victim.primaries().count() > 0 {
         expect_takeover(aftermath)?;

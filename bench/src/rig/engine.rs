@@ -1,9 +1,11 @@
-//! One `tarn run`, and what can be done to it.
+//! A running job, and what can be done to it whoever starts its processes.
 
+use super::cluster::Cluster;
+use super::launcher::Launcher;
 use super::options::{EngineOptions, Job};
-use super::place::{Ports, log_file};
-use super::process::{Group, Signal, send_signal};
-use super::status::{Status, Worker};
+use super::place::read_log;
+use super::process::{Signal, send_signal};
+use super::status::{Coordinator, Status, Worker};
 use super::usage::{self, Cpu};
 use super::wait_for;
 use super::watch::{Watch, Watcher};
@@ -11,70 +13,70 @@ use anyhow::{Context, Result, bail, ensure};
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// An assignment that has stood this long is taken to be settled.
 const SETTLING: Duration = Duration::from_secs(1);
 
-/// A launcher with its workers and coordinators. All are killed when this is dropped.
+/// Whatever starts a job's processes, and restarts those that die.
+pub(super) trait Processes: Send + Sync {
+    /// Where the status may be had.
+    fn urls(&self) -> Vec<String>;
+    fn start(&mut self) -> Result<()>;
+    /// Leaves no time for any process to react to another's death.
+    fn kill_all(&mut self) -> Result<()>;
+    fn worker_folder(&self, name: &str) -> Result<PathBuf>;
+    fn launcher_pid(&self) -> Option<u32>;
+    fn pids(&self) -> Result<Vec<u32>>;
+    /// Whether `pid` is one of the workers or coordinators.
+    fn owns(&self, pid: u32) -> bool;
+    /// Fails if a process that died would no longer be restarted.
+    fn ensure_supervised(&self) -> Result<()>;
+    fn cpu(&self) -> Result<Cpu>;
+    fn logs(&self) -> Vec<PathBuf>;
+}
+
+/// A job's workers and coordinators, under `tarn run` or on a [`Cluster`]. All are killed when this is dropped.
 pub struct Engine {
     /// Where its HTTP is.
     pub url: String,
     options: EngineOptions,
-    command: Command,
-    launcher: Option<Group>,
-    data: PathBuf,
-    log: PathBuf,
-    /// What launchers that were killed, and their children, had used.
-    earlier_cpu: Cpu,
+    processes: Box<dyn Processes>,
+    cluster: Option<Arc<Cluster>>,
     watcher: Arc<Watcher>,
-    _ports: Ports,
 }
 
 impl Engine {
-    /// Starts `job`, with data and log in `folder`, and waits until it is well.
+    /// Starts `job`, with data and logs in `folder`, and waits until it is well.
     pub fn start(options: &EngineOptions, job: &Job, folder: &Path) -> Result<Engine> {
-        let (ports, data, log) = (Ports::claim()?, folder.join("data"), folder.join("engine.log"));
-        let (address, tarn) = (format!("127.0.0.1:{}", ports.first), options.binary("tarn")?);
-        let mut command = Command::new(if options.cpus.is_some() { Path::new("taskset") } else { &tarn });
-        if let Some(cpus) = &options.cpus {
-            command.args(["-c", cpus]).arg(&tarn);
-        }
-        command.args(["run", "--http", &address, "--dir"]).arg(&data);
-        command.args(["--workers", &options.workers().to_string()]);
-        command.args(["--parallelism", &options.parallelism().to_string()]);
-        command.args(["--tolerate", &options.tolerate.to_string()]);
-        command.args(["--checkpoint-interval", &format!("{}ms", options.checkpoint_interval.as_millis())]);
-        command.args(&options.extra_flags).arg("--").arg(options.binary(job.binary)?).args(&job.arguments);
-        command.stdin(Stdio::null()).stdout(log_file(&log)?).stderr(log_file(&log)?);
-
-        let (url, options) = (format!("http://{address}"), options.clone());
-        let (watcher, earlier_cpu) = (Watcher::start(&url), Cpu::default());
-        let mut engine =
-            Engine { url, options, command, launcher: None, data, log, earlier_cpu, watcher, _ports: ports };
+        let cluster = options.is_cluster.then(|| Cluster::new(options, job, folder)).transpose()?;
+        let processes: Box<dyn Processes> = match cluster.clone() {
+            Some(cluster) => Box::new(cluster),
+            None => Box::new(Launcher::new(options, job, folder)?),
+        };
+        let (url, watcher) = (processes.urls().swap_remove(0), Watcher::start(processes.urls()));
+        let mut engine = Engine { url, options: options.clone(), processes, cluster, watcher };
         engine.launch()?;
         engine.await_well()?;
         Ok(engine)
     }
 
-    /// Starts the launcher, on the same folder and port as before.
+    /// Its machines, unless it is under `tarn run`.
+    pub fn cluster(&self) -> Result<Arc<Cluster>> {
+        self.cluster.clone().context("this needs a cluster, and the job is under `tarn run`")
+    }
+
+    /// Starts everything, on the same folders and addresses as before.
     pub fn launch(&mut self) -> Result<()> {
-        let launcher = self.launcher.insert(Group::spawn(&mut self.command)?);
-        self.watcher.watch.lock().launcher_pid = launcher.leader.id();
+        self.processes.start()?;
+        self.watcher.watch.lock().launcher_pid = self.processes.launcher_pid();
         Ok(())
     }
 
-    /// Kills the launcher and all its children, with no time for any of them to react to another's death.
+    /// Kills every process at one moment. On a cluster this is a power cut.
     pub fn kill_everything(&mut self) -> Result<()> {
-        let pids = self.pids()?;
-        self.earlier_cpu = self.cpu()?;
-        for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
-            pids.iter().for_each(|&pid| _ = send_signal(pid, signal));
-        }
-        self.launcher = None;
-        wait_for("the engine's processes to end", || Ok(pids.iter().all(|&pid| usage::has_ended(pid)).then_some(())))
+        self.processes.kill_all()
     }
 
     /// Kills some workers at the same moment.
@@ -87,17 +89,19 @@ impl Engine {
     pub fn destroy(&self, victims: &[&Worker]) -> Result<()> {
         self.signal_all(victims, Signal::SIGSTOP)?;
         // The folders are moved away first, so that no restarted worker finds one or loses its new one.
-        let lost = tempfile::tempdir_in(self.data.join(".."))?;
+        let mut bins = Vec::new();
         for Worker { name, .. } in victims {
-            fs::rename(self.data.join(name), lost.path().join(name))
-                .with_context(|| format!("the folder of {name}"))?;
+            let folder = self.processes.worker_folder(name)?;
+            let bin = tempfile::tempdir_in(folder.parent().context("a worker's folder is inside another")?)?;
+            fs::rename(&folder, bin.path().join(name)).with_context(|| format!("the folder of {name}"))?;
+            bins.push(bin);
         }
         self.signal_all(victims, Signal::SIGKILL)
     }
 
     /// Sends a signal to a worker or a coordinator. A stale or wrong status cannot aim it at a stranger.
     pub fn signal(&self, pid: u32, signal: Signal) -> Result<()> {
-        ensure!(usage::parent(pid) == Some(self.launcher_pid()?), "process {pid} is not a child of the launcher");
+        ensure!(self.processes.owns(pid), "process {pid} is not one of the engine's");
         send_signal(pid, signal)
     }
 
@@ -147,6 +151,12 @@ impl Engine {
         })
     }
 
+    /// Waits until a job that has failed is running again.
+    pub fn await_resumption(&self) -> Result<Status> {
+        let running = || Ok(self.watcher.ask().ok().filter(Status::is_running));
+        wait_for("the job to run again", running).with_context(|| format!("it says {:?}", self.watch().status.error))
+    }
+
     /// Waits until another checkpoint completes.
     pub fn await_checkpoint(&self) -> Result<Status> {
         let count = self.status()?.checkpoints;
@@ -164,6 +174,11 @@ impl Engine {
         })
     }
 
+    /// Waits until a coordinator other than `old` leads.
+    pub fn await_new_leader(&self, old: &Coordinator) -> Result<Status> {
+        self.await_status("another leader", |status| status.leader().is_ok_and(|leader| leader.pid != old.pid))
+    }
+
     fn is_well(&self, status: &Status) -> bool {
         let is_whole = status.workers.len() == self.options.workers() as usize && status.coordinators.len() > 1;
         self.is_protected(status) && is_whole
@@ -179,8 +194,7 @@ impl Engine {
         if watch.status.has_failed() {
             bail!("the job has failed: {}", watch.status.error.as_deref().unwrap_or("it does not say why"));
         }
-        ensure!(!usage::has_ended(watch.launcher_pid), "`tarn run` has exited; its log ends:\n{}", self.log_tail());
-        Ok(())
+        self.processes.ensure_supervised()
     }
 
     /// All that has been noticed about it so far.
@@ -190,13 +204,12 @@ impl Engine {
 
     /// The CPU time of every process that it has had.
     pub fn cpu(&self) -> Result<Cpu> {
-        Ok(self.earlier_cpu + Cpu::of_launcher(self.launcher_pid()?)?)
+        self.processes.cpu()
     }
 
-    /// The launcher's process id, and then its children's.
+    /// The id of each of its processes.
     pub fn pids(&self) -> Result<Vec<u32>> {
-        let launcher = self.launcher_pid()?;
-        Ok([launcher].into_iter().chain(usage::children(launcher).iter().map(|child| child.pid as u32)).collect())
+        self.processes.pids()
     }
 
     /// Every TCP address on which any of its processes listens.
@@ -206,23 +219,17 @@ impl Engine {
 
     /// The first panic in each of its processes' logs.
     pub fn panics(&self) -> Vec<String> {
-        let files = fs::read_dir(&self.data).into_iter().flatten().flatten().map(|entry| entry.path());
-        let logs = files.filter(|path| path.extension().is_some_and(|it| it == "log")).chain([self.log.clone()]);
         let first_panic = |path: PathBuf| {
             let log = read_log(&path);
             let lines: Vec<_> = log.lines().skip_while(|line| !line.contains("panicked at")).take(2).collect();
             (!lines.is_empty()).then(|| format!("{}: {}", path.display(), lines.join(" ")))
         };
-        logs.filter_map(first_panic).collect()
+        self.processes.logs().into_iter().filter_map(first_panic).collect()
     }
 
-    fn launcher_pid(&self) -> Result<u32> {
-        Ok(self.launcher.as_ref().context("the launcher is down")?.leader.id())
-    }
-
-    fn log_tail(&self) -> String {
-        let log = read_log(&self.log);
-        log.lines().skip(log.lines().count().saturating_sub(10)).collect::<Vec<_>>().join("\n")
+    /// How often its processes have logged these words.
+    pub fn count_in_logs(&self, words: &str) -> usize {
+        self.processes.logs().iter().map(|log| read_log(log).matches(words).count()).sum()
     }
 }
 
@@ -230,8 +237,4 @@ impl Drop for Engine {
     fn drop(&mut self) {
         _ = self.kill_everything();
     }
-}
-
-fn read_log(path: &Path) -> String {
-    String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned()
 }

@@ -1,21 +1,29 @@
-//! The processes around a run: the engine, the risk service and Kafka. None of them outlives its owner.
+//! The processes around a run: the engine, the risk service and the stores. None of them outlives its owner.
 
+mod bucket;
+mod cluster;
+mod disk;
 mod engine;
+mod launcher;
 mod options;
 mod place;
 mod process;
+pub mod sandbox;
 mod servers;
 mod status;
 mod usage;
 mod watch;
 
+pub use bucket::Bucket;
+pub use cluster::{Cluster, Cut, Machine};
+pub use disk::Disk;
 pub use engine::Engine;
 pub use options::{EngineOptions, Job};
 pub use place::{Folder, Ports};
 pub use process::Signal;
-pub use servers::{KafkaServer, RiskService};
+pub use servers::{RiskService, Server};
 pub use status::{Coordinator, Recovery, Status, Task, Worker};
-pub use usage::Cpu;
+pub use usage::{Cpu, open_files, resident_bytes, threads};
 pub use watch::Watch;
 
 use anyhow::{Context, Result, ensure};

@@ -1,6 +1,7 @@
 //! How to start the engine, and with what job.
 
 use anyhow::{Result, ensure};
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -28,6 +29,18 @@ pub struct EngineOptions {
     /// More flags for `tarn run`
     #[arg(last = true, value_name = "TARN-RUN-FLAGS")]
     pub extra_flags: Vec<String>,
+    /// More variables for every process.
+    #[arg(skip)]
+    pub variables: Vec<(&'static str, String)>,
+    /// Where `tarn run` makes its folder, if not in the run's.
+    #[arg(skip)]
+    pub data_parent: Option<PathBuf>,
+    /// Whether each process has a machine of its own, and no `tarn run`.
+    #[arg(skip)]
+    pub is_cluster: bool,
+    /// Whether those machines' clocks can be set, which slows every reading of them.
+    #[arg(skip)]
+    pub has_false_clocks: bool,
 }
 
 impl EngineOptions {
@@ -51,7 +64,24 @@ impl EngineOptions {
         self.parallelism.unwrap_or(self.workers())
     }
 
-    pub(super) fn binary(&self, name: &str) -> Result<PathBuf> {
+    /// The job's settings that have flags of their own here.
+    pub(super) fn settings(&self) -> [(&'static str, String); 4] {
+        [
+            ("workers", self.workers().to_string()),
+            ("parallelism", self.parallelism().to_string()),
+            ("tolerate", self.tolerate.to_string()),
+            ("checkpoint-interval", format!("{}ms", self.checkpoint_interval.as_millis())),
+        ]
+    }
+
+    /// The words that run a binary on the engine's CPUs.
+    pub(super) fn invocation(&self, name: &str) -> Result<Vec<OsString>> {
+        let pinning = self.cpus.iter().flat_map(|cpus| ["taskset", "-c", cpus]).map(OsString::from);
+        Ok(pinning.chain([self.binary(name)?.into()]).collect())
+    }
+
+    /// Where one of the engine's or the job's programs is.
+    pub fn binary(&self, name: &str) -> Result<PathBuf> {
         let beside_this = std::env::current_exe()?.with_file_name(name);
         let path = self.bin_dir.as_ref().map_or(beside_this, |folder| folder.join(name));
         ensure!(path.is_file(), "there is no {}; run `make build`, or pass --bin-dir", path.display());

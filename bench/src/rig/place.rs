@@ -82,3 +82,8 @@ fn is_text(path: &Path) -> bool {
 pub fn log_file(path: &Path) -> Result<File> {
     File::options().create(true).append(true).open(path).with_context(|| format!("cannot open {}", path.display()))
 }
+
+/// What a log holds so far.
+pub fn read_log(path: &Path) -> String {
+    String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned()
+}

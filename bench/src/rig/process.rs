@@ -2,7 +2,7 @@
 
 pub use nix::sys::signal::Signal;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nix::unistd::Pid;
 use std::ffi::OsStr;
 use std::io::Write;
@@ -12,6 +12,18 @@ use std::process::{Child, Command, Stdio};
 /// Sends `signal` to one process.
 pub fn send_signal(pid: u32, signal: Signal) -> Result<()> {
     nix::sys::signal::kill(Pid::from_raw(pid as i32), signal).with_context(|| format!("cannot send {signal} to {pid}"))
+}
+
+/// Runs a command to its end, and returns what it printed.
+pub fn execute(command: &mut Command) -> Result<String> {
+    let output = command.stdin(Stdio::null()).output().with_context(|| format!("cannot start {command:?}"))?;
+    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+/// Runs shell commands, up to the first that fails.
+pub fn shell(script: &str) -> Result<()> {
+    execute(Command::new("sh").args(["-ec", script])).map(drop)
 }
 
 /// A shell that cleans up when its input closes. That happens when this is dropped, and also when this process is

@@ -74,6 +74,22 @@ pub fn resident_bytes(pid: u32) -> u64 {
     Process::new(pid as i32).and_then(|process| process.statm()).map_or(0, |it| it.resident * procfs::page_size())
 }
 
+/// How many files, sockets and the like a process has open, or 0 if it is gone.
+pub fn open_files(pid: u32) -> u64 {
+    Process::new(pid as i32).and_then(|process| process.fd_count()).map_or(0, |count| count as u64)
+}
+
+/// How many threads a process has, or 0 if it is gone.
+pub fn threads(pid: u32) -> u64 {
+    Process::new(pid as i32).and_then(|process| process.stat()).map_or(0, |stat| stat.num_threads as u64)
+}
+
+/// The CPU time of one process, or 0 if it is gone.
+pub fn cpu_seconds(pid: u32) -> f64 {
+    let ticks = Process::new(pid as i32).and_then(|process| process.stat()).map_or(0, |stat| stat.utime + stat.stime);
+    ticks as f64 / procfs::ticks_per_second() as f64
+}
+
 /// Whether a process has let go of its files and ports, which it does with its last thread.
 pub fn has_ended(pid: u32) -> bool {
     let stat = Process::new(pid as i32).and_then(|process| process.stat());

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ pub struct Watch {
     pub peak_worker_rss_bytes: u64,
     /// The last counters of every worker process that there has been.
     counters_by_pid: BTreeMap<u32, BTreeMap<String, u64>>,
-    pub(super) launcher_pid: u32,
+    pub(super) launcher_pid: Option<u32>,
 }
 
 impl Watch {
@@ -49,14 +50,19 @@ impl Watch {
             self.counters_by_pid.entry(worker.pid).or_default().extend(worker.counters.clone());
         }
         // A launcher that has no coordinator to ask knows nothing of the counts.
-        if status.epoch >= self.status.epoch || status.has_failed() {
+        if !self.is_stale(status) {
             self.status = status.clone();
         }
     }
 
+    /// A job that stops may have lost its control store, and with it the count of epochs.
+    fn is_stale(&self, status: &Status) -> bool {
+        status.epoch < self.status.epoch && !status.has_failed() && !self.status.has_failed()
+    }
+
     fn note_memory(&mut self) {
         let workers: Vec<u64> = self.status.workers.iter().map(|worker| resident_bytes(worker.pid)).collect();
-        let others = self.status.coordinators.iter().map(|it| it.pid).chain([self.launcher_pid]).map(resident_bytes);
+        let others = self.status.coordinators.iter().map(|it| it.pid).chain(self.launcher_pid).map(resident_bytes);
         self.peak_rss_bytes = self.peak_rss_bytes.max(workers.iter().copied().chain(others).sum());
         self.peak_worker_rss_bytes = workers.into_iter().fold(self.peak_worker_rss_bytes, u64::max);
     }
@@ -65,15 +71,17 @@ impl Watch {
 /// Asks for the status, and keeps a [`Watch`] up to date with every answer.
 pub struct Watcher {
     pub watch: Mutex<Watch>,
-    url: String,
+    urls: Vec<String>,
+    /// Which of them answered last.
+    favourite: AtomicUsize,
     agent: ureq::Agent,
 }
 
 impl Watcher {
-    /// Watches the engine at `url` until the last reference is dropped.
-    pub fn start(url: &str) -> Arc<Watcher> {
-        let (url, agent) = (format!("{url}/status"), agent(Some(REQUEST_TIMEOUT)));
-        let watcher = Arc::new(Watcher { watch: Mutex::default(), url, agent });
+    /// Watches the engine that is at any one of `urls`, until the last reference is dropped.
+    pub fn start(urls: Vec<String>) -> Arc<Watcher> {
+        let (urls, agent) = (urls.iter().map(|url| format!("{url}/status")).collect(), agent(Some(REQUEST_TIMEOUT)));
+        let watcher = Arc::new(Watcher { watch: Mutex::default(), urls, favourite: AtomicUsize::new(0), agent });
         let weak = Arc::downgrade(&watcher);
         thread::spawn(move || {
             while let Some(watcher) = weak.upgrade() {
@@ -86,12 +94,23 @@ impl Watcher {
         watcher
     }
 
+    /// After a failure, the next question goes to the next URL.
     pub fn ask(&self) -> Result<Status> {
-        let mut response = self.agent.get(&self.url).call()?;
+        let index = self.favourite.load(Relaxed);
+        let answer = self.ask_at(&self.urls[index]);
+        answer.inspect_err(|_| {
+            _ = self.favourite.compare_exchange(index, (index + 1) % self.urls.len(), Relaxed, Relaxed)
+        })
+    }
+
+    fn ask_at(&self, url: &str) -> Result<Status> {
+        let mut response = self.agent.get(url).call()?;
         let body = response.body_mut().with_config().limit(1 << 30).read_to_string()?;
-        ensure!(response.status() == 200, "{} gave {}: {body}", self.url, response.status());
-        let status = serde_json::from_str(&body).with_context(|| format!("{} gave {body}", self.url))?;
-        self.watch.lock().note(&status);
+        ensure!(response.status() == 200, "{url} gave {}: {body}", response.status());
+        let status = serde_json::from_str(&body).with_context(|| format!("{url} gave {body}"))?;
+        let mut watch = self.watch.lock();
+        ensure!(self.urls.len() == 1 || !watch.is_stale(&status), "{url} has yet to learn that it no longer leads");
+        watch.note(&status);
         Ok(status)
     }
 }

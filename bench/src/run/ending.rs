@@ -33,13 +33,14 @@ impl Run {
         report.note_problem(warmed.and_then(|()| script(&mut self)));
         let last = self.totals();
         report.note_usage(&first, &last);
+        report.notes = std::mem::take(&mut self.notes);
 
         self.set_rate(0);
         self.narrator.stop_following();
         self.say("draining, and then sending the closing payments");
         let drained = self.await_answers();
         let measured = Span::since(first.at_us);
-        report.note_problem(drained.and_then(|()| self.close()));
+        report.note_problem(drained.and_then(|()| if self.is_over { Ok(()) } else { self.close() }));
         report.note_waits(&self.waits(measured));
         report.warm_up_worst_wait_ms =
             millis(self.waits(Span { from_us: loaded_us, until_us: first.at_us }).worst_us());

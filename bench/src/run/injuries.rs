@@ -22,6 +22,13 @@ impl Aftermath {
         self.after.takeovers.saturating_sub(self.before.takeovers)
     }
 
+    /// The kind and the cause of each recovery, in the words of whoever leads now.
+    pub fn causes(&self) -> Vec<String> {
+        let last_known_ms = self.before.recoveries.last().map_or(0, |recovery| recovery.at_unix_ms);
+        let new = self.after.recoveries.iter().filter(|recovery| recovery.at_unix_ms > last_known_ms);
+        new.map(|recovery| format!("{}: {}", recovery.kind, recovery.cause)).collect()
+    }
+
     /// How many rollbacks it took.
     pub fn rollbacks(&self) -> u64 {
         self.after.rollbacks.saturating_sub(self.before.rollbacks)
@@ -99,9 +106,7 @@ impl Run {
         let leader = self.engine.status()?.leader()?.clone();
         self.strike(&format!("{how} the leader, {}", leader.name), |run| {
             run.engine.signal(leader.pid, signal)?;
-            let noticed = run
-                .engine
-                .await_status("another leader", |status| status.leader().is_ok_and(|it| it.pid != leader.pid))?;
+            let noticed = run.engine.await_new_leader(&leader)?;
             if signal == Signal::SIGSTOP {
                 run.engine.signal(leader.pid, Signal::SIGCONT)?;
             }
@@ -119,7 +124,7 @@ impl Run {
     }
 }
 
-fn describe(workers: &[&Worker]) -> String {
+pub(super) fn describe(workers: &[&Worker]) -> String {
     let describe = |worker: &&Worker| {
         format!("{} (primaries {}, standbys {})", worker.name, worker.primaries().count(), worker.standbys().count())
     };

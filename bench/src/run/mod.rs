@@ -2,12 +2,14 @@
 
 mod ending;
 mod injuries;
+mod machines;
 mod narrator;
 mod options;
 mod report;
 mod setup;
 
 pub use injuries::Aftermath;
+pub use machines::Direction;
 pub use options::Options;
 pub use report::{FaultReport, Report};
 
@@ -46,7 +48,10 @@ pub struct Run {
     /// Each fault so far, with the figures that are known before the run ends.
     faults: Vec<FaultReport>,
     disturbances: Vec<Span>,
-    _kafka: Option<setup::Topics>,
+    notes: Vec<String>,
+    /// Whether the job has been stopped for good, on purpose.
+    is_over: bool,
+    topics: Option<setup::Topics>,
 }
 
 /// Gives `run` a temporary folder, and keeps the logs in it if anything goes wrong.
@@ -74,6 +79,12 @@ impl Run {
     /// Tells the person who is watching.
     pub fn say(&self, news: impl Display) {
         self.narrator.say(news);
+    }
+
+    /// Keeps a figure of the script's own for the report.
+    pub fn note(&mut self, note: String) {
+        self.say(&note);
+        self.notes.push(note);
     }
 
     /// Lets the load run for a while. Fails early if the job or a client does.
@@ -114,6 +125,27 @@ impl Run {
     /// The waits of the verdicts seen during `span`.
     pub fn waits(&self, span: Span) -> Waits {
         self.verdicts.waits(span)
+    }
+
+    /// How many verdicts have been seen.
+    pub fn verdict_count(&self) -> u64 {
+        self.verdicts.count()
+    }
+
+    /// How many acknowledged payments are still owed a verdict.
+    pub fn backlog(&self) -> u64 {
+        self.load.owed().verdicts.saturating_sub(self.verdicts.count())
+    }
+
+    /// Stops the load, and waits for every answer.
+    pub fn drain(&self) -> Result<()> {
+        self.set_rate(0);
+        self.await_answers()
+    }
+
+    /// Ends the run without closing payments, because the job has rightly stopped for good.
+    pub fn give_up(&mut self) {
+        self.is_over = true;
     }
 
     /// Waits until verdicts flow, and flow promptly.

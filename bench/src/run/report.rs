@@ -101,6 +101,9 @@ pub struct Report {
     /// Some of those, in words.
     #[serde(skip)]
     pub findings: String,
+    /// Figures of the scenario's own, in words.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
     /// What else went wrong, such as an expectation of the scenario's.
     pub problems: Vec<String>,
     /// Where the run's logs were kept, if they were.

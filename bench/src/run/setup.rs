@@ -5,10 +5,11 @@ use super::{Options, Run};
 use crate::contract::Stream;
 use crate::load::Load;
 use crate::reader::Reader;
-use crate::rig::{Engine, KafkaServer, RiskService};
+use crate::rig::{Engine, RiskService, Server, sandbox};
 use crate::transport::{Http, Kafka, Transport};
 use crate::workload::Workload;
-use anyhow::Result;
+use anyhow::{Context, Result};
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,14 +19,16 @@ pub struct Topics {
     kafka: Arc<Kafka>,
     brokers: String,
     prefix: String,
-    server: Option<KafkaServer>,
+    server: Option<Server>,
 }
 
 impl Topics {
     fn create(lent_brokers: Option<&str>, partitions: u32, folder: &Path) -> Result<Topics> {
         let (brokers, server) = match lent_brokers {
             Some(brokers) => (brokers.to_owned(), None),
-            None => KafkaServer::start(folder).map(|server| (server.brokers.clone(), Some(server)))?,
+            None => {
+                Server::start("kafka", 1, Ipv4Addr::LOCALHOST, folder).map(|it| (it.endpoints.clone(), Some(it)))?
+            }
         };
         let prefix = format!("bench-{:08x}-", rand::random::<u32>());
         let kafka = Arc::new(Kafka::new(&brokers, &prefix));
@@ -43,6 +46,11 @@ impl Drop for Topics {
 }
 
 impl Run {
+    /// The run's topics, if it goes through Kafka.
+    pub fn kafka(&self) -> Result<Arc<Kafka>> {
+        Ok(self.topics.as_ref().context("this run does not go through Kafka")?.kafka.clone())
+    }
+
     pub(super) fn start(name: &str, options: &Options, folder: &Path) -> Result<Run> {
         let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let workload = Workload::new(seed, &options.shape)?;
@@ -51,7 +59,8 @@ impl Run {
         let (workers, parallelism) = (engine_options.workers(), engine_options.parallelism());
         narrator.say(format_args!("starting Kestrel on {workers} workers, at parallelism {parallelism}"));
 
-        let risk = RiskService::start(folder)?;
+        let risk =
+            RiskService::start(if options.engine.is_cluster { sandbox::CLIENTS } else { Ipv4Addr::LOCALHOST }, folder)?;
         let topics = options.kafka.as_ref().map(|lent| Topics::create(lent.as_deref(), parallelism, folder));
         let topics = topics.transpose()?;
         engine_options.extra_flags.extend(topics.iter().map(|topics| format!("--kafka={}", topics.brokers)));
@@ -75,7 +84,9 @@ impl Run {
             narrator,
             faults: Vec::new(),
             disturbances: Vec::new(),
-            _kafka: topics,
+            notes: Vec::new(),
+            is_over: false,
+            topics,
         })
     }
 

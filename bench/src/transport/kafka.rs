@@ -3,12 +3,17 @@
 use super::{Batch, Stop, Transport, Writer};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
-use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::admin::{
+    AdminClient, AdminOptions, AlterConfig, NewPartitions, NewTopic, ResourceSpecifier, TopicReplication,
+};
 use rdkafka::client::DefaultClientContext;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{BaseProducer, BaseRecord, DeliveryResult, Producer, ProducerContext};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -20,12 +25,14 @@ const BATCH_BYTES_MAX: usize = 64 << 10;
 pub struct Kafka {
     brokers: String,
     prefix: String,
+    /// How often writers have been told to look for new partitions.
+    rescans: Arc<AtomicU32>,
 }
 
 impl Kafka {
     /// The topics whose names are `prefix` followed by a stream's name.
     pub fn new(brokers: &str, prefix: &str) -> Kafka {
-        Kafka { brokers: brokers.to_owned(), prefix: prefix.to_owned() }
+        Kafka { brokers: brokers.to_owned(), prefix: prefix.to_owned(), rescans: Arc::default() }
     }
 
     /// Creates a topic for each stream, with as many replicas as there are brokers, up to three.
@@ -52,6 +59,50 @@ impl Kafka {
             admin.delete_topics(&[&topic], &AdminOptions::new()).await?;
         }
         Ok(())
+    }
+
+    /// Gives a stream's topic more partitions. Writers keep to the old ones for minutes, or until [`Kafka::rescan`].
+    #[tokio::main(flavor = "current_thread")]
+    pub async fn grow_topic(&self, stream: &str, partitions: u32) -> Result<()> {
+        let (admin, topic): (AdminClient<DefaultClientContext>, _) = (self.config().create()?, self.topic(stream));
+        let options = AdminOptions::new().operation_timeout(Some(REQUEST_TIMEOUT));
+        for outcome in admin.create_partitions([&NewPartitions::new(&topic, partitions as usize)], &options).await? {
+            outcome.map_err(|(topic, code)| anyhow!("cannot add partitions to {topic}: {code}"))?;
+        }
+        Ok(())
+    }
+
+    /// Makes writers use every partition from their next batch on. That moves keys, so nothing may be in flight.
+    pub fn rescan(&self) {
+        self.rescans.fetch_add(1, Relaxed);
+    }
+
+    /// Sets how long a stream's topic keeps its messages.
+    #[tokio::main(flavor = "current_thread")]
+    pub async fn set_retention(&self, stream: &str, retention: Duration) -> Result<()> {
+        let (admin, topic): (AdminClient<DefaultClientContext>, _) = (self.config().create()?, self.topic(stream));
+        let milliseconds = retention.as_millis().to_string();
+        let change = AlterConfig::new(ResourceSpecifier::Topic(&topic)).set("retention.ms", &milliseconds);
+        for outcome in admin.alter_configs([&change], &AdminOptions::new()).await? {
+            outcome.map_err(|(_, code)| anyhow!("cannot set the retention of {topic}: {code}"))?;
+        }
+        Ok(())
+    }
+
+    /// The offsets that each partition still has, of the topic whose name has this run's prefix and this `ending`.
+    pub fn offsets(&self, ending: &str) -> Result<Vec<Range<i64>>> {
+        let producer: BaseProducer = self.config().create()?;
+        let metadata = producer.client().fetch_metadata(None, REQUEST_TIMEOUT)?;
+        let is_wanted = |name: &str| name.contains(&self.prefix) && name.ends_with(ending);
+        let topic = metadata.topics().iter().find(|topic| is_wanted(topic.name()));
+        let topic = topic.with_context(|| format!("no topic of this run ends in {ending:?}"))?;
+        let offsets = |id| producer.client().fetch_watermarks(topic.name(), id, REQUEST_TIMEOUT);
+        topic.partitions().iter().map(|partition| Ok(offsets(partition.id()).map(|(low, high)| low..high)?)).collect()
+    }
+
+    /// What goes in front of the names of the job and its streams.
+    pub fn prefix(&self) -> &str {
+        &self.prefix
     }
 
     fn topic(&self, stream: &str) -> String {
@@ -128,7 +179,7 @@ impl Transport for Kafka {
             .create_with_context(FirstFailure::default())?;
         let topic = self.topic(stream);
         producer.client().fetch_metadata(Some(&topic), REQUEST_TIMEOUT)?;
-        Ok(Box::new(KafkaWriter { producer, topic, stop }))
+        Ok(Box::new(KafkaWriter { producer, topic, stop, rescans: self.rescans.clone(), rescans_done: 0 }))
     }
 
     fn partitions(&self, stream: &str) -> Result<u32> {
@@ -164,10 +215,16 @@ struct KafkaWriter {
     producer: BaseProducer<FirstFailure>,
     topic: String,
     stop: Stop,
+    rescans: Arc<AtomicU32>,
+    rescans_done: u32,
 }
 
 impl Writer for KafkaWriter {
     fn append(&mut self, batch: &Batch) -> Result<()> {
+        let rescans = self.rescans.load(Relaxed);
+        if std::mem::replace(&mut self.rescans_done, rescans) != rescans {
+            self.producer.client().fetch_metadata(Some(&self.topic), REQUEST_TIMEOUT)?;
+        }
         for message in batch.messages() {
             // Kafka tells a null value from an empty one, and the job must not. Half of them go each way.
             let is_null = message.value.is_empty() && message.key.is_some_and(|key| key.first() < Some(&128));

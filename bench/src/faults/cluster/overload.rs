@@ -1,0 +1,56 @@
+//! Three times what the job can take, for a minute.
+
+use super::{Kind, conduct, with_flags};
+use crate::run::{Options, Report, Run};
+use anyhow::{Context, Result, ensure};
+use nix::sched::{CpuSet, sched_getaffinity};
+use nix::unistd::Pid;
+use std::time::{Duration, Instant};
+
+const BURST: Duration = Duration::from_secs(60);
+const TRIAL: Duration = Duration::from_secs(5);
+const MEMORY_BYTES: u64 = 128 << 20;
+/// What a worker may have resident beyond its budget: its code, its threads' stacks and its sockets' buffers.
+const OVERHEAD_BYTES: u64 = 128 << 20;
+
+/// The engine gets one core and large profiles, so that three times its peak is within what one machine's Kafka can hold.
+pub fn run(name: &str, mut options: Options) -> Result<Report> {
+    let allowed = sched_getaffinity(Pid::from_raw(0))?;
+    let cpu = (0..CpuSet::count()).rfind(|&cpu| allowed.is_set(cpu).unwrap_or(false)).context("there is no CPU")?;
+    options.engine.cpus = Some(cpu.to_string());
+    options.engine.workers.get_or_insert(3);
+    (options.parameters.profile_bytes, options.shape.cards, options.rate) = (2048, 200_000, Some(2000));
+    let options = with_flags(options, &[&format!("--memory={MEMORY_BYTES}B")]);
+    let mut report = conduct(name, options, &[Kind::Kafka], |run, _| {
+        run.disturb(|run| {
+            let peak = find_peak(run)?;
+            run.say(format_args!("the peak is {peak} payments a second; sending three times that"));
+            let before = run.backlog();
+            run.set_rate(3 * peak);
+            run.hold(BURST)?;
+            let backlog = run.backlog().saturating_sub(before);
+            run.note(format!("peak {peak}/s, backlog {backlog}"));
+            run.set_rate(run.options.rate());
+            ensure!(backlog > peak * BURST.as_secs() / 2, "that was no overload: it left a backlog of {backlog}");
+            run.catch_up()
+        })
+    })?;
+    let peak_bytes = report.peak_worker_rss_bytes;
+    report.notes.push(format!("a worker had at most {} MiB, of a budget of {}", peak_bytes >> 20, MEMORY_BYTES >> 20));
+    report.expect(peak_bytes <= MEMORY_BYTES + OVERHEAD_BYTES, "a worker's memory was not bounded by its budget");
+    report.expect(report.rollbacks == 0, "the overload made the job roll back");
+    Ok(report)
+}
+
+/// Doubles the rate until the job falls well behind. What it then achieves is no less than it could keep up.
+fn find_peak(run: &Run) -> Result<u64> {
+    let (mut rate, mut peak) = (run.options.rate(), 0);
+    while rate < 2 * peak.max(run.options.rate()) {
+        rate *= 2;
+        run.set_rate(rate);
+        let (began, before) = (Instant::now(), run.verdict_count());
+        run.hold(TRIAL)?;
+        peak = peak.max(((run.verdict_count() - before) as f64 / began.elapsed().as_secs_f64()) as u64);
+    }
+    Ok(peak.max(run.options.rate()))
+}

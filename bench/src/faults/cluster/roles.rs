@@ -1,0 +1,114 @@
+//! One machine at a time is killed, paused, cut off, switched off or replaced, in each role that it can have.
+
+use super::{conduct, expect_no_recovery, expect_no_rollback, one_role_each};
+use crate::faults::RUN_UP;
+use crate::faults::workers::{expect_takeover, expect_takeover_alone};
+use crate::rig::Worker;
+use crate::run::{Aftermath, Direction, Options, Report, Run};
+use anyhow::{Context, Result, ensure};
+
+/// A stage of a source, of a task in the middle, and of a sink.
+const STAGES: [&str; 3] = ["decode", "merchant", "decide"];
+
+/// Injures a source's worker, a middle task's, a sink's and then a standby's. Nothing else may be disturbed.
+fn each_role(run: &mut Run, injure: impl Fn(&mut Run, &Worker) -> Result<Aftermath>) -> Result<()> {
+    for stage in STAGES {
+        let status = run.engine.await_settled()?;
+        let victim = status.holders_of(stage)?[0];
+        expect_takeover_alone(&injure(run, victim)?, victim)?;
+    }
+    let status = run.engine.await_settled()?;
+    let with_standbys = status.workers.iter().filter(|worker| worker.standbys().count() > 0);
+    let victim = with_standbys.min_by_key(|worker| worker.primaries().count()).context("there are no standbys")?;
+    expect_takeover_alone(&injure(run, victim)?, victim)
+}
+
+pub fn signal(name: &str, options: Options) -> Result<Report> {
+    conduct(name, one_role_each(options), &[], |run, _| {
+        each_role(run, |run, victim| run.kill(&[victim]))?;
+        each_role(run, Run::pause)?;
+        expect_no_recovery(&run.kill_leader()?)?;
+        expect_no_recovery(&run.pause_leader()?)
+    })
+}
+
+pub fn cut_off(name: &str, options: Options) -> Result<Report> {
+    conduct(name, one_role_each(options), &[], |run, site| {
+        for direction in Direction::ALL {
+            each_role(run, |run, victim| run.cut_off(victim, direction, &site.cluster.world()))?;
+        }
+        // This zombie can still write to Kafka and read etcd.
+        each_role(run, |run, victim| run.cut_off(victim, Direction::Both, &site.cluster.addresses()))
+    })
+}
+
+pub fn cut_between(name: &str, options: Options) -> Result<Report> {
+    conduct(name, one_role_each(options), &[], |run, _| {
+        for direction in Direction::ALL {
+            for [(first, its_copy), (second, their_copy)] in
+                [[("decode", 0), ("lookup", 0)], [("terminal", 0), ("decide", 0)], [("merchant", 0), ("merchant", 1)]]
+            {
+                let status = run.engine.await_settled()?;
+                let pair = [status.holders_of(first)?[its_copy], status.holders_of(second)?[their_copy]];
+                ensure!(pair[0].name != pair[1].name, "{first:?} and {second:?} share a worker, though some are idle");
+                expect_no_rollback(&run.cut_between(pair, direction)?)?;
+            }
+        }
+        Ok(())
+    })
+}
+
+pub fn cut_leader(name: &str, options: Options) -> Result<Report> {
+    conduct(name, options, &[], |run, site| {
+        // In the second case the leader keeps etcd, and so could go on writing to it.
+        for others in [site.cluster.world(), site.cluster.addresses()] {
+            for direction in Direction::ALL {
+                expect_no_recovery(&run.cut_off_leader(direction, &others)?)?;
+                run.hold(3 * RUN_UP)?;
+            }
+        }
+        let status = run.engine.await_settled()?;
+        expect_takeover(&run.kill(&status.holders_of("merchant")?[..1])?)
+    })
+}
+
+pub fn power(name: &str, options: Options) -> Result<Report> {
+    conduct(name, one_role_each(options), &[], |run, _| {
+        each_role(run, |run, victim| run.cut_power(&[victim]))?;
+        each_role(run, |run, victim| run.replace(&[victim]))?;
+        expect_no_recovery(&run.cut_leaders_power()?)
+    })
+}
+
+/// The first cut may well come before any checkpoint. The last takes every disk too.
+pub fn power_all(name: &str, options: Options) -> Result<Report> {
+    conduct(name, options, &[], |run, site| {
+        for _ in 0..3 {
+            run.kill_everything()?;
+            run.engine.await_checkpoint()?;
+            run.hold(RUN_UP)?;
+        }
+        run.strike("an empty machine for every process", |run| {
+            run.engine.kill_everything()?;
+            site.cluster.machines().iter().try_for_each(|machine| machine.disk.replace())?;
+            run.engine.launch()?;
+            run.engine.status()
+        })?;
+        run.hold(RUN_UP)
+    })
+}
+
+/// What `make test` sees of the cases above.
+pub fn tour(name: &str, options: Options) -> Result<Report> {
+    conduct(name, options, &[], |run, site| {
+        let sink = |run: &Run| anyhow::Ok(run.engine.await_settled()?.holders_of("decide")?[0].clone());
+        expect_takeover(&run.kill(&[&sink(run)?])?)?;
+        expect_takeover(&run.pause(&sink(run)?)?)?;
+        expect_takeover(&run.cut_off(&sink(run)?, Direction::Inward, &site.cluster.world())?)?;
+        expect_takeover(&run.replace(&[&sink(run)?])?)?;
+        let status = run.engine.await_settled()?;
+        expect_no_rollback(&run.cut_between([&status.workers[0], &status.workers[1]], Direction::Both)?)?;
+        expect_no_rollback(&run.cut_off_leader(Direction::Both, &site.cluster.world())?)?;
+        run.kill_everything().map(drop)
+    })
+}

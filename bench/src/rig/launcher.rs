@@ -1,0 +1,98 @@
+//! An engine whose processes are started, and restarted, by `tarn run`.
+
+use super::engine::Processes;
+use super::options::{EngineOptions, Job};
+use super::place::{Ports, log_file, read_log};
+use super::process::{Group, Signal, send_signal};
+use super::usage::{self, Cpu};
+use super::wait_for;
+use anyhow::{Context, Result, ensure};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+pub struct Launcher {
+    command: Command,
+    group: Option<Group>,
+    data: PathBuf,
+    log: PathBuf,
+    /// What launchers that were killed, and their children, had used.
+    earlier_cpu: Cpu,
+    ports: Ports,
+}
+
+impl Launcher {
+    /// One that has not started yet, with data and log in `folder`.
+    pub fn new(options: &EngineOptions, job: &Job, folder: &Path) -> Result<Launcher> {
+        let (ports, log) = (Ports::claim()?, folder.join("engine.log"));
+        let data = options.data_parent.as_deref().unwrap_or(folder).join("data");
+        let mut words = options.invocation("tarn")?.into_iter();
+        let mut command = Command::new(words.next().context("there is a program to run")?);
+        command.args(words).args(["run", "--http", &format!("127.0.0.1:{}", ports.first), "--dir"]).arg(&data);
+        command.args(options.settings().map(|(name, value)| format!("--{name}={value}")));
+        command.args(&options.extra_flags).arg("--").arg(options.binary(job.binary)?).args(&job.arguments);
+        command.envs(options.variables.clone()).stdin(Stdio::null()).stdout(log_file(&log)?).stderr(log_file(&log)?);
+        Ok(Launcher { command, group: None, data, log, earlier_cpu: Cpu::default(), ports })
+    }
+
+    fn pid(&self) -> Result<u32> {
+        Ok(self.group.as_ref().context("the launcher is down")?.leader.id())
+    }
+
+    fn log_tail(&self) -> String {
+        let log = read_log(&self.log);
+        log.lines().skip(log.lines().count().saturating_sub(10)).collect::<Vec<_>>().join("\n")
+    }
+}
+
+impl Processes for Launcher {
+    fn urls(&self) -> Vec<String> {
+        vec![format!("http://127.0.0.1:{}", self.ports.first)]
+    }
+
+    fn start(&mut self) -> Result<()> {
+        self.group = Some(Group::spawn(&mut self.command)?);
+        Ok(())
+    }
+
+    fn kill_all(&mut self) -> Result<()> {
+        let pids = self.pids()?;
+        self.earlier_cpu = self.cpu()?;
+        for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
+            pids.iter().for_each(|&pid| _ = send_signal(pid, signal));
+        }
+        self.group = None;
+        wait_for("the engine's processes to end", || Ok(pids.iter().all(|&pid| usage::has_ended(pid)).then_some(())))
+    }
+
+    fn worker_folder(&self, name: &str) -> Result<PathBuf> {
+        Ok(self.data.join(name))
+    }
+
+    fn launcher_pid(&self) -> Option<u32> {
+        self.pid().ok()
+    }
+
+    fn pids(&self) -> Result<Vec<u32>> {
+        let launcher = self.pid()?;
+        Ok([launcher].into_iter().chain(usage::children(launcher).iter().map(|child| child.pid as u32)).collect())
+    }
+
+    fn owns(&self, pid: u32) -> bool {
+        self.pid().is_ok_and(|launcher| usage::parent(pid) == Some(launcher))
+    }
+
+    fn ensure_supervised(&self) -> Result<()> {
+        ensure!(!usage::has_ended(self.pid()?), "`tarn run` has exited; its log ends:\n{}", self.log_tail());
+        Ok(())
+    }
+
+    fn cpu(&self) -> Result<Cpu> {
+        Ok(self.earlier_cpu + Cpu::of_launcher(self.pid()?)?)
+    }
+
+    fn logs(&self) -> Vec<PathBuf> {
+        let files = fs::read_dir(&self.data).into_iter().flatten().flatten().map(|entry| entry.path());
+        files.filter(|path| path.extension().is_some_and(|it| it == "log")).chain([self.log.clone()]).collect()
+    }
+}
