@@ -1,0 +1,64 @@
+//! Loom's records. `check.py` reads the same fields, as JSON.
+
+use serde::{Deserialize, Serialize};
+use tarn::Context;
+
+/// An input. `seq` counts from 1 for each key and side.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Thread {
+    pub key: String,
+    pub side: String,
+    pub seq: u64,
+    pub pad: String,
+}
+
+/// The state of one key's chain.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Chain {
+    length: u64,
+    sum: u64,
+}
+
+/// One place in a chain. Its `sum` depends on every choice that was made for the key before.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Knot {
+    pub lane: String,
+    pub n: u64,
+    pub at_us: u64,
+    pub draw: u64,
+    pub sum: u64,
+}
+
+impl Chain {
+    /// Folds `matter`, the clock and a random word into the chain.
+    pub fn tie(&mut self, matter: u64, cx: &mut Context<String>) -> Knot {
+        let (at_us, draw) = (cx.now_us(), cx.random());
+        self.length += 1;
+        self.sum = [matter, at_us, draw].into_iter().fold(self.sum.wrapping_mul(31), u64::wrapping_add);
+        Knot { lane: cx.key(), n: self.length, at_us, draw, sum: self.sum }
+    }
+}
+
+/// An input with the random word that its source drew, or a timer, in its key's order of arrival.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Link {
+    pub knot: Knot,
+    pub thread: Option<Thread>,
+    pub stamp: u64,
+}
+
+/// A link after one side of the diamond.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Branch {
+    pub knot: Knot,
+    pub link: Knot,
+    pub answer: Option<u64>,
+    pub call: Option<String>,
+}
+
+/// Both branches of a link, joined again.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Cloth {
+    pub knot: Knot,
+    pub branches: [Branch; 2],
+}
