@@ -1,0 +1,188 @@
+"""The audit's senders, readers and oracle, for the embedded log and for Kafka."""
+
+import http.client
+import json
+import random
+import socketserver
+import struct
+import subprocess
+import threading
+import time
+from collections import Counter, defaultdict
+
+OUTPUTS = ("links", "branches", "cloth", "rejects")
+STREAMS = ("left", "right", *OUTPUTS)
+AWAY = (OSError, http.client.HTTPException)
+PACKED = "application/vnd.tarn.messages"
+
+
+def background(function, *arguments):
+    thread = threading.Thread(target=function, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+def request(port, method, path, body=None, headers={}):
+    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=30)
+    connection.request(method, path, body, headers)
+    return connection.getresponse()
+
+
+class Embedded:
+    """The launcher's own log, over HTTP."""
+
+    def __init__(self, port, partitions):
+        self.port, self.partitions, self.closed = port, partitions, False
+
+    def append(self, stream, sequence, messages):
+        body = b"".join(struct.pack("<II", len(key), len(value)) + key + value for key, value in messages)
+        headers = {"Content-Type": PACKED, "Tarn-Client": "audit", "Tarn-Sequence": str(sequence)}
+        # A careless client sends some requests twice.
+        for _ in range(1 + (sequence % 17 == 0)):
+            while not self.closed and not self.post(stream, body, headers):
+                time.sleep(0.05)
+
+    def post(self, stream, body, headers):
+        try:
+            answer = request(self.port, "POST", f"/streams/{stream}/messages", body, headers)
+        except AWAY:
+            return False
+        assert answer.status in (200, 408, 429, 503), answer.read()
+        return answer.status == 200
+
+    def read_partition(self, stream, partition, offset, follow):
+        path = f"/streams/{stream}/messages?partition={partition}&from={offset}&follow={follow}"
+        answer = request(self.port, "GET", path, headers={"Accept": PACKED})
+        while answer.status == 200 and len(head := answer.read(8)) == 8:
+            key_length, value_length = struct.unpack("<II", head)
+            answer.read(0 if key_length == 0xFFFFFFFF else key_length)
+            if len(value := answer.read(value_length)) == value_length:
+                yield value
+
+    def follow(self, stream, note):
+        def one(partition, offset=0):
+            while not self.closed:
+                try:
+                    for value in self.read_partition(stream, partition, offset, "true"):
+                        note(partition, value)
+                        offset += 1
+                except AWAY:
+                    pass
+                time.sleep(0.05)
+
+        for partition in range(self.partitions):
+            background(one, partition)
+
+    def read(self, stream):
+        return {index: list(self.read_partition(stream, index, 0, "false")) for index in range(self.partitions)}
+
+    def close(self):
+        self.closed = True
+
+
+class Kafka:
+    """Topics, through kcat: an idempotent producer, and `read_committed` consumers."""
+
+    def __init__(self, brokers, prefix):
+        self.kcat, self.prefix, self.readers = ["kcat", "-q", "-E", "-b", brokers], prefix, []
+
+    def append(self, stream, sequence, messages):
+        options = ["-X", "enable.idempotence=true", "-X", "partitioner=murmur2_random", "-X", "linger.ms=1"]
+        options += ["-X", "compression.codec=" + ("none", "gzip", "snappy", "lz4", "zstd")[sequence % 5]]
+        lines = b"".join(key + b"\t" + value + b"\n" for key, value in messages)
+        command = [*self.kcat, "-P", "-t", self.prefix + stream, "-K", "\t", *options]
+        subprocess.run(command, input=lines, check=True, stderr=subprocess.DEVNULL)
+
+    def consume(self, stream, *flags):
+        options = ["-X", "isolation.level=read_committed", "-X", "fetch.wait.max.ms=50", "-f", "%p %s\n"]
+        command = [*self.kcat, "-C", "-t", self.prefix + stream, "-o", "beginning", *options, *flags]
+        reader = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        self.readers.append(reader)
+        for line in reader.stdout:
+            partition, value = line[:-1].split(b" ", 1)
+            yield int(partition), value
+
+    def follow(self, stream, note):
+        background(lambda: [note(*message) for message in self.consume(stream, "-u")])
+
+    def read(self, stream):
+        partitions = defaultdict(list)
+        for partition, value in self.consume(stream, "-e"):
+            partitions[partition].append(value)
+        return partitions
+
+    def close(self):
+        for reader in self.readers:
+            reader.kill()
+
+
+class Oracle(socketserver.ThreadingTCPServer):
+    """Answers with a fresh random word, unless it hangs up, breaks off or answers late."""
+
+    daemon_threads, allow_reuse_address, request_queue_size = True, True, 1024
+
+    def __init__(self, port):
+        super().__init__(("127.0.0.1", port), None)
+        self.calls = []
+        background(self.serve_forever)
+
+    def finish_request(self, socket, _address):
+        try:
+            asked, call = socket.makefile().readline().split()
+            answer = random.getrandbits(64)
+            self.calls.append((int(asked), call, answer))
+            time.sleep(random.choice([0] * 17 + [0.02, 0.19, 0.4]))
+            socket.sendall(struct.pack("<Q", answer)[: random.choice([8] * 8 + [0, 3])])
+        except (OSError, ValueError):
+            pass
+
+
+class Record:
+    """Sends load to both inputs, follows every output, and keeps all that it sent and saw."""
+
+    KEYS = ["", "é☃", "k" * 700] + [f"key-{index}" for index in range(300)]
+
+    def __init__(self, log, rate, large_share):
+        self.log, self.rate, self.large_share, self.stopped = log, rate, large_share, False
+        self.acknowledged, self.sent_at, self.junk = [], [], []
+        self.seen = {stream: defaultdict(list) for stream in OUTPUTS}
+        for stream, partitions in self.seen.items():
+            log.follow(stream, lambda index, value, to=partitions: to[index].append((value, time.time())))
+        self.senders = [background(self.send, side) for side in ("left", "right")]
+
+    def send(self, side):
+        counts, sequence = Counter(), 0
+        while not self.stopped:
+            time.sleep(0.05)
+            threads = [self.thread(side, counts) for _ in range(self.rate // 40)]
+            if not threads:
+                continue
+            sequence += 1
+            junk = [f"not JSON {side} {sequence}".encode()] * (sequence % 10 == 0)
+            messages = [(b"@" + thread["key"].encode(), json.dumps(thread).encode()) for thread in threads]
+            began = time.time()
+            self.log.append(side, sequence, messages + [(b"junk", value) for value in junk])
+            self.acknowledged += threads
+            self.sent_at += [(thread, began) for thread in threads]
+            self.junk += junk
+
+    def thread(self, side, counts):
+        key = random.choice(self.KEYS[: random.choice([4, None, None])])
+        counts[key] += 1
+        size = random.randrange(200_000) if random.random() < self.large_share else random.choice([0, 0, 1, 40])
+        return {"key": key, "side": side, "seq": counts[key], "pad": "x" * size}
+
+    def count(self, stream):
+        return sum(map(len, list(self.seen[stream].values())))
+
+    def arrivals(self, stream):
+        return [arrival for partition in list(self.seen[stream].values()) for arrival in partition]
+
+    def waits(self):
+        """When each input was sent, and how long its cloth took to be read."""
+        place = lambda knot: (knot["lane"], knot["n"])
+        name = lambda thread: (thread["key"], thread["side"], thread["seq"])
+        woven = {place(json.loads(value)["knot"]): at for value, at in self.arrivals("cloth")}
+        links = (json.loads(value) for value, _ in self.arrivals("links"))
+        read_at = {name(link["thread"]): woven.get(place(link["knot"])) for link in links if link["thread"]}
+        return [(at, read_at[name(thread)] - at) for thread, at in self.sent_at if read_at.get(name(thread))]

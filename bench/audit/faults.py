@@ -1,0 +1,193 @@
+"""Runs of Loom under load and faults. Each scenario strikes once with every fault on its list."""
+
+import random
+import signal
+import time
+from dataclasses import dataclass
+
+import check
+from clients import OUTPUTS, STREAMS, Embedded, Kafka, Oracle, Record
+from rig import Launcher, Stuck, until
+
+RESUME_SECONDS = 2
+
+
+def kill_tolerated(run): run.job.kill(run.job.workers(max(run.tolerate, 1)))
+def wipe_tolerated(run): run.job.kill(run.job.workers(max(run.tolerate, 1)), wipe=True)
+def pause_tolerated(run): run.job.pause(run.job.workers(max(run.tolerate, 1)), 2.5)
+def pause_about_a_silence(run): run.job.pause(run.job.workers(1), random.uniform(0.45, 0.6))
+def kill_leader(run): run.job.kill(run.job.leaders())
+def pause_leader(run): run.job.pause(run.job.leaders(), 2.5)
+def wipe_too_many(run): run.job.kill(run.job.workers(run.tolerate + 1), wipe=True)
+def pause_too_many(run): run.job.pause(run.job.workers(run.tolerate + 1), 3.5)
+def kill_leader_and_worker(run): run.job.kill(run.job.leaders() + run.job.workers(1))
+def pause_leader_and_worker(run): run.job.pause(run.job.leaders() + run.job.workers(1), 1.5)
+def pause_launcher(run): run.job.pause([{"pid": run.job.process.pid}], 2)
+def kill_launcher(run): run.job.restart(signal.SIGKILL)
+def stop_launcher(run): run.job.restart(signal.SIGTERM)
+def kill_everything(run): run.job.restart(signal.SIGKILL, everything=True)
+
+
+def kill_one_after_another(run):
+    for _ in range(5):
+        run.job.kill(run.job.workers(1) + run.job.leaders()[: random.randrange(2)])
+        time.sleep(random.uniform(0.01, 0.4))
+
+
+def storm(run):
+    """Fifteen seconds of faults that wait for no recovery."""
+    job, deadline = run.job, time.time() + 15
+    while time.time() < deadline:
+        victims = job.workers(random.choice([0, 1, 1, 1, 2, 3])) + job.leaders()[: random.random() < 0.3]
+        if random.random() < 0.5:
+            job.kill(victims)
+        else:
+            job.pause(victims, random.uniform(0.05, 0.9))
+        time.sleep(random.expovariate(3))
+
+
+def burst_and_kill(run):
+    run.record.rate *= 10
+    time.sleep(0.7)
+    run.job.kill(run.job.workers(1))
+    time.sleep(0.3)
+    run.record.rate //= 10
+
+
+def idle_and_kill(run):
+    rate, run.record.rate = run.record.rate, 0
+    time.sleep(2.5)
+    run.job.kill(run.job.workers(1))
+    time.sleep(0.5)
+    run.record.rate = rate
+
+
+def crash_server(run, kind):
+    server = f"{kind}-{random.randint(1, run.servers.count)}"
+    run.servers.do("kill", server)
+    run.job.kill(run.job.workers(1))
+    time.sleep(2)
+    run.servers.do("start", server)
+
+
+def crash_broker_and_worker(run): crash_server(run, "kafka")
+def crash_etcd_and_worker(run): crash_server(run, "etcd")
+
+
+def pause_s3_and_wipe_too_many(run):
+    run.servers.do("pause", "s3")
+    wipe_too_many(run)
+    time.sleep(3)
+    run.servers.do("resume", "s3")
+
+
+TOLERATED = [kill_tolerated, wipe_tolerated, pause_tolerated, pause_about_a_silence, kill_leader, pause_leader]
+BEYOND = [wipe_too_many, pause_too_many, kill_leader_and_worker, pause_leader_and_worker, kill_one_after_another]
+BEYOND += [pause_launcher, kill_launcher, stop_launcher, kill_everything, burst_and_kill, idle_and_kill, storm]
+SERVERS = [crash_broker_and_worker, crash_etcd_and_worker, pause_s3_and_wipe_too_many]
+
+
+@dataclass
+class Scenario:
+    settings: str
+    tolerate: int = 1
+    kafka: bool = False
+    large_share: float = 0.002
+
+
+SCENARIOS = {
+    "default": Scenario("--workers 3 --checkpoint-interval 2s"),
+    "classic": Scenario("--workers 3 --carry classic --cut-interval 30s"),
+    "tolerate-0": Scenario("--workers 2 --checkpoint-interval 1s", tolerate=0),
+    "tolerate-2": Scenario("--workers 5 --parallelism 2 --checkpoint-interval 3s", tolerate=2),
+    "cramped": Scenario("--workers 3 --memory 32MiB --carry pessimistic --checkpoint-interval 3s", large_share=0.03),
+    "jumpy": Scenario("--workers 4 --silence 120ms --cut-interval 20ms --checkpoint-interval 200ms"),
+    "choked": Scenario("--workers 3 --memory 32MiB --backlog-limit 200 --sent-log-quota 8MiB --cut-interval 5s", large_share=0.03),
+    "kafka": Scenario("--workers 3 --parallelism 2 --checkpoint-interval 5s", kafka=True),
+    "kafka-wide": Scenario("--workers 4 --parallelism 4 --checkpoint-interval 5s", tolerate=2, kafka=True),
+}
+
+
+class Run:
+    """One scenario, on two ports from `port`."""
+
+    def __init__(self, name, folder, port, servers):
+        self.name, self.servers, self.struck = name, servers, []
+        scenario = SCENARIOS[name]
+        self.tolerate, self.faults = scenario.tolerate, TOLERATED + BEYOND
+        settings = [*scenario.settings.split(), "--tolerate", str(self.tolerate)]
+        arguments = ["--oracle", f"127.0.0.1:{port + 1}"]
+        if scenario.kafka:
+            self.faults = self.faults + SERVERS
+            prefix = f"{name}-{port}-"
+            servers.make_topics([prefix + stream for stream in STREAMS])
+            settings += ["--kafka", servers.brokers, "--etcd", servers.etcd, "--checkpoints", f"s3://audit/{prefix}"]
+            arguments += ["--prefix", prefix]
+            self.log = Kafka(servers.brokers, prefix)
+        else:
+            settings += ["--partitions", "3"]
+            self.log = Embedded(port, 3)
+        self.oracle = Oracle(port + 1)
+        self.job = Launcher(folder / name, port, settings, arguments)
+        self.record = Record(self.log, 600, scenario.large_share)
+
+    def strike(self, fault):
+        """Strikes a job that is protected and has caught up, and waits until it is so again."""
+        before, began = self.job.settle(self.tolerate), time.time()
+        self.struck.append((fault, began))
+        fault(self)
+        time.sleep(0.7)
+        self.catch_up()
+        after = self.job.settle(self.tolerate)
+        if fault in TOLERATED and self.tolerate and after["rollbacks"] > before["rollbacks"]:
+            yield f"promise 3: {fault.__name__} led to a rollback"
+
+    def catch_up(self):
+        sent = len(self.record.acknowledged)
+        until(lambda: self.job.status() and self.record.count("links") > sent, "the links to catch up")
+        links = self.record.count("links")
+        until(lambda: self.job.status() and self.record.count("cloth") >= links, "the cloth to catch up")
+
+    def drain(self):
+        self.record.stopped = True
+        until(lambda: not any(sender.is_alive() for sender in self.record.senders), "input to be acknowledged")
+        counts = None
+        while counts != (counts := [self.record.count(stream) for stream in OUTPUTS]):
+            time.sleep(3)
+
+    def judge(self):
+        record = self.record
+        for stream, partitions in record.seen.items():
+            again = {index: values for index, values in self.log.read(stream).items() if values}
+            if again != {index: [value for value, _ in seen] for index, seen in partitions.items()}:
+                yield f"promise 2: {stream} reads differently afterwards"
+        output = {stream: [value for value, _ in record.arrivals(stream)] for stream in OUTPUTS}
+        evidence = record.acknowledged, record.junk, self.oracle.calls, output
+        breaches = list(check.judge(*evidence))
+        yield from breaches or (check.blind_spots(*evidence) if self.name == "default" else [])
+
+    def time_faults(self):
+        waits, figures = self.record.waits(), []
+        for (fault, began), (_, ended) in zip(self.struck, self.struck[1:] + [(None, time.time())]):
+            worst = max((wait for sent, wait in waits if began - 0.2 < sent < ended - 0.5), default=0)
+            figures.append(f"{fault.__name__} {worst:.2f}")
+            if fault in TOLERATED and self.tolerate and worst > RESUME_SECONDS:
+                yield f"promise 3: an input waited {worst:.2f} s after {fault.__name__}"
+        print(f"{self.name}: {len(waits)} inputs; the worst waits in seconds: {', '.join(figures)}", flush=True)
+
+    def breaches(self):
+        try:
+            self.job.settle(self.tolerate)
+            self.catch_up()
+            for fault in random.sample(self.faults, len(self.faults)):
+                yield from self.strike(fault)
+            self.drain()
+            yield from self.judge()
+            yield from self.time_faults()
+        except Stuck as stuck:
+            yield f"after {[fault.__name__ for fault, _ in self.struck[-3:]]}: {stuck}"
+        finally:
+            self.log.close()
+            self.job.stop()
+        for log in self.job.folder.glob("*.log"):
+            yield from (f"{log.name}: {line}" for line in log.read_text().splitlines() if "panicked" in line)

@@ -1,0 +1,145 @@
+"""Starts `tarn run` and the servers, and strikes them."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+from clients import AWAY, request
+
+ROOT = Path(__file__).resolve().parents[2]
+BINARIES = Path(os.environ.get("AUDIT_BINARIES", ROOT / "target/release"))
+TARN, LOOM = str(BINARIES / "tarn"), str(BINARIES / "loom")
+CREATE_TOPICS, DELETE_TOPICS = 19, 20
+
+
+class Stuck(Exception):
+    """Something that was promised did not come."""
+
+
+def until(condition, what, seconds=60):
+    deadline = time.time() + seconds
+    while not (result := condition()):
+        if time.time() > deadline:
+            raise Stuck(f"waited {seconds} s for {what}")
+        time.sleep(0.05)
+    return result
+
+
+def send_signal(pid, number):
+    try:
+        os.kill(pid, number)
+    except ProcessLookupError:
+        pass
+
+
+def counted(text):
+    return struct.pack(">h", len(text)) + text.encode()
+
+
+class Servers:
+    """Kafka, etcd and S3, on thirty ports from `port`."""
+
+    def __init__(self, folder, port, count):
+        self.folder, self.count = folder, count
+        self.brokers = self.do("start", "kafka", "--port", port, "--count", count, "--heap", "512m")
+        self.etcd = self.do("start", "etcd", "--port", port + 10, "--count", count)
+        os.environ.update(AWS_ENDPOINT=f"http://{self.do('start', 's3', '--port', port + 20)}", AWS_REGION="us-east-1")
+        os.environ.update(AWS_ACCESS_KEY_ID="audit", AWS_SECRET_ACCESS_KEY="audit")
+        request(port + 20, "PUT", "/audit").read()
+
+    def do(self, verb, server, *options):
+        command = [ROOT / "scripts/servers", verb, server, "--dir", self.folder, *map(str, options)]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+    def administer(self, api, entries, ending=b""):
+        """Sends version 2 of a request about topics, since kcat cannot and Kafka's own tool takes seconds."""
+        body = struct.pack(">hhihi", api, 2, 0, -1, len(entries)) + b"".join(entries) + struct.pack(">i", 20_000) + ending
+        with socket.create_connection(self.brokers.split(",")[0].split(":")) as broker:
+            broker.sendall(struct.pack(">i", len(body)) + body)
+            broker.recv(65536)
+        time.sleep(1)
+
+    def make_topics(self, topics, partitions=3):
+        shape = struct.pack(">ihii", partitions, self.count, 0, 0)
+        self.administer(CREATE_TOPICS, [counted(topic) + shape for topic in topics], ending=b"\0")
+
+    def delete_topics(self, topics):
+        self.administer(DELETE_TOPICS, [counted(topic) for topic in topics])
+
+    def stop(self):
+        for server in ("kafka", "etcd", "s3"):
+            self.do("kill", server)
+
+
+class Launcher:
+    """One `tarn run`. Its methods named for faults return once the fault is over."""
+
+    def __init__(self, folder, port, settings, arguments):
+        self.folder, self.port, self.paused = folder, port, []
+        self.command = [TARN, "run", "--dir", folder, "--http", f"127.0.0.1:{port}", *settings, "--", LOOM, *arguments]
+        self.start()
+
+    def start(self):
+        with open(f"{self.folder}.log", "a") as log:
+            self.process = subprocess.Popen(self.command, stdout=log, stderr=log, start_new_session=True)
+
+    def stop(self):
+        for pid in self.paused:
+            send_signal(pid, signal.SIGCONT)
+        self.process.terminate()
+        self.process.wait()
+
+    def status(self):
+        if self.process.poll() is not None:
+            raise Stuck("the launcher exited: " + Path(f"{self.folder}.log").read_text()[-400:])
+        try:
+            status = json.load(request(self.port, "GET", "/status"))
+        except AWAY:
+            return {}
+        if status.get("state") == "failed":
+            raise Stuck(f"the job failed: {status['error']}")
+        return status
+
+    def settle(self, tolerate=1, seconds=60):
+        def settled():
+            status = self.status()
+            return status.get("state") == "running" and (status["protected"] or not tolerate) and status
+
+        return until(settled, "the job to be running and protected", seconds)
+
+    def workers(self, count):
+        workers = until(lambda: self.status().get("workers"), "workers")
+        busy = [worker for worker in workers if worker["tasks"]] or workers
+        return random.sample(busy, min(count, len(busy)))
+
+    def leaders(self):
+        return [coordinator for coordinator in self.status().get("coordinators", []) if coordinator["leader"]]
+
+    def kill(self, victims, wipe=False):
+        for victim in victims:
+            send_signal(victim["pid"], signal.SIGKILL)
+        for victim in victims if wipe else []:
+            shutil.rmtree(self.folder / victim["name"], ignore_errors=True)
+
+    def pause(self, victims, seconds):
+        self.paused = [victim["pid"] for victim in victims]
+        for number, wait in ((signal.SIGSTOP, seconds), (signal.SIGCONT, 0)):
+            for pid in self.paused:
+                send_signal(pid, number)
+            time.sleep(wait)
+        self.paused = []
+
+    def restart(self, number, everything=False):
+        status = self.status()
+        self.process.send_signal(number)
+        if everything:
+            self.kill(status["workers"] + status["coordinators"], wipe=True)
+        self.process.wait()
+        self.start()
