@@ -124,6 +124,25 @@ def commands(folder, port):
         job.stop()
 
 
+def stale_backlog(folder, port):
+    """A source dies soon after it has read a whole backlog. Input must be taken again."""
+    job = Launcher(folder / "backlog", port, ["--workers", "2", "--parallelism", "1", "--backlog-limit", "50"], [])
+    is_taken = lambda: request(port, "POST", LEFT, b'{"value": 1}\n' * 100, LINES).status == 200
+    reads_left = lambda task: "read-left" in task["stages"] and task["role"] == "primary"
+    try:
+        job.settle()
+        for _ in range(6):
+            until(is_taken, "input to be taken by a job that has read everything", 15)
+            time.sleep(0.45)
+            job.kill([worker for worker in job.settle()["workers"] if any(map(reads_left, worker["tasks"]))])
+            time.sleep(0.5)
+            job.settle()
+    except Stuck as stuck:
+        yield f"a small --backlog-limit: {stuck}"
+    finally:
+        job.stop()
+
+
 def embedded(folder, port):
     for flags in BAD_FLAGS:
         place = ["--dir", folder / "flags"] * ("--dir" not in flags) + ["--http", "127.0.0.1:0"] * ("--http" not in flags)
@@ -131,6 +150,7 @@ def embedded(folder, port):
     for binary in BAD_JOBS:
         yield from refused("run", "--dir", folder / "flags", "--http", "127.0.0.1:0", "--", *binary)
     yield from commands(folder, port)
+    yield from stale_backlog(folder, port)
 
     user, used = User(Embedded(port, 2), port, ["--checkpoint-interval", "1s"]), folder / "used"
     yield from user.tries("a message of 15 MB", used, pad="x" * 15_000_000)
@@ -145,6 +165,22 @@ def embedded(folder, port):
     shutil.rmtree(used / "checkpoints")
     (used / "job.json").unlink(missing_ok=True)
     yield from user.tries("no checkpoints", used, "--parallelism 2", may_refuse=True)
+
+
+def missing_topics(folder, port, servers, user, topics):
+    """Whoever mistypes a topic must be told, and the job must carry on once it exists."""
+    job = Launcher(folder / "late", port, ["--workers", "2", *user.settings], user.arguments)
+    try:
+        time.sleep(8)
+        if topics[0] not in f"{job.status().get('error')} {(folder / 'late.log').read_text()}":
+            yield "missing input topics: neither the launcher nor the status says so"
+        servers.make_topics(topics[:2])
+        user.send()
+        until(lambda: len(user.read("cloth")) >= len(user.sent), "output from topics that were made late", 30)
+    except Stuck as stuck:
+        yield f"missing input topics: {stuck}"
+    finally:
+        job.stop()
 
 
 def on_kafka(folder, port, servers):
@@ -177,6 +213,4 @@ def on_kafka(folder, port, servers):
     servers.make_topics(topics("remade-"))
     yield from user("remade-").tries("a used folder on fresh topics", folder / "remade", may_refuse=True)
 
-    yield from user("missing-").tries("no topics", folder / "missing", may_refuse=True)
-    servers.make_topics(topics("inputs-")[:2])
-    yield from user("inputs-").tries("no output topics", folder / "inputs", may_refuse=True)
+    yield from missing_topics(folder, port, servers, user("late-"), topics("late-"))
