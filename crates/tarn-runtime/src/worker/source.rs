@@ -73,7 +73,9 @@ impl Source {
         positions: Positions,
     ) -> Source {
         let origin = Origin { process: process.clone(), input, stream: stream.to_owned(), role };
-        let ((finder, found), published) = (mpsc::channel(64), Arc::default());
+        // The last primary may have died before it published these, and a full backlog admits no message to move them.
+        let published = Arc::new(Mutex::new(positions.clone()));
+        let (finder, found) = mpsc::channel(64);
         let watching = origin.clone().watch(index, parallelism, finder, Arc::clone(&published));
         Source {
             partitions: positions
