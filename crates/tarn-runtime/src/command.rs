@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 use std::sync::Arc;
+use tarn_state::Checkpoints;
 use tracing_subscriber::EnvFilter;
 
 /// What a job's binary is asked to be.
@@ -53,7 +54,12 @@ pub fn set_up_process() {
 }
 
 fn describe(given: &Given, program: &dyn Program) -> Result<()> {
-    let plan = program.plan(given.resolve()?.parallelism);
+    let settings = given.resolve()?;
+    let plan = program.plan(settings.parallelism);
+    // The launcher asks this first. It would restart for ever the processes that refuse the same URL later.
+    if let Some(url) = &settings.checkpoints {
+        Checkpoints::new(url, &plan.name, 0)?;
+    }
     Ok(writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&plan)?)?)
 }
 
