@@ -198,7 +198,7 @@ def on_kafka(folder, port, servers):
     servers.make_topics(topics("narrow."), partitions=7)
     again = user("narrow.")
     yield from again.tries("a fresh folder and fresh topics under old names", folder / "again")
-    yield from again.tries("the same folder again", folder / "again")
+    yield from again.tries("the same folder again, and a message of 990 kB", folder / "again", pad="x" * 990_000)
     yield from again.tries("a fresh folder on used topics", folder / "fresh", may_refuse=True)
 
     servers.make_topics(topics("etcd-"))

@@ -144,7 +144,7 @@ class Record:
 
     def __init__(self, log, rate, large_share):
         self.log, self.rate, self.large_share, self.stopped = log, rate, large_share, False
-        self.acknowledged, self.sent_at, self.junk = [], [], []
+        self.acknowledged, self.sent_at, self.junk, self.appends = [], [], [], {"left": [], "right": []}
         self.seen = {stream: defaultdict(list) for stream in OUTPUTS}
         for stream, partitions in self.seen.items():
             log.follow(stream, lambda index, value, to=partitions: to[index].append((value, time.time())))
@@ -165,12 +165,16 @@ class Record:
             self.acknowledged += threads
             self.sent_at += [(thread, began) for thread in threads]
             self.junk += junk
+            self.appends[side].append((began, time.time() - began))
 
     def thread(self, side, counts):
         key = random.choice(self.KEYS[: random.choice([4, None, None])])
         counts[key] += 1
         size = random.randrange(200_000) if random.random() < self.large_share else random.choice([0, 0, 1, 40])
         return {"key": key, "side": side, "seq": counts[key], "pad": "x" * size}
+
+    def was_acknowledged_since(self, moment):
+        return all(appends and appends[-1][0] > moment for appends in self.appends.values())
 
     def count(self, stream):
         return sum(map(len, list(self.seen[stream].values())))

@@ -93,6 +93,7 @@ class Scenario:
     tolerate: int = 1
     kafka: bool = False
     large_share: float = 0.002
+    rate: int = 600
 
 
 SCENARIOS = {
@@ -103,6 +104,7 @@ SCENARIOS = {
     "cramped": Scenario("--workers 3 --memory 32MiB --carry pessimistic --checkpoint-interval 3s", large_share=0.03),
     "jumpy": Scenario("--workers 4 --silence 120ms --cut-interval 20ms --checkpoint-interval 200ms"),
     "choked": Scenario("--workers 3 --memory 32MiB --backlog-limit 200 --sent-log-quota 8MiB --cut-interval 5s", large_share=0.03),
+    "flood": Scenario("--workers 3 --memory 16MiB --checkpoint-interval 10s", large_share=0.005, rate=5000),
     "kafka": Scenario("--workers 3 --parallelism 2 --checkpoint-interval 5s", kafka=True),
     "kafka-wide": Scenario("--workers 4 --parallelism 4 --checkpoint-interval 5s", tolerate=2, kafka=True),
 }
@@ -129,7 +131,7 @@ class Run:
             self.log = Embedded(port, 3)
         self.oracle = Oracle(port + 1)
         self.job = Launcher(folder / name, port, settings, arguments)
-        self.record = Record(self.log, 600, scenario.large_share)
+        self.record = Record(self.log, scenario.rate, scenario.large_share)
 
     def strike(self, fault):
         """Strikes a job that is protected and has caught up, and waits until it is so again."""
@@ -143,6 +145,8 @@ class Run:
             yield f"promise 3: {fault.__name__} led to a rollback"
 
     def catch_up(self):
+        now = time.time()
+        until(lambda: self.job.status() and self.record.was_acknowledged_since(now), "both inputs to be taken again")
         sent = len(self.record.acknowledged)
         until(lambda: self.job.status() and self.record.count("links") > sent, "the links to catch up")
         links = self.record.count("links")
@@ -169,11 +173,12 @@ class Run:
     def time_faults(self):
         waits, figures = self.record.waits(), []
         for (fault, began), (_, ended) in zip(self.struck, self.struck[1:] + [(None, time.time())]):
-            worst = max((wait for sent, wait in waits if began - 0.2 < sent < ended - 0.5), default=0)
-            figures.append(f"{fault.__name__} {worst:.2f}")
+            worst_of = lambda pairs: max((wait for sent, wait in pairs if began - 0.2 < sent < ended - 0.5), default=0)
+            worst, worst_append = worst_of(waits), max(map(worst_of, self.record.appends.values()))
+            figures.append(f"{fault.__name__} {worst:.2f} ({worst_append:.2f})")
             if fault in TOLERATED and self.tolerate and worst > RESUME_SECONDS:
                 yield f"promise 3: an input waited {worst:.2f} s after {fault.__name__}"
-        print(f"{self.name}: {len(waits)} inputs; the worst waits in seconds: {', '.join(figures)}", flush=True)
+        print(f"{self.name}: {len(waits)} inputs; the worst seconds until output (until acknowledged):", *figures, sep="\n    ")
 
     def breaches(self):
         try:

@@ -64,7 +64,12 @@ fn asked((link, answer): (Knot, Option<(u64, String)>), chain: &mut Chain, cx: &
 fn plain(link: Link, (chain, pad): &mut (Chain, String), cx: &mut Context<String>) -> Branch {
     let before = std::mem::replace(pad, link.thread.map(|thread| thread.pad).unwrap_or_default());
     let answer = before.len() as u64;
-    Branch { knot: chain.tie(link.knot.sum.wrapping_add(answer), cx), link: link.knot, answer: Some(answer), call: None }
+    Branch {
+        knot: chain.tie(link.knot.sum.wrapping_add(answer), cx),
+        link: link.knot,
+        answer: Some(answer),
+        call: None,
+    }
 }
 
 fn pair(branch: Branch, waiting: &mut BTreeMap<u64, Branch>, _: &mut Context<String>) -> Option<[Branch; 2]> {
