@@ -34,8 +34,9 @@ impl Links {
         self.relays.get(&worker) != self.former_relays.get(&worker)
     }
 
-    /// `hop` is the worker that was handed what is overdue.
+    /// `hop` is the worker that was handed what is overdue. If that is a relay, it is doubted too.
     pub fn doubt(&mut self, now: Time, worker: WorkerId, hop: WorkerId) {
+        self.doubted.entry((hop, false)).or_insert(now);
         self.doubted.entry((worker, hop != worker)).or_insert(now);
     }
 
@@ -61,6 +62,9 @@ impl Links {
 
     pub fn unreachable(&self, now: Time, silence: Duration) -> Vec<WorkerId> {
         let overdue = self.doubted.iter().filter(|(_, since)| now >= **since + silence);
+        // Nothing is known of a worker beyond a relay that is itself silent.
+        let overdue =
+            overdue.filter(|((to, relayed), _)| !relayed || !self.doubted.contains_key(&(self.hop(*to), false)));
         let mut workers: Vec<WorkerId> = overdue.map(|((worker, _), _)| *worker).collect();
         workers.dedup();
         workers
