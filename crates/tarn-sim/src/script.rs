@@ -143,6 +143,16 @@ impl Sim {
         });
     }
 
+    /// Runs until a packet that `is_wanted` picks arrives, and gives its sender and its receiver.
+    #[track_caller]
+    pub fn run_until_sent(&mut self, is_wanted: impl Fn(&Packet) -> bool + 'static) -> (Node, Node) {
+        let barrier = self.hold(is_wanted);
+        self.run_until(|sim| sim.world.first_held(barrier).is_some());
+        let ends = self.world.first_held(barrier).map(|packet| (packet.from, packet.to));
+        self.lift(barrier);
+        ends.expect("the run went on until there was one")
+    }
+
     /// Runs until the next cut is stored as complete.
     #[track_caller]
     pub fn run_until_cut(&mut self) {

@@ -42,6 +42,22 @@ pub(crate) enum Fault {
 /// The faults that take away their victim's host and touch nothing else.
 pub(crate) const HOST_LOSSES: [Fault; 4] = [Fault::Crash, Fault::Vanish, Fault::Pause, Fault::Isolate];
 
+/// The faults that a job with two workers and two coordinators can get round, however long they last.
+pub(crate) const AVOIDABLE: [Fault; 12] = [
+    Fault::Crash,
+    Fault::Vanish,
+    Fault::Pause,
+    Fault::Isolate,
+    Fault::OneWay,
+    Fault::BrokenLink,
+    Fault::CutOffFromWorkers,
+    Fault::CutOffFromCoordinators,
+    Fault::LeaderCrash,
+    Fault::LeaderPause,
+    Fault::LeaderCutOffFromWorkers,
+    Fault::LeaderCutOffFromStore,
+];
+
 /// The end of a fault.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Remedy {

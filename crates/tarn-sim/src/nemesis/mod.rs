@@ -7,7 +7,7 @@ use crate::setup::{pick, up_to};
 use crate::world::Weather;
 use crate::{Failure, FailureKind, Moment, Node, Setup, Sim};
 use fastrand::Rng;
-use faults::{Fault, HOST_LOSSES, Remedy};
+use faults::{AVOIDABLE, Fault, HOST_LOSSES, Remedy};
 use std::time::Duration;
 use strum::VariantArray;
 use tarn_protocol::{Mark, TaskId, Time};
@@ -19,6 +19,8 @@ pub(crate) enum Regime {
     Calm,
     /// A protected job loses at most f hosts at a time, so it may not roll back.
     Tolerable,
+    /// One fault never ends, and the job must get round it.
+    Lasting,
     /// Anything goes, but the job may not stop.
     Chaos,
     /// In the last three, the job may stop, and must rather than commit wrong output.
@@ -58,6 +60,7 @@ impl Regime {
             30..33 => Regime::NondeterministicStage,
             33..37 => Regime::ForgetfulLedger,
             37..40 => Regime::ForgetfulOutput,
+            40..46 if setup.hosts.len() > 1 && setup.coordinators > 1 => Regime::Lasting,
             _ => Regime::Chaos,
         };
         if regime == Regime::NondeterministicStage {
@@ -75,6 +78,7 @@ impl Nemesis<'_> {
         match regime {
             Regime::Calm => nemesis.wait(silence * 10),
             Regime::Tolerable => nemesis.take_tolerable_hosts(),
+            Regime::Lasting => nemesis.strike_for_good(),
             _ => nemesis.wreak_havoc(regime),
         }
     }
@@ -115,6 +119,21 @@ impl Nemesis<'_> {
         let (victims, fault): (Vec<Node>, _) = (on_host.collect(), pick(&mut self.rng, &HOST_LOSSES));
         self.perhaps_stall(victim, self.silence / 4);
         victims.into_iter().for_each(|victim| self.strike(fault, victim));
+    }
+
+    fn strike_for_good(&mut self) {
+        self.wait_for(self.silence * 400, |sim| !sim.record().assignment.tasks.is_empty());
+        self.wait_up_to(self.silence * 6);
+        let (task, fault) = (self.any_task(), pick(&mut self.rng, &AVOIDABLE));
+        let victim = self.sim.worker_near(task);
+        self.sim.inflict(fault, victim);
+        self.wait(self.silence);
+        self.sim.set_input_flowing(false);
+        let cut = self.sim.record().progress.cut;
+        let goes_on = |sim: &Sim| sim.record().progress.cut > cut && sim.world.output.audit.missing().is_none();
+        if !self.wait_for(self.silence * 400, goes_on) {
+            self.sim.world.fail(FailureKind::Stuck.because(format!("the job never gets round {fault:?}")));
+        }
     }
 
     fn wreak_havoc(&mut self, regime: Regime) {

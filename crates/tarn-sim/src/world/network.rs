@@ -112,6 +112,10 @@ impl World {
         id
     }
 
+    pub fn first_held(&self, id: BarrierId) -> Option<&Packet> {
+        self.barriers.standing.iter().find(|barrier| barrier.id == id)?.held.first()
+    }
+
     /// Lifts one barrier, or all.
     pub fn lift(&mut self, id: Option<BarrierId>) {
         let lifted = self.barriers.standing.extract_if(.., |barrier| id.is_none_or(|id| id == barrier.id));

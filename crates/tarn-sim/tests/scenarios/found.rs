@@ -101,3 +101,51 @@ fn a_replay_that_waits_for_frames_that_the_ledger_lost_stops_the_job() {
     sim.lose_ledger_from(SOURCE, first_lost);
     assert!(sim.finish_halted().starts_with("the ledger has lost decisions"));
 }
+
+#[test]
+fn a_leader_that_ticks_but_cannot_reach_the_control_store_is_deposed() {
+    let mut sim = Sim::protected(chain(1));
+    let leader = sim.leader();
+    sim.lose(move |packet| packet.from == leader && is_for(packet, Store::Control));
+    sim.crash(sim.primary(MIDDLE));
+    sim.run_until_task(MIDDLE, Mark::WentLive);
+    sim.finish();
+}
+
+#[test]
+fn a_control_store_that_is_away_for_everyone_stops_no_output_and_deposes_nobody() {
+    let mut sim = Sim::protected(chain(1));
+    sim.lose(|packet| is_for(packet, Store::Control));
+    sim.run_for_millis(5000);
+    let committed = sim.committed();
+    sim.run_for_millis(100);
+    assert!(sim.committed() > committed);
+    sim.finish();
+    assert_eq!(sim.count(Moment::NewLeader), 0);
+}
+
+#[test]
+fn a_worker_that_is_heard_but_cannot_hear_its_leader_is_replaced() {
+    let mut sim = Sim::protected(chain(1));
+    let deaf = sim.primary(MIDDLE);
+    sim.lose(move |packet| packet.to == deaf && packet.from.is_coordinator());
+    sim.run_until_task(MIDDLE, Moment::Takeover);
+    sim.run_until_protected();
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
+
+#[test]
+fn a_relay_that_is_cut_off_is_evicted_and_not_the_workers_at_either_end() {
+    let mut setup = chain(1);
+    setup.config.relays_from = 0;
+    let mut sim = Sim::protected(setup);
+    let (sender, receiver) = (sim.primary(MIDDLE), sim.primary(SINK));
+    let (_, relay) = sim.run_until_sent(move |packet| packet.from == sender && has_frames_for(packet, SINK));
+    assert_ne!(relay, receiver);
+    sim.lose(move |&Packet { from, to, .. }| from.is_worker() && to.is_worker() && [from, to].contains(&relay));
+    sim.run_until_next(Moment::Eviction);
+    sim.run_for_millis(500);
+    assert_eq!((sim.primary(MIDDLE), sim.primary(SINK)), (sender, receiver));
+    sim.finish();
+}
