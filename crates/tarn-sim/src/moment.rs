@@ -38,6 +38,8 @@ pub enum Moment {
     NewLeaderMidRollback,
     /// A worker was dropped on the word of other workers.
     Eviction,
+    /// A worker was dropped for being far too slow.
+    EvictionOfLaggard,
     /// Rule 12 stopped the job.
     Halt,
     /// A swap found that another had come first.

@@ -8,8 +8,9 @@ use tarn_protocol::{Placement, Time, VertexId};
 
 /// In silences. The longest that the coordinator waits on purpose is 128, before it lets an evicted worker back.
 const DEADLINE: u32 = 400;
-/// In silences: longer than the coordinator waits before it moves anything.
+/// In silences: longer than the coordinator waits before it moves anything, by counts or by measured work.
 const QUIET: u32 = 3;
+const QUIET_IF_MEASURED: u32 = 42;
 
 impl Sim {
     /// Ends every fault, and restarts every process that is dead.
@@ -19,6 +20,7 @@ impl Sim {
         self.world.lift(None);
         for node in self.nodes() {
             self.resume(node);
+            self.process_mut(node).is_starved = false;
             if self.process(node).life == Life::Dead {
                 self.restart(node);
             }
@@ -39,6 +41,7 @@ impl Sim {
     fn come_to_rest(&mut self) -> Result<(), Failure> {
         let (silence, checkpoints) = (self.world.setup.config.silence, self.record().progress.checkpoints);
         let deadline = self.world.now + silence * DEADLINE;
+        let enough = silence * if self.world.setup.costs_permille.is_empty() { QUIET } else { QUIET_IF_MEASURED };
         let (mut epoch, mut epoch_began_at) = (self.record().assignment.epoch, self.world.now);
         loop {
             // Cuts never stop, and the one moment at which none is on its way is just as one completes.
@@ -52,7 +55,7 @@ impl Sim {
                 return Ok(());
             }
             let rest = self.check_progress(checkpoints).map_err(|detail| FailureKind::Stuck.because(detail));
-            let rest = rest.and_then(|()| match quiet >= silence * QUIET {
+            let rest = rest.and_then(|()| match quiet >= enough {
                 true => self.check_tidiness().map_err(|detail| FailureKind::Untidy.because(detail)),
                 false => Err(FailureKind::Stuck.because("the epoch keeps changing")),
             });
@@ -109,10 +112,12 @@ impl Sim {
         self.check_spread()
     }
 
-    /// A move needs a host with no copy of the task, so only a cluster that always has one is held to this.
+    /// A move needs a host with no copy of the task, so only a cluster that always has one is held to this, and
+    /// only if its tasks are not known to cost different amounts.
     fn check_spread(&self) -> Result<(), String> {
         let (assignment, setup) = (&self.record().assignment, &self.world.setup);
-        if setup.host_count() < setup.hosts.len() || setup.host_count() < setup.config.tolerate + 2 {
+        let has_room = setup.host_count() == setup.hosts.len() && setup.host_count() >= setup.config.tolerate + 2;
+        if !has_room || !setup.costs_permille.is_empty() {
             return Ok(());
         }
         let spread = |workers: Vec<_>| {

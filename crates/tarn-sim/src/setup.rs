@@ -29,6 +29,8 @@ pub struct Setup {
     pub input_interval: Duration,
     /// How often, in a thousand, a task's driver is not ready for a step.
     pub balk_permille: u32,
+    /// The thousandths of a core that each task is said to cost. Empty if workers say nothing of that.
+    pub costs_permille: Vec<u16>,
     /// A task whose code reads a random source behind Tarn's back.
     pub nondeterministic: Option<TaskId>,
     /// Whether workers' ids are chosen so that, given enough workers, each role starts on one of its own.
@@ -90,6 +92,7 @@ impl Setup {
             flush_interval: MILLI,
             input_interval: MILLI * 5,
             balk_permille: 0,
+            costs_permille: Vec::new(),
             nondeterministic: None,
             roles_apart: true,
         }
@@ -100,9 +103,13 @@ impl Setup {
         let mut hosts: Vec<usize> = (0..tolerate + pick(rng, &[1, 2, 2, 3, 3, 4])).collect();
         let sharers = pick(rng, &[0, 0, 0, 1, 2]);
         hosts.extend((0..sharers).map(|_| rng.usize(..hosts.len())).collect::<Vec<_>>());
+        let topology = draw_topology(rng);
+        // Moves for the sake of measured work wait a long time, so few runs can afford them.
+        let measured = if rng.u8(..40) == 0 { topology.task_count() } else { 0 };
         Setup {
             seed: rng.u64(..),
-            topology: draw_topology(rng),
+            topology,
+            costs_permille: (0..measured).map(|_| pick(rng, &[10, 100, 300, 600, 900])).collect(),
             config: draw_config(rng, tolerate, hosts.len()),
             hosts,
             coordinators: pick(rng, &[1, 2, 2, 2, 3]),

@@ -118,7 +118,7 @@ impl Sim {
         }
     }
 
-    fn process_mut(&mut self, node: Node) -> &mut Process {
+    pub(crate) fn process_mut(&mut self, node: Node) -> &mut Process {
         match node {
             Node::Worker(index) => &mut self.workers[index].process,
             Node::Coordinator(index) => &mut self.coordinators[index].process,

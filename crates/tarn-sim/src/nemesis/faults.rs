@@ -17,6 +17,8 @@ pub(crate) enum Fault {
     Isolate,
     /// A pause, during which and for a while after which its calls to stores stay in flight.
     PauseWithCallsInFlight,
+    /// It is short of processor time, and says so.
+    Starve,
     /// Its connections are reset, though it is well.
     Reset,
     /// It can hear and not be heard, or the reverse.
@@ -43,11 +45,12 @@ pub(crate) enum Fault {
 pub(crate) const HOST_LOSSES: [Fault; 4] = [Fault::Crash, Fault::Vanish, Fault::Pause, Fault::Isolate];
 
 /// The faults that a job with two workers and two coordinators can get round, however long they last.
-pub(crate) const AVOIDABLE: [Fault; 12] = [
+pub(crate) const AVOIDABLE: [Fault; 13] = [
     Fault::Crash,
     Fault::Vanish,
     Fault::Pause,
     Fault::Isolate,
+    Fault::Starve,
     Fault::OneWay,
     Fault::BrokenLink,
     Fault::CutOffFromWorkers,
@@ -63,6 +66,7 @@ pub(crate) const AVOIDABLE: [Fault; 12] = [
 pub(crate) enum Remedy {
     Restart(Node),
     Resume(Node),
+    Relieve(Node),
     Lift(BarrierId),
 }
 
@@ -78,6 +82,10 @@ impl Sim {
             Fault::Pause => self.freeze(victim, false),
             Fault::Isolate => self.sever(victim, |_| true),
             Fault::PauseWithCallsInFlight => self.freeze(victim, true),
+            Fault::Starve => {
+                self.process_mut(victim).is_starved = true;
+                vec![Remedy::Relieve(victim)]
+            }
             Fault::Reset => {
                 self.reset_connections(victim);
                 Vec::new()
@@ -113,6 +121,7 @@ impl Sim {
         match remedy {
             Remedy::Restart(node) => self.restart(node),
             Remedy::Resume(node) => self.resume(node),
+            Remedy::Relieve(node) => self.process_mut(node).is_starved = false,
             Remedy::Lift(barrier) => {
                 self.world.trace(1, format_args!("{barrier:?} is lifted"));
                 self.lift(barrier);
@@ -168,9 +177,7 @@ impl Sim {
 
     /// Cuts a process off from the nodes that `far` picks, both ways.
     fn sever(&mut self, victim: Node, far: impl Fn(Node) -> bool + 'static) -> Vec<Remedy> {
-        self.obstruct(move |&Packet { from, to, .. }| {
-            from != to && (from == victim && far(to) || to == victim && far(from))
-        })
+        self.obstruct(move |&Packet { from, to, .. }| from == victim && far(to) || to == victim && far(from))
     }
 
     fn obstruct(&mut self, stops: impl Fn(&Packet) -> bool + 'static) -> Vec<Remedy> {

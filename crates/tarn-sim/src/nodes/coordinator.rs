@@ -44,6 +44,9 @@ impl CoordinatorNode {
                 self.machine.on_report(now, &workers[index].member, report);
                 return self.act(world);
             }
+            (Node::Worker(index), Cargo::Effort(effort)) => {
+                return self.machine.on_effort(now, workers[index].member.id, effort);
+            }
             (Node::Worker(index), Cargo::Reset) => {
                 self.connected.remove(&index);
                 self.machine.on_reset(workers[index].member.id);
@@ -98,6 +101,8 @@ impl CoordinatorNode {
                         world.trace(1, format_args!("{me:?} acts because {cause}"));
                         if cause.contains("stopped answering") {
                             world.note(Moment::Eviction, None);
+                        } else if cause.contains("too slow") {
+                            world.note(Moment::EvictionOfLaggard, None);
                         }
                     }
                     world.call(me, Call::Swap(record));

@@ -15,6 +15,7 @@ pub(crate) struct Process {
     /// Which of the cluster's workers, or coordinators, it is. A restarted process has the same slot.
     pub slot: usize,
     pub life: Life,
+    pub is_starved: bool,
     /// What has arrived and not been handed over.
     pub inbox: Vec<(Node, Cargo)>,
     /// Its clock starts when it does.
@@ -30,7 +31,7 @@ pub(crate) enum Life {
 
 impl Process {
     fn start(world: &World, slot: usize) -> Process {
-        Process { slot, life: Life::Running, inbox: Vec::new(), started_at: world.now }
+        Process { slot, life: Life::Running, is_starved: false, inbox: Vec::new(), started_at: world.now }
     }
 
     fn clock(&self, world: &World) -> Time {

@@ -5,10 +5,9 @@ use super::{Life, Process};
 use crate::FailureKind;
 use crate::world::{Cargo, Due, Node, World};
 use std::time::Duration;
-use tarn_protocol::message::Report;
-use tarn_protocol::{CoordinatorId, Member, Worker, WorkerId};
+use tarn_protocol::message::{Effort, Report};
+use tarn_protocol::{CoordinatorId, Member, TaskId, Time, Worker, WorkerId};
 
-const HEARTBEATS_PER_SILENCE: u32 = 4;
 /// The least time between rounds, so that the clock moves however busy a worker is.
 const ROUND_TIME: Duration = Duration::from_micros(100);
 
@@ -21,6 +20,7 @@ pub(crate) struct WorkerNode {
     has_turn_coming: bool,
     heartbeat_is_due: bool,
     last_report: Report,
+    accounted_at: Time,
 }
 
 impl WorkerNode {
@@ -41,6 +41,7 @@ impl WorkerNode {
             has_turn_coming: false,
             heartbeat_is_due: false,
             last_report: Report::default(),
+            accounted_at: Time::ZERO,
         }
     }
 
@@ -56,7 +57,7 @@ impl WorkerNode {
             self.heartbeat_is_due = true;
             self.check_limits(world);
             self.wake(world);
-            world.schedule(world.setup.config.silence / HEARTBEATS_PER_SILENCE, Due::Heartbeat(self.index));
+            world.schedule(world.setup.config.heartbeat_interval(), Due::Heartbeat(self.index));
         }
     }
 
@@ -81,7 +82,9 @@ impl WorkerNode {
     /// Sees to it that a round is coming.
     pub fn wake(&mut self, world: &mut World) {
         if self.process.life == Life::Running && !std::mem::replace(&mut self.has_turn_coming, true) {
-            let delay = ROUND_TIME + world.up_to(world.setup.flush_interval);
+            let longest =
+                if self.process.is_starved { world.setup.config.silence / 3 } else { world.setup.flush_interval };
+            let delay = ROUND_TIME + world.up_to(longest);
             world.schedule(delay, Due::Turn(Node::Worker(self.index)));
         }
     }
@@ -114,8 +117,21 @@ impl WorkerNode {
             world.send(me, to, Cargo::Report(report.clone()));
         }
         self.last_report = report;
+        if now >= self.accounted_at + world.setup.config.silence / 2 && self.machine.record().version > 0 {
+            self.accounted_at = now;
+            world.send(me, leader, Cargo::Effort(self.effort(world)));
+        }
         if busy {
             self.wake(world);
+        }
+    }
+
+    fn effort(&self, world: &World) -> Effort {
+        let primaries = self.holdings.iter().filter(|(_, holding)| holding.is_live).map(|(role, _)| role.task);
+        let cost = |task: TaskId| Some((task, *world.setup.costs_permille.get(task.index())?));
+        Effort {
+            lost_percent: if self.process.is_starved { 90 } else { 0 },
+            tasks: primaries.filter_map(cost).collect(),
         }
     }
 }

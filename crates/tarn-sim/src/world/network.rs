@@ -57,7 +57,7 @@ impl World {
         let Weather { loss_permille, control_loss_permille, repeat_permille, .. } = self.weather;
         let loss_permille = match cargo {
             Cargo::Message(_) => loss_permille,
-            Cargo::Report(_) | Cargo::Order(_) => control_loss_permille,
+            Cargo::Report(_) | Cargo::Effort(_) | Cargo::Order(_) => control_loss_permille,
             _ => 0,
         };
         if self.chance(repeat_permille)
@@ -90,17 +90,17 @@ impl World {
 
     /// Gives back a packet that no barrier stops. Barriers act on arrival, so they also catch what was in flight.
     pub fn pass_barriers(&mut self, packet: Packet) -> Option<Packet> {
-        let Some(barrier) = self.barriers.standing.iter_mut().find(|barrier| (barrier.stops)(&packet)) else {
+        let stops = |barrier: &&mut Barrier| packet.from != packet.to && (barrier.stops)(&packet);
+        let Some(barrier) = self.barriers.standing.iter_mut().find(stops) else {
             return Some(packet);
         };
         match (barrier.effect, packet) {
             (Effect::Lose, Packet { from, cargo: Cargo::Call(call), .. }) => self.turn_away(from, call),
-            (
-                Effect::Lose,
-                Packet { cargo: Cargo::Message(_) | Cargo::Report(_) | Cargo::Order(_) | Cargo::Reset, .. },
-            ) => {}
             // A driver would ask again until it had its answer, which comes to the same as a late one.
-            (_, packet) => barrier.held.push(packet),
+            (Effect::Hold, packet) | (_, packet @ Packet { cargo: Cargo::Reply(_) | Cargo::Fetch(..), .. }) => {
+                barrier.held.push(packet)
+            }
+            (Effect::Lose, _) => {}
         }
         None
     }
@@ -132,6 +132,7 @@ fn copy_by_wire(cargo: &Cargo) -> Option<Cargo> {
     match cargo {
         Cargo::Message(message) => Some(Cargo::Message(copy(message))),
         Cargo::Report(report) => Some(Cargo::Report(copy(report))),
+        Cargo::Effort(effort) => Some(Cargo::Effort(copy(effort))),
         Cargo::Order(order) => Some(Cargo::Order(copy(order))),
         _ => None,
     }

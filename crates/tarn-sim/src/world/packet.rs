@@ -2,7 +2,7 @@
 
 use crate::job::Rows;
 use bytes::Bytes;
-use tarn_protocol::message::{Body, Letter, Message, Order, Report};
+use tarn_protocol::message::{Body, Effort, Letter, Message, Order, Report};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Epoch, Record, Role, TaskId, Tick};
 
@@ -44,6 +44,7 @@ pub struct Packet {
 pub(crate) enum Cargo {
     Message(Message),
     Report(Report),
+    Effort(Effort),
     Order(Order),
     /// The connection from the sender was reset.
     Reset,
