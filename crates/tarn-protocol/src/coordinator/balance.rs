@@ -81,7 +81,9 @@ fn plan_standbys(next: &mut Assignment, load: &mut Load) -> bool {
         let Some(from) = busiest.filter(|from| load.standbys[load.index(*from)] >= fewest + SLACK) else { continue };
         let Some(to) = load.best_for_standby(task, placement) else { continue };
         let from_index = load.index(from);
-        if load.standbys[from_index] >= load.standbys[load.index(to)] + SLACK {
+        // Counts must not undo what was done for the sake of measured work.
+        let is_no_worse = load.could_promote(task, load.index(to)) || !load.could_promote(task, from_index);
+        if is_no_worse && load.standbys[from_index] >= load.standbys[load.index(to)] + SLACK {
             placement.moving = Some(Move::StandbyFrom(from));
             placement.standbys.push(Seat::joining(to, next.epoch));
             load.standbys[from_index] -= 1;
