@@ -34,6 +34,8 @@ pub(super) struct Contact {
     deaf_since: Option<Time>,
     /// When it was last sent the assignment.
     pub told_at: Option<Time>,
+    /// How often it has been a prime suspect when someone was evicted for a broken link.
+    pub suspicions: u32,
     /// How often it has been evicted, and until when it is kept out.
     pub evictions: u32,
     barred_until: Time,
@@ -96,6 +98,10 @@ impl Contacts {
             contact.barred_until = now + self.silence * (BAR_SILENCES << contact.evictions.min(BAR_DOUBLINGS_MAX));
             contact.evictions += 1;
         }
+    }
+
+    pub fn suspect(&mut self, worker: WorkerId) {
+        self.contacts.entry(worker).and_modify(|contact| contact.suspicions += 1);
     }
 
     pub fn get(&self, worker: WorkerId) -> Option<&Contact> {

@@ -89,17 +89,19 @@ impl Coordinator {
         {
             return Verdict::Waiting;
         }
-        let evictions = |worker: WorkerId| self.contacts.get(worker).map_or(0, |contact| contact.evictions);
+        // If evicting one end did not help, the other is a suspect again, and by now the likelier one.
+        let past = |worker| self.contacts.get(worker).map(|contact| (contact.suspicions, contact.evictions));
         let suspects = blame.iter().filter(|(_, (links, _))| *links == most);
         // Nothing says which end of one link is at fault, so an end that costs nothing to lose is tried first.
         let suspects = suspects.map(|(&id, (_, accusers))| {
-            (roles::survives(&self.record, &[id]), !roles::relies_on(&self.record, id), evictions(id), accusers, id)
+            (roles::survives(&self.record, &[id]), !roles::relies_on(&self.record, id), past(id), accusers, id)
         });
         let (survivable, .., culprit) = suspects.max().expect("someone has the most");
         if !survivable && now < since + self.config.silence * BROKEN_LINK_BEFORE_ROLLBACK {
             return Verdict::Waiting;
         }
         self.contacts.bar(now, culprit);
+        blame.iter().filter(|(_, (links, _))| *links == most).for_each(|(id, _)| self.contacts.suspect(*id));
         self.troubles.broken_link = None;
         let cause = format!("{} stopped answering other workers", self.name(culprit));
         match survivable {
