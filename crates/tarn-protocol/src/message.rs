@@ -72,6 +72,18 @@ pub enum Body {
     FromStandby(FromStandby),
 }
 
+impl Body {
+    /// Whether it shows that its sender is hearing from its receiver. A replay that lends credit beyond what it has
+    /// received keeps saying so unprompted.
+    pub(crate) fn is_answer(&self) -> bool {
+        match self {
+            Body::Ack(ack) => ack.credited <= ack.receipt.received,
+            Body::Answer { .. } | Body::FromStandby(_) => true,
+            Body::Frames(_) | Body::Ask | Body::ToStandby(_) => false,
+        }
+    }
+}
+
 /// Consecutive frames of one channel. A frame is what one step put in it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Frames {

@@ -9,12 +9,21 @@ use crate::{Assignment, Time, WorkerId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// In silences: how long a worker may talk without answering. Its answers may be queued behind its other traffic, or it
+/// may not be hearing this worker at all.
+const UNANSWERED_SILENCES: u32 = 8;
+
 #[derive(Default)]
 pub(crate) struct Links {
     relays: BTreeMap<WorkerId, WorkerId>,
     former_relays: BTreeMap<WorkerId, WorkerId>,
-    /// Since when each doubted worker has been silent, and whether the way in doubt is through a relay.
-    doubted: BTreeMap<(WorkerId, bool), Time>,
+    /// Each doubted worker, and whether the way in doubt is through a relay.
+    doubted: BTreeMap<(WorkerId, bool), Doubt>,
+}
+
+struct Doubt {
+    unanswered_since: Time,
+    silent_since: Time,
 }
 
 impl Links {
@@ -36,12 +45,18 @@ impl Links {
 
     /// `hop` is the worker that was handed what is overdue. If that is a relay, it is doubted too.
     pub fn doubt(&mut self, now: Time, worker: WorkerId, hop: WorkerId) {
-        self.doubted.entry((hop, false)).or_insert(now);
-        self.doubted.entry((worker, hop != worker)).or_insert(now);
+        for way in [(hop, false), (worker, hop != worker)] {
+            self.doubted.entry(way).or_insert(Doubt { unanswered_since: now, silent_since: now });
+        }
     }
 
-    pub fn heard_from(&mut self, worker: WorkerId, relayed: bool) {
-        self.doubted.remove(&(worker, relayed));
+    /// Only an answer shows that the way works in both directions.
+    pub fn heard_from(&mut self, now: Time, worker: WorkerId, relayed: bool, is_answer: bool) {
+        if is_answer {
+            self.doubted.remove(&(worker, relayed));
+        } else if let Some(doubt) = self.doubted.get_mut(&(worker, relayed)) {
+            doubt.silent_since = now;
+        }
     }
 
     /// A worker that was itself stalled accuses nobody.
@@ -61,7 +76,9 @@ impl Links {
     }
 
     pub fn unreachable(&self, now: Time, silence: Duration) -> Vec<WorkerId> {
-        let overdue = self.doubted.iter().filter(|(_, since)| now >= **since + silence);
+        let overdue = self.doubted.iter().filter(|(_, doubt)| {
+            now >= (doubt.silent_since + silence).min(doubt.unanswered_since + silence * UNANSWERED_SILENCES)
+        });
         // Nothing is known of a worker beyond a relay that is itself silent.
         let overdue =
             overdue.filter(|((to, relayed), _)| !relayed || !self.doubted.contains_key(&(self.hop(*to), false)));

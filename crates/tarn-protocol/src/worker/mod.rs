@@ -99,13 +99,14 @@ impl Worker {
 
     /// Takes a message from another worker.
     pub fn on_message(&mut self, now: Time, driver: &mut dyn Driver, sender: WorkerId, message: Message) {
-        self.post.links.heard_from(sender, false);
+        let is_answer = matches!(&message, Message::Letter(letter) if letter.body.is_answer());
+        self.post.links.heard_from(now, sender, false, is_answer);
         let me = self.shared.me;
         match message {
             Message::Letter(letter) => self.open(now, driver, sender, letter),
             Message::Ping(path) | Message::Pong(path) if path.to != me => driver.send(path.to, message),
             Message::Ping(path) => self.post.links.pong(driver, path),
-            Message::Pong(path) => self.post.links.heard_from(path.from, path.relayed),
+            Message::Pong(path) => self.post.links.heard_from(now, path.from, path.relayed, true),
             Message::Beat(beat) => self.on_beat(now, driver, *beat),
             Message::Standing(epoch, standing) => self.tree.on_standing(sender, epoch, standing),
         }
@@ -284,7 +285,7 @@ impl Worker {
                 driver.mark(letter.to, Mark::Relayed);
                 return driver.send(primary_of(letter.to), Message::Letter(letter));
             }
-            self.post.links.heard_from(primary_of(letter.from), true);
+            self.post.links.heard_from(now, primary_of(letter.from), true, letter.body.is_answer());
         }
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         match (self.roles.0.get_mut(&letter.to), letter.body) {
