@@ -130,12 +130,12 @@ impl Sim {
     }
 
     /// Stalls what a worker sends to some of the others and the stores, so that a fault finds them unevenly informed.
-    pub(crate) fn stall_some_links(&mut self, victim: Node) -> Remedy {
+    pub(crate) fn stall_some_links(&mut self, victim: Node) -> Vec<Remedy> {
         let workers = self.living().into_iter().filter(|node| node.is_worker() && *node != victim);
         let peers = workers.chain(Store::VARIANTS.iter().copied().map(Node::Store));
         let stalled: Vec<Node> = peers.filter(|_| self.world.rng.bool()).collect();
         self.world.trace(1, format_args!("{victim:?} stalls towards {stalled:?}"));
-        self.obstruct(move |packet| packet.from == victim && stalled.contains(&packet.to))[0]
+        self.obstruct(move |packet| packet.from == victim && stalled.contains(&packet.to))
     }
 
     /// Any worker that has ever started, but a living one if there is one.

@@ -117,8 +117,10 @@ impl Nemesis<'_> {
         let on_host =
             self.sim.living().into_iter().filter(|node| node.is_worker() && host_of(*node) == host_of(victim));
         let (victims, fault): (Vec<Node>, _) = (on_host.collect(), pick(&mut self.rng, &HOST_LOSSES));
-        self.perhaps_stall(victim, self.silence / 4);
-        victims.into_iter().for_each(|victim| self.strike(fault, victim));
+        // The stall ends first. A host that came back with some links still stalled would be a fault of another kind.
+        let mut remedies = self.perhaps_stall(victim, self.silence / 4);
+        remedies.extend(victims.into_iter().flat_map(|victim| self.sim.inflict(fault, victim)));
+        self.plan(remedies);
     }
 
     fn strike_for_good(&mut self) {
@@ -155,7 +157,8 @@ impl Nemesis<'_> {
             }
             let task = self.lie_in_wait(&AMBUSHES).unwrap_or_else(|| self.any_task());
             let victim = if self.has_started() { self.sim.worker_near(task) } else { self.sim.any_worker() };
-            self.perhaps_stall(victim, self.silence);
+            let stall = self.perhaps_stall(victim, self.silence);
+            self.plan(stall);
             let fault = pick(&mut self.rng, &faults);
             self.strike(fault, victim);
             self.sabotage(regime, task, victim);
@@ -194,12 +197,13 @@ impl Nemesis<'_> {
         }
     }
 
-    fn perhaps_stall(&mut self, victim: Node, longest: Duration) {
+    fn perhaps_stall(&mut self, victim: Node, longest: Duration) -> Vec<Remedy> {
         if self.rng.bool() {
-            let remedy = self.sim.stall_some_links(victim);
-            self.wait_up_to(longest);
-            self.plan(vec![remedy]);
+            return Vec::new();
         }
+        let remedies = self.sim.stall_some_links(victim);
+        self.wait_up_to(longest);
+        remedies
     }
 
     fn strike(&mut self, fault: Fault, victim: Node) {
