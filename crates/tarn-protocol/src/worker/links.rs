@@ -76,12 +76,17 @@ impl Links {
     }
 
     pub fn unreachable(&self, now: Time, silence: Duration) -> Vec<WorkerId> {
-        let overdue = self.doubted.iter().filter(|(_, doubt)| {
-            now >= (doubt.silent_since + silence).min(doubt.unanswered_since + silence * UNANSWERED_SILENCES)
-        });
-        // Nothing is known of a worker beyond a relay that is itself silent.
+        let is_overdue = |doubt: &Doubt| {
+            now >= doubt.silent_since + silence || now >= doubt.unanswered_since + silence * UNANSWERED_SILENCES
+        };
+        // Nothing is known of a worker beyond a relay that is itself not answering.
+        let is_hidden = |worker| {
+            self.doubted
+                .get(&(self.hop(worker), false))
+                .is_some_and(|relay| now >= relay.unanswered_since + silence / 2)
+        };
         let overdue =
-            overdue.filter(|((to, relayed), _)| !relayed || !self.doubted.contains_key(&(self.hop(*to), false)));
+            self.doubted.iter().filter(|((to, relayed), doubt)| is_overdue(doubt) && !(*relayed && is_hidden(*to)));
         let mut workers: Vec<WorkerId> = overdue.map(|((worker, _), _)| *worker).collect();
         workers.dedup();
         workers

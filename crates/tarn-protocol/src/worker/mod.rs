@@ -99,7 +99,8 @@ impl Worker {
 
     /// Takes a message from another worker.
     pub fn on_message(&mut self, now: Time, driver: &mut dyn Driver, sender: WorkerId, message: Message) {
-        let is_answer = matches!(&message, Message::Letter(letter) if letter.body.is_answer());
+        // A letter between primaries may only be passing through its sender, so `open` decides what that shows.
+        let is_answer = matches!(&message, Message::Letter(Letter { body: Body::FromStandby(_), .. }));
         self.post.links.heard_from(now, sender, false, is_answer);
         let me = self.shared.me;
         match message {
@@ -285,7 +286,8 @@ impl Worker {
                 driver.mark(letter.to, Mark::Relayed);
                 return driver.send(primary_of(letter.to), Message::Letter(letter));
             }
-            self.post.links.heard_from(now, primary_of(letter.from), true, letter.body.is_answer());
+            let (writer, links) = (primary_of(letter.from), &mut self.post.links);
+            links.heard_from(now, writer, links.hop(writer) != writer, letter.body.is_answer());
         }
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         match (self.roles.0.get_mut(&letter.to), letter.body) {
