@@ -8,10 +8,21 @@ use crate::Time;
 
 /// In silences: how often a leader that hears any worker writes the record, even with nothing to say; and for how long
 /// it must have failed to, with the control store in reach, before a spare that hears any worker bids.
-pub(super) const RENEW_SILENCES: u32 = 2;
+const RENEW_SILENCES: u32 = 2;
 const LAPSE_SILENCES: u32 = 6;
+/// In silences: how long a leader tries to fence the sinks before it lets a spare try.
+const FENCING_SILENCES: u32 = 120;
 
 impl Coordinator {
+    /// A leader that is in no position to lead lets its record lapse.
+    pub(super) fn should_renew(&self, now: Time) -> bool {
+        let silence = self.config.silence;
+        let is_fencing = matches!(self.fencing, Some((_, None))) && self.record.progress.halt.is_none();
+        now >= self.record_seen_at + silence * RENEW_SILENCES
+            && self.contacts.heard(now).next().is_some()
+            && !(is_fencing && now >= self.epoch_seen_at + silence * FENCING_SILENCES)
+    }
+
     pub(super) fn should_bid(&self, now: Time) -> bool {
         let assignment = &self.record.assignment;
         // Workers need a moment to hear of a new leader.

@@ -269,9 +269,7 @@ impl Coordinator {
         let is_idle = self.pulse.is_settled() && progress.cut.epoch == self.record.assignment.epoch;
         let may_plan = cut_completes || is_idle && now >= self.planned_at + self.config.sweep_interval();
         let assignment = if is_healthy && may_plan { self.improve(now, cut_completes, progress.cut) } else { None };
-        let renew = now >= self.record_seen_at + self.config.silence * election::RENEW_SILENCES
-            && self.contacts.heard(now).next().is_some();
-        let changed = assignment.is_some() || progress != self.record.progress || renew;
+        let changed = assignment.is_some() || progress != self.record.progress || self.should_renew(now);
         changed.then_some(Change { assignment: assignment.map(Arc::new), progress, cause: None })
     }
 
