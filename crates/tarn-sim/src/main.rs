@@ -2,6 +2,7 @@
 
 use clap::{Args, Parser};
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::ops::Range;
 use std::process::ExitCode;
 use strum::VariantArray;
@@ -61,7 +62,12 @@ fn main() -> ExitCode {
         Command::Run(seeds) => run(&seeds),
         Command::Trace { seed, without, verbose } => {
             let failure = Trial { without, verbosity: verbose.saturating_add(1) }.run(seed).failure;
-            println!("seed {seed}: {}", failure.as_ref().map_or("passed".to_owned(), ToString::to_string));
+            // A long story is often piped to something that stops reading.
+            _ = writeln!(
+                std::io::stdout(),
+                "seed {seed}: {}",
+                failure.as_ref().map_or("passed".to_owned(), ToString::to_string)
+            );
             failure.is_none()
         }
         Command::Without { safeguard, seeds } => {

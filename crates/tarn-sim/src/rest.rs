@@ -30,7 +30,6 @@ impl Sim {
     /// Heals, gives each source one last input, and checks that the job comes to rest or has rightly stopped.
     pub(crate) fn heal_and_check(&mut self) -> Result<(), Failure> {
         self.heal();
-        self.is_fed = false;
         self.sources.iter().for_each(|source| self.world.feed(*source));
         let rested = self.come_to_rest();
         self.world.failure.clone().map_or(Ok(()), Err)?;
@@ -44,6 +43,8 @@ impl Sim {
         let enough = silence * if self.world.setup.costs_permille.is_empty() { QUIET } else { QUIET_IF_MEASURED };
         let (mut epoch, mut epoch_began_at) = (self.record().assignment.epoch, self.world.now);
         loop {
+            // A sink can only find out that the store has lost something when it has more to commit.
+            self.is_fed = self.world.output.has_unseen_loss();
             // Cuts never stop, and the one moment at which none is on its way is just as one completes.
             let (version, next_look_at) = (self.record().version, self.world.now + silence / 2);
             while self.record().version == version && self.step(next_look_at) {}

@@ -16,6 +16,7 @@ use fastrand::Rng;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fmt;
+use std::io::Write;
 use std::time::Duration;
 use tarn_protocol::{TaskId, Time};
 
@@ -127,7 +128,7 @@ impl World {
 
     pub fn trace(&self, verbosity: u8, words: fmt::Arguments) {
         if self.verbosity >= verbosity {
-            println!("{:9.3} ms  {words}", self.now.as_secs_f64() * 1000.0);
+            _ = writeln!(std::io::stdout(), "{:9.3} ms  {words}", self.now.as_secs_f64() * 1000.0);
         }
     }
 }

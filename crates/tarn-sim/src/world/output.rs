@@ -26,6 +26,14 @@ struct Sink {
     /// The one writer that may commit.
     writer: u64,
     newest: Epoch,
+    /// Whether it has lost transactions, and nobody has read its count since.
+    has_unseen_loss: bool,
+}
+
+impl Output {
+    pub fn has_unseen_loss(&self) -> bool {
+        self.sinks.values().any(|sink| sink.has_unseen_loss)
+    }
 }
 
 impl World {
@@ -39,7 +47,7 @@ impl World {
             self.note(Moment::ZombieFenced, Some(role.task));
         }
         let sink = self.output.sinks.entry(role.task).or_default();
-        *sink = Sink { writer: sink.writer + 1, newest: sink.newest.max(role.since) };
+        *sink = Sink { writer: sink.writer + 1, newest: sink.newest.max(role.since), has_unseen_loss: false };
         let last = self.output.transactions.iter().rfind(|transaction| transaction.sink == role.task);
         Some(last.map_or((sink.writer, 0, Tick::ZERO), |last| (sink.writer, last.count, last.frontier)))
     }
@@ -58,7 +66,9 @@ impl World {
     /// Loses the last `count` transactions and every connection, as a store that is restored from a backup does.
     pub fn lose_output(&mut self, count: usize) {
         let mut kept = std::mem::take(&mut self.output.transactions);
-        kept.truncate(kept.len().saturating_sub(count));
+        for lost in kept.split_off(kept.len().saturating_sub(count)) {
+            self.output.sinks.entry(lost.sink).or_default().has_unseen_loss = true;
+        }
         self.output.sinks.values_mut().for_each(|sink| sink.writer += 1);
         self.output.audit = Audit::default();
         for (task, end) in self.setup.topology.tasks().zip(&self.input_ends) {

@@ -149,3 +149,68 @@ fn a_relay_that_is_cut_off_is_evicted_and_not_the_workers_at_either_end() {
     assert_eq!((sim.primary(MIDDLE), sim.primary(SINK)), (sender, receiver));
     sim.finish();
 }
+
+#[test]
+fn a_relay_whose_onward_link_is_broken_is_got_round() {
+    let mut setup = chain(1);
+    setup.config.relays_from = 0;
+    let mut sim = Sim::protected(setup);
+    let (sender, receiver) = (sim.primary(MIDDLE), sim.primary(SINK));
+    let (_, relay) = sim.run_until_sent(move |packet| packet.from == sender && has_frames_for(packet, SINK));
+    sim.lose(move |packet| (packet.from, packet.to) == (relay, receiver));
+    sim.run_for_millis(100);
+    let committed = sim.committed();
+    sim.run_until(|sim| sim.committed() > committed + 10);
+    sim.finish();
+}
+
+#[test]
+fn a_standby_that_talks_but_does_not_hear_its_primary_is_noticed() {
+    let mut setup = Setup::chain(&[2], 1);
+    (setup.hosts, setup.config.workers) = (vec![0, 1], 2);
+    // Each of the two workers holds the other's standby, so each has something to say to the other.
+    let mut sim = Sim::protected(setup);
+    let link = (sim.primary(SOURCE), sim.standbys(SOURCE)[0]);
+    sim.lose(move |packet| {
+        (packet.from, packet.to) == link && packet.letter().is_none_or(|letter| letter.to == SOURCE)
+    });
+    sim.run_until_next(Moment::Eviction);
+    sim.finish();
+}
+
+#[test]
+fn when_evicting_one_end_of_a_broken_link_does_not_help_the_other_goes() {
+    let mut setup = Setup::chain(&[1, 1], 0);
+    (setup.hosts, setup.config.workers) = (vec![0, 1, 2], 3);
+    let mut sim = Sim::protected(setup);
+    let culprit = sim.primary(SOURCE);
+    sim.lose(move |&Packet { from, to, .. }| from.is_worker() && to.is_worker() && [from, to].contains(&culprit));
+    // With no standbys each eviction is a rollback, which the coordinator puts off for a minute.
+    sim.run_for_millis(130_000);
+    let committed = sim.committed();
+    sim.run_for_millis(100);
+    assert!(sim.committed() > committed);
+    sim.finish();
+}
+
+#[test]
+fn a_leader_that_cannot_reach_the_output_store_lets_a_spare_finish_its_rollback() {
+    let mut sim = Sim::protected(chain(1));
+    let leader = sim.leader();
+    sim.lose(move |packet| packet.from == leader && is_for(packet, Store::Output));
+    sim.crash_every_copy(MIDDLE);
+    sim.run_for_millis(30_000);
+    sim.run_until_task(SINK, Mark::FirstCommit);
+    sim.finish();
+}
+
+#[test]
+fn counts_and_measured_work_do_not_move_one_standby_back_and_forth() {
+    for costs_permille in [[600, 300, 900, 100, 10], [900, 10, 300, 600, 100], [900, 600, 300, 100, 100]] {
+        for workers in 4..7 {
+            let mut setup = Setup { costs_permille: costs_permille.to_vec(), ..Setup::chain(&[2, 1, 2], 2) };
+            (setup.hosts, setup.config.workers) = ((0..workers).collect(), workers);
+            Sim::protected(setup).finish();
+        }
+    }
+}
