@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use std::sync::Arc;
 use tarn_connectors::{ControlStore, Error, JobIdentity};
 use tarn_protocol::{Assignment, Carry, Config, Limits, Record, Topology, wire};
-use tarn_state::Checkpoints;
+use tarn_state::SpreadCheckpoints;
 
 /// The share of a frame's payload that the decisions on it may add (see `journal/carry-budget.md`).
 const CARRY_PERCENT: u32 = 10;
@@ -29,7 +29,7 @@ pub(crate) struct Job {
 pub(crate) struct Instance {
     pub id: u64,
     pub stores: Stores,
-    pub checkpoints: Checkpoints,
+    pub checkpoints: SpreadCheckpoints,
 }
 
 impl Job {
@@ -57,7 +57,7 @@ impl Job {
     /// Call it inside the Tokio runtime that the stores should use.
     pub fn instance(&self, id: u64) -> Result<Instance> {
         let (name, outputs) = (self.plan.name.clone(), self.plan.outputs.clone());
-        let checkpoints = Checkpoints::new(&self.checkpoints_url, &name, id)?;
+        let checkpoints = SpreadCheckpoints::new(&self.checkpoints_url, &name, id)?;
         let identity = JobIdentity { name, instance: id, outputs, tasks: self.topology.task_count() as u32 };
         Ok(Instance { id, stores: Stores::new(&self.settings, identity)?, checkpoints })
     }

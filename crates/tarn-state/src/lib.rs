@@ -52,7 +52,7 @@ mod sweep;
 mod varint;
 
 pub use changes::Row;
-pub use checkpoints::Checkpoints;
+pub use checkpoints::{Checkpoints, SpreadCheckpoints};
 pub use error::{Error, Result};
 pub use pool::Pool;
 pub use snapshot::{PendingSnapshot, Snapshot};

@@ -36,7 +36,8 @@ async fn load(
     if checkpoint == Tick::ZERO {
         return Ok((State::create(&pool, dir), None));
     }
-    let download = || async { sort(instance.checkpoints.download(primary.task, checkpoint, &dir).await) };
+    let download =
+        || async { sort(instance.checkpoints.of(primary.task).download(primary.task, checkpoint, &dir).await) };
     let part = persist("download a checkpoint", download).await?;
     let opened = tokio::task::spawn_blocking(move || State::open(&pool, dir)).await;
     Ok((opened.unwrap_or_else(|panic| die(panic)).unwrap_or_else(|error| die(error)), Some(part)))
@@ -51,7 +52,9 @@ pub(super) async fn upload(
     part: Bytes,
 ) {
     let Ok(snapshot) = unless_disk(kept.await) else { return };
-    let upload = || async { sort(instance.checkpoints.upload(primary.task, cut, &snapshot, part.clone()).await) };
+    let upload = || async {
+        sort(instance.checkpoints.of(primary.task).upload(primary.task, cut, &snapshot, part.clone()).await)
+    };
     match persist("upload a checkpoint", upload).await {
         Ok(()) => process.inbox.done(Event::Uploaded(primary, cut)),
         Err(reason) => process.inbox.post(Note::Halt(primary, reason)),

@@ -15,8 +15,10 @@
 mod download;
 mod layout;
 mod prune;
+mod spread;
 mod upload;
 
+pub use spread::SpreadCheckpoints;
 pub(crate) use upload::Copies;
 
 use crate::error::{Error, Result};
@@ -50,7 +52,8 @@ pub struct Checkpoints {
 
 impl Checkpoints {
     /// `url` is a folder, `file:///folder` or `s3://bucket/prefix`, for which the `AWS_*` variables give the endpoint
-    /// and the keys. `instance` tells apart jobs that had the same name. Nothing is read or written yet.
+    /// and the keys. `http://server/bucket/prefix`, or `https://`, names an S3 endpoint too. `instance` tells apart
+    /// jobs that had the same name. Nothing is read or written yet.
     pub fn new(url: &str, job: &str, instance: u64) -> Result<Checkpoints> {
         Checkpoints::with_s3_settings(url, job, instance, AmazonS3Builder::from_env())
     }
@@ -59,6 +62,17 @@ impl Checkpoints {
     pub fn with_s3_settings(url: &str, job: &str, instance: u64, s3: AmazonS3Builder) -> Result<Checkpoints> {
         let refuse = |reason: &dyn std::fmt::Display| Error::Url { url: url.to_owned(), reason: reason.to_string() };
         let root_under = |prefix: ObjectPath| prefix.join(job).join(format!("{instance:016x}"));
+        let in_bucket = |s3: AmazonS3Builder, origin: &str, place: &str| {
+            let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+            if bucket.is_empty() {
+                return Err(refuse(&"it names no bucket"));
+            }
+            // The caller retries for as long as it makes sense, so give up early and let it say what is wrong.
+            let retry = RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
+            let store = s3.with_bucket_name(bucket).with_allow_http(true).with_retry(retry).build();
+            let root = root_under(ObjectPath::parse(prefix).map_err(|error| refuse(&error))?);
+            Ok(Checkpoints::on(store.map_err(|error| refuse(&error))?, &format!("{origin}{bucket}/"), root, None))
+        };
         match url.split_once("://").unwrap_or(("file", url)) {
             (_, "") => Err(refuse(&"it names no place")),
             ("file", folder) => {
@@ -68,17 +82,11 @@ impl Checkpoints {
                 let folder = store.path_to_filesystem(&root).map_err(|error| refuse(&error))?;
                 Ok(Checkpoints::on(store, "/", root, Some(folder)))
             }
-            ("s3", place) => {
-                let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-                if bucket.is_empty() {
-                    return Err(refuse(&"it names no bucket"));
-                }
-                // The caller retries for as long as it makes sense, so give up early and let it say what is wrong.
-                let retry =
-                    RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
-                let store = s3.with_bucket_name(bucket).with_allow_http(true).with_retry(retry).build();
-                let root = root_under(ObjectPath::parse(prefix).map_err(|error| refuse(&error))?);
-                Ok(Checkpoints::on(store.map_err(|error| refuse(&error))?, &format!("s3://{bucket}/"), root, None))
+            ("s3", place) => in_bucket(s3, "s3://", place),
+            (scheme @ ("http" | "https"), rest) => {
+                let (server, place) = rest.split_once('/').unwrap_or((rest, ""));
+                let endpoint = format!("{scheme}://{server}");
+                in_bucket(s3.with_endpoint(&endpoint), &format!("{endpoint}/"), place)
             }
             (scheme, _) => Err(refuse(&format!("{scheme}:// is not supported"))),
         }

@@ -1,0 +1,29 @@
+//! Checkpoints that are too much for one store.
+
+use super::Checkpoints;
+use crate::error::Result;
+use futures::future::join_all;
+use std::sync::Arc;
+use tarn_protocol::{TaskId, Tick};
+
+/// One job's checkpoints, in one store or several. A task's parts are all in the same store, so each store can be
+/// pruned by itself.
+#[derive(Clone, Debug)]
+pub struct SpreadCheckpoints(Arc<[Checkpoints]>);
+
+impl SpreadCheckpoints {
+    /// `urls` has commas between URLs for [`Checkpoints::new`]. Their order decides where each task's parts are.
+    pub fn new(urls: &str, job: &str, instance: u64) -> Result<SpreadCheckpoints> {
+        urls.split(',').map(|url| Checkpoints::new(url, job, instance)).collect::<Result<_>>().map(SpreadCheckpoints)
+    }
+
+    /// The store of a task's parts.
+    pub fn of(&self, task: TaskId) -> &Checkpoints {
+        &self.0[task.0 as usize % self.0.len()]
+    }
+
+    /// Prunes every store, even if one of them fails. See [`Checkpoints::prune`].
+    pub async fn prune(&self, keep_from: Tick) -> Result<()> {
+        join_all(self.0.iter().map(|store| store.prune(keep_from))).await.into_iter().collect()
+    }
+}
