@@ -1,4 +1,5 @@
-# Kafka from Maven Central, in KRaft mode. Every member is both a broker and a controller. Part of ../servers.
+# Kafka from Maven Central, in KRaft mode. Every member is a broker, and the first three are controllers too.
+# Part of ../servers.
 
 kafka_version=${TARN_KAFKA_VERSION:-4.4.0}
 kafka_jars=$home/kafka-$kafka_version
@@ -23,16 +24,18 @@ kafka_tool() {
 }
 
 kafka_properties() {
-    local replicas=$count in_sync=$((count / 2 + 1)) listeners voters
+    local replicas=$((count < 3 ? count : 3)) roles=broker listeners voters controller=''
+    local in_sync=$((replicas / 2 + 1))
+    if [ "$1" -le 3 ]; then roles+=,controller controller=,CONTROLLER://$(endpoint "$1" 1); fi
     listeners=PLAINTEXT://$(endpoint "$1")
     if $secure; then listeners+=,SASL_SSL://$(endpoint "$1" 2); fi
-    voters=$(for voter in $(seq "$count"); do echo "$voter@$(endpoint "$voter" 1)"; done | paste -sd,)
+    voters=$(for voter in $(seq "$replicas"); do echo "$voter@$(endpoint "$voter" 1)"; done | paste -sd,)
     cat << END
-process.roles=broker,controller
+process.roles=$roles
 node.id=$1
 controller.quorum.voters=$voters
 controller.listener.names=CONTROLLER
-listeners=$listeners,CONTROLLER://$(endpoint "$1" 1)
+listeners=$listeners$controller
 advertised.listeners=$listeners
 listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_SSL:SASL_SSL
 log.dirs=data
