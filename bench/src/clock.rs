@@ -1,5 +1,6 @@
 //! The one clock by which inputs fall due, verdicts are seen and faults strike.
 
+use serde::{Deserialize, Serialize};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -25,7 +26,7 @@ pub fn millis(us: u64) -> f64 {
 }
 
 /// A stretch of time, in Unix microseconds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
     /// Its first moment.
     pub from_us: u64,

@@ -29,6 +29,11 @@ pub fn fold(chain: u64, words: &[u64]) -> u64 {
     words.iter().fold(chain, |chain, &word| mix(chain, word))
 }
 
+/// The `chain` for which `fold(chain, words)` is `folded`.
+pub fn unfold(folded: u64, words: &[u64]) -> u64 {
+    words.iter().rfold(folded, |mixed, &word| (unmix(0, mixed) ^ word).rotate_right(23))
+}
+
 /// What the risk service answers about payment `id` when it has drawn `nonce`.
 pub fn risk_answer(id: u64, nonce: u32) -> u64 {
     u64::from(nonce) << 32 | mix(id, nonce.into()) & 0xFFFF_FFFF
@@ -77,6 +82,22 @@ pub struct Parameters {
     /// How long a payment waits for the risk service
     #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
     pub lookup_timeout: Duration,
+}
+
+impl Parameters {
+    /// The pipeline's own flags for them.
+    pub fn flags(&self) -> [String; 3] {
+        [
+            format!("--profile-bytes={}", self.profile_bytes),
+            format!("--sample-permille={}", self.sample_permille),
+            format!("--lookup-timeout={}ms", self.lookup_timeout.as_millis()),
+        ]
+    }
+}
+
+/// The partition in which Kafka's own partitioner puts a key.
+pub fn partition_of(key: &[u8], partitions: u32) -> u32 {
+    (murmur2::murmur2(key, murmur2::KAFKA_SEED) & 0x7FFF_FFFF) % partitions
 }
 
 /// Declares a record whose fields are little-endian words, in the order given.
@@ -155,9 +176,10 @@ mod tests {
     }
 
     #[test]
-    fn unmix_undoes_mix() {
+    fn mixing_and_folding_can_be_undone() {
         for (a, b) in (0..1000).map(|_| rand::random::<(u64, u64)>()) {
             assert_eq!(unmix(a, mix(a, b)), b);
+            assert_eq!(unfold(fold(a, &[b, 1, 2]), &[b, 1, 2]), a);
         }
     }
 }

@@ -7,6 +7,7 @@ pub mod check;
 pub mod clock;
 pub mod contract;
 pub mod faults;
+pub mod fleet;
 pub mod history;
 pub mod load;
 pub mod reader;

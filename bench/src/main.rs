@@ -4,6 +4,7 @@ use anyhow::Result;
 use clap::Parser;
 use std::process::ExitCode;
 use tarn_bench::faults::Suite;
+use tarn_bench::fleet::Fleet;
 use tarn_bench::risk;
 use tarn_bench::scenarios::Scenario;
 
@@ -16,6 +17,8 @@ enum Command {
     Scenario(Box<Scenario>),
     /// Run the fault suite
     Faults(Box<Suite>),
+    /// Play one machine's part in a run on many machines
+    Fleet(Fleet),
     /// Serve as Kestrel's risk service
     Risk(risk::Options),
 }
@@ -45,6 +48,7 @@ fn run(command: Command) -> Result<bool> {
             println!("{}", serde_json::to_string(&summary)?);
             Ok(summary.failed.is_empty())
         }
+        Command::Fleet(fleet) => fleet.run(),
         Command::Risk(options) => risk::serve(options).map(|()| true),
     }
 }

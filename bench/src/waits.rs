@@ -45,8 +45,19 @@ impl Default for Waits {
 impl Waits {
     /// Adds one.
     pub fn record(&mut self, wait_us: u64) {
-        self.histogram.record(wait_us).expect("the histogram grows as needed");
+        self.record_many(wait_us, 1);
+    }
+
+    /// Adds `count` of one length.
+    pub fn record_many(&mut self, wait_us: u64, count: u32) {
+        self.histogram.record_n(wait_us, count).expect("the histogram grows as needed");
         self.worst_us = self.worst_us.max(wait_us);
+    }
+
+    /// Each length and how many have it. Recording these gives the same waits again.
+    pub fn counts(&self) -> Vec<(u64, u32)> {
+        let buckets = self.histogram.iter_recorded();
+        buckets.map(|bucket| (bucket.value_iterated_to().min(self.worst_us), bucket.count_at_value())).collect()
     }
 
     /// How many there are.

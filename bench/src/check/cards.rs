@@ -4,9 +4,10 @@ use super::findings::require;
 use super::inputs::Answered;
 use super::passage::Passage;
 use super::reread::{self, Place};
-use super::{Case, Rule};
+use super::{Case, Evidence, Rule};
 use crate::clock::micros;
 use crate::contract::{Hex, Payment, RISK_TIMED_OUT, Stream, Verdict, fold, mix, risk_answer};
+use crate::history::Receipts;
 use crate::transport::Message;
 use crate::workload::Input;
 use anyhow::Result;
@@ -25,12 +26,18 @@ pub struct Outcome {
     pub lookup_timeouts: u64,
 }
 
-pub fn check(case: &Case<'_>, answered: &Answered) -> Result<Outcome> {
-    let seen = case.history.verdicts.iter().map(|sightings| sightings.fingerprints.len()).sum();
+pub fn check(case: &Case<'_>, evidence: &Evidence<'_>, answered: &Answered) -> Result<Outcome> {
+    let seen = evidence.history.verdicts.iter().map(|sightings| sightings.fingerprints.len()).sum();
     let outcome = Mutex::new(Outcome { passages: Vec::with_capacity(seen), lookup_timeouts: 0 });
-    let partitions = case.history.verdicts.par_iter().enumerate().map(|(partition, sightings)| {
-        let mut pass = Pass { case, answered, cards: HashMap::new(), outcome: Outcome::default() };
-        reread::partition(case, Stream::Verdicts, partition as u32, sightings, |place, message| {
+    let partitions = evidence.history.verdicts.par_iter().enumerate().map(|(partition, sightings)| {
+        let mut pass = Pass {
+            case,
+            receipts: &evidence.history.receipts,
+            answered,
+            cards: HashMap::new(),
+            outcome: Outcome::default(),
+        };
+        reread::partition(case, evidence, Stream::Verdicts, partition as u32, sightings, |place, message| {
             pass.judge(place, message);
             if pass.outcome.passages.len() == PASSAGES_HELD_MAX {
                 outcome.lock().absorb(&mut pass.outcome);
@@ -57,6 +64,7 @@ impl Outcome {
 /// The pass over one partition.
 struct Pass<'a> {
     case: &'a Case<'a>,
+    receipts: &'a Receipts,
     answered: &'a Answered,
     cards: HashMap<u64, Card>,
     outcome: Outcome,
@@ -64,7 +72,7 @@ struct Pass<'a> {
 
 /// A card, as its last verdict left it.
 #[derive(Default)]
-struct Card {
+pub struct Card {
     last_number: Option<u64>,
     card_n: u64,
     total: u64,
@@ -75,9 +83,23 @@ struct Card {
 }
 
 /// A verdict under judgement. It is shown at the head of each message.
-struct Subject {
-    place: Place,
-    verdict: Verdict,
+pub struct Subject {
+    pub place: Place,
+    pub verdict: Verdict,
+}
+
+impl Subject {
+    /// Decodes a message of `verdicts`.
+    pub fn read(case: &Case<'_>, place: Place, message: Message<'_>) -> Option<Subject> {
+        let Some(verdict) = Verdict::decode(message.value) else {
+            case.findings.add(Rule::ExactlyOnce, format_args!("{place} is no verdict: {}", Hex(message.value)));
+            return None;
+        };
+        let subject = Subject { place, verdict };
+        let is_keyed_by_card = message.key == Some(&verdict.card.to_le_bytes());
+        require!(case, ExactlyOnce, is_keyed_by_card, "{subject}: its key is {:?}, not its card", message.key);
+        Some(subject)
+    }
 }
 
 impl fmt::Display for Subject {
@@ -90,29 +112,17 @@ impl fmt::Display for Subject {
 impl Pass<'_> {
     fn judge(&mut self, place: Place, message: Message<'_>) {
         let case = self.case;
-        let Some(verdict) = Verdict::decode(message.value) else {
-            return case.findings.add(Rule::ExactlyOnce, format_args!("{place} is no verdict: {}", Hex(message.value)));
-        };
-        let subject = Subject { place, verdict };
-        let is_keyed_by_card = message.key == Some(&verdict.card.to_le_bytes());
-        require!(case, ExactlyOnce, is_keyed_by_card, "{subject}: its key is {:?}, not its card", message.key);
-
-        let workload = &case.history.workload;
+        let Some(subject @ Subject { verdict, .. }) = Subject::read(case, place, message) else { return };
+        let workload = case.workload;
         let number = workload.number_of(verdict.id);
-        let sent = case.history.receipts.find(workload, number).map(|receipt| (workload.input(number), receipt));
+        let sent = self.receipts.find(workload, number).map(|receipt| (workload.input(number), receipt));
         let Some((Input::Payment(payment), receipt)) = sent else {
             return case.findings.add(Rule::ExactlyOnce, format_args!("{subject}: no valid payment had this id"));
         };
         if !self.answered.insert(number) {
             return case.findings.add(Rule::ExactlyOnce, format_args!("{subject}: the payment has another verdict"));
         }
-        check_copied_fields(case, &subject, &payment);
-        check_risk(case, &subject);
-        check_clocks(case, &subject, receipt.handed_us);
-        check_score(case, &subject);
-        let card = self.cards.entry(payment.card).or_default();
-        card.check_order(case, &subject, number);
-        card.check_chains(case, &subject, &payment);
+        self.cards.entry(payment.card).or_default().follow(case, &subject, &payment, receipt.handed_us);
 
         self.outcome.lookup_timeouts += u64::from(verdict.risk == RISK_TIMED_OUT);
         self.outcome.passages.push(Passage::new(&verdict, place.seen_us));
@@ -120,9 +130,19 @@ impl Pass<'_> {
 }
 
 impl Card {
+    /// Checks all that needs no other card's verdicts. The engine cannot have known the payment before `handed_us`.
+    pub fn follow(&mut self, case: &Case<'_>, subject: &Subject, payment: &Payment, handed_us: u64) {
+        check_copied_fields(case, subject, payment);
+        check_risk(case, subject);
+        check_clocks(case, subject, handed_us);
+        check_score(case, subject);
+        self.check_order(case, subject, case.workload.number_of(payment.id));
+        self.check_chains(case, subject, payment);
+    }
+
     fn check_order(&mut self, case: &Case<'_>, subject: &Subject, number: u64) {
         if let Some(last) = self.last_number.replace(number) {
-            let id = || case.history.workload.id_of(last);
+            let id = || case.workload.id_of(last);
             require!(case, CardOrder, last < number, "{subject}: it follows payment {:#x}, which was sent later", id());
         }
         let is_next = subject.verdict.card_n == self.card_n.wrapping_add(1);

@@ -1,6 +1,7 @@
 //! Violations, by rule.
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -8,7 +9,7 @@ use std::fmt;
 const EXAMPLES_MAX: usize = 5;
 
 /// The rules of a correct run, with the numbers that the workload gives them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Rule {
     /// Every acknowledged input has its effect exactly once, any other at most once, and nothing else appears.
     ExactlyOnce = 1,
@@ -31,10 +32,10 @@ pub enum Rule {
 }
 
 /// The violations found so far. Many threads may add to it.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Findings(Mutex<BTreeMap<Rule, Tally>>);
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Tally {
     count: u64,
     examples: Vec<String>,
@@ -49,6 +50,17 @@ impl Findings {
         tally.count += 1;
         if tally.examples.len() < EXAMPLES_MAX {
             tally.examples.push(message.to_string());
+        }
+    }
+
+    /// Adds those that another checker found.
+    pub(super) fn absorb(&self, other: Findings) {
+        let mut tallies = self.0.lock();
+        for (rule, Tally { count, examples }) in other.0.into_inner() {
+            let tally = tallies.entry(rule).or_default();
+            tally.count += count;
+            tally.examples.extend(examples);
+            tally.examples.truncate(EXAMPLES_MAX);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Rule 1, from the inputs' side: every acknowledged payment has a verdict, and every invalid input one reject.
 
 use super::findings::require;
-use super::{Case, Rule, reread};
+use super::{Case, Evidence, Rule, reread};
 use crate::contract::{Hex, Stream};
 use crate::history::Receipt;
 use crate::workload::Input;
@@ -50,8 +50,8 @@ struct Copies {
 }
 
 /// Goes through the inputs that have no verdict. Returns the flags among them.
-pub fn check(case: &Case<'_>, answered: &Answered) -> Result<Flags> {
-    let (workload, receipts) = (&case.history.workload, &case.history.receipts);
+pub fn check(case: &Case<'_>, evidence: &Evidence<'_>, answered: &Answered) -> Result<Flags> {
+    let (workload, receipts) = (case.workload, &evidence.history.receipts);
     let unanswered: Vec<u64> = (0..receipts.end()).into_par_iter().filter(|&it| !answered.contains(it)).collect();
     let (mut flags, mut invalid) = (Flags::new(), InvalidCounts::new());
     for number in unanswered {
@@ -74,13 +74,13 @@ pub fn check(case: &Case<'_>, answered: &Answered) -> Result<Flags> {
             }
         }
     }
-    check_rejects(case, invalid)?;
+    check_rejects(case, evidence, invalid)?;
     Ok(flags)
 }
 
-fn check_rejects(case: &Case<'_>, mut invalid: InvalidCounts) -> Result<()> {
-    for (partition, sightings) in (0..).zip(&case.history.rejects) {
-        reread::partition(case, Stream::Rejects, partition, sightings, |_, message| {
+fn check_rejects(case: &Case<'_>, evidence: &Evidence<'_>, mut invalid: InvalidCounts) -> Result<()> {
+    for (partition, sightings) in (0..).zip(&evidence.history.rejects) {
+        reread::partition(case, evidence, Stream::Rejects, partition, sightings, |_, message| {
             invalid.entry((message.key.map(<[u8]>::to_vec), message.value.to_vec())).or_default().rejected += 1;
         })?;
     }

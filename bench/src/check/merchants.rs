@@ -18,7 +18,7 @@ pub fn check(case: &Case<'_>, passages: &mut [Passage], flags: &Flags) {
 }
 
 fn check_counts_and_chain(case: &Case<'_>, passages: &[Passage]) {
-    let (merchant, workload) = (passages[0].merchant, &case.history.workload);
+    let (merchant, workload) = (passages[0].merchant, case.workload);
     let mut last_of_card = HashMap::new();
     let mut previous: Option<&Passage> = None;
     for passage in passages {
@@ -79,7 +79,7 @@ fn check_flags(case: &Case<'_>, passages: &[Passage], flags: &[SentFlag]) {
 
 /// A payment sees no flag that was sent after it reached the merchant, and misses none that came long before it.
 fn check_arrival_order(case: &Case<'_>, passage: &Passage, last_seen: Option<&SentFlag>, missed: Option<&SentFlag>) {
-    let (merchant, workload) = (passage.merchant, &case.history.workload);
+    let (merchant, workload) = (passage.merchant, case.workload);
     if let Some(&SentFlag { id, receipt }) = last_seen {
         require!(
             case,

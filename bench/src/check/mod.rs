@@ -4,6 +4,8 @@
 //! verdict is kept as a `Passage`. Passages are then sorted into each merchant's order (`merchants`), and into each
 //! terminal's (`terminals`). After a mismatch a pass carries on from what the verdict claims, so that one fault gives
 //! one message and not a cascade.
+//!
+//! A run that is too large for that is judged by [`streaming`].
 
 mod cards;
 mod findings;
@@ -12,6 +14,7 @@ mod merchants;
 mod passage;
 mod random;
 mod reread;
+pub mod streaming;
 mod terminals;
 
 pub use findings::{Findings, Rule};
@@ -20,6 +23,7 @@ use crate::clock::{Span, micros};
 use crate::contract::{Parameters, Stream};
 use crate::history::History;
 use crate::transport::Batch;
+use crate::workload::Workload;
 use anyhow::Result;
 use std::time::Duration;
 
@@ -52,11 +56,18 @@ pub struct Judgement {
 
 /// What every pass needs.
 struct Case<'a> {
-    history: &'a History,
+    workload: &'a Workload,
+    /// When a fault or an overload excused late timers and flags. They do not overlap.
+    disturbances: &'a [Span],
     parameters: &'a Parameters,
     tolerances: &'a Tolerances,
+    findings: &'a Findings,
+}
+
+/// What the passes over the inputs and the output need besides.
+struct Evidence<'a> {
+    history: &'a History,
     reread: &'a Reread<'a>,
-    findings: Findings,
 }
 
 /// Judges a run that has drained. An error means that the output could not be read again.
@@ -66,14 +77,16 @@ pub fn check(
     tolerances: &Tolerances,
     reread: &Reread<'_>,
 ) -> Result<Judgement> {
-    let case = Case { history, parameters, tolerances, reread, findings: Findings::default() };
+    let (findings, evidence) = (Findings::default(), Evidence { history, reread });
+    let History { workload, disturbances, .. } = history;
+    let case = Case { workload, disturbances, parameters, tolerances, findings: &findings };
     let answered = inputs::Answered::new(history.receipts.end());
-    let cards::Outcome { mut passages, lookup_timeouts } = cards::check(&case, &answered)?;
-    let flags = inputs::check(&case, &answered)?;
+    let cards::Outcome { mut passages, lookup_timeouts } = cards::check(&case, &evidence, &answered)?;
+    let flags = inputs::check(&case, &evidence, &answered)?;
     random::check(&case, &passages);
     merchants::check(&case, &mut passages, &flags);
     terminals::check(&case, &mut passages);
-    Ok(Judgement { findings: case.findings, verdicts: passages.len() as u64, lookup_timeouts })
+    Ok(Judgement { findings, verdicts: passages.len() as u64, lookup_timeouts })
 }
 
 impl Case<'_> {
@@ -85,7 +98,7 @@ impl Case<'_> {
     /// Whether more than `slack` of `span` went by with nothing disturbing the engine.
     fn is_overdue(&self, span: Span, slack: Duration) -> bool {
         let allowed_us = micros(slack + self.tolerances.clock_skew);
-        let excused_us = || self.history.disturbances.iter().map(|other| other.overlap_us(span)).sum::<u64>();
+        let excused_us = || self.disturbances.iter().map(|other| other.overlap_us(span)).sum::<u64>();
         span.length_us() > allowed_us && span.length_us() > allowed_us + excused_us()
     }
 }

@@ -1,10 +1,11 @@
 //! What is kept of each verdict after its card has been followed.
 
 use crate::contract::Verdict;
+use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// One payment's way through its merchant and its terminal. Fields are the verdict's, unless they say otherwise.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Passage {
     pub id: u64,
     pub card: u64,

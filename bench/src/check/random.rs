@@ -7,6 +7,7 @@ use super::passage::Passage;
 use super::{Case, Rule};
 use crate::contract::unmix;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 /// How many standard deviations a chi-squared statistic may stray, either way: too even is as suspect as too uneven.
 const DEVIATIONS_MAX: f64 = 6.5;
@@ -30,34 +31,58 @@ const LENSES: [Lens; 9] = [
     ("the x of jitter = mix(x, id)", |it| unmix(0, it.jitter) ^ it.id),
 ];
 
-pub fn check(case: &Case<'_>, passages: &[Passage]) {
-    check_fresh(case, passages);
-    LENSES.par_iter().for_each(|(name, lens)| {
-        let mut counts = [[0; 256]; 8];
-        for word in passages.iter().map(lens) {
-            counts.iter_mut().zip(word.to_le_bytes()).for_each(|(counts, byte)| counts[usize::from(byte)] += 1);
-        }
-        for (byte, counts) in counts.iter().enumerate() {
-            check_even(case, &format!("byte {byte} of {name}"), counts);
-        }
-    });
-
-    let (mut draws, mut jitters) = ([0; 1000], [0; 200]);
-    for passage in passages {
-        draws[(passage.draw % 1000) as usize] += 1;
-        jitters[(passage.jitter % 200) as usize] += 1;
-    }
-    check_even(case, "draw % 1000", &draws);
-    check_even(case, "jitter % 200", &jitters);
-    check_sampled_share(case, &draws);
+/// How often each value has come up, in all that must be even.
+#[derive(Serialize, Deserialize)]
+pub struct Frequencies {
+    /// 256 cells for each byte of each lens.
+    bytes: Vec<usize>,
+    draws: Vec<usize>,
+    jitters: Vec<usize>,
 }
 
-fn check_fresh(case: &Case<'_>, passages: &[Passage]) {
-    let mut words: Vec<u64> = passages.iter().flat_map(|passage| [passage.draw, passage.jitter]).collect();
+impl Default for Frequencies {
+    fn default() -> Frequencies {
+        Frequencies { bytes: vec![0; LENSES.len() * 8 * 256], draws: vec![0; 1000], jitters: vec![0; 200] }
+    }
+}
+
+impl Frequencies {
+    pub fn add(&mut self, passage: &Passage) {
+        let words = LENSES.map(|(_, lens)| lens(passage).to_le_bytes());
+        for (counts, &byte) in self.bytes.as_chunks_mut::<256>().0.iter_mut().zip(words.as_flattened()) {
+            counts[usize::from(byte)] += 1;
+        }
+        self.draws[(passage.draw % 1000) as usize] += 1;
+        self.jitters[(passage.jitter % 200) as usize] += 1;
+    }
+
+    pub fn absorb(&mut self, other: &Frequencies) {
+        let cells = self.bytes.iter_mut().chain(&mut self.draws).chain(&mut self.jitters);
+        cells.zip(other.bytes.iter().chain(&other.draws).chain(&other.jitters)).for_each(|(cell, more)| *cell += more);
+    }
+
+    pub fn check(&self, case: &Case<'_>) {
+        let names = LENSES.iter().flat_map(|(name, _)| (0..8).map(move |byte| format!("byte {byte} of {name}")));
+        names.zip(self.bytes.chunks(256)).for_each(|(name, counts)| check_even(case, &name, counts));
+        check_even(case, "draw % 1000", &self.draws);
+        check_even(case, "jitter % 200", &self.jitters);
+        check_sampled_share(case, &self.draws);
+    }
+}
+
+pub fn check(case: &Case<'_>, passages: &[Passage]) {
+    check_fresh(case, passages.iter().flat_map(|passage| [passage.draw, passage.jitter]).collect(), 1, passages);
+    let mut frequencies = Frequencies::default();
+    passages.iter().for_each(|passage| frequencies.add(passage));
+    frequencies.check(case);
+}
+
+/// `words` are all those that divide by `one_in`. The holders of a repeat are looked for among `passages`.
+pub fn check_fresh(case: &Case<'_>, mut words: Vec<u64>, one_in: u64, passages: &[Passage]) {
     words.par_sort_unstable();
     let repeats: Vec<u64> = words.array_windows().filter(|[a, b]| a == b).map(|&[word, _]| word).collect();
     // Among a hundred million fair words, a pair is equal in one run of 4,000.
-    let expected = (words.len() as f64).powi(2) / 2_f64.powi(65);
+    let expected = (words.len() as f64).powi(2) * one_in as f64 / 2_f64.powi(65);
     let chance_at_most: f64 = (1..=repeats.len()).map(|count| expected / count as f64).product();
     if chance_at_most < FALSE_ALARM_CHANCE {
         let (count, word) = (repeats.len(), repeats[0]);
@@ -85,7 +110,7 @@ fn check_even(case: &Case<'_>, name: &str, counts: &[usize]) {
 }
 
 /// Sampling too seldom would save an engine work, so this one cell gets a sharper test of its own.
-fn check_sampled_share(case: &Case<'_>, draws: &[usize; 1000]) {
+fn check_sampled_share(case: &Case<'_>, draws: &[usize]) {
     let total = draws.iter().sum::<usize>() as f64;
     let sampled = draws.iter().take(case.parameters.sample_permille as usize).sum::<usize>() as f64;
     let chance = case.parameters.sample_permille as f64 / 1000.0;

@@ -1,7 +1,7 @@
 //! Rule 8: the second reading of a partition, held against the first.
 
-use super::Case;
 use super::findings::require;
+use super::{Case, Evidence};
 use crate::clock::now_us;
 use crate::contract::{Hex, Stream};
 use crate::history::{Sightings, fingerprint};
@@ -12,9 +12,9 @@ use std::fmt;
 /// Where a message is, and when it was first seen.
 #[derive(Clone, Copy)]
 pub struct Place {
-    stream: Stream,
-    partition: u32,
-    position: usize,
+    pub stream: Stream,
+    pub partition: u32,
+    pub position: usize,
     pub seen_us: u64,
 }
 
@@ -27,13 +27,14 @@ impl fmt::Display for Place {
 /// Reads a partition again, and passes each message on to `judge`.
 pub fn partition(
     case: &Case<'_>,
+    evidence: &Evidence<'_>,
     stream: Stream,
     partition: u32,
     first: &Sightings,
     mut judge: impl FnMut(Place, Message<'_>),
 ) -> Result<()> {
     let (name, mut position) = (stream.name(), 0);
-    (case.reread)(stream, partition, &mut |batch| {
+    (evidence.reread)(stream, partition, &mut |batch| {
         for message in batch.messages() {
             let place = Place { stream, partition, position, seen_us: first.seen_us(position).unwrap_or_else(now_us) };
             let is_same = first.fingerprints.get(position).is_none_or(|&seen| seen == fingerprint(message));

@@ -18,7 +18,7 @@ pub fn check(case: &Case<'_>, passages: &mut [Passage]) {
 }
 
 fn check_counts_and_chain(case: &Case<'_>, passages: &[Passage]) {
-    let (terminal, workload) = (passages[0].terminal, &case.history.workload);
+    let (terminal, workload) = (passages[0].terminal, case.workload);
     let mut last_on_road = HashMap::new();
     let mut previous: Option<&Passage> = None;
     for passage in passages {
@@ -45,7 +45,7 @@ fn check_counts_and_chain(case: &Case<'_>, passages: &[Passage]) {
 }
 
 fn check_bursts(case: &Case<'_>, passages: &[Passage]) {
-    let (terminal, workload) = (passages[0].terminal, &case.history.workload);
+    let (terminal, workload) = (passages[0].terminal, case.workload);
     let mut before = 0;
     for passage in passages {
         let burst = u64::from(passage.burst);

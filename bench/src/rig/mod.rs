@@ -25,6 +25,7 @@ pub use servers::{RiskService, Server};
 pub use status::{Coordinator, Recovery, Status, Task, Worker};
 pub use usage::{Cpu, open_files, resident_bytes, threads};
 pub use watch::Watch;
+pub(crate) use {place::log_file, process::Group, watch::Watcher};
 
 use anyhow::{Context, Result, ensure};
 use std::time::{Duration, Instant};

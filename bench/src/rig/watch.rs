@@ -78,10 +78,15 @@ pub struct Watcher {
 }
 
 impl Watcher {
+    /// One that asks only when told to.
+    pub fn new(urls: &[String]) -> Watcher {
+        let (urls, agent) = (urls.iter().map(|url| format!("{url}/status")).collect(), agent(Some(REQUEST_TIMEOUT)));
+        Watcher { watch: Mutex::default(), urls, favourite: AtomicUsize::new(0), agent }
+    }
+
     /// Watches the engine that is at any one of `urls`, until the last reference is dropped.
     pub fn start(urls: Vec<String>) -> Arc<Watcher> {
-        let (urls, agent) = (urls.iter().map(|url| format!("{url}/status")).collect(), agent(Some(REQUEST_TIMEOUT)));
-        let watcher = Arc::new(Watcher { watch: Mutex::default(), urls, favourite: AtomicUsize::new(0), agent });
+        let watcher = Arc::new(Watcher::new(&urls));
         let weak = Arc::downgrade(&watcher);
         thread::spawn(move || {
             while let Some(watcher) = weak.upgrade() {

@@ -76,12 +76,8 @@ impl Options {
     }
 
     pub(super) fn kestrel(&self, risk_address: &str, prefix: Option<&str>) -> Job {
-        let mut arguments = vec![
-            format!("--risk={risk_address}"),
-            format!("--profile-bytes={}", self.parameters.profile_bytes),
-            format!("--sample-permille={}", self.parameters.sample_permille),
-            format!("--lookup-timeout={}ms", self.parameters.lookup_timeout.as_millis()),
-        ];
+        let mut arguments = vec![format!("--risk={risk_address}")];
+        arguments.extend(self.parameters.flags());
         arguments.extend(prefix.map(|prefix| format!("--prefix={prefix}")));
         Job { binary: "kestrel", arguments }
     }

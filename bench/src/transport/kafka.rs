@@ -1,5 +1,9 @@
 //! Kafka, through a standard client: an idempotent producer and a `read_committed` consumer.
 
+mod bulk;
+
+pub use bulk::Pipeline;
+
 use super::{Batch, Stop, Transport, Writer};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
@@ -35,12 +39,17 @@ impl Kafka {
         Kafka { brokers: brokers.to_owned(), prefix: prefix.to_owned(), rescans: Arc::default() }
     }
 
+    /// How many brokers are up.
+    pub fn brokers(&self) -> Result<usize> {
+        let metadata = self.config().create::<BaseProducer>()?.client().fetch_metadata(None, REQUEST_TIMEOUT);
+        Ok(metadata.with_context(|| format!("no Kafka broker answers at {}", self.brokers))?.brokers().len())
+    }
+
     /// Creates a topic for each stream, with as many replicas as there are brokers, up to three.
     #[tokio::main(flavor = "current_thread")]
     pub async fn create_topics(&self, streams: &[&str], partitions: u32) -> Result<()> {
         let admin: AdminClient<DefaultClientContext> = self.config().create()?;
-        let metadata = admin.inner().fetch_metadata(None, REQUEST_TIMEOUT);
-        let brokers = metadata.with_context(|| format!("no Kafka broker answers at {}", self.brokers))?.brokers().len();
+        let brokers = self.brokers()?;
         for topic in streams.iter().map(|stream| self.topic(stream)) {
             let new = NewTopic::new(&topic, partitions as i32, TopicReplication::Fixed(brokers.min(3) as i32));
             let options = AdminOptions::new().operation_timeout(Some(REQUEST_TIMEOUT));
@@ -122,7 +131,7 @@ impl Kafka {
         config
     }
 
-    fn consumer(&self, stream: &str, partition: u32, reports_end: bool) -> Result<BaseConsumer> {
+    fn consumer(&self, stream: &str, partitions: &[u32], reports_end: bool) -> Result<BaseConsumer> {
         let consumer: BaseConsumer = self
             .config()
             .set("group.id", "tarn-bench")
@@ -136,11 +145,37 @@ impl Kafka {
             .set("fetch.queue.backoff.ms", "1")
             .set("fetch.error.backoff.ms", "10")
             .create()?;
-        let mut partitions = TopicPartitionList::new();
-        partitions.add_partition_offset(&self.topic(stream), partition as i32, Offset::Offset(0))?;
-        consumer.assign(&partitions)?;
+        let mut assignment = TopicPartitionList::new();
+        for &partition in partitions {
+            assignment.add_partition_offset(&self.topic(stream), partition as i32, Offset::Offset(0))?;
+        }
+        consumer.assign(&assignment)?;
         Ok(consumer)
     }
+
+    fn producer(&self, stream: &str, linger: Duration, stop: Stop) -> Result<KafkaWriter> {
+        let producer: BaseProducer<FirstFailure> = self
+            .config()
+            .set("enable.idempotence", "true")
+            .set("enable.gapless.guarantee", "true")
+            .set("partitioner", "murmur2_random")
+            .set("linger.ms", (linger.as_secs_f64() * 1e3).to_string())
+            .set("message.timeout.ms", "0")
+            .set("queue.buffering.max.messages", "0")
+            .set("delivery.report.only.error", "true")
+            .create_with_context(FirstFailure::default())?;
+        let topic = self.topic(stream);
+        producer.client().fetch_metadata(Some(&topic), REQUEST_TIMEOUT)?;
+        Ok(KafkaWriter { producer, topic, stop, rescans: self.rescans.clone(), rescans_done: 0 })
+    }
+}
+
+/// The client mends any other error, such as a broker that is away, by itself.
+fn is_fatal(error: &KafkaError) -> bool {
+    matches!(
+        error,
+        KafkaError::MessageConsumptionFatal(_) | KafkaError::MessageConsumption(RDKafkaErrorCode::AutoOffsetReset)
+    )
 }
 
 /// Waits a little for messages and shows `see` those that are there. Returns whether the partition's end was reached.
@@ -151,11 +186,7 @@ fn poll(consumer: &BaseConsumer, batch: &mut Batch, see: &mut dyn FnMut(&Batch))
         match consumer.poll(Duration::from_millis(if batch.is_empty() { 100 } else { 0 })) {
             Some(Ok(message)) => batch.push(message.key(), message.payload().unwrap_or_default()),
             Some(Err(KafkaError::PartitionEOF(_))) => is_at_end = true,
-            Some(Err(
-                error @ (KafkaError::MessageConsumptionFatal(_)
-                | KafkaError::MessageConsumption(RDKafkaErrorCode::AutoOffsetReset)),
-            )) => return Err(error.into()),
-            // The client mends anything else, such as a broker that is away, by itself.
+            Some(Err(error)) if is_fatal(&error) => return Err(error.into()),
             Some(Err(_)) | None => break,
         }
     }
@@ -167,19 +198,7 @@ fn poll(consumer: &BaseConsumer, batch: &mut Batch, see: &mut dyn FnMut(&Batch))
 
 impl Transport for Kafka {
     fn writer(&self, stream: &str, stop: Stop) -> Result<Box<dyn Writer>> {
-        let producer: BaseProducer<FirstFailure> = self
-            .config()
-            .set("enable.idempotence", "true")
-            .set("enable.gapless.guarantee", "true")
-            .set("partitioner", "murmur2_random")
-            .set("linger.ms", "0.5")
-            .set("message.timeout.ms", "0")
-            .set("queue.buffering.max.messages", "0")
-            .set("delivery.report.only.error", "true")
-            .create_with_context(FirstFailure::default())?;
-        let topic = self.topic(stream);
-        producer.client().fetch_metadata(Some(&topic), REQUEST_TIMEOUT)?;
-        Ok(Box::new(KafkaWriter { producer, topic, stop, rescans: self.rescans.clone(), rescans_done: 0 }))
+        Ok(Box::new(self.producer(stream, Duration::from_micros(500), stop)?))
     }
 
     fn partitions(&self, stream: &str) -> Result<u32> {
@@ -191,7 +210,7 @@ impl Transport for Kafka {
     }
 
     fn follow(&self, stream: &str, partition: u32, stop: &Stop, see: &mut dyn FnMut(&Batch)) -> Result<()> {
-        let (consumer, mut batch) = (self.consumer(stream, partition, false)?, Batch::default());
+        let (consumer, mut batch) = (self.consumer(stream, &[partition], false)?, Batch::default());
         while !stop.is_raised() {
             poll(&consumer, &mut batch, see)?;
         }
@@ -199,7 +218,7 @@ impl Transport for Kafka {
     }
 
     fn reread(&self, stream: &str, partition: u32, see: &mut dyn FnMut(&Batch)) -> Result<()> {
-        let (consumer, mut batch) = (self.consumer(stream, partition, true)?, Batch::default());
+        let (consumer, mut batch) = (self.consumer(stream, &[partition], true)?, Batch::default());
         let mut last_progress = Instant::now();
         while !poll(&consumer, &mut batch, see)? {
             if !batch.is_empty() {
@@ -219,12 +238,8 @@ struct KafkaWriter {
     rescans_done: u32,
 }
 
-impl Writer for KafkaWriter {
-    fn append(&mut self, batch: &Batch) -> Result<()> {
-        let rescans = self.rescans.load(Relaxed);
-        if std::mem::replace(&mut self.rescans_done, rescans) != rescans {
-            self.producer.client().fetch_metadata(Some(&self.topic), REQUEST_TIMEOUT)?;
-        }
+impl KafkaWriter {
+    fn enqueue(&self, batch: &Batch) -> Result<()> {
         for message in batch.messages() {
             // Kafka tells a null value from an empty one, and the job must not. Half of them go each way.
             let is_null = message.value.is_empty() && message.key.is_some_and(|key| key.first() < Some(&128));
@@ -232,16 +247,31 @@ impl Writer for KafkaWriter {
             let record = BaseRecord { key: message.key, payload, ..BaseRecord::to(&self.topic) };
             self.producer.send(record).map_err(|(error, _)| error)?;
         }
+        Ok(())
+    }
+
+    fn ensure_nothing_failed(&self) -> Result<()> {
+        match self.producer.context().0.lock().take() {
+            Some(error) => bail!("cannot append to {}: {error}", self.topic),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Writer for KafkaWriter {
+    fn append(&mut self, batch: &Batch) -> Result<()> {
+        let rescans = self.rescans.load(Relaxed);
+        if std::mem::replace(&mut self.rescans_done, rescans) != rescans {
+            self.producer.client().fetch_metadata(Some(&self.topic), REQUEST_TIMEOUT)?;
+        }
+        self.enqueue(batch)?;
         // The client's own `flush` waits in steps of 100 ms.
         while self.producer.in_flight_count() > 0 {
             ensure!(!self.stop.is_raised(), "stopped before {} acknowledged a batch", self.topic);
             sleep(Duration::from_micros(200));
             self.producer.poll(Duration::ZERO);
         }
-        match self.producer.context().0.lock().take() {
-            Some(error) => bail!("cannot append to {}: {error}", self.topic),
-            None => Ok(()),
-        }
+        self.ensure_nothing_failed()
     }
 }
 

@@ -6,7 +6,7 @@ mod kafka;
 
 pub use batch::{Batch, Message};
 pub use http::{Http, agent};
-pub use kafka::Kafka;
+pub use kafka::{Kafka, Pipeline};
 
 use anyhow::Result;
 use std::sync::Arc;

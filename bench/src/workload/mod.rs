@@ -133,6 +133,12 @@ impl Workload {
         self.schedule.begin(now_us, rate, stops.len() as u64, Content::Closing(stops.into()));
     }
 
+    /// As [`close`](Workload::close), but every merchant and every terminal gets exactly one closing payment. Where
+    /// there are fewer of one kind, fresh keys make up the number.
+    pub fn close_all(&mut self, now_us: u64, rate: u64) {
+        self.schedule.begin(now_us, rate, self.shape.merchants.max(self.shape.terminals), Content::ClosingAll);
+    }
+
     /// How many inputs have fallen due by `now_us`.
     pub fn due_count(&self, now_us: u64) -> u64 {
         self.schedule.due_count(now_us)
@@ -145,7 +151,7 @@ impl Workload {
 
     /// Whether input `number` is a closing payment.
     pub fn is_closing(&self, number: u64) -> bool {
-        matches!(self.schedule.phase_of(number).content, Content::Closing(_))
+        matches!(self.schedule.phase_of(number).content, Content::Closing(_) | Content::ClosingAll)
     }
 
     /// The `id` of input `number`.
@@ -172,7 +178,7 @@ impl Workload {
         let phase = self.schedule.phase_of(number);
         match phase.content {
             Content::Preload => self.cards.of_rank(number - phase.first + 1),
-            Content::Traffic | Content::Closing(_) => self.cards.draw(number),
+            Content::Traffic | Content::Closing(_) | Content::ClosingAll => self.cards.draw(number),
         }
     }
 
@@ -202,6 +208,10 @@ impl Workload {
         let phase = self.schedule.phase_of(number);
         let (merchant, terminal) = match &phase.content {
             Content::Closing(stops) => stops[(number - phase.first) as usize],
+            Content::ClosingAll => {
+                let rank = number - phase.first + 1;
+                (self.merchants.of_rank(rank), self.terminals.of_rank(rank))
+            }
             Content::Traffic | Content::Preload => (self.merchants.draw(number), self.terminals.draw(number)),
         };
         let details = fold(self.seed, &[Salt::Details as u64, number]);

@@ -28,6 +28,8 @@ pub enum Content {
     Preload,
     /// One payment for each pair of a merchant and a terminal.
     Closing(Arc<[(u64, u64)]>),
+    /// One payment for each rank, at the merchant and the terminal of that rank.
+    ClosingAll,
 }
 
 impl Schedule {
@@ -36,9 +38,9 @@ impl Schedule {
         self.phases.push(Phase { first: self.due_count(now_us), content, count_max, start_us: now_us, per_second });
     }
 
-    /// How many inputs are due by `now_us`, which is no earlier than the start of the last phase.
+    /// How many inputs are due by `now_us`.
     pub fn due_count(&self, now_us: u64) -> u64 {
-        self.phases.last().map_or(0, |phase| {
+        self.phases.iter().rfind(|phase| phase.start_us <= now_us).map_or(0, |phase| {
             let paced = u128::from(now_us.saturating_sub(phase.start_us)) * u128::from(phase.per_second);
             phase.first.saturating_add((paced / u128::from(SECOND_US)).min(phase.count_max.into()) as u64)
         })

@@ -75,3 +75,18 @@ fn preloading_pays_once_with_every_card() {
     assert_eq!(cards.len(), 5000);
     assert!(payments(&workload, 5000..9000).all(|payment| cards.contains(&payment.card)));
 }
+
+#[test]
+fn closing_payments_visit_every_flagged_merchant_and_share_no_terminal() {
+    let mut workload = workload(1);
+    let closing_us = workload.due_us(100_000);
+    let sent = workload.due_count(closing_us);
+    workload.close(closing_us, 1000);
+    let closing: Vec<_> = payments(&workload, sent..workload.due_count(u64::MAX)).collect();
+    assert_eq!(closing.iter().map(|payment| payment.terminal).collect::<HashSet<_>>().len(), closing.len());
+    for number in 0..sent {
+        if let Input::Flag(flag) = workload.input(number) {
+            assert!(closing.iter().any(|payment| payment.merchant == flag.merchant));
+        }
+    }
+}

@@ -109,7 +109,7 @@ fn inputs_that_were_never_acknowledged_may_have_their_effect_or_not() {
         for receipt in story.receipts.by_lane.iter_mut().flatten() {
             receipt.acknowledged_us.take_if(|&mut at_us| at_us > DRAINED_US - 100_000);
         }
-        assert_passes(story.run(Flaw::None).judge());
+        assert_passes(story.run(Flaw::None).judge_by_receipts());
     }
 }
 

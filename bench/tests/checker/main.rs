@@ -1,9 +1,10 @@
-//! The checker's own trial: it must pass a correct run, and convict each of many corrupt ones of the right offence.
+//! The checkers' own trial: each must pass a correct run, and convict each of many corrupt ones of the right offence.
 
 mod effects;
 mod realness;
 mod reference;
 mod story;
+mod streaming;
 
 use tarn_bench::check::{Judgement, Rule};
 

@@ -15,7 +15,8 @@ fn assert_unreal(words: &str, flaw: Flaw) {
 
 #[test]
 fn a_clock_reading_outside_the_stay_is_caught() {
-    assert_unreal("handed over", Flaw::OneChoice(|payment, choices| choices.t_in = payment.sent_us));
+    let when_due = Story::new().run(Flaw::OneChoice(|payment, choices| choices.t_in = payment.sent_us));
+    assert_breaks_only(Rule::Realness, "handed over", when_due.judge_by_receipts());
     assert_unreal("handed over", Flaw::OneChoice(|_, choices| choices.t_in = 0));
     assert_unreal("handed over", Flaw::OneChoice(|_, choices| choices.t_merchant += 2 * HOP_US));
     assert_unreal("handed over", Flaw::OneChoice(|_, choices| choices.t_in += HOP_US));

@@ -2,10 +2,11 @@
 //! what it has written.
 
 use crate::reference::{Engine, Flaw, PROFILE_SLOTS};
+use crate::streaming;
 use clap::Parser;
 use tarn_bench::check::{Judgement, check};
 use tarn_bench::clock::{SECOND_US, Span};
-use tarn_bench::contract::{Stream, Verdict};
+use tarn_bench::contract::{Stream, Verdict, partition_of};
 use tarn_bench::history::{Arrival, History, Lanes, Receipt, Receipts, Sightings, fingerprint};
 use tarn_bench::run::Options;
 use tarn_bench::transport::Batch;
@@ -18,7 +19,7 @@ const CLOSING_US: u64 = DRAINED_US + 3 * SECOND_US;
 pub const HOP_US: u64 = 5000;
 
 pub struct Story {
-    options: Options,
+    pub options: Options,
     pub workload: Workload,
     pub receipts: Receipts,
     pub disturbances: Vec<Span>,
@@ -49,7 +50,7 @@ impl Story {
         let mut workload = Workload::new(7, &options.shape).unwrap();
         workload.set_rate(START_US, 2500);
         workload.set_rate(DRAINED_US, 0);
-        workload.close(CLOSING_US, 2500);
+        workload.close_all(CLOSING_US, 2500);
 
         let lanes = Lanes { for_payments: 2 };
         let mut receipts = Receipts { lanes, by_lane: vec![Vec::new(); lanes.count()] };
@@ -94,7 +95,7 @@ impl Story {
         let mut output = [vec![], vec![], self.rejects.clone()];
         for &(seen_us, verdict) in &self.verdicts {
             let (key, value) = (Some(verdict.card.to_le_bytes().to_vec()), verdict.encode().to_vec());
-            output[(verdict.card >> 63) as usize].push(Written { seen_us, key, value });
+            output[partition_of(&verdict.card.to_le_bytes(), 2) as usize].push(Written { seen_us, key, value });
         }
         output
     }
@@ -104,7 +105,25 @@ impl Story {
         self.judge_readings(&output, &output)
     }
 
+    /// Gives the exact checker's judgement. The streaming checker must agree on the first rule that is broken, and on
+    /// its being the only one. What follows from an offence depends on how each carries on.
+    #[track_caller]
     pub fn judge_readings(self, first: &Output, second: &Output) -> Judgement {
+        let streamed = streaming::judge(&self, first, second, 1).findings;
+        let judgement = self.judge_exactly(first, second);
+        let (exact, found) = (judgement.findings.broken_rules(), streamed.broken_rules());
+        let agrees = exact.first() == found.first() && (exact.len() > 1 || exact == found);
+        assert!(agrees, "the exact checker found:\n{}\nand the streaming one:\n{streamed}", judgement.findings);
+        judgement
+    }
+
+    /// For a story that turns on receipts, which the streaming checker does without.
+    pub fn judge_by_receipts(self) -> Judgement {
+        let output = self.output();
+        self.judge_exactly(&output, &output)
+    }
+
+    fn judge_exactly(self, first: &Output, second: &Output) -> Judgement {
         let [one, other, rejects] = first.each_ref().map(|written| sightings(written));
         let Story { options, workload, receipts, disturbances, .. } = self;
         let history = History { workload, receipts, verdicts: vec![one, other], rejects: vec![rejects], disturbances };

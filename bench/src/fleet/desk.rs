@@ -1,0 +1,87 @@
+//! The judge's side of its talk with the clients.
+
+use super::timetable::Timetable;
+use super::wire::{self, Progress, Remark, Reply};
+use crate::check::streaming::{Answers, Summary};
+use crate::clock::now_us;
+use crate::waits::Timeline;
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+
+/// What the clients have said, and what they are told.
+#[derive(Default)]
+pub struct Desk {
+    pub timetable: Option<Timetable>,
+    pub is_over: bool,
+    /// Each client's last word on its progress.
+    pub clients: BTreeMap<usize, Progress>,
+    /// Waits are filed when they are reported, about 50 ms after they end at most.
+    pub timeline: Timeline,
+    pub summary: Summary,
+    pub summaries: usize,
+    /// Why a client was lost, if one was.
+    pub loss: Option<String>,
+}
+
+impl Desk {
+    pub fn owed(&self) -> Answers {
+        let mut owed = Answers::default();
+        self.clients.values().for_each(|client| owed.absorb(client.owed));
+        owed
+    }
+
+    pub fn seen(&self) -> u64 {
+        self.clients.values().map(|client| client.seen).sum()
+    }
+
+    pub fn acknowledged_below(&self) -> u64 {
+        self.clients.values().map(|client| client.acknowledged_below).min().unwrap_or(0)
+    }
+}
+
+/// Talks to whoever connects, for good.
+pub fn attend(listener: &TcpListener, desk: &Mutex<Desk>, clients: usize) {
+    thread::scope(|scope| {
+        for connection in listener.incoming().flatten() {
+            scope.spawn(move || {
+                let mut place = None;
+                if let (Err(error), Some(place)) = (converse(&connection, desk, clients, &mut place), place) {
+                    desk.lock().loss = Some(format!("client {} is gone ({error:#}); see its own log", place + 1));
+                }
+            });
+        }
+    });
+}
+
+fn converse(connection: &TcpStream, desk: &Mutex<Desk>, clients: usize, place: &mut Option<usize>) -> Result<()> {
+    connection.set_nodelay(true)?;
+    loop {
+        let remark = wire::receive(connection)?;
+        let is_last = matches!(remark, Remark::Summary(_));
+        let mut desk = desk.lock();
+        match remark {
+            Remark::Clock => {}
+            Remark::Progress(progress) => {
+                ensure!(progress.place < clients, "the plan has only {clients} clients");
+                let waits = desk.timeline.at(now_us());
+                progress.waits.iter().for_each(|&(wait_us, count)| waits.record_many(wait_us, count));
+                *place = Some(progress.place);
+                desk.clients.insert(progress.place, progress);
+            }
+            Remark::Summary(summary) => {
+                ensure!(place.is_some(), "a stranger has handed in a summary");
+                desk.summary.absorb(*summary);
+                desk.summaries += 1;
+            }
+        }
+        let reply = Reply { now_us: now_us(), timetable: desk.timetable, is_over: desk.is_over };
+        drop(desk);
+        wire::send(connection, &reply)?;
+        if is_last {
+            return Ok(());
+        }
+    }
+}

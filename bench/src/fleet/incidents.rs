@@ -1,0 +1,122 @@
+//! The judge is not told of faults. It finds them in the status and in the waits.
+
+use super::plan::{Plan, Port};
+use crate::clock::{SECOND_US, Span, millis, now_us};
+use crate::rig::{Status, Watcher};
+use crate::waits::Timeline;
+use parking_lot::Mutex;
+use serde::Serialize;
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(25);
+/// A large job's status is costly, so a coordinator is left alone for this many times as long as it took to answer.
+const REST_FACTOR: u32 = 10;
+const SLOT_US: u64 = 100_000;
+/// A wait as long as this is an incident, whatever the status says.
+const LONG_WAIT_US: u64 = 500_000;
+/// Signs of trouble that are closer together than this are one incident.
+const CALM_US: u64 = 2 * SECOND_US;
+
+/// What the leading coordinator has said.
+#[derive(Default)]
+pub struct Lookout {
+    /// Its last status.
+    pub status: Status,
+    /// Every change in how the job was, and when it was noticed.
+    changes: Vec<(u64, Health)>,
+}
+
+#[derive(Clone, Default, PartialEq)]
+struct Health {
+    is_well: bool,
+    leader: String,
+    takeovers: u64,
+    rollbacks: u64,
+}
+
+/// A stretch of trouble.
+#[derive(Serialize)]
+pub struct Incident {
+    /// When its first delayed payment was due or, if none was delayed, when the status changed.
+    pub at_unix_ms: u64,
+    /// The same, from the start of the load.
+    pub at_seconds: f64,
+    pub worst_wait_ms: f64,
+    /// From its start until the status last turned to running and protected.
+    pub protected_again_ms: Option<f64>,
+    pub takeovers: u64,
+    pub rollbacks: u64,
+    pub changed_leader: bool,
+}
+
+/// Asks every coordinator for the status, for good. Spares refuse, and a deposed leader's epoch is behind.
+pub fn keep_watch(plan: &Plan, lookout: &Mutex<Lookout>) {
+    thread::scope(|scope| {
+        for host in &plan.coordinators {
+            let watcher = Watcher::new(&[format!("http://{host}:{}", plan.port(Port::Status))]);
+            scope.spawn(move || {
+                loop {
+                    let asked = Instant::now();
+                    let rest = watcher.ask().map(|status| lookout.lock().note(status)).map(|()| asked.elapsed());
+                    sleep((rest.unwrap_or_default() * REST_FACTOR).clamp(LOOK_INTERVAL, Duration::from_secs(1)));
+                }
+            });
+        }
+    });
+}
+
+impl Lookout {
+    pub fn is_well(&self) -> bool {
+        self.status.is_running() && self.status.protected
+    }
+
+    fn note(&mut self, status: Status) {
+        if status.epoch < self.status.epoch {
+            return;
+        }
+        self.status = status;
+        let Status { takeovers, rollbacks, .. } = self.status;
+        let leader = self.status.leader().map(|leader| leader.name.clone()).unwrap_or_default();
+        let health = Health { is_well: self.is_well(), leader, takeovers, rollbacks };
+        if self.changes.last().is_none_or(|(_, last)| *last != health) {
+            self.changes.push((now_us(), health));
+        }
+    }
+
+    fn health_at(&self, moment_us: u64) -> Health {
+        self.changes.iter().rfind(|(at_us, _)| *at_us <= moment_us).map(|(_, it)| it.clone()).unwrap_or_default()
+    }
+
+    /// The stretches of `run` in which the job was unwell or some payment was long delayed. They do not overlap.
+    pub fn disturbances(&self, timeline: &Timeline, run: Span) -> Vec<Span> {
+        let mut spans = Vec::new();
+        for from_us in (run.from_us / SLOT_US..run.until_us / SLOT_US).map(|slot| slot * SLOT_US) {
+            let slot = Span { from_us, until_us: from_us + SLOT_US };
+            let worst_us = timeline.during(slot).worst_us();
+            let has_changed = self.changes.iter().any(|(at_us, _)| slot.contains(*at_us));
+            if worst_us >= LONG_WAIT_US || has_changed || !self.health_at(from_us).is_well {
+                let mut span = Span { from_us: from_us.saturating_sub(worst_us), ..slot };
+                while let Some(last) = spans.pop_if(|last: &mut Span| span.from_us < last.until_us + CALM_US) {
+                    span.from_us = span.from_us.min(last.from_us);
+                }
+                spans.push(span);
+            }
+        }
+        spans
+    }
+
+    pub fn incident(&self, timeline: &Timeline, span: Span, load_from_us: u64) -> Incident {
+        let (before, after) = (self.health_at(span.from_us), self.health_at(span.until_us));
+        let last_change = self.changes.iter().rfind(|(at_us, _)| span.contains(*at_us));
+        Incident {
+            at_unix_ms: span.from_us / 1000,
+            at_seconds: millis(span.from_us.saturating_sub(load_from_us) / 1000),
+            worst_wait_ms: millis(timeline.during(Span { until_us: span.until_us + SECOND_US, ..span }).worst_us()),
+            protected_again_ms: last_change.filter(|_| after.is_well).map(|(at_us, _)| millis(at_us - span.from_us)),
+            takeovers: after.takeovers.saturating_sub(before.takeovers),
+            rollbacks: after.rollbacks.saturating_sub(before.rollbacks),
+            changed_leader: before.leader != after.leader,
+        }
+    }
+}

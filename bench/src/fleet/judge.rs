@@ -1,0 +1,189 @@
+//! The judge: makes the topics, times the run, merges what the clients found, and reports.
+
+use super::desk::{self, Desk};
+use super::incidents::{self, Lookout};
+use super::plan::Plan;
+use super::report::{Pace, Report, StepReport};
+use super::timetable::Timetable;
+use super::usage::Readings;
+use crate::clock::{SECOND_US, Span, micros, millis, now_us};
+use crate::contract::Stream;
+use crate::rig::{PATIENCE, wait_at_most};
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use std::net::{TcpListener, UdpSocket};
+use std::sync::Arc;
+use std::thread::{sleep, spawn};
+use std::time::{Duration, Instant};
+
+/// The clients learn of a change to the timetable this long before it matters. It is also the workload's quiet.
+const NOTICE_US: u64 = 3 * SECOND_US;
+/// For the machines to be started, and for the output to be read again.
+const LONG_PATIENCE: Duration = Duration::from_secs(1200);
+/// How long the clients read on after the last answer that is owed, in case of one that is not.
+const LINGER: Duration = Duration::from_millis(500);
+
+struct Judge {
+    plan: Arc<Plan>,
+    desk: Mutex<Desk>,
+    lookout: Mutex<Lookout>,
+    readings: Readings,
+}
+
+pub fn run(plan: &Arc<Plan>) -> Result<Report> {
+    let judge = Judge::open(plan)?;
+    eprintln!("waiting for the job to be protected, and for {} clients", plan.clients.len());
+    wait_at_most(LONG_PATIENCE, "the job and the clients", || {
+        judge.ensure_hope()?;
+        Ok((judge.lookout.lock().is_well() && judge.desk.lock().clients.len() == plan.clients.len()).then_some(()))
+    })?;
+    let mut timetable = Timetable::new(plan, now_us() + NOTICE_US);
+    eprintln!("the load begins at Unix time {:.1}", timetable.load.from_us as f64 / SECOND_US as f64);
+    let drained = judge.load(&mut timetable).and_then(|()| judge.drain(timetable));
+    let mut report = judge.measure(&timetable);
+    if let Err(error) = drained.and_then(|()| judge.close(timetable, &mut report)) {
+        report.problems.push(format!("{error:#}"));
+    }
+    report.problems.iter().for_each(|problem| eprintln!("problem: {problem}"));
+    report.correct = report.violations == 0 && report.problems.is_empty();
+    Ok(report)
+}
+
+impl Judge {
+    /// Makes the topics and then begins to listen, so that a client that reaches the judge finds them.
+    fn open(plan: &Arc<Plan>) -> Result<Arc<Judge>> {
+        eprintln!("waiting for {} brokers", plan.kafka.len());
+        let topics = plan.topics();
+        wait_at_most(LONG_PATIENCE, "the brokers", || Ok(topics.brokers().ok().filter(|&up| up == plan.kafka.len())))?;
+        for stream in Stream::ALL {
+            topics.create_topics(&[stream.name()], plan.partitions_of(stream)).context("try another --prefix")?;
+        }
+        let address = plan.judge_address()?;
+        let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        let socket = UdpSocket::bind(address)?;
+        let (desk, lookout, readings) = Default::default();
+        let judge = Arc::new(Judge { plan: plan.clone(), desk, lookout, readings });
+        let [attendant, watchman, gatherer] = [(); 3].map(|()| judge.clone());
+        spawn(move || desk::attend(&listener, &attendant.desk, attendant.plan.clients.len()));
+        spawn(move || incidents::keep_watch(&watchman.plan, &watchman.lookout));
+        spawn(move || gatherer.readings.gather(&gatherer.plan, &socket));
+        Ok(judge)
+    }
+
+    fn ensure_hope(&self) -> Result<()> {
+        if let Some(loss) = &self.desk.lock().loss {
+            bail!("{loss}");
+        }
+        let status = &self.lookout.lock().status;
+        ensure!(!status.has_failed(), "the job has failed: {}", status.error.as_deref().unwrap_or_default());
+        Ok(())
+    }
+
+    /// Follows the steps, and cuts them short if the engine falls too far behind.
+    fn load(&self, timetable: &mut Timetable) -> Result<()> {
+        let workload = timetable.workload(&self.plan)?;
+        while now_us() < timetable.load.until_us {
+            self.desk.lock().timetable = Some(*timetable);
+            self.narrate_a_second(timetable)?;
+            let overdue = workload.due_count(now_us().saturating_sub(micros(self.plan.backlog_limit)));
+            let answers = overdue - overdue / self.plan.shape.payments_per_flag;
+            if self.desk.lock().seen() < answers && now_us() + NOTICE_US < timetable.load.until_us {
+                eprintln!("the backlog is over its limit, so the load ends early");
+                timetable.load.until_us = now_us() + NOTICE_US;
+            }
+        }
+        Ok(())
+    }
+
+    fn narrate_a_second(&self, timetable: &Timetable) -> Result<()> {
+        sleep(Duration::from_secs(1));
+        let until_us = now_us() / SECOND_US * SECOND_US;
+        let (waits, lag_us) = {
+            let desk = self.desk.lock();
+            let lag_us = desk.clients.values().map(|client| client.lag_us).max().unwrap_or(0);
+            (desk.timeline.during(Span { from_us: until_us - SECOND_US, until_us }), lag_us)
+        };
+        let [p50, p99, worst, lag] =
+            [waits.quantile_us(0.5), waits.quantile_us(0.99), waits.worst_us(), lag_us].map(millis);
+        let (second, count) = (until_us.saturating_sub(timetable.load.from_us) / SECOND_US, waits.count());
+        let job = {
+            let status = &self.lookout.lock().status;
+            let protection = if status.protected { "protected" } else { "unprotected" };
+            format!("{}, {protection}, {} workers, epoch {}", status.state, status.workers.len(), status.epoch)
+        };
+        eprintln!("{second:4} s {count:8}/s  p50 {p50:6} p99 {p99:6} worst {worst:6} ms  senders lag {lag} ms  {job}");
+        self.ensure_hope()
+    }
+
+    /// Waits until all that the timetable has in it is acknowledged and answered.
+    fn drain(&self, timetable: Timetable) -> Result<()> {
+        self.desk.lock().timetable = Some(timetable);
+        let inputs = timetable.workload(&self.plan)?.due_count(u64::MAX);
+        let (mut last_seen, mut last_progress) = (0, Instant::now());
+        loop {
+            self.narrate_a_second(&timetable)?;
+            let desk = self.desk.lock();
+            let (seen, owed) = (desk.seen(), desk.owed().count());
+            if desk.acknowledged_below() == inputs && seen >= owed {
+                return Ok(());
+            }
+            if seen > last_seen {
+                (last_seen, last_progress) = (seen, Instant::now());
+            }
+            ensure!(last_progress.elapsed() < PATIENCE, "the output has stopped at {seen} of {owed} answers");
+        }
+    }
+
+    fn measure(&self, timetable: &Timetable) -> Report {
+        let (plan, desk, lookout) = (&self.plan, self.desk.lock(), self.lookout.lock());
+        let (timeline, run) = (&desk.timeline, Span::since(timetable.load.from_us));
+        let step = |(rate, span)| StepReport::new(Pace::new(timeline, rate, span), self.readings.usage(plan, span));
+        let steps: Vec<_> = timetable.steps(plan).into_iter().map(step).collect();
+        let disturbances = lookout.disturbances(timeline, run).into_iter();
+        let mut report = Report {
+            sample_one_in: plan.terms().sample_one_in,
+            reread: !plan.no_reread,
+            seed: timetable.seed,
+            workers: plan.workers.len(),
+            parallelism: plan.parallelism(),
+            peak_rate: steps.iter().filter(|step| step.pace.may_be_peak()).map(|step| step.pace.rate).max(),
+            worst_wait_ms: millis(timeline.during(run).worst_us()),
+            clock_offset_ms: millis(self.readings.clock_offset_us()),
+            takeovers: lookout.status.takeovers,
+            rollbacks: lookout.status.rollbacks,
+            checkpoints: lookout.status.checkpoints,
+            steps,
+            incidents: disturbances.map(|span| lookout.incident(timeline, span, run.from_us)).collect(),
+            ..Report::default()
+        };
+        for (name, count) in lookout.status.workers.iter().flat_map(|worker| &worker.counters) {
+            *report.counters.entry(name.clone()).or_default() += count;
+        }
+        report
+    }
+
+    /// Has the closing payments sent, at the highest rate that held, and then judges all.
+    fn close(&self, mut timetable: Timetable, report: &mut Report) -> Result<()> {
+        let held = report.steps.iter().filter(|step| step.pace.held).map(|step| step.pace.rate);
+        timetable.closing = Some((now_us() + NOTICE_US, held.max().unwrap_or(self.plan.steps[0].rate)));
+        eprintln!("sending the closing payments");
+        self.drain(timetable)?;
+        sleep(LINGER);
+        eprintln!("collecting the clients' summaries");
+        self.desk.lock().is_over = true;
+        let run = Span::since(timetable.load.from_us);
+        wait_at_most(LONG_PATIENCE, "the clients' summaries", || {
+            self.ensure_hope()?;
+            Ok((self.desk.lock().summaries == self.plan.clients.len()).then_some(()))
+        })?;
+
+        let mut desk = self.desk.lock();
+        let disturbances = self.lookout.lock().disturbances(&desk.timeline, run);
+        let (summary, workload) = (std::mem::take(&mut desk.summary), timetable.workload(&self.plan)?);
+        let judgement = summary.judge(&self.plan.terms(), &workload, &desk.owed(), &disturbances);
+        eprint!("{}", judgement.findings);
+        (report.verdicts, report.lookup_timeouts) = (judgement.verdicts, judgement.lookup_timeouts);
+        report.violations = judgement.findings.count();
+        Ok(())
+    }
+}

@@ -1,0 +1,177 @@
+//! The plan: which machine does what, and what load they get.
+
+use super::Role;
+use super::timetable::Step;
+use crate::check::Tolerances;
+use crate::check::streaming::Terms;
+use crate::contract::{Parameters, Stream};
+use crate::transport::Kafka;
+use crate::workload::Shape;
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::path::Path;
+use std::time::Duration;
+
+/// About this many verdicts are in the checkers' sample, which costs the judge 150 bytes for each.
+const SAMPLE_VERDICTS: u64 = 4_000_000;
+
+/// A plan is a file of these flags. `#` starts a comment.
+#[derive(Debug, Parser)]
+#[command(name = "PLAN", no_binary_name = true)]
+#[command(mut_arg("clock_skew", |arg| arg.default_value("100ms")))]
+pub struct Plan {
+    /// The brokers' hosts. Topics have three replicas, if there are as many
+    #[arg(long, required = true, num_args = 1..)]
+    pub kafka: Vec<String>,
+    /// The hosts of etcd's members
+    #[arg(long, required = true, num_args = 1..)]
+    pub etcd: Vec<String>,
+    /// The hosts that share the checkpoints
+    #[arg(long, required = true, num_args = 1..)]
+    pub s3: Vec<String>,
+    /// The hosts of the risk services
+    #[arg(long, required = true, num_args = 1..)]
+    pub risk: Vec<String>,
+    /// The coordinators' hosts
+    #[arg(long, required = true, num_args = 1..)]
+    pub coordinators: Vec<String>,
+    /// The workers' hosts. Each runs as many workers as it is named times
+    #[arg(long, required = true, num_args = 1..)]
+    pub workers: Vec<String>,
+    /// The clients' hosts. Each runs as many clients as it is named times
+    #[arg(long, required = true, num_args = 1..)]
+    pub clients: Vec<String>,
+    /// The judge's host
+    #[arg(long)]
+    pub judge: String,
+    /// The first of the 30 ports that are used
+    #[arg(long, default_value_t = 9000, value_parser = clap::value_parser!(u16).range(1..65_000))]
+    pub port: u16,
+    /// The load, as RATE:DURATION for each step, such as 100000:10s 200000:60s
+    #[arg(long, required = true, num_args = 1..)]
+    pub steps: Vec<Step>,
+    /// Skip the rest of the steps once this much of the load is unanswered
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    pub backlog_limit: Duration,
+    /// Tasks for each run of fused stages [default: one for each worker]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    parallelism: Option<u32>,
+    /// Partitions of `payments` and of `verdicts` [default: the parallelism]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    partitions: Option<u32>,
+    /// How long a client gathers a partition's inputs for one request
+    #[arg(long, default_value = "5ms", value_parser = humantime::parse_duration)]
+    pub linger: Duration,
+    /// Each broker's heap
+    #[arg(long, default_value = "2g")]
+    pub kafka_heap: String,
+    /// Lines for the brokers' properties
+    #[arg(long, value_name = "KEY=VALUE", num_args = 1..)]
+    pub kafka_set: Vec<String>,
+    /// Leave out rule 8, for a run whose output the brokers cannot keep
+    #[arg(long)]
+    pub no_reread: bool,
+    /// Goes in front of the names of the job and its topics. Change it to run again on the same servers
+    #[arg(long, default_value = "")]
+    pub prefix: String,
+    #[command(flatten)]
+    pub parameters: Parameters,
+    #[command(flatten)]
+    pub shape: Shape,
+    #[command(flatten)]
+    tolerances: Tolerances,
+    /// Settings for every worker and coordinator
+    #[arg(last = true)]
+    pub settings: Vec<String>,
+}
+
+/// How far each server's ports are from the plan's first. `scripts/servers` takes nine for each kind.
+#[derive(Clone, Copy)]
+pub enum Port {
+    Kafka = 0,
+    Etcd = 9,
+    S3 = 18,
+    Risk = 27,
+    Status = 28,
+    Judge = 29,
+}
+
+impl Plan {
+    pub fn read(path: &Path) -> Result<Plan> {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let words = text.lines().filter_map(|line| line.split('#').next()).flat_map(str::split_whitespace);
+        let plan = Plan::try_parse_from(words).with_context(|| format!("in {}", path.display()))?;
+        let (clients, partitions) = (plan.clients.len(), plan.partitions());
+        ensure!(clients <= partitions as usize, "{clients} clients cannot share {partitions} partitions; name fewer");
+        Ok(plan)
+    }
+
+    pub fn hosts(&self, role: Role) -> &[String] {
+        match role {
+            Role::Kafka => &self.kafka,
+            Role::Etcd => &self.etcd,
+            Role::S3 => &self.s3,
+            Role::Risk => &self.risk,
+            Role::Coordinator => &self.coordinators,
+            Role::Worker => &self.workers,
+            Role::Client => &self.clients,
+            Role::Judge => std::slice::from_ref(&self.judge),
+        }
+    }
+
+    /// Where `host` comes in a role's list.
+    pub fn places(&self, role: Role, host: &str) -> Vec<usize> {
+        self.hosts(role).iter().enumerate().filter(|(_, name)| *name == host).map(|(place, _)| place).collect()
+    }
+
+    pub fn port(&self, port: Port) -> u16 {
+        self.port + port as u16
+    }
+
+    /// The addresses, with commas, at which `scripts/servers` makes these members serve their clients.
+    pub fn members(&self, hosts: &[String], port: Port) -> String {
+        let ports = (self.port(port)..self.port(port) + 3).cycle();
+        hosts.iter().zip(ports).map(|(host, port)| format!("{host}:{port}")).collect::<Vec<_>>().join(",")
+    }
+
+    pub fn judge_address(&self) -> Result<SocketAddr> {
+        Ok((address_of(&self.judge)?, self.port(Port::Judge)).into())
+    }
+
+    pub fn topics(&self) -> Kafka {
+        Kafka::new(&self.members(&self.kafka, Port::Kafka), &self.prefix)
+    }
+
+    pub fn parallelism(&self) -> u32 {
+        self.parallelism.unwrap_or(self.workers.len() as u32)
+    }
+
+    fn partitions(&self) -> u32 {
+        self.partitions.unwrap_or(self.parallelism())
+    }
+
+    /// Flags and rejects are few, and every partition costs Kafka something.
+    pub fn partitions_of(&self, stream: Stream) -> u32 {
+        match stream {
+            Stream::Payments | Stream::Verdicts => self.partitions(),
+            Stream::Flags | Stream::Rejects => self.partitions().min(8),
+        }
+    }
+
+    pub fn terms(&self) -> Terms {
+        let payments: u64 = self.steps.iter().map(|step| step.rate * step.duration.as_secs()).sum();
+        Terms {
+            parameters: self.parameters.clone(),
+            tolerances: self.tolerances.clone(),
+            partitions: self.partitions(),
+            sample_one_in: payments.div_ceil(SAMPLE_VERDICTS).max(1),
+        }
+    }
+}
+
+/// A host's IPv4 address.
+pub fn address_of(host: &str) -> Result<IpAddr> {
+    let mut addresses = (host, 0).to_socket_addrs().with_context(|| format!("cannot look up host {host:?}"))?;
+    Ok(addresses.find(SocketAddr::is_ipv4).with_context(|| format!("host {host:?} has no IPv4 address"))?.ip())
+}

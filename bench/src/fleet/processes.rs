@@ -1,0 +1,117 @@
+//! The roles that are other programs. They end when this process does, however it does.
+
+use super::meter::Meter;
+use super::plan::{Plan, Port, address_of};
+use super::wire;
+use crate::rig::{Group, log_file};
+use anyhow::{Result, ensure};
+use std::env::current_exe;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+const RESTART_DELAY: Duration = Duration::from_millis(500);
+/// As `scripts/servers.d/minio.sh` has them.
+const S3_KEYS: [(&str, &str); 2] = [("AWS_ACCESS_KEY_ID", "tarn"), ("AWS_SECRET_ACCESS_KEY", "tarn-secret")];
+
+/// This machine.
+pub struct Machine {
+    pub plan: Arc<Plan>,
+    pub host: String,
+    pub dir: PathBuf,
+    pub logs: PathBuf,
+    pub meter: Arc<Meter>,
+}
+
+impl Machine {
+    pub fn kafka(&self, place: usize) -> Result<()> {
+        let plan = &self.plan;
+        let mut command = self.server(&format!("kafka-{}", place + 1), &plan.kafka, Port::Kafka)?;
+        command.args(["--heap", &plan.kafka_heap]);
+        // Every sink has a transaction, and each needs a coordinator.
+        let spread = format!("transaction.state.log.num.partitions={}", 4 * plan.kafka.len());
+        command.args([&spread].into_iter().chain(&plan.kafka_set).flat_map(|setting| ["--set", setting]));
+        serve(&mut command)
+    }
+
+    pub fn etcd(&self, place: usize) -> Result<()> {
+        serve(&mut self.server(&format!("etcd-{}", place + 1), &self.plan.etcd, Port::Etcd)?)
+    }
+
+    pub fn s3(&self) -> Result<()> {
+        serve(&mut self.server("minio", std::slice::from_ref(&self.host), Port::S3)?)
+    }
+
+    pub fn risk(&self) -> Result<()> {
+        let address = format!("{}:{}", address_of(&self.host)?, self.plan.port(Port::Risk));
+        self.supervise("risk", Command::new(current_exe()?).args(["risk", "--listen", &address]))
+    }
+
+    pub fn coordinator(&self, place: usize) -> Result<()> {
+        // The job would make any topic that is missing, with its own number of partitions.
+        wire::connect(self.plan.judge_address()?)?;
+        let name = format!("coordinator-{}", place + 1);
+        let http = format!("--http={}:{}", address_of(&self.host)?, self.plan.port(Port::Status));
+        self.supervise(&name, self.kestrel("coordinator", &name, place)?.arg(http))
+    }
+
+    pub fn worker(&self, place: usize) -> Result<()> {
+        let name = format!("worker-{}", place + 1);
+        self.supervise(&name, &mut self.kestrel("worker", &name, place)?)
+    }
+
+    fn server(&self, server: &str, hosts: &[String], port: Port) -> Result<Command> {
+        let addresses = hosts.iter().map(|host| Ok(address_of(host)?.to_string())).collect::<Result<Vec<_>>>()?;
+        let mut command = Command::new("scripts/servers");
+        command.args(["start", server, "--address", &addresses.join(","), "--port", &self.plan.port(port).to_string()]);
+        command.arg("--dir").arg(&self.dir);
+        Ok(command)
+    }
+
+    fn kestrel(&self, role: &str, name: &str, place: usize) -> Result<Command> {
+        let plan = &self.plan;
+        let bucket = |host| format!("http://{host}:{}/checkpoints", plan.port(Port::S3));
+        let mut command = Command::new(current_exe()?.with_file_name("kestrel"));
+        command.envs(S3_KEYS).args(plan.parameters.flags()).args([
+            format!("--risk={}:{}", plan.risk[place % plan.risk.len()], plan.port(Port::Risk)),
+            format!("--prefix={}", plan.prefix),
+            role.to_owned(),
+            format!("--name={name}"),
+            format!("--host={}", self.host),
+            format!("--dir={}", self.dir.join(name).display()),
+            format!("--listen={}:0", address_of(&self.host)?),
+            format!("--workers={}", plan.workers.len()),
+            format!("--parallelism={}", plan.parallelism()),
+            format!("--kafka={}", plan.members(&plan.kafka, Port::Kafka)),
+            format!("--etcd={}", plan.members(&plan.etcd, Port::Etcd)),
+            format!("--checkpoints={}", plan.s3.iter().map(bucket).collect::<Vec<_>>().join(",")),
+        ]);
+        command.args(&plan.settings);
+        Ok(command)
+    }
+
+    /// Runs a program, and runs it again whenever it exits.
+    fn supervise(&self, name: &str, command: &mut Command) -> Result<()> {
+        let log = self.logs.join(format!("{name}.log"));
+        command.stdin(Stdio::null()).stdout(log_file(&log)?).stderr(log_file(&log)?);
+        loop {
+            let mut group = Group::spawn(command)?;
+            self.meter.watch(name, group.leader.id());
+            let status = group.leader.wait()?;
+            eprintln!("{name} ended with {status}, and is started again; see {}", log.display());
+            drop(group);
+            thread::sleep(RESTART_DELAY);
+        }
+    }
+}
+
+/// Runs `scripts/servers`, which leaves the server in its process group, and keeps that group for good.
+fn serve(command: &mut Command) -> Result<()> {
+    let mut group = Group::spawn(command.stdin(Stdio::null()).stdout(Stdio::null()))?;
+    ensure!(group.leader.wait()?.success(), "{command:?} failed");
+    loop {
+        thread::park();
+    }
+}

@@ -1,0 +1,99 @@
+//! The numbers of a run on many machines.
+
+use super::incidents::Incident;
+use super::usage::Usage;
+use crate::clock::{Span, millis};
+use crate::waits::Timeline;
+use serde::Serialize;
+use std::collections::BTreeMap;
+
+const PEAK_P99_MAX_MS: f64 = 1000.0;
+const MEDIAN_RISE_MAX_US: u64 = 100_000;
+/// A rate counts as the peak only if it was held this long.
+const PEAK_SECONDS_MIN: f64 = 60.0;
+
+/// What the judge prints, as one line of JSON.
+#[derive(Default, Serialize)]
+pub struct Report {
+    /// Whether no rule was broken and nothing else went wrong.
+    pub correct: bool,
+    pub violations: u64,
+    pub problems: Vec<String>,
+    /// How many verdicts were checked.
+    pub verdicts: u64,
+    pub lookup_timeouts: u64,
+    /// Bursts and timers were checked at one terminal in so many, and so many random words for repeats.
+    pub sample_one_in: u64,
+    /// Whether rule 8 was checked.
+    pub reread: bool,
+    pub seed: u64,
+    pub workers: usize,
+    pub parallelism: u32,
+    /// The highest rate that held for 60 s.
+    pub peak_rate: Option<u64>,
+    /// Over all steps and the drain.
+    pub worst_wait_ms: f64,
+    /// How far the furthest machine's clock was from the judge's. The clients allow for theirs.
+    pub clock_offset_ms: f64,
+    pub takeovers: u64,
+    pub rollbacks: u64,
+    pub checkpoints: u64,
+    pub steps: Vec<StepReport>,
+    pub incidents: Vec<Incident>,
+    /// The sums of the counters of the workers that were up at the end.
+    pub counters: BTreeMap<String, u64>,
+}
+
+/// One step of the load. A verdict counts towards the step in which it was seen.
+#[derive(Serialize)]
+pub struct StepReport {
+    #[serde(flatten)]
+    pub pace: Pace,
+    pub payments_per_core_second: u64,
+    #[serde(flatten)]
+    pub usage: Usage,
+}
+
+/// How the output kept up with a rate.
+#[derive(Serialize)]
+pub struct Pace {
+    pub rate: u64,
+    pub seconds: f64,
+    pub achieved_rate: u64,
+    pub p50_wait_ms: f64,
+    pub p99_wait_ms: f64,
+    pub p999_wait_ms: f64,
+    pub worst_wait_ms: f64,
+    /// Whether the p99 wait was under a second, the output kept up, and the median rose by less than 100 ms.
+    pub held: bool,
+}
+
+impl Pace {
+    pub fn new(timeline: &Timeline, rate: u64, span: Span) -> Pace {
+        let waits = timeline.during(span);
+        let median_us = |part| timeline.during(span.part(part, 4)).quantile_us(0.5);
+        let (achieved_rate, p99_wait_ms) = (waits.count() as f64 / span.seconds(), millis(waits.quantile_us(0.99)));
+        let has_kept_up = achieved_rate > 0.95 * rate as f64 && median_us(3) < median_us(1) + MEDIAN_RISE_MAX_US;
+        Pace {
+            rate,
+            seconds: span.seconds(),
+            achieved_rate: achieved_rate as u64,
+            p50_wait_ms: millis(waits.quantile_us(0.5)),
+            p99_wait_ms,
+            p999_wait_ms: millis(waits.quantile_us(0.999)),
+            worst_wait_ms: millis(waits.worst_us()),
+            held: has_kept_up && p99_wait_ms < PEAK_P99_MAX_MS,
+        }
+    }
+
+    pub fn may_be_peak(&self) -> bool {
+        self.held && self.seconds >= PEAK_SECONDS_MIN
+    }
+}
+
+impl StepReport {
+    pub fn new(pace: Pace, usage: Usage) -> StepReport {
+        let per_core = if usage.engine_cores > 0.0 { pace.achieved_rate as f64 / usage.engine_cores } else { 0.0 };
+        StepReport { pace, payments_per_core_second: per_core as u64, usage }
+    }
+}

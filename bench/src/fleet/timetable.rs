@@ -1,0 +1,69 @@
+//! The few numbers from which every client works out the same inputs.
+
+use super::plan::Plan;
+use crate::clock::{Span, micros};
+use crate::workload::Workload;
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use std::str::FromStr;
+use std::time::Duration;
+
+/// A stretch of even load.
+#[derive(Clone, Copy, Debug)]
+pub struct Step {
+    /// Payments a second.
+    pub rate: u64,
+    pub duration: Duration,
+}
+
+impl FromStr for Step {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Step> {
+        let (rate, duration) = text.split_once(':').context("write a step as RATE:DURATION, such as 100000:60s")?;
+        let step = Step { rate: rate.parse()?, duration: humantime::parse_duration(duration)? };
+        ensure!((1..=100_000_000).contains(&step.rate), "the rate must be from 1 to 100000000");
+        ensure!((1..=86_400).contains(&step.duration.as_secs()), "the duration must be from 1s to 24h");
+        Ok(step)
+    }
+}
+
+/// When things happen, by the judge's clock. The judge changes only what lies well ahead.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Timetable {
+    pub seed: u64,
+    /// When the steps are taken. It ends early if the engine cannot keep up.
+    pub load: Span,
+    /// When the closing payments begin, and at what rate, once that is known.
+    pub closing: Option<(u64, u64)>,
+}
+
+impl Timetable {
+    pub fn new(plan: &Plan, from_us: u64) -> Timetable {
+        let until_us = from_us + plan.steps.iter().map(|step| micros(step.duration)).sum::<u64>();
+        Timetable { seed: rand::random::<u32>().into(), load: Span { from_us, until_us }, closing: None }
+    }
+
+    /// The rate and the time of each step that is begun.
+    pub fn steps(&self, plan: &Plan) -> Vec<(u64, Span)> {
+        let mut until_us = self.load.from_us;
+        let steps = plan.steps.iter().map(|step| {
+            let from_us = until_us;
+            until_us = self.load.until_us.min(from_us + micros(step.duration));
+            (step.rate, Span { from_us, until_us })
+        });
+        steps.filter(|(_, span)| span.length_us() > 0).collect()
+    }
+
+    pub fn workload(&self, plan: &Plan) -> Result<Workload> {
+        let mut workload = Workload::new(self.seed, &plan.shape)?;
+        for (rate, span) in self.steps(plan) {
+            workload.set_rate(span.from_us, rate);
+        }
+        workload.set_rate(self.load.until_us, 0);
+        if let Some((from_us, rate)) = self.closing {
+            workload.close_all(from_us, rate);
+        }
+        Ok(workload)
+    }
+}
