@@ -79,7 +79,8 @@ fn preloading_pays_once_with_every_card() {
 #[test]
 fn closing_payments_visit_every_flagged_merchant_and_share_no_terminal() {
     let mut workload = workload(1);
-    let closing_us = workload.due_us(100_000);
+    workload.set_rate(0, 100_000);
+    let closing_us = SECOND_US;
     let sent = workload.due_count(closing_us);
     workload.close(closing_us, 1000);
     let closing: Vec<_> = payments(&workload, sent..workload.due_count(u64::MAX)).collect();

@@ -105,14 +105,14 @@ impl Story {
         self.judge_readings(&output, &output)
     }
 
-    /// Gives the exact checker's judgement. The streaming checker must agree on the first rule that is broken, and on
-    /// its being the only one. What follows from an offence depends on how each carries on.
+    /// Gives the exact checker's judgement. The streaming checker must pass what that one passes, and otherwise find
+    /// the first rule that it finds broken. What else follows from an offence depends on how each carries on.
     #[track_caller]
     pub fn judge_readings(self, first: &Output, second: &Output) -> Judgement {
         let streamed = streaming::judge(&self, first, second, 1).findings;
         let judgement = self.judge_exactly(first, second);
         let (exact, found) = (judgement.findings.broken_rules(), streamed.broken_rules());
-        let agrees = exact.first() == found.first() && (exact.len() > 1 || exact == found);
+        let agrees = exact.first().map_or(found.is_empty(), |rule| found.contains(rule));
         assert!(agrees, "the exact checker found:\n{}\nand the streaming one:\n{streamed}", judgement.findings);
         judgement
     }

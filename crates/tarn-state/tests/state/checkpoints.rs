@@ -9,7 +9,7 @@ use object_store::local::LocalFileSystem;
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use tarn_protocol::{Epoch, TaskId, Tick};
-use tarn_state::{Checkpoints, Error, Result, Snapshot, State};
+use tarn_state::{Checkpoints, Error, Result, Snapshot, SpreadCheckpoints, State};
 use tempfile::TempDir;
 
 const TASK: TaskId = TaskId(7);
@@ -293,4 +293,19 @@ fn transfers_can_be_spawned() {
     is_send(place.checkpoints.download(TASK, tick(1, 1), &worker.dir()));
     is_send(place.checkpoints.prune(tick(1, 1)));
     is_send((worker.create().snapshot().ready(), worker.create(), worker.pool));
+}
+
+#[tokio::test]
+async fn tasks_that_are_spread_over_two_stores_are_pruned_in_both() {
+    let (places, worker) = ([Place::folder(), Place::folder()], Worker::new(ROOMY));
+    let urls = places.each_ref().map(|place| place.folder.path().to_str().unwrap()).join(",");
+    let (spread, snapshot) =
+        (SpreadCheckpoints::new(&urls, "job", 1).unwrap(), snapshot_of(&mut worker.create(), 10, 1));
+    for (task, span) in [(0, 1), (1, 1), (0, 2), (1, 2)] {
+        spread.of(TaskId(task)).upload(TaskId(task), tick(1, span), &snapshot, META).await.unwrap();
+    }
+    spread.prune(tick(1, 2)).await.unwrap();
+    for place in places {
+        assert_eq!(place.objects().await.len(), 1);
+    }
 }
