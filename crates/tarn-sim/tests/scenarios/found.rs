@@ -1,8 +1,9 @@
 //! The bugs that seeds have found.
 
 use super::*;
-use tarn_protocol::Mark;
+use std::time::Duration;
 use tarn_protocol::message::FromStandby;
+use tarn_protocol::{Carry, Mark};
 use tarn_sim::Moment;
 
 #[test]
@@ -151,17 +152,20 @@ fn a_relay_that_is_cut_off_is_evicted_and_not_the_workers_at_either_end() {
 }
 
 #[test]
-fn a_relay_whose_onward_link_is_broken_is_got_round() {
-    let mut setup = chain(1);
-    setup.config.relays_from = 0;
-    let mut sim = Sim::protected(setup);
-    let (sender, receiver) = (sim.primary(MIDDLE), sim.primary(SINK));
-    let (_, relay) = sim.run_until_sent(move |packet| packet.from == sender && has_frames_for(packet, SINK));
-    sim.lose(move |packet| (packet.from, packet.to) == (relay, receiver));
-    sim.run_for_millis(100);
-    let committed = sim.committed();
-    sim.run_until(|sim| sim.committed() > committed + 10);
-    sim.finish();
+fn with_relays_the_job_gets_round_the_loss_of_any_one_link() {
+    let links = (0..6).flat_map(|from| (0..6).map(move |to| (Node::Worker(from), Node::Worker(to))));
+    for (tolerate, link) in links.flat_map(|link| [(0, link), (3, link), (5, link)]) {
+        let mut setup = Setup::chain(&[1, 1, 1, 1], tolerate);
+        (setup.hosts, setup.config.workers, setup.config.relays_from) = ((0..6).collect(), 6, 0);
+        (setup.config.silence, setup.input_interval) = (Duration::from_millis(100), Duration::from_millis(20));
+        setup.config.carry = Carry::Pessimistic;
+        let mut sim = Sim::protected(setup);
+        sim.lose(move |packet| (packet.from, packet.to) == link);
+        sim.run_for_millis(100);
+        let committed = sim.committed();
+        sim.run_until(|sim| sim.committed() > committed + 10);
+        sim.finish();
+    }
 }
 
 #[test]
