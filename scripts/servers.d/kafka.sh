@@ -12,12 +12,22 @@ kafka_install() {
     command -v mvn > /dev/null || apt_install maven
     echo "servers: fetching Kafka $kafka_version"
     mvn -B -q -f "$scripts/servers.d/pom.xml" -Dkafka.version="$kafka_version" \
-        dependency:copy-dependencies -DoutputDirectory="$kafka_jars.partial"
+        dependency:copy-dependencies -DexcludeArtifactIds=slf4j-reload4j -DoutputDirectory="$kafka_jars.partial"
     mv "$kafka_jars.partial" "$kafka_jars"
 }
 
 # Tests use it as a client that is independent of Tarn's.
 kcat_install() { command -v kcat > /dev/null || apt_install kcat; }
+
+# Kafka 3 keeps some of its tools in another package.
+kafka_tool_class() {
+    local class=org.apache.kafka.tools.$1
+    if grep -qF "${class//.//}.class" "$kafka_jars/kafka-tools-$kafka_version.jar"; then
+        echo "$class"
+    else
+        echo "kafka.admin.${1##*.}"
+    fi
+}
 
 kafka_tool() {
     java -XX:TieredStopAtLevel=1 -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp "$kafka_jars/*" "$@"

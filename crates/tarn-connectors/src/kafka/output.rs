@@ -41,8 +41,8 @@ impl Output for Kafka {
     }
 
     async fn warm_up(&self) -> Result<()> {
-        let (outputs, positions) = self.output_pins().await?;
         self.client.keep_warm();
+        let (outputs, positions) = self.output_pins().await?;
         self.client.expect(&positions.topic()).await?;
         for pin in outputs {
             let now = self.client.expect(&Topic::named(&pin.name)).await?.partitions();

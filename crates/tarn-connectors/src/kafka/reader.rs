@@ -3,10 +3,9 @@
 use super::client::{Client, Fetched, Partition, Place};
 use super::pins::Pins;
 use super::records::{Kind, Malformed, RecordBatch};
-use crate::{Batch, Error, Reader, Result};
+use crate::{Batch, Error, Message, Reader, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::BoxFuture;
 use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
@@ -18,6 +17,8 @@ use tokio::time::{Instant, sleep_until};
 /// Otherwise there would be a request for every batch that a producer sends.
 const PACE: Duration = Duration::from_millis(1);
 const SMALL_FETCH_BYTES: usize = 64 << 10;
+/// No broker restarts in less, and no healthy fetch takes as long.
+const RESTART_MIN: Duration = Duration::from_secs(1);
 /// A [`Batch`] takes no more compressed batches once they have come to this much.
 const DECOMPRESSED_BYTES_FULL: usize = 1 << 20;
 
@@ -31,7 +32,8 @@ pub struct KafkaReader {
     place: Place,
     /// Kept here so that a call to `next` that is dropped costs neither the fetch nor its connection.
     fetching: Option<BoxFuture<'static, Result<Fetched>>>,
-    fetch_at: Option<Instant>,
+    fetched_at: Instant,
+    witness: Option<Witness>,
     backlog: Backlog,
 }
 
@@ -45,45 +47,75 @@ impl KafkaReader {
             partition: None,
             place: Place { offset, leader_epoch: None },
             fetching: None,
-            fetch_at: None,
+            fetched_at: Instant::now(),
+            witness: None,
             backlog: Backlog::default(),
         }
     }
 
-    async fn fetch(&mut self, partition: &Partition) -> Result<()> {
-        let fetching = self.fetching.get_or_insert_with(|| {
-            let (client, partition, place, fetch_at) =
-                (self.client.clone(), partition.clone(), self.place, self.fetch_at);
-            async move {
-                if let Some(fetch_at) = fetch_at {
-                    sleep_until(fetch_at).await;
-                }
-                client.follow(&partition, place).await
+    async fn partition(&mut self) -> Result<Partition> {
+        if let Some(partition) = &self.partition {
+            return Ok(partition.clone());
+        }
+        let pin = self.pins.get_or_pin(&self.stream).await?;
+        Ok(self.partition.insert(pin.topic().partition(self.index)).clone())
+    }
+
+    fn start_fetch(&self, partition: Partition) -> BoxFuture<'static, Result<Fetched>> {
+        let (client, place, witness, fetched_at) = (self.client.clone(), self.place, self.witness, self.fetched_at);
+        let was_small = (1..SMALL_FETCH_BYTES).contains(&self.backlog.buffer.len());
+        Box::pin(async move {
+            if was_small {
+                sleep_until(fetched_at + PACE).await;
             }
-            .boxed()
-        });
-        let fetched = fetching.await;
-        self.fetching = None;
-        self.backlog = Backlog::new(fetched?);
-        let is_small = (1..SMALL_FETCH_BYTES).contains(&self.backlog.buffer.len());
-        self.fetch_at = is_small.then(|| Instant::now() + PACE);
-        Ok(())
+            let fetched = client.follow(&partition, place).await?;
+            if let Some(witness) = witness.filter(|_| fetched_at.elapsed() > RESTART_MIN) {
+                witness.check(&client, &partition, place).await?;
+            }
+            Ok(fetched)
+        })
     }
 }
 
 #[async_trait]
 impl Reader for KafkaReader {
     async fn next(&mut self) -> Result<Batch> {
-        let partition = match self.partition.clone() {
-            Some(partition) => partition,
-            None => self.pins.get_or_pin(&self.stream).await?.topic().partition(self.index),
-        };
-        self.partition = Some(partition.clone());
+        let partition = self.partition().await?;
         while self.backlog.batches.is_empty() {
-            self.fetch(&partition).await?;
+            let fetching = self.fetching.take().unwrap_or_else(|| self.start_fetch(partition.clone()));
+            let fetched = self.fetching.insert(fetching).await;
+            self.fetching = None;
+            (self.backlog, self.fetched_at) = (Backlog::new(fetched?), Instant::now());
         }
-        let offset = self.place.offset;
-        self.backlog.take(&mut self.place).map_err(|why| Error::Fatal(partition.unreadable(offset, why)))
+        let batch = self.backlog.take(&partition, &mut self.place)?;
+        self.witness = batch.len().checked_sub(1).map(|last| Witness::of(&batch, last)).or(self.witness);
+        Ok(batch)
+    }
+}
+
+/// The last message that was handed out. A lone Kafka 3 broker that has lost the end of its log comes back in the same
+/// leader epoch, so only another message at this one's offset shows what happened.
+#[derive(Clone, Copy, PartialEq)]
+struct Witness {
+    offset: u64,
+    checksum: u32,
+}
+
+impl Witness {
+    fn of(batch: &Batch, index: usize) -> Witness {
+        let Message { key, value } = batch.message(index);
+        let checksum = crc32c::crc32c_append(crc32c::crc32c(key.unwrap_or_default()), value);
+        Witness { offset: batch.offset(index), checksum }
+    }
+
+    /// It passes if retention or compaction has since removed the message.
+    async fn check(self, client: &Client, partition: &Partition, place: Place) -> Result<()> {
+        let mut backlog = Backlog::new(client.look_back(partition, self.offset).await?);
+        let again = backlog.take(partition, &mut Place { offset: self.offset, leader_epoch: None })?;
+        if !again.is_empty() && again.offset(0) == self.offset && Witness::of(&again, 0) != self {
+            return Err(Error::Fatal(partition.truncated(place.offset, self.offset)));
+        }
+        Ok(())
     }
 }
 
@@ -117,7 +149,11 @@ impl Backlog {
 
     /// Hands out messages from `place` on, and moves it past them. They stay where they arrived, unless some batch is
     /// compressed: then they are all unpacked into a new buffer, a bounded amount at a time.
-    fn take(&mut self, place: &mut Place) -> std::result::Result<Batch, Malformed> {
+    fn take(&mut self, partition: &Partition, place: &mut Place) -> Result<Batch> {
+        self.decode(place).map_err(|why| Error::Fatal(partition.unreadable(place.offset, why)))
+    }
+
+    fn decode(&mut self, place: &mut Place) -> std::result::Result<Batch, Malformed> {
         let unpack = self.batches.iter().any(|(batch, counts)| *counts && batch.is_compressed());
         let mut plain = Vec::new();
         let mut bodies = Vec::new();

@@ -9,7 +9,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tarn_connectors::kafka::Kafka;
 use tarn_connectors::{Error, Input, Ledger, Output, Result, partition_of};
 use tarn_protocol::TaskId;
@@ -157,8 +157,10 @@ async fn nothing_is_lost_or_doubled_while_each_of_three_brokers_fails_in_its_own
     {
         load.job.outsider.await_in_sync().await;
         servers.order(fault, broker).await;
+        let struck_at = Instant::now();
         load.check_ledger().await;
         load.await_progress(&format!("after the {fault} of {broker}")).await;
+        println!("everything had moved on {:.1?} after the {fault} of {broker}", struck_at.elapsed());
         servers.order(cure, broker).await;
     }
     load.finish(writers, readers).await;
@@ -186,7 +188,7 @@ async fn a_lone_broker_may_be_killed_but_one_that_comes_back_with_less_input_sto
     load.finish(writers, readers).await;
 
     assert_fatal(Input::read(&load.kafka, "input", 0, 2).next().await, "has lost its messages from 1 on");
-    // Once other messages have taken those offsets, only the leader's epoch tells.
+    // Once other messages have taken those offsets, the reader's own is in range again.
     job.outsider.produce("input", &["other:1", "other:2"], &[]);
     assert_fatal(reader.next().await, "has lost its messages from 1 on");
 }

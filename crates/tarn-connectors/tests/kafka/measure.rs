@@ -1,7 +1,7 @@
 //! The figures in `journal/kafka-client.md`. It asserts nothing about speed, and runs only when asked:
 //!
 //! ```text
-//! TARN_KAFKA=$(scripts/servers start kafka) cargo test --release --test kafka -- --ignored --nocapture
+//! TARN_KAFKA=$(scripts/servers start kafka) cargo test --release --test kafka -- --ignored --nocapture figures
 //! ```
 
 use crate::conformance::streams::{frame, position, role};
@@ -40,6 +40,7 @@ async fn figures() {
 
     takeovers(&job, &kafka).await;
     ledger(&kafka).await;
+    wide(&job.brokers).await;
 }
 
 fn verdicts(count: u64) -> Bytes {
@@ -85,21 +86,36 @@ async fn ledger(kafka: &Kafka) {
     samples.print("ledger read, 6,000 entries");
 }
 
+/// What a rollback's coordinator does in a job with 1,536 sinks.
+async fn wide(brokers: &str) {
+    let mut job = Job::on(brokers);
+    job.identity.tasks = 3072;
+    let mut samples = Samples::new();
+    let kafka = samples.time(job.claim()).await;
+    samples.print("claim, 3,072 tasks");
+    let mut samples = Samples::new();
+    for _ in 0..3 {
+        samples.time(futures::future::try_join_all((0..1536).map(|task| kafka.open(role(task, 1))))).await.unwrap();
+    }
+    samples.print("open 1,536 sinks");
+}
+
 /// Wall and CPU time of calls that run on this thread.
 struct Samples {
     walls: Vec<Duration>,
-    cpu_at_start: Duration,
+    cpu: Duration,
 }
 
 impl Samples {
     fn new() -> Samples {
-        Samples { walls: Vec::new(), cpu_at_start: thread_cpu() }
+        Samples { walls: Vec::new(), cpu: Duration::ZERO }
     }
 
     async fn time<T>(&mut self, call: impl Future<Output = T>) -> T {
-        let started_at = Instant::now();
+        let (cpu_at_start, started_at) = (thread_cpu(), Instant::now());
         let outcome = call.await;
         self.walls.push(started_at.elapsed());
+        self.cpu += thread_cpu() - cpu_at_start;
         outcome
     }
 
@@ -107,12 +123,11 @@ impl Samples {
         self.walls.sort();
         let count = self.walls.len();
         let [p50, p99, worst] = [count / 2, count * 99 / 100, count - 1].map(|index| self.walls[index]);
-        let cpu = (thread_cpu() - self.cpu_at_start) / count as u32;
+        let cpu = self.cpu / count as u32;
         println!("{what:45} {count:5} times: p50 {p50:7.1?}  p99 {p99:7.1?}  worst {worst:7.1?}  CPU {cpu:.0?} each");
     }
 }
 
 fn thread_cpu() -> Duration {
-    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
-    Duration::from_nanos(text.split(' ').next().unwrap().parse().unwrap())
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
 }

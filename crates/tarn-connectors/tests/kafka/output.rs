@@ -112,6 +112,20 @@ async fn positions_survive_summaries_and_are_read_past_a_neighbours_open_transac
 }
 
 #[tokio::test]
+#[ignore = "takes minutes"]
+async fn a_writer_goes_on_when_its_producer_has_used_up_its_32767_epochs() {
+    let job = Job::new().await;
+    let kafka = job.claim().await;
+    let (mut writer, _) = kafka.open(role(0, 1)).await.unwrap();
+    let values: Vec<_> = (0..33_000).map(|count| count.to_string()).collect();
+    for (count, value) in (1..).zip(&values) {
+        commit(&mut writer, value, count).await.unwrap();
+    }
+    assert_eq!(kafka.open(role(0, 2)).await.unwrap().1, position(33_000));
+    assert!(job.outsider.consume(job.output(0), "%s") == values);
+}
+
+#[tokio::test]
 async fn a_position_that_was_deleted_is_not_taken_for_nothing_committed() {
     let job = Job::new().await;
     let kafka = job.claim().await;

@@ -59,7 +59,7 @@ impl Client {
             ("segment.bytes", "67108864"),
             ("max.message.bytes", "67108864"),
             ("compression.type", "producer"),
-            // So that no broker refuses a write because this machine's clock is wrong.
+            // With this, every acknowledgement tells the broker's time.
             ("message.timestamp.type", "LogAppendTime"),
         ];
         let config = |(name, value): (&'static str, &'static str)| {

@@ -11,7 +11,8 @@ use tokio::time::{Instant, sleep};
 const PATIENCE: Duration = Duration::from_secs(12);
 /// How long a [`Failure::Suspect`] must last to be believed.
 const DOUBT: Duration = Duration::from_secs(3);
-const BACKOFF_MIN: Duration = Duration::from_millis(1);
+/// The timer rounds it up to the next millisecond.
+const BACKOFF_MIN: Duration = Duration::from_micros(100);
 const BACKOFF_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
@@ -82,6 +83,7 @@ impl Attempts {
         match failure {
             Failure::Final(error) => return Err(error),
             Failure::Suspect(text) if suspected_at.elapsed() > DOUBT => return Err(Error::Fatal(text)),
+            Failure::Suspect(text) if elapsed > PATIENCE + DOUBT => return Err(Error::Unavailable(text)),
             Failure::Stale(text) if elapsed > PATIENCE => return Err(Error::Unavailable(text)),
             Failure::Busy if elapsed > PATIENCE => {
                 return Err(Error::Unavailable("Kafka is still finishing an earlier transaction".into()));

@@ -92,6 +92,13 @@ impl Client {
         .await
     }
 
+    /// The batch that holds an offset which was read before, or what follows it, or nothing if it has been deleted.
+    pub async fn look_back(&self, partition: &Partition, offset: u64) -> Result<Fetched> {
+        let place = Place { offset, leader_epoch: None };
+        // A broker gives the first batch whole, whatever the limit.
+        Ok(self.retry(|| self.fetch(partition, place, Isolation::Committed, 1)).await?.unwrap_or_default())
+    }
+
     /// Folds a whole partition, open and aborted transactions included, and tells which offsets that covered.
     /// Messages without a key are left out.
     pub async fn scan<T: Default>(
@@ -172,7 +179,7 @@ impl Client {
             ))));
         }
         let end = self.list_offset(partition, LATEST).await?;
-        Ok(if end < offset { truncated(partition, offset, end) } else { Failure::Stale(format!("{partition} moved")) })
+        Ok(if end < offset { Failure::Suspect(partition.truncated(offset, end)) } else { Failure::Stale(format!("{partition} moved")) })
     }
 
     async fn list_offset(&self, partition: &Partition, timestamp: i64) -> Attempt<u64> {
@@ -195,18 +202,11 @@ fn unpack(data: PartitionData, partition: &Partition, offset: u64) -> Attempt<Op
     }
     check(data.error_code, format_args!("read {partition}"))?;
     if let Ok(end) = u64::try_from(data.diverging_epoch.end_offset) {
-        return Err(truncated(partition, offset, end));
+        return Err(Failure::Suspect(partition.truncated(offset, end)));
     }
     let buffer = data.records.unwrap_or_default();
     let batches = RecordBatch::split(&buffer).map_err(|why| Failure::Suspect(partition.unreadable(offset, why)))?;
     Ok(Some(Fetched { buffer, batches, aborted: data.aborted_transactions.unwrap_or_default() }))
-}
-
-fn truncated(partition: &Partition, offset: u64, end: u64) -> Failure {
-    Failure::Suspect(format!(
-        "the job has read {partition} up to offset {offset}, but Kafka has lost its messages from {end} on; \
-         see docs/kafka.md for how to prevent that, and how to start the job afresh"
-    ))
 }
 
 fn scan_batch(
@@ -231,6 +231,14 @@ fn scan_batch(
 }
 
 impl Partition {
+    /// The text of the error for a log that has been cut back to `end`, below what was read.
+    pub fn truncated(&self, offset: u64, end: u64) -> String {
+        format!(
+            "the job has read {self} up to offset {offset}, but Kafka has lost its messages from {end} on; \
+             see docs/kafka.md for how to prevent that, and how to start the job afresh"
+        )
+    }
+
     /// The text of the error for records that make no sense.
     pub fn unreadable(&self, offset: u64, why: Malformed) -> String {
         format!("{self} cannot be read from offset {offset} on: {why}")

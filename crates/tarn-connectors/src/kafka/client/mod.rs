@@ -30,6 +30,7 @@ use futures::stream::FuturesUnordered;
 use metadata::{Broker, Metadata};
 use parking_lot::{Mutex, RwLock};
 use pool::Pool;
+use produce::BrokerClock;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -55,6 +56,7 @@ pub struct Client {
     turn: AtomicUsize,
     /// Lowered when a topic turns out to have a smaller limit than Kafka's default.
     batch_bytes_max: AtomicUsize,
+    clock: Mutex<BrokerClock>,
     warming: Mutex<Option<tokio::task::JoinHandle<()>>>,
 }
 
@@ -68,6 +70,7 @@ impl Client {
             refreshed_at: tokio::sync::Mutex::default(),
             turn: AtomicUsize::new(std::process::id() as usize),
             batch_bytes_max: AtomicUsize::new(produce::BATCH_BYTES_MAX),
+            clock: Mutex::new(BrokerClock::new()),
             warming: Mutex::default(),
         }
     }
@@ -77,8 +80,10 @@ impl Client {
         let weak = Arc::downgrade(self);
         let warm = async move {
             while let Some(client) = weak.upgrade() {
-                let brokers = client.brokers();
-                join_all(brokers.iter().map(|broker| client.pool.warm(&broker.address))).await;
+                if client.refresh_if_older(KEEP_WARM_INTERVAL).await.is_ok() {
+                    let brokers = client.brokers();
+                    join_all(brokers.iter().map(|broker| client.pool.warm(&broker.address))).await;
+                }
                 drop(client);
                 sleep(KEEP_WARM_INTERVAL).await;
             }

@@ -12,6 +12,7 @@ use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProdu
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse, TransactionalId};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering;
+use std::time::{Instant, SystemTime};
 
 /// Just under Kafka's default `max.message.bytes`, which limits a batch.
 pub const BATCH_BYTES_MAX: usize = 1_000_000;
@@ -22,6 +23,7 @@ const REQUEST_BYTES_FULL: usize = 8 << 20;
 pub struct Outbox<'a> {
     topics: &'a [Topic],
     batch_bytes_max: usize,
+    now_ms: i64,
     /// By the topic's place in `topics`, and the partition.
     batches: BTreeMap<(usize, u32), Vec<BatchBuilder>>,
 }
@@ -41,7 +43,7 @@ impl Outbox<'_> {
             let partition = self.topics[topic].partition(index);
             let finish = |builder: BatchBuilder| {
                 let count = builder.count();
-                Sealed { count, bytes: builder.finish(stamp(&partition, count)) }
+                Sealed { count, bytes: builder.finish(stamp(&partition, count), self.now_ms) }
             };
             Parcel { unsent: builders.into_iter().map(finish).collect(), partition, appended: Appended::default() }
         };
@@ -61,6 +63,25 @@ struct Sealed {
     count: i32,
 }
 
+/// The brokers' time, as last told by a topic that stamps messages on arrival. Messages get their timestamps from it,
+/// because a broker refuses those that are an hour ahead, and deletes early those that are far behind.
+pub(super) struct BrokerClock {
+    read_ms: i64,
+    read_at: Instant,
+}
+
+impl BrokerClock {
+    /// Until a broker has told the time, this machine's will do.
+    pub fn new() -> BrokerClock {
+        let read_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+        BrokerClock { read_ms, read_at: Instant::now() }
+    }
+
+    fn now_ms(&self) -> i64 {
+        self.read_ms + self.read_at.elapsed().as_millis() as i64
+    }
+}
+
 /// Where a batch was put.
 #[derive(Clone, Copy, Default)]
 pub struct Appended {
@@ -71,7 +92,12 @@ pub struct Appended {
 
 impl Client {
     pub fn outbox<'a>(&self, topics: &'a [Topic]) -> Outbox<'a> {
-        Outbox { topics, batch_bytes_max: self.batch_bytes_max.load(Ordering::Relaxed), batches: BTreeMap::new() }
+        Outbox {
+            topics,
+            batch_bytes_max: self.batch_bytes_max.load(Ordering::Relaxed),
+            now_ms: self.clock.lock().now_ms(),
+            batches: BTreeMap::new(),
+        }
     }
 
     /// Appends outside any transaction, at least once. Tells where the last batch of the last partition was put.
@@ -135,6 +161,9 @@ impl Client {
         match record_error.or(result.error_message.as_ref()) {
             Some(detail) => check(result.error_code, format_args!("write to {partition} ({detail})"))?,
             None => check(result.error_code, format_args!("write to {partition}"))?,
+        }
+        if result.log_append_time_ms >= 0 {
+            *self.clock.lock() = BrokerClock { read_ms: result.log_append_time_ms, read_at: Instant::now() };
         }
         parcel.unsent.pop_front();
         parcel.appended =

@@ -3,7 +3,6 @@
 use super::{CHECKED_FROM, COUNTED_FROM, FORMAT, HEADER_BYTES, TRANSACTIONAL_BIT};
 use crate::Message;
 use bytes::{BufMut, Bytes};
-use std::time::SystemTime;
 
 /// The most that a record takes beyond its key and value.
 const RECORD_OVERHEAD_BYTES_MAX: usize = 23;
@@ -59,8 +58,7 @@ impl BatchBuilder {
     }
 
     /// Fills in the header. A batch without a stamp is outside any transaction.
-    pub fn finish(mut self, stamp: Option<Stamp>) -> Bytes {
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+    pub fn finish(mut self, stamp: Option<Stamp>, now_ms: i64) -> Bytes {
         let attributes = if stamp.is_some() { TRANSACTIONAL_BIT } else { 0 };
         let stamp = stamp.unwrap_or(Stamp { producer_id: -1, producer_epoch: -1, first_sequence: -1 });
 

@@ -14,7 +14,7 @@ fn encode(messages: &[Owned]) -> Vec<u8> {
     for (key, value) in messages {
         builder.push(Message { key: key.as_deref(), value });
     }
-    builder.finish(None).to_vec()
+    builder.finish(None, 0).to_vec()
 }
 
 fn decode(buffer: &[u8]) -> Result<Vec<Owned>, Malformed> {
