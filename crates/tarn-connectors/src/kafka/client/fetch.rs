@@ -179,7 +179,11 @@ impl Client {
             ))));
         }
         let end = self.list_offset(partition, LATEST).await?;
-        Ok(if end < offset { Failure::Suspect(partition.truncated(offset, end)) } else { Failure::Stale(format!("{partition} moved")) })
+        Ok(if end < offset {
+            Failure::Suspect(partition.truncated(offset, end))
+        } else {
+            Failure::Stale(format!("{partition} moved"))
+        })
     }
 
     async fn list_offset(&self, partition: &Partition, timestamp: i64) -> Attempt<u64> {
