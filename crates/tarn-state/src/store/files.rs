@@ -3,12 +3,13 @@
 //! A *dump* is one batch, as it is. Nothing reads dumps while their state lives, so they need no order and no index:
 //! to open a snapshot is to apply its dumps, oldest first.
 
+use super::manifest;
 use super::rocks::Rocks;
 use crate::error::{At, Error, Result};
 use crate::folder::{self, Folder};
 use crate::snapshot::listing::Listed;
 use crate::snapshot::{Snapshot, SnapshotFile};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::path::Path;
 
@@ -94,21 +95,26 @@ impl Files {
     fn link_tables(&mut self, rocks: &Rocks, to: &Path) -> Result<Vec<SnapshotFile>> {
         rocks.link_into(to)?;
         let mut known = std::mem::take(&mut self.tables);
-        let mut files = Vec::new();
+        let (mut files, mut new_tables, mut as_written) = (Vec::new(), Vec::new(), HashSet::new());
         for entry in fs::read_dir(to).at(to)? {
             let name = entry.at(to)?.file_name().to_string_lossy().into_owned();
             // The rest is options, which are set afresh, and an empty write-ahead log.
             if name == "CURRENT" || name.starts_with("MANIFEST-") {
-                files.push(SnapshotFile::new(Listed::of_file(to, &name)?));
+                let bytes = fs::read(to.join(&name)).at(&to.join(&name))?;
+                as_written.extend(manifest::table_checksums(&bytes));
+                files.push(SnapshotFile::new(Listed::of_bytes(&name, &bytes)));
             } else if name.ends_with(TABLE_SUFFIX) {
                 let table = match known.remove(&name) {
                     Some(table) => table,
-                    None => SnapshotFile::new(Listed::of_file(to, &name)?),
+                    None => SnapshotFile::new(new_tables.push_mut(Listed::of_file(to, &name)?).clone()),
                 };
                 self.tables.insert(name, table.clone());
                 files.push(table);
             }
         }
-        Ok(files)
+        match new_tables.iter().find(|table| !as_written.contains(&table.checksum)) {
+            Some(damaged) => Err(Error::corrupt(&to.join(&damaged.name))),
+            None => Ok(files),
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! The cache already gathers writes, so batches go in as sorted tables, and neither the memtable nor the write-ahead
 //! log is ever used.
 
+use super::manifest;
 use crate::error::{At, Error, Result};
 use crate::pool::{Pool, READERS_MAX};
 use crate::record::Record;
@@ -162,7 +163,7 @@ fn options(pool: &Pool) -> Options {
     compaction.set_size_ratio(20);
     compaction.set_min_merge_width(4);
 
-    let mut options = Options::default();
+    let mut options = Options::default().get_options_from_string(manifest::OPTION).expect("RocksDB has this option");
     options.set_block_based_table_factory(&tables);
     options.set_compaction_style(DBCompactionStyle::Universal);
     options.set_universal_compaction_options(&compaction);

@@ -2,6 +2,7 @@
 
 use crate::support::*;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use tarn_state::{Error, Snapshot, State};
 
 fn filled(worker: &Worker) -> State {
@@ -83,6 +84,25 @@ fn tables_that_are_damaged_under_a_live_state_give_an_error() {
         let _ = fs::write(table, bytes.iter().map(|&byte| if byte == 1 { 2 } else { byte }).collect::<Vec<_>>());
     }
     assert!(matches!(verify(&mut state, 0..400, 1), Err(Error::Disk { .. })));
+}
+
+#[test]
+fn a_table_that_is_damaged_before_its_first_snapshot_gets_into_none() {
+    let (worker, other) = (Worker::new(CRAMPED), Worker::new(CRAMPED));
+    let mut state = filled(&worker);
+    let table = eventually(|| {
+        state.maintain().unwrap();
+        let tables =
+            files_under(worker.disk.path()).into_iter().filter(|path| path.extension() == Some("sst".as_ref()));
+        fs::File::options().write(true).open(tables.min()?).ok()
+    });
+    table.write_all_at(b"damage", 100).unwrap();
+    let pending = state.snapshot();
+    match finish(&mut state, pending) {
+        Err(error) => assert!(matches!(error, Error::Disk { .. }), "{error}"),
+        // A compaction had read the table already.
+        Ok(snapshot) => verify(&mut other.seed(&snapshot), 0..400, 1).unwrap(),
+    }
 }
 
 #[test]
