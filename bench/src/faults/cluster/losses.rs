@@ -40,6 +40,8 @@ pub fn checkpoint(name: &str, mut options: Options) -> Result<Report> {
     options.parameters.profile_bytes = 4096;
     conduct(name, options, &[], |run, site| {
         let bucket = &site.stores.bucket;
+        let has_files = || Ok(bucket.list()?.iter().any(|(key, _)| key.contains("/files/")).then_some(()));
+        wait_for("the state to need files of its own", has_files)?;
         for (folder, damage) in
             [("/files/", Damage::Flipped), ("/parts/", Damage::Truncated), ("/files/", Damage::Deleted)]
         {

@@ -85,7 +85,8 @@ fn conduct(
     options.engine.workers.get_or_insert(4);
     Run::conduct(name, &options, |run| {
         let cluster = run.engine.cluster()?;
-        script(run, Site { cluster: &cluster, stores: &stores })
+        // A script that fails half way must not keep the answers from being checked.
+        script(run, Site { cluster: &cluster, stores: &stores }).inspect_err(|_| _ = cluster.power_on())
     })
 }
 
