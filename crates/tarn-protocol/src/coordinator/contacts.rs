@@ -119,9 +119,12 @@ impl Contacts {
         heard.filter_map(|contact| Some((contact, contact.report.as_ref()?)))
     }
 
-    /// Whether a worker's heartbeats are arriving, forgiveness aside.
-    pub fn is_speaking(&self, now: Time, worker: WorkerId) -> bool {
-        self.get(worker).and_then(|contact| contact.spoke_at).is_some_and(|at| now < at + self.silence / 2)
+    /// Whether a worker's heartbeats are arriving, forgiveness aside, and say that it hears the leader.
+    pub fn is_in_touch(&self, now: Time, worker: WorkerId) -> bool {
+        self.get(worker)
+            .filter(|contact| contact.deaf_since.is_none())
+            .and_then(|contact| contact.spoke_at)
+            .is_some_and(|at| now < at + self.silence / 2)
     }
 
     /// The workers that could be given roles, in order of id.

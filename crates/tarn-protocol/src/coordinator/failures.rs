@@ -67,10 +67,8 @@ impl Coordinator {
     /// Evicts one end of the links that workers say are broken: the end that is on most of them.
     fn judge_links(&mut self, now: Time) -> Verdict {
         let mut blame: BTreeMap<WorkerId, (usize, usize)> = BTreeMap::new();
-        // A worker that has gone quiet or deaf is about to fail on its own account, and must take no other with it.
-        let is_present = |id| self.record.assignment.member(id).is_some() && self.contacts.is_speaking(now, id);
-        for (witness, report) in self.reports().filter(|(witness, report)| is_present(*witness) && !report.orphaned) {
-            for &accused in report.unreachable.iter().filter(|accused| is_present(**accused)) {
+        for (witness, report) in self.reports() {
+            for &accused in report.unreachable.iter().filter(|id| self.record.assignment.member(**id).is_some()) {
                 blame.entry(witness).or_default().0 += 1;
                 let (links, accusers) = blame.entry(accused).or_default();
                 (*links, *accusers) = (*links + 1, *accusers + 1);
@@ -80,6 +78,12 @@ impl Coordinator {
             self.troubles.broken_link = None;
             return self.judge_pace(now);
         };
+        // A worker that has gone quiet or deaf is about to fail on its own account, and may be what breaks these links,
+        // as one end or as a relay. It must take no other with it.
+        if !self.record.assignment.members.iter().all(|member| self.contacts.is_in_touch(now, member.id)) {
+            self.troubles.broken_link = None;
+            return Verdict::Waiting;
+        }
         // The first complaint may come from the culprit, so the others get a moment to speak.
         let since = *self.troubles.broken_link.get_or_insert(now);
         // If no one worker explains much of it, the cause is more likely overload, which an eviction would worsen.
