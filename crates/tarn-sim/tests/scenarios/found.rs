@@ -152,6 +152,28 @@ fn a_relay_that_is_cut_off_is_evicted_and_not_the_workers_at_either_end() {
 }
 
 #[test]
+fn nobody_is_evicted_for_the_answers_that_a_dead_relay_did_not_pass_on() {
+    let mut setup = chain(1);
+    setup.config.relays_from = 0;
+    let mut sim = Sim::protected(setup);
+    let (sender, receiver) = (sim.primary(MIDDLE), sim.primary(SINK));
+    let is_ack = |packet: &Packet| matches!(packet.body(), Some(Body::Ack(_)));
+    let (_, relay) = sim.run_until_sent(move |packet| packet.from == receiver && is_ack(packet));
+    assert_ne!(relay, sender);
+    sim.vanish(relay);
+    // The leader stalls twice, and each time gives the relay a whole silence more.
+    for _ in 0..2 {
+        sim.run_for_millis(150);
+        sim.pause(sim.leader());
+        sim.run_for_millis(260);
+        sim.resume(sim.leader());
+    }
+    sim.run_until_protected();
+    sim.finish();
+    assert_eq!(sim.count(Moment::Eviction), 0);
+}
+
+#[test]
 fn with_relays_the_job_gets_round_the_loss_of_any_one_link() {
     let links = (0..6).flat_map(|from| (0..6).map(move |to| (Node::Worker(from), Node::Worker(to))));
     for (tolerate, link) in links.flat_map(|link| [(0, link), (3, link), (5, link)]) {
