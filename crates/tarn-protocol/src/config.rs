@@ -81,6 +81,8 @@ pub enum Safeguard {
     InFlightTail,
     /// Rule 10: a new incarnation ends the log that it inherited with a seal.
     Seal,
+    /// A watermark is reported only once its step is final and the frames before it are consumed.
+    WatermarkWait,
 }
 
 impl Config {

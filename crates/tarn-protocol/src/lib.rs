@@ -17,6 +17,7 @@
 //! | 10. The ledger is fenced by seals | `log.rs` |
 //! | 11. Standbys join and leave in order | `coordinator/standbys.rs` |
 //! | 12. A replay that differs stops the job | `primary/stepping.rs` |
+//! | Watermarks never overtake records | `primary/promises.rs` |
 
 mod assignment;
 mod config;
@@ -30,6 +31,7 @@ pub mod message;
 mod primary;
 mod standby;
 mod topology;
+mod watermark;
 pub mod wire;
 mod words;
 pub mod worker;
@@ -40,5 +42,6 @@ pub use coordinator::Coordinator;
 pub use grid::Grid;
 pub use mark::Mark;
 pub use topology::{Topology, Vertex, VertexId};
+pub use watermark::{Watermark, Watermarks};
 pub use words::{CoordinatorId, Epoch, Role, TaskId, Tick, Time, WorkerId};
 pub use worker::Worker;

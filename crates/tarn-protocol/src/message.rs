@@ -1,6 +1,6 @@
 //! Everything that workers and coordinators say to each other. Any of it may be lost, repeated or late.
 
-use crate::{Epoch, Progress, Record, Role, TaskId, Tick, WorkerId};
+use crate::{Epoch, Progress, Record, Role, TaskId, Tick, Watermarks, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -164,7 +164,7 @@ pub struct Report {
 }
 
 /// What holds for every one of some primaries. The default vouches for nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Standing {
     /// The highest tick that they report (rule 3), or [`Tick::ZERO`].
     pub tick: Tick,
@@ -172,17 +172,20 @@ pub struct Standing {
     pub cut_held: Tick,
     /// The latest checkpoint whose parts they have uploaded.
     pub uploaded: Tick,
+    /// Their watermarks. Unless `tick` is of the present epoch, some may be missing.
+    pub watermarks: Watermarks,
 }
 
 impl Standing {
     /// What holds for two sets of primaries together.
-    pub(crate) fn lower(self, other: Standing) -> Standing {
+    pub(crate) fn lower(mut self, other: Standing) -> Standing {
+        self.watermarks.merge(&other.watermarks);
         self.combine(other, Tick::min)
     }
 
     /// The better of two accounts of the same primaries in the same epoch. Neither ever becomes untrue.
     pub(crate) fn higher(self, other: Standing) -> Standing {
-        self.combine(other, Tick::max)
+        if other.tick > self.tick { other.combine(self, Tick::max) } else { self.combine(other, Tick::max) }
     }
 
     fn combine(self, other: Standing, pick: fn(Tick, Tick) -> Tick) -> Standing {
@@ -190,6 +193,7 @@ impl Standing {
             tick: pick(self.tick, other.tick),
             cut_held: pick(self.cut_held, other.cut_held),
             uploaded: pick(self.uploaded, other.uploaded),
+            watermarks: self.watermarks,
         }
     }
 }
@@ -223,4 +227,6 @@ pub struct Beat {
     pub version: u64,
     /// As the control store has it.
     pub progress: Progress,
+    /// Those of all tasks, or none.
+    pub watermarks: Watermarks,
 }

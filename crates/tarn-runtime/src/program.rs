@@ -5,8 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::time::Duration;
 use tarn_connectors::Message;
-use tarn_protocol::{Topology, Vertex, VertexId};
+use tarn_protocol::{Topology, Vertex, VertexId, Watermark};
 use tarn_state::State;
 
 /// A job, ready to run.
@@ -80,6 +81,12 @@ pub trait Stages {
     /// Picks up from a cut: `memo` is what [`cut`](Stages::cut) gave, or empty when the job is new.
     fn restore(&mut self, memo: &[u8], state: &mut State) -> Result<(), Failure>;
 
+    /// Whether it, or any task after it, goes by event time. The answer never changes.
+    fn event_time(&self) -> Option<EventTime>;
+
+    /// The watermark of its output as of its last step, or `None` if no later task ever waits for one.
+    fn watermark(&self) -> Option<Watermark>;
+
     /// Replay is over: start the lookups that are still unanswered. Until now no service may be called.
     fn go_live(&mut self);
 
@@ -103,6 +110,22 @@ pub trait Stages {
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>, Failure>;
 }
 
+/// What a task that goes by event time asks of the runtime, beside watermarks and [`Share`]s.
+#[derive(Clone, Copy)]
+pub struct EventTime {
+    /// For a source, how long a partition must have had nothing to read in order to be idle, if it ever is.
+    pub idle_after: Option<Duration>,
+}
+
+/// One of a source task's partitions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// Its number.
+    pub partition: u32,
+    /// See [`EventTime::idle_after`].
+    pub is_idle: bool,
+}
+
 /// All that a step may depend on, beside state.
 #[derive(Clone, Copy, Default)]
 pub struct StepInput<'a> {
@@ -117,6 +140,10 @@ pub struct StepInput<'a> {
     /// For any other task, the frames to process, in order, each with the vertex that sent it. A frame is exactly
     /// what one step of one upstream task put in its channel to this task.
     pub frames: &'a [(VertexId, &'a [u8])],
+    /// For a source that goes by event time: all its partitions, when they are first known and whenever they change.
+    pub shares: Option<&'a [Share]>,
+    /// For any other task that does: the watermark of its inputs, after `frames`. It may be lower than the last.
+    pub watermark: Watermark,
 }
 
 /// A source's message, with its place in the stream.

@@ -14,7 +14,7 @@ pub struct Failure {
 /// Which promise was broken, the gravest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray)]
 pub enum FailureKind {
-    /// Committed output has a duplicate, a gap, a reordered key or a broken chain.
+    /// Committed output has a duplicate, a gap, a reordered key or a broken chain; or a watermark overtook a record.
     Wrong,
     /// Rule 12 stopped the job, though its code is deterministic and its stores are sound.
     Halted,

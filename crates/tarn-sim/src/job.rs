@@ -170,7 +170,7 @@ pub(crate) fn apply(rows: &mut Rows, chunk: &[u8]) {
     rows.insert(key, row);
 }
 
-fn encode(value: &impl Serialize) -> Bytes {
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_extend(value, Vec::with_capacity(128)).expect("the job's types can be encoded").into()
 }
 

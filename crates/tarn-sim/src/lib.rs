@@ -6,6 +6,7 @@
 //! finish its input and come to rest. [`Trial`] runs seeds, and [`Sim`] is also the API for scripted scenarios.
 
 mod audit;
+mod event_time;
 mod failure;
 mod job;
 mod moment;

@@ -16,13 +16,22 @@ const FAILURES_SHOWN: usize = 8;
 #[command(name = "tarn-sim")]
 enum Command {
     /// Runs seeds on every core, and counts the rare paths that they reach.
-    Run(Seeds),
+    Run {
+        #[command(flatten)]
+        seeds: Seeds,
+        /// Has the job go by event time.
+        #[arg(long)]
+        event_time: bool,
+    },
     /// Tells the story of one seed.
     Trace {
         seed: u64,
         /// Takes this safeguard away.
         #[arg(long, value_parser = parse_safeguard)]
         without: Option<Safeguard>,
+        /// Has the job go by event time.
+        #[arg(long)]
+        event_time: bool,
         /// Once adds marks and commits; twice adds every packet.
         #[arg(short, long, action = clap::ArgAction::Count)]
         verbose: u8,
@@ -59,9 +68,9 @@ fn main() -> ExitCode {
         std::panic::set_hook(Box::new(|_| {}));
     }
     let passed = match command {
-        Command::Run(seeds) => run(&seeds),
-        Command::Trace { seed, without, verbose } => {
-            let failure = Trial { without, verbosity: verbose.saturating_add(1) }.run(seed).failure;
+        Command::Run { seeds, event_time } => run(&seeds, event_time),
+        Command::Trace { seed, without, event_time, verbose } => {
+            let failure = Trial { without, event_time, verbosity: verbose.saturating_add(1) }.run(seed).failure;
             // A long story is often piped to something that stops reading.
             _ = writeln!(
                 std::io::stdout(),
@@ -77,12 +86,12 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(seeds: &Seeds) -> bool {
-    let summary = Trial::default().run_all(seeds.range());
+fn run(seeds: &Seeds, event_time: bool) -> bool {
+    let summary = Trial { event_time, ..Trial::default() }.run_all(seeds.range());
     for moment in Moment::all() {
         println!("{moment:24}{:>12}", summary.counts.get(&moment).unwrap_or(&0));
     }
-    show(&summary.failures, "");
+    show(&summary.failures, if event_time { " --event-time" } else { "" });
     println!("{} of {} seeds failed", summary.failures.len(), seeds.seeds);
     summary.failures.is_empty()
 }
@@ -101,7 +110,7 @@ fn take_away(safeguards: &[Safeguard], seeds: &Seeds) -> bool {
     println!("| without | seeds |{kinds} first seed |\n|{}", " --- |".repeat(FailureKind::VARIANTS.len() + 3));
     let mut all_caught = true;
     for &safeguard in safeguards {
-        let failures = Trial { without: Some(safeguard), verbosity: 0 }.run_all(seeds.range()).failures;
+        let failures = Trial { without: Some(safeguard), ..Trial::default() }.run_all(seeds.range()).failures;
         let count = |kind: &FailureKind| failures.values().filter(|failure| failure.kind == *kind).count();
         let counts: String = FailureKind::VARIANTS.iter().map(|kind| format!(" {} |", count(kind))).collect();
         let first = failures.keys().next().map_or("none".to_owned(), u64::to_string);

@@ -2,9 +2,9 @@
 
 use crate::nodes::{Life, node_of};
 use crate::world::{Node, Weather};
-use crate::{Failure, FailureKind, Sim};
+use crate::{Failure, FailureKind, Setup, Sim};
 use tarn_protocol::worker::Backlog;
-use tarn_protocol::{Placement, Time, VertexId};
+use tarn_protocol::{Placement, TaskId, Time, VertexId};
 
 /// In silences. The longest that the coordinator waits on purpose is 128, before it lets an evicted worker back.
 const DEADLINE: u32 = 400;
@@ -73,12 +73,26 @@ impl Sim {
         }
         let standbys = setup.config.tolerate.min(setup.host_count() - 1);
         let is_still = |task: &Placement| task.moving.is_none() && task.standbys.len() == standbys;
+        require(self.watermarks_have_arrived(), "a watermark never arrives")?;
         require(self.members_are_sound(), "a dead worker is still a member")?;
         require(record.assignment.members.len() == setup.hosts.len(), "a worker has not been let in")?;
         require(record.is_protected(standbys), "the job is not protected")?;
         require(record.assignment.tasks.iter().all(is_still), "a move never ends")?;
         require(record.progress.checkpoints > checkpoints_before, "no checkpoint completes")?;
         require(self.coordinators.iter().any(|node| node.machine.all_are_live()), "no leader sees every task live")
+    }
+
+    /// Whether each task's watermark is the lowest of its producers'.
+    fn watermarks_have_arrived(&self) -> bool {
+        let watermark_us = |task: TaskId| {
+            let Node::Worker(primary) = self.primary(task) else { unreachable!("only workers run tasks") };
+            let mut of_task = self.workers[primary].holdings.iter().filter(|(role, _)| role.task == task);
+            of_task.find_map(|(_, holding)| Some(holding.event_time.as_ref()?.watermark_us))
+        };
+        let Setup { topology, event_time, .. } = &self.world.setup;
+        let lowest_before = |task| topology.producers(task).into_iter().map(watermark_us).min();
+        let has_arrived = |task| lowest_before(task).is_none_or(|lowest| lowest == watermark_us(task));
+        !event_time || self.members_are_sound() && topology.tasks().all(has_arrived)
     }
 
     /// Whether the job has started, and every member is running.

@@ -33,6 +33,8 @@ pub struct Setup {
     pub costs_permille: Vec<u16>,
     /// A task whose code reads a random source behind Tarn's back.
     pub nondeterministic: Option<TaskId>,
+    /// Whether the job goes by event time.
+    pub event_time: bool,
     /// Whether workers' ids are chosen so that, given enough workers, each role starts on one of its own.
     pub roles_apart: bool,
 }
@@ -94,6 +96,7 @@ impl Setup {
             balk_permille: 0,
             costs_permille: Vec::new(),
             nondeterministic: None,
+            event_time: false,
             roles_apart: true,
         }
     }
@@ -120,6 +123,7 @@ impl Setup {
             input_interval: MILLI * pick(rng, &[8, 20, 20, 60]),
             balk_permille: pick(rng, &[0, 0, 50, 300]),
             nondeterministic: None,
+            event_time: false,
             roles_apart: false,
         }
     }

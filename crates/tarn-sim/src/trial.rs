@@ -11,7 +11,7 @@ use tarn_protocol::Safeguard;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Every safeguard that can be taken away.
-pub const SAFEGUARDS: [Safeguard; 7] = [
+pub const SAFEGUARDS: [Safeguard; 8] = [
     Safeguard::LedgerGate,
     Safeguard::CarryOrWait,
     Safeguard::OrphanCheck,
@@ -19,6 +19,7 @@ pub const SAFEGUARDS: [Safeguard; 7] = [
     Safeguard::OwnerCheck,
     Safeguard::InFlightTail,
     Safeguard::Seal,
+    Safeguard::WatermarkWait,
 ];
 
 /// How to run seeds.
@@ -26,6 +27,8 @@ pub const SAFEGUARDS: [Safeguard; 7] = [
 pub struct Trial {
     /// A safeguard to take away.
     pub without: Option<Safeguard>,
+    /// Whether the job goes by event time. It does anyway if the safeguard of that is taken away.
+    pub event_time: bool,
     /// How much to print; see [`Sim::trace`].
     pub verbosity: u8,
 }
@@ -57,6 +60,7 @@ impl Trial {
         let mut setup = Setup::draw(&mut rng);
         let regime = Regime::draw(&mut rng, &mut setup);
         setup.config.without = self.without;
+        setup.event_time = self.event_time || self.without == Some(Safeguard::WatermarkWait);
         let mut sim = Sim::new(setup);
         sim.trace(self.verbosity);
         sim.world.trace(1, format_args!("{regime:?}, {:?}", sim.world.setup));

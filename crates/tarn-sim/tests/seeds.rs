@@ -1,6 +1,6 @@
 //! A few thousand seeds, and the evidence that they would notice a bug.
 
-use tarn_protocol::TaskId;
+use tarn_protocol::{Safeguard, TaskId};
 use tarn_sim::{Moment, SAFEGUARDS, Setup, Sim, Trial};
 
 #[test]
@@ -9,6 +9,12 @@ fn seeds_keep_every_promise_and_reach_every_rare_path() {
     assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED`");
     let unreached: Vec<Moment> = Moment::all().filter(|moment| !summary.counts.contains_key(moment)).collect();
     assert_eq!(unreached, []);
+}
+
+#[test]
+fn watermarks_arrive_and_never_overtake_a_record() {
+    let summary = Trial { event_time: true, ..Trial::default() }.run_all(0..2000);
+    assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED --event-time`");
 }
 
 #[test]
@@ -24,7 +30,8 @@ fn taking_away_any_safeguard_makes_some_seed_fail() {
     for safeguard in SAFEGUARDS {
         let trial = Trial { without: Some(safeguard), ..Trial::default() };
         let (seed, _) = trial.first_failure(0..20_000).unwrap_or_else(|| panic!("no seed needs {safeguard:?}"));
-        assert_eq!(Trial::default().run(seed).failure, None, "seed {seed} fails even with {safeguard:?}");
+        let kept = Trial { event_time: safeguard == Safeguard::WatermarkWait, ..Trial::default() };
+        assert_eq!(kept.run(seed).failure, None, "seed {seed} fails even with {safeguard:?}");
     }
 }
 

@@ -1,8 +1,7 @@
 //! A stage's one door to time and chance. What comes through it is logged, and is the same in a replay.
 
+use crate::collections::Store;
 use crate::encoding::{Data, decode_key};
-use crate::lineage::Lineage;
-use crate::operators::timers::Timers;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::RngCore;
 use std::marker::PhantomData;
@@ -13,7 +12,7 @@ use std::time::{Duration, SystemTime};
 pub struct Context<'a, K> {
     clock_us: u64,
     random: &'a mut Xoshiro256PlusPlus,
-    key: &'a [u8],
+    pub(crate) key: &'a [u8],
     key_type: PhantomData<fn() -> K>,
 }
 
@@ -51,12 +50,17 @@ impl<K: Data> Context<'_, K> {
     }
 }
 
-/// A [`Context`] that can also set timers, for [`process_with_timers`](crate::Stream::process_with_timers).
-pub struct TimerContext<'a, K> {
+/// A [`Context`] that can also open the key's [collections](crate::collections), for
+/// [`process`](crate::Stream::process).
+pub struct StateContext<'a, K> {
     pub(crate) context: Context<'a, K>,
-    pub(crate) timers: &'a mut Timers,
-    /// That of the record or timer at hand, if a lookup lies ahead, and how many timers it has set.
-    pub(crate) lineage: Option<(Lineage, u64)>,
+    pub(crate) store: Store<'a>,
+}
+
+/// A [`StateContext`] that can also set timers, for [`process_with_timers`](crate::Stream::process_with_timers).
+pub struct TimerContext<'a, K> {
+    pub(crate) context: StateContext<'a, K>,
+    pub(crate) new_timers: &'a mut Vec<u64>,
 }
 
 impl<K> TimerContext<'_, K> {
@@ -72,22 +76,34 @@ impl<K> TimerContext<'_, K> {
     /// Like [`set_timer`](Self::set_timer), for a time in microseconds since 1970.
     #[inline]
     pub fn set_timer_at_us(&mut self, due_us: u64) {
-        let Some((lineage, count)) = &mut self.lineage else { return self.timers.set(due_us, self.context.key) };
-        self.timers.set(due_us, &[&lineage.timer(*count).0.to_le_bytes(), self.context.key].concat());
-        *count += 1;
+        self.new_timers.push(due_us);
     }
 }
 
-impl<'a, K> Deref for TimerContext<'a, K> {
+impl<'a, K> Deref for StateContext<'a, K> {
     type Target = Context<'a, K>;
 
-    fn deref(&self) -> &Context<'a, K> {
+    fn deref(&self) -> &Self::Target {
         &self.context
     }
 }
 
-impl<'a, K> DerefMut for TimerContext<'a, K> {
-    fn deref_mut(&mut self) -> &mut Context<'a, K> {
+impl<K> DerefMut for StateContext<'_, K> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.context
+    }
+}
+
+impl<'a, K> Deref for TimerContext<'a, K> {
+    type Target = StateContext<'a, K>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.context
+    }
+}
+
+impl<K> DerefMut for TimerContext<'_, K> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
         &mut self.context
     }
 }

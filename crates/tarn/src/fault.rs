@@ -1,7 +1,7 @@
 //! Why an operator stopped, and how that becomes a failure with a stage's name on it.
 
 use std::any::Any;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use tarn_runtime::program::Failure;
 
 pub(crate) type Result<T, E = Fault> = std::result::Result<T, E>;
@@ -10,15 +10,33 @@ pub(crate) type Result<T, E = Fault> = std::result::Result<T, E>;
 pub(crate) struct Fault(Box<Cause>);
 
 enum Cause {
+    Record(String),
     Job(String),
     State(tarn_state::Error),
 }
 
 impl Fault {
-    /// A fault of the job's code or data, which any other worker would meet too.
+    /// A fault of the job as a whole, which any other worker would meet too.
     #[cold]
     pub fn new(reason: impl Into<String>) -> Fault {
         Fault(Box::new(Cause::Job(reason.into())))
+    }
+
+    /// A fault of the job's code on one record. The job could go on without that record.
+    #[cold]
+    pub fn of_record(reason: impl ToString) -> Fault {
+        Fault(Box::new(Cause::Record(reason.to_string())))
+    }
+
+    pub fn record_reason(&self) -> Option<&str> {
+        if let Cause::Record(reason) = &*self.0 { Some(reason) } else { None }
+    }
+
+    /// Unwinds through the job's code to the nearest [`catch`]. A stage could do nothing sensible about a failed disk,
+    /// and must not be able to carry on as if its state were empty.
+    #[cold]
+    pub fn escape(self) -> ! {
+        resume_unwind(Box::new(self))
     }
 }
 
@@ -34,13 +52,25 @@ impl From<postcard::Error> for Fault {
     }
 }
 
+/// Does `work`, and turns a panic into a fault.
+#[inline]
+pub(crate) fn catch<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    // Nothing that a panic leaves half done is used again: it is undone, or else the task is dropped.
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| Err(fault_in(panic)))
+}
+
+#[cold]
+fn fault_in(panic: Box<dyn Any + Send>) -> Fault {
+    match panic.downcast() {
+        Ok(escaped) => *escaped,
+        Err(panic) => Fault::of_record(format!("it panicked: {}", panic_message(&*panic))),
+    }
+}
+
 /// Does `work` on behalf of `stage`, which gets the blame for a fault or a panic.
 pub(crate) fn blame<T>(stage: &str, work: impl FnOnce() -> Result<T>) -> Result<T, Failure> {
-    // Nothing that a panic leaves half done is used again: a task that has failed is dropped.
-    let outcome = catch_unwind(AssertUnwindSafe(work))
-        .unwrap_or_else(|panic| Err(Fault::new(format!("it panicked: {}", panic_message(&*panic)))));
-    outcome.map_err(|fault| match *fault.0 {
-        Cause::Job(reason) => Failure::Stage { stage: stage.to_owned(), reason },
+    catch(work).map_err(|fault| match *fault.0 {
+        Cause::Record(reason) | Cause::Job(reason) => Failure::Stage { stage: stage.to_owned(), reason },
         Cause::State(error) => Failure::State(error),
     })
 }

@@ -5,6 +5,7 @@ use crate::operators::Operator;
 use crate::operators::shuffle::Inlet;
 use crate::pipe::{AnyPipe, Pipe, Reader};
 use crate::task::Task;
+use crate::time::Watermarks;
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -22,9 +23,12 @@ pub(crate) struct Graph {
     /// Each after its upstreams.
     pub vertices: Vec<Vertex>,
     pub outputs: Vec<String>,
+    pub dead_letters: Option<StreamId>,
     /// What was wrong with the description. Kept for later, so that describing a job needs no `?` after each stage.
     pub mistakes: Vec<String>,
     pub warm_ups: Vec<Box<dyn Fn() + Send + Sync>>,
+    /// Makes witnesses cover every record and every write to state, at a cost that only a test can bear.
+    pub is_scrutinized: bool,
     port_count: usize,
 }
 
@@ -34,6 +38,10 @@ pub(crate) struct Vertex {
     pub parallelism: Option<u32>,
     pub sink: bool,
     pub has_lookup: bool,
+    /// For a timed source.
+    pub watermarks: Option<Watermarks>,
+    /// Whether it has a stage that goes by event time.
+    pub reads_watermark: bool,
     pub edges_in: Vec<Edge>,
     /// Each after those that feed it.
     pub nodes: Vec<Node>,
@@ -103,11 +111,23 @@ impl Graph {
 
     /// Whether a lookup may yet see what comes of the records in `vertex`, which must then keep their lineages.
     pub fn leads_to_lookup(&self, vertex: VertexId) -> bool {
+        self.onward_from(vertex).any(|later| later.has_lookup)
+    }
+
+    /// Whether a watermark reaches `vertex`.
+    pub fn has_timed_source(&self, vertex: VertexId) -> bool {
+        let mut sources = (0..=vertex.0).filter(|index| self.vertices[*index].watermarks.is_some());
+        sources
+            .any(|source| self.onward_from(VertexId(source)).any(|later| std::ptr::eq(later, &self.vertices[vertex.0])))
+    }
+
+    /// `vertex`, and then each vertex that its records may reach.
+    pub fn onward_from(&self, vertex: VertexId) -> impl Iterator<Item = &Vertex> {
         let mut reached = vec![false; self.vertices.len()];
         reached[vertex.0] = true;
-        self.vertices.iter().enumerate().skip(vertex.0).any(|(index, later)| {
+        self.vertices.iter().enumerate().filter_map(move |(index, later)| {
             reached[index] |= later.edges_in.iter().any(|edge| reached[edge.from.0]);
-            reached[index] && later.has_lookup
+            reached[index].then_some(later)
         })
     }
 
@@ -125,7 +145,7 @@ impl Vertex {
         self.nodes.iter().filter(|node| matches!(node.label, Label::Stage(_))).map(|node| node.label.stage())
     }
 
-    fn plan(&self, default_parallelism: u32) -> PlannedVertex {
+    fn plan(&self, default_parallelism: u32, has_dead_letters: bool) -> PlannedVertex {
         let mut upstreams: Vec<VertexId> = self.edges_in.iter().map(|edge| edge.from).collect();
         upstreams.sort();
         upstreams.dedup();
@@ -135,14 +155,15 @@ impl Vertex {
             stages.extend(self.nodes.first().map(|node| format!("after {}", node.label.stage())));
         }
         let parallelism = self.parallelism.unwrap_or(default_parallelism);
-        let shape = tarn_protocol::Vertex { parallelism, upstreams, sink: self.sink };
+        let shape = tarn_protocol::Vertex { parallelism, upstreams, sink: self.sink || has_dead_letters };
         PlannedVertex { stages, source: self.source.clone(), shape }
     }
 }
 
 impl Program for Graph {
     fn plan(&self, parallelism: u32) -> Plan {
-        let vertices = self.vertices.iter().map(|vertex| vertex.plan(parallelism)).collect();
+        let vertices =
+            self.vertices.iter().map(|vertex| vertex.plan(parallelism, self.dead_letters.is_some())).collect();
         Plan { name: self.name.clone(), vertices, outputs: self.outputs.clone() }
     }
 
@@ -167,6 +188,11 @@ pub(crate) struct Wiring<'a> {
 impl Wiring<'_> {
     pub fn keeps_lineage(&self) -> bool {
         self.graph.leads_to_lookup(self.setting.vertex)
+    }
+
+    /// Whether this task's stages, or any after them, go by event time.
+    pub fn follows_event_time(&self) -> bool {
+        self.graph.onward_from(self.setting.vertex).any(|vertex| vertex.reads_watermark)
     }
 
     pub fn writer<T: Data>(&mut self, port: Port<T>) -> Rc<Pipe<T>> {

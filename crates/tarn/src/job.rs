@@ -5,8 +5,9 @@ use crate::flow::Feed;
 use crate::format::{Decode, Rejected};
 use crate::graph::{Graph, Label, Port, Vertex};
 use crate::operators::shuffle::Route;
-use crate::operators::source::Source;
+use crate::operators::source::{Source, WatermarkOf};
 use crate::stream::Stream;
+use crate::time::{Timed, Watermarks, micros, time_of};
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -20,7 +21,7 @@ const VERTEX_STAGES_MAX: usize = 254;
 ///
 /// Every stage has a name of its own. Errors and metrics go by it, and so does the stage's state.
 pub struct Job {
-    graph: Rc<RefCell<Graph>>,
+    pub(crate) graph: Rc<RefCell<Graph>>,
 }
 
 /// What is wrong with the description of a job.
@@ -39,9 +40,24 @@ impl Job {
         Job { graph: Rc::new(RefCell::new(graph)) }
     }
 
-    /// Adds a stage that reads `stream`. A message that `format` cannot decode stops the job.
+    /// Adds a stage that reads `stream`. A message that `format` cannot decode stops the job, or makes a
+    /// [dead letter](Self::dead_letters).
     pub fn source<T: Data>(&self, name: &str, stream: &str, format: impl Decode<T>) -> Stream<T> {
-        self.add_source(name, stream, format, false).0
+        self.add_source(name, stream, format, false, None).0
+    }
+
+    /// Like [`source`](Self::source), and gives the stages after it a watermark, which [windows](Stream::window) and
+    /// [interval joins](Stream::interval_join) need. They do not wait for the job's other sources.
+    pub fn timed_source<T: Data + Timed>(
+        &self,
+        name: &str,
+        stream: &str,
+        format: impl Decode<T>,
+        watermarks: Watermarks,
+    ) -> Stream<T> {
+        let lag_us = micros(watermarks.lag);
+        let watermark_of: WatermarkOf<T> = Arc::new(move |record| time_of(record).saturating_sub(lag_us));
+        self.add_source(name, stream, format, false, Some((watermarks, watermark_of))).0
     }
 
     /// Like [`source`](Self::source), but the messages that `format` cannot decode come out as a second stream.
@@ -65,7 +81,33 @@ impl Job {
         stream: &str,
         format: impl Decode<T>,
     ) -> (Stream<T>, Stream<Rejected>) {
-        self.add_source(name, stream, format, true)
+        self.add_source(name, stream, format, true, None)
+    }
+
+    /// Has a record on which any stage fails or panics written to `stream` as a [`DeadLetter`](crate::DeadLetter),
+    /// once, and the job go on. Its key's state and timers are then as if it had never come to that stage.
+    ///
+    /// Without this, such a record stops the job. With it, each stage clones each record and writes state after each
+    /// one, and every task commits output.
+    ///
+    /// ```
+    /// # use tarn::{Job, format::Json, testing::TestRun};
+    /// let job = Job::new("shares");
+    /// job.dead_letters("failed");
+    /// job.source("read", "in", Json).map("share", |people: u32, _| 12 / people).sink("out", Json);
+    ///
+    /// let mut run = TestRun::new(job, 1)?;
+    /// run.send("in", None, b"0");
+    /// run.send("in", None, b"4");
+    /// run.step()?;
+    /// assert_eq!(run.take_text("out"), ["3"]);
+    /// let letter = r#"{"stage":"share","reason":"it panicked: attempt to divide by zero","record":0}"#;
+    /// assert_eq!(run.take_text("failed"), [letter]);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn dead_letters(&self, stream: &str) {
+        let graph = &mut *self.graph.borrow_mut();
+        graph.dead_letters = Some(graph.output_id(stream));
     }
 
     fn add_source<T: Data>(
@@ -74,9 +116,11 @@ impl Job {
         stream: &str,
         format: impl Decode<T>,
         keeps_rejects: bool,
+        timing: Option<(Watermarks, WatermarkOf<T>)>,
     ) -> (Stream<T>, Stream<Rejected>) {
         let graph = &mut *self.graph.borrow_mut();
-        let vertex = graph.add_vertex(Vertex { source: Some(stream.to_owned()), ..Vertex::default() });
+        let (watermarks, watermark_of) = timing.unzip();
+        let vertex = graph.add_vertex(Vertex { source: Some(stream.to_owned()), watermarks, ..Vertex::default() });
         let (records, rejects) = (graph.add_port(vertex), graph.add_port(vertex));
         let (stream, format) = (stream.to_owned(), Arc::new(format));
         graph.add_node(vertex, Label::Stage(name.to_owned()), move |wiring| Source {
@@ -85,6 +129,8 @@ impl Job {
             records: wiring.writer(records),
             rejects: wiring.writer(rejects),
             keeps_rejects,
+            watermark_of: watermark_of.clone(),
+            partitions: None,
         });
         (self.stream_at(records, name), self.stream_at(rejects, name))
     }

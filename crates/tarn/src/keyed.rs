@@ -1,7 +1,8 @@
 //! The stages that need a key: state, timers, lookups and reordering.
 
-use crate::context::{Context, TimerContext};
+use crate::context::{Context, StateContext, TimerContext};
 use crate::encoding::Data;
+use crate::fault::{Fault, Result};
 use crate::operators::lookup::LookupStage;
 use crate::operators::reorder::Reorder;
 use crate::operators::stateful::Stateful;
@@ -22,13 +23,27 @@ impl<T: Data, K: Data> Stream<T, K> {
     }
 
     /// Like [`map_with_state`](Self::map_with_state), but gives any number of records: an `Option`, a `Vec` or any
-    /// iterator.
+    /// iterator. Its context also opens [collections](crate::collections).
     pub fn process<S: Data + Default, I: IntoIterator<Item: Data>>(
         self,
         name: &str,
-        on_record: impl Fn(T, &mut S, &mut Context<K>) -> I + Send + Sync + 'static,
+        on_record: impl Fn(T, &mut S, &mut StateContext<K>) -> I + Send + Sync + 'static,
     ) -> Stream<I::Item, K> {
         self.process_with_timers(name, move |record, state, cx| on_record(record, state, cx), |_, _| None)
+    }
+
+    /// Like [`process`](Self::process), but may fail. That stops the job or makes a
+    /// [dead letter](crate::Job::dead_letters), and then the key's state is as it was before the record.
+    pub fn try_process<S: Data + Default, I: IntoIterator<Item: Data>>(
+        self,
+        name: &str,
+        on_record: impl Fn(T, &mut S, &mut StateContext<K>) -> Result<I, crate::Error> + Send + Sync + 'static,
+    ) -> Stream<I::Item, K> {
+        self.add_stateful(
+            name,
+            move |record, state, cx| on_record(record, state, cx).map_err(Fault::of_record),
+            |_, _| None,
+        )
     }
 
     /// Like [`process`](Self::process), but may set timers, for which `on_timer` is called with the key's state.
@@ -75,6 +90,15 @@ impl<T: Data, K: Data> Stream<T, K> {
         I: IntoIterator<Item = U>,
         J: IntoIterator<Item = U>,
     {
+        self.add_stateful(name, move |record, state, cx| Ok(on_record(record, state, cx)), on_timer)
+    }
+
+    fn add_stateful<S: Data + Default, U: Data, I: IntoIterator<Item = U>, J: IntoIterator<Item = U>>(
+        self,
+        name: &str,
+        on_record: impl Fn(T, &mut S, &mut TimerContext<K>) -> Result<I> + Send + Sync + 'static,
+        on_timer: impl Fn(&mut S, &mut TimerContext<K>) -> J + Send + Sync + 'static,
+    ) -> Stream<U, K> {
         let functions = Arc::new((on_record, on_timer));
         self.add_stage(name, move |input, output, wiring| {
             Stateful::new(input, output, functions.clone(), wiring.keeps_lineage())
@@ -129,7 +153,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         drop(graph);
         let (stage, functions) = (name.to_owned(), Arc::new((ask, finish)));
         self.add_stage(name, move |input, output, wiring| {
-            LookupStage::new(input, output, functions.clone(), &stage, lookup.clone(), &wiring.setting)
+            LookupStage::new(input, output, functions.clone(), &stage, lookup.clone(), wiring)
         })
     }
 

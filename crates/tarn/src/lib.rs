@@ -42,31 +42,40 @@
 //! relied on, whatever its hasher, so use a `BTreeMap` in records and state. A replay that differs stops the job, and
 //! never commits a wrong answer.
 
+pub mod collections;
 mod context;
+mod dead_letter;
 mod encoding;
 mod fault;
 mod flow;
 pub mod format;
 mod graph;
+pub mod http;
 mod job;
 mod keyed;
 mod launch;
 mod lineage;
 mod operators;
 mod pipe;
+mod rows;
 mod service;
 mod step;
 mod stream;
 mod task;
 pub mod testing;
+mod time;
+mod windowed;
 
-pub use context::{Context, TimerContext};
+pub use context::{Context, StateContext, TimerContext};
+pub use dead_letter::DeadLetter;
 pub use either::Either;
 pub use encoding::Data;
 pub use job::{Job, PlanError};
 pub use launch::{NoArguments, main};
 pub use service::{CallId, Lookup, Outcome, Service};
 pub use stream::{Stream, Unkeyed};
+pub use time::{Timed, Watermarks};
+pub use windowed::{Joined, Window, Windows, WithLate};
 
 /// Any error of a format or a service.
 pub type Error = Box<dyn std::error::Error + Send + Sync>;

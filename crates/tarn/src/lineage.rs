@@ -5,7 +5,7 @@
 
 use crate::service::CallId;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// It crosses between tasks only on the way to a lookup. Elsewhere it is meaningless, and nothing reads it.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -31,6 +31,11 @@ impl Lineage {
     #[inline]
     pub fn timer(self, index: u64) -> Lineage {
         self.child(!index)
+    }
+
+    /// That of a window's result, which no one record gives rise to.
+    pub fn of_window(key: &[u8], end_us: u64) -> Lineage {
+        Lineage(xxh3_64(key)).child(end_us)
     }
 
     /// The key goes in too, so that only records of one key could ever share an id by chance.

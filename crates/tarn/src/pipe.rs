@@ -51,18 +51,19 @@ pub(crate) struct Pipe<T> {
 
 /// A pipe of any type.
 pub(crate) trait AnyPipe: Any {
-    /// A hash of the batch's length and first record, or 0 if it is empty.
-    fn witness(&self, scratch: &mut Vec<u8>) -> u64;
+    /// A hash of the batch's length and of its first `sample_count` records, or 0 if it is empty.
+    fn witness(&self, sample_count: usize, scratch: &mut Vec<u8>) -> u64;
 }
 
 impl<T: Data> AnyPipe for Pipe<T> {
-    fn witness(&self, scratch: &mut Vec<u8>) -> u64 {
+    fn witness(&self, sample_count: usize, scratch: &mut Vec<u8>) -> u64 {
         let batch = self.batch.borrow();
-        let Some((_, first)) = batch.first() else { return 0 };
-        scratch.clear();
-        // A record that never leaves its task need not be encodable. What there is of it will do.
-        let _ = encode(first, scratch);
-        xxh3_64_with_seed(scratch, batch.len() as u64)
+        batch.iter().take(sample_count).fold(batch.len() as u64, |hash, (_, record)| {
+            scratch.clear();
+            // A record that never leaves its task need not be encodable. What there is of it will do.
+            let _ = encode(record, scratch);
+            xxh3_64_with_seed(scratch, hash)
+        })
     }
 }
 
@@ -86,7 +87,7 @@ impl<T> Pipe<T> {
 }
 
 pub(crate) struct Writer<'a, T> {
-    batch: RefMut<'a, Vec<(Tag, T)>>,
+    pub batch: RefMut<'a, Vec<(Tag, T)>>,
     next_rank: Rank,
 }
 

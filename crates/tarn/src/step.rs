@@ -2,12 +2,15 @@
 
 use crate::context::Context;
 use crate::fault::Result;
+use crate::rows::Rows;
 use foldhash::HashMap;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use smallvec::SmallVec;
 use std::ops::Range;
+use tarn_connectors::StreamId;
+use tarn_protocol::Watermark;
 use tarn_runtime::program::{StepInput, StepOutput};
-use tarn_state::{Row, State};
+use tarn_state::Row;
 
 /// An encoded key that outlives a step. Short ones need no allocation.
 pub(crate) type KeyBytes = SmallVec<[u8; 24]>;
@@ -16,9 +19,14 @@ pub(crate) struct Step<'a> {
     /// Each lookup takes its own answers off the front of `input.answers`.
     pub input: StepInput<'a>,
     pub output: &'a mut StepOutput,
-    pub state: &'a mut State,
+    pub rows: Rows<'a>,
     pub keys: &'a mut Keys,
     pub random: Xoshiro256PlusPlus,
+    /// As the operators so far have left it. One that holds records back lowers it for all that follow.
+    pub watermark: Watermark,
+    /// The name of the operator that is running.
+    pub stage: &'a str,
+    pub dead_letters: Option<StreamId>,
 }
 
 impl Step<'_> {
@@ -48,7 +56,6 @@ pub(crate) struct Keys {
     resolved: Vec<Resolved>,
     first_mentions: HashMap<Row, u32>,
     repeated_count: u32,
-    new_rows: Vec<Row>,
 }
 
 impl Keys {
@@ -74,16 +81,15 @@ impl Keys {
     }
 
     /// Finds the rows of all keys added since the last call, together, so that their cache misses overlap.
-    pub fn resolve(&mut self, state: &mut State) -> Result<()> {
+    pub fn resolve(&mut self, rows: &mut Rows<'_>, finds_repeats: bool) -> Result<()> {
         let new_spans = &self.spans[self.resolved.len()..];
         if new_spans.is_empty() {
             return Ok(());
         }
         let keys: Vec<&[u8]> = new_spans.iter().map(|span| &self.bytes[span.clone()]).collect();
-        state.resolve(&keys, &mut self.new_rows)?;
-        for row in self.new_rows.drain(..) {
+        for &row in rows.resolve_all(&keys)? {
             let mention = self.resolved.len() as u32;
-            let first = *self.first_mentions.entry(row).or_insert(mention);
+            let first = if finds_repeats { *self.first_mentions.entry(row).or_insert(mention) } else { mention };
             let repeated = self.resolved.get_mut(first as usize).map(|first| {
                 *first.repeated.get_or_insert_with(|| {
                     self.repeated_count += 1;

@@ -2,13 +2,14 @@
 
 use crate::context::Context;
 use crate::encoding::{Data, encode_key};
+use crate::fault::{Fault, Result};
 use crate::flow::{Feed, Flow, meeting_place};
 use crate::format::Encode;
 use crate::graph::{Graph, Label, Port, Wiring};
-use crate::operators::Operator;
 use crate::operators::shuffle::Route;
 use crate::operators::sink::Sink;
 use crate::operators::stateless::{FlatMap, Split};
+use crate::operators::{Operator, Pipes};
 use crate::pipe::{Pipe, Reader};
 use either::Either;
 use std::cell::RefCell;
@@ -46,6 +47,15 @@ impl<T: Data, K: 'static> Stream<T, K> {
         self.flat_map(name, move |record, cx| [map(record, cx)])
     }
 
+    /// Like [`map`](Self::map), but may fail. That stops the job or makes a [dead letter](crate::Job::dead_letters).
+    pub fn try_map<U: Data>(
+        self,
+        name: &str,
+        map: impl Fn(T, &mut Context<K>) -> Result<U, crate::Error> + Send + Sync + 'static,
+    ) -> Stream<U, K> {
+        self.add_flat_map(name, move |record, cx| Ok([map(record, cx).map_err(Fault::of_record)?]))
+    }
+
     /// Keeps the records for which `keep` is true.
     pub fn filter(self, name: &str, keep: impl Fn(&T, &mut Context<K>) -> bool + Send + Sync + 'static) -> Self {
         self.flat_map(name, move |record, cx| keep(&record, cx).then_some(record))
@@ -56,6 +66,14 @@ impl<T: Data, K: 'static> Stream<T, K> {
         self,
         name: &str,
         map: impl Fn(T, &mut Context<K>) -> I + Send + Sync + 'static,
+    ) -> Stream<I::Item, K> {
+        self.add_flat_map(name, move |record, cx| Ok(map(record, cx)))
+    }
+
+    fn add_flat_map<I: IntoIterator<Item: Data>>(
+        self,
+        name: &str,
+        map: impl Fn(T, &mut Context<K>) -> Result<I> + Send + Sync + 'static,
     ) -> Stream<I::Item, K> {
         let map = Arc::new(map);
         self.add_stage(name, move |input, output, _| FlatMap { input, output, map: map.clone(), key: PhantomData })
@@ -85,18 +103,8 @@ impl<T: Data, K: 'static> Stream<T, K> {
         name: &str,
         choose: impl Fn(T, &mut Context<K>) -> Either<L, R> + Send + Sync + 'static,
     ) -> (Stream<L, K>, Stream<R, K>) {
-        let graph = &mut *self.graph.borrow_mut();
-        let feed = self.flow.place(graph);
-        let (input, choose) = (feed.port, Arc::new(choose));
-        let (left, right) = (graph.add_port(input.vertex), graph.add_port(input.vertex));
-        graph.add_node(input.vertex, Label::Stage(name.to_owned()), move |wiring| Split {
-            input: wiring.reader(input),
-            left: wiring.writer(left),
-            right: wiring.writer(right),
-            choose: choose.clone(),
-            key: PhantomData,
-        });
-        (self.after(&feed, name, left), self.after(&feed, name, right))
+        let choose = Arc::new(choose);
+        self.add_forked_stage(name, move |pipes| Split { pipes, choose: choose.clone(), key: PhantomData })
     }
 
     /// Gives each record a key, and sends all records with equal keys to one task.
@@ -206,6 +214,21 @@ impl<T: Data, K: 'static> Stream<T, K> {
             recipe(wiring.reader(input), wiring.writer(output), wiring)
         });
         self.after(&feed, name, output)
+    }
+
+    /// Adds a stage with one input and two outputs.
+    pub(crate) fn add_forked_stage<U: Data, V: Data, O: Operator + 'static>(
+        self,
+        name: &str,
+        recipe: impl Fn(Pipes<T, U, V>) -> O + Send + Sync + 'static,
+    ) -> (Stream<U, K>, Stream<V, K>) {
+        let graph = &mut *self.graph.borrow_mut();
+        let feed = self.flow.place(graph);
+        let (input, output, side) = (feed.port, graph.add_port(feed.port.vertex), graph.add_port(feed.port.vertex));
+        graph.add_node(input.vertex, Label::Stage(name.to_owned()), move |wiring| {
+            recipe(Pipes { input: wiring.reader(input), output: wiring.writer(output), side: wiring.writer(side) })
+        });
+        (self.after(&feed, name, output), self.after(&feed, name, side))
     }
 
     /// The stream that `stage` makes at `port` out of `input`.

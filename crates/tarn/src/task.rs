@@ -5,13 +5,16 @@ use crate::graph::{Label, Wiring};
 use crate::operators::shuffle::Entry;
 use crate::operators::{ENGINE_SLOT, Operator, Restore};
 use crate::pipe::AnyPipe;
+use crate::rows::{Rows, Watch};
 use crate::step::{Keys, Step};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use tarn_runtime::program::{Failure, Stages, StepInput, StepOutput};
+use tarn_connectors::StreamId;
+use tarn_protocol::Watermark;
+use tarn_runtime::program::{EventTime, Failure, Stages, StepInput, StepOutput};
 use tarn_state::State;
 
 pub(crate) struct Task {
@@ -22,6 +25,11 @@ pub(crate) struct Task {
     stage_count: usize,
     /// Keeps the random words of two tasks apart, even if they are given the same seed.
     salt: u64,
+    dead_letters: Option<StreamId>,
+    event_time: Option<EventTime>,
+    /// That of its output, if a later vertex waits for it.
+    watermark: Option<Watermark>,
+    watch: Watch,
     scratch: Vec<u8>,
 }
 
@@ -68,8 +76,20 @@ impl Task {
             members.push(Member { label: node.label.clone(), operator, outputs: std::mem::take(&mut wiring.written) });
         }
         let salt = (wiring.setting.vertex.0 as u64) << 48 | u64::from(wiring.setting.index) << 32;
-        let (slots, keys) = Default::default();
-        Task { members, slots, keys, stage_count: stages.len(), salt, scratch: Vec::new() }
+        let is_awaited = wiring.graph.onward_from(wiring.setting.vertex).skip(1).any(|later| later.reads_watermark);
+        let (graph, idle_after) = (wiring.graph, vertex.watermarks.and_then(|watermarks| watermarks.idle_after));
+        Task {
+            members,
+            slots: Slots::default(),
+            keys: Keys::default(),
+            stage_count: stages.len(),
+            salt,
+            dead_letters: graph.dead_letters,
+            event_time: wiring.follows_event_time().then_some(EventTime { idle_after }),
+            watermark: is_awaited.then(Watermark::default),
+            watch: Watch::new(graph.is_scrutinized),
+            scratch: Vec::new(),
+        }
     }
 
     fn operators(&self) -> impl Iterator<Item = &dyn Operator> {
@@ -108,6 +128,14 @@ impl Stages for Task {
         Err(Failure::Stage { stage, reason })
     }
 
+    fn event_time(&self) -> Option<EventTime> {
+        self.event_time
+    }
+
+    fn watermark(&self) -> Option<Watermark> {
+        self.watermark
+    }
+
     fn go_live(&mut self) {
         self.members.iter_mut().for_each(|member| member.operator.go_live());
     }
@@ -136,18 +164,20 @@ impl Stages for Task {
         self.keys.clear();
         output.witnesses.clear();
         let random = Xoshiro256PlusPlus::seed_from_u64(input.seed ^ self.salt);
-        let mut step = Step { input, output, state, keys: &mut self.keys, random };
+        let (rows, keys, dead_letters) = (Rows::new(state, &mut self.watch), &mut self.keys, self.dead_letters);
+        let mut step = Step { input, output, rows, keys, random, watermark: input.watermark, stage: "", dead_letters };
         for Member { label, operator, outputs } in &mut self.members {
+            step.stage = label.stage();
             blame(label.stage(), || {
                 operator.run(&mut step)?;
                 if let Label::Stage(_) = label {
-                    let hashes = outputs.iter().map(|pipe| pipe.witness(&mut self.scratch));
-                    step.output.witnesses.push(hashes.fold(0, |all, one| all.rotate_left(1) ^ one as u8));
+                    add_witness(&mut step, outputs, &mut self.scratch);
                 }
                 Ok(())
             })?;
         }
-        output.witnesses.resize(self.stage_count, 0);
+        self.watermark = self.watermark.and(Some(step.watermark));
+        output.witnesses.resize(output.witnesses.len().max(self.stage_count), 0);
         Ok(())
     }
 
@@ -161,4 +191,13 @@ impl Stages for Task {
         }
         blame(self.first_stage(), || Ok(postcard::to_stdvec(&memo)?))
     }
+}
+
+/// One byte from a sample of what a stage emitted or, under scrutiny, a whole hash of all that it did.
+fn add_witness(step: &mut Step<'_>, outputs: &[Rc<dyn AnyPipe>], scratch: &mut Vec<u8>) {
+    let written = step.rows.take_digest();
+    let (sample_count, witness_bytes) = if written.is_some() { (usize::MAX, size_of::<u64>()) } else { (1, 1) };
+    let hashes = outputs.iter().map(|pipe| pipe.witness(sample_count, scratch));
+    let hash = hashes.fold(written.unwrap_or(0), |all, one| all.rotate_left(1) ^ one);
+    step.output.witnesses.extend_from_slice(&hash.to_le_bytes()[..witness_bytes]);
 }

@@ -4,7 +4,7 @@ use crate::hash::{fold, mix};
 use crate::records::*;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tarn::{Context, Either, Outcome, TimerContext, Unkeyed};
+use tarn::{Context, Either, Outcome, StateContext, TimerContext, Unkeyed};
 
 const BURST_LENGTH: Duration = Duration::from_secs(1);
 
@@ -52,7 +52,7 @@ pub fn history((payment, card): AtCard, chain: &mut u64, _: &mut Context<u64>) -
 }
 
 /// A payment learns of the flags that reached its merchant before it did.
-pub fn merge(arrival: Either<AtCard, Flag>, flags: &mut Tally, _: &mut Context<u64>) -> Option<(AtCard, Tally)> {
+pub fn merge(arrival: Either<AtCard, Flag>, flags: &mut Tally, _: &mut StateContext<u64>) -> Option<(AtCard, Tally)> {
     match arrival {
         Either::Left(payment) => Some((payment, *flags)),
         Either::Right(flag) => {

@@ -239,7 +239,13 @@ impl Coordinator {
         let Record { version, progress, .. } = &self.record;
         if self.pulse.beat(now, &self.config, progress, !self.store_is_busy) {
             let Pulse { tick, frontier, .. } = self.pulse;
-            let beat = Beat { tick, frontier, version: *version, progress: progress.clone() };
+            let beat = Beat {
+                tick,
+                frontier,
+                version: *version,
+                progress: progress.clone(),
+                watermarks: self.pulse.watermarks(),
+            };
             match self.pulse.audience(now, &self.config) {
                 Some(heads) => {
                     self.actions.extend(heads.iter().map(|head| Action::Send(*head, Order::Beat(beat.clone()))))

@@ -5,7 +5,7 @@
 
 use super::contacts::Contacts;
 use crate::message::Standing;
-use crate::{Assignment, Config, Progress, Record, Tick, Time, WorkerId};
+use crate::{Assignment, Config, Progress, Record, Tick, Time, Watermarks, WorkerId};
 use std::collections::{BTreeMap, VecDeque};
 
 /// How many times in a checkpoint interval the ledger's end is noted. A rollback reads this fraction more than it must.
@@ -81,8 +81,8 @@ impl Pulse {
     pub fn count_reports(&mut self, contacts: &Contacts) {
         let report = |worker| contacts.report(worker, self.tick.epoch);
         let standing = |(worker, head): (&WorkerId, &Option<WorkerId>)| {
-            let own = report(*worker).map(|report| report.standing).unwrap_or_default();
-            own.higher(head.and_then(|head| report(head)?.row).unwrap_or_default())
+            let own = report(*worker).map(|report| report.standing.clone()).unwrap_or_default();
+            own.higher(head.and_then(|head| report(head)?.row.clone()).unwrap_or_default())
         };
         self.standing = self.runners.iter().map(standing).reduce(Standing::lower).unwrap_or_default();
         if self.standing.tick.epoch == self.tick.epoch {
@@ -108,6 +108,15 @@ impl Pulse {
             }
         }
         true
+    }
+
+    /// Every vertex's watermark, once every task has reported in this epoch.
+    pub fn watermarks(&self) -> Watermarks {
+        if self.standing.tick.epoch == self.tick.epoch {
+            self.standing.watermarks.clone()
+        } else {
+            Watermarks::default()
+        }
     }
 
     /// Who should be sent the tick just issued, or `None` for everyone.

@@ -7,6 +7,7 @@ mod carry;
 mod cuts;
 mod inlets;
 mod outlets;
+mod promises;
 mod replicas;
 mod report;
 mod sent_log;
@@ -23,6 +24,7 @@ use bytes::Bytes;
 use cuts::Cuts;
 use inlets::Inlets;
 use outlets::Outlets;
+use promises::Promises;
 use replicas::Replicas;
 use sink::Sink;
 use takeover::Gathering;
@@ -46,6 +48,8 @@ pub(crate) struct Primary {
     sink: Option<Sink>,
     replicas: Replicas,
     cuts: Cuts,
+    /// If a later task goes by event time.
+    promises: Option<Promises>,
 }
 
 enum Phase {
@@ -126,6 +130,7 @@ impl Primary {
             sink: tails.next().filter(|_| is_sink).map(|tail| Sink::open(cx, role, tail)),
             replicas: Replicas::new(role.task),
             cuts: Cuts::default(),
+            promises: cx.driver.watermark(role).map(|_| Promises::default()),
         }
     }
 
@@ -194,6 +199,12 @@ impl Primary {
 
     fn pass_on(&mut self, cx: &mut Cx) -> Result<(), String> {
         self.count_final(cx.shared.frontier);
+        if let Some(promises) = &mut self.promises {
+            match cx.config().keeps(Safeguard::WatermarkWait) {
+                true => promises.settle(self.final_offset, || self.outlets.consumed_log_end()),
+                false => promises.settle(self.offset, || self.offset),
+            }
+        }
         self.replicas.send_steps(cx, &self.log);
         self.outlets.send(cx, &carry::Rule::new(cx, self.role.task, &self.log, &self.replicas));
         self.inlets.send_acks(cx);

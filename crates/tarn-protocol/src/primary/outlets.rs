@@ -92,6 +92,12 @@ impl Outlets {
         self.outlets.iter().map(|outlet| (&outlet.log, outlet.consumed))
     }
 
+    /// How much of the log has no frame that is not known to be consumed.
+    pub fn consumed_log_end(&self) -> u64 {
+        let unconsumed = self.logs().filter_map(|(log, consumed)| log.from(consumed).next());
+        unconsumed.map(|sent| sent.log_end.saturating_sub(1)).min().unwrap_or(u64::MAX)
+    }
+
     /// How many frames have been made for `consumer`.
     pub fn made_for(&self, consumer: TaskId) -> Option<u64> {
         Some(self.outlets[self.channel_to(consumer)?].log.end())

@@ -3,12 +3,14 @@
 
 use super::{Phase, Primary};
 use crate::message::Standing;
-use crate::{Config, Safeguard, Tick};
+use crate::{Config, Safeguard, Tick, Topology, Watermarks};
 
 impl Primary {
-    pub fn standing(&self, config: &Config) -> Standing {
+    pub fn standing(&self, config: &Config, topology: &Topology) -> Standing {
         let tick = self.reportable_tick(config).unwrap_or_default();
-        Standing { tick, cut_held: self.cuts.held_by(&self.replicas), uploaded: self.cuts.uploaded }
+        let mut watermarks = Watermarks::default();
+        self.promises.iter().for_each(|promises| watermarks.add(topology, self.role.task, promises.reported));
+        Standing { tick, cut_held: self.cuts.held_by(&self.replicas), uploaded: self.cuts.uploaded, watermarks }
     }
 
     pub fn has_lost_decisions(&self) -> bool {

@@ -22,12 +22,13 @@ impl Primary {
         let (inputs, frames_tick) = self.inlets.offer(room_bytes);
         // Rule 1: a step's tick is at least that of each frame that it consumes.
         self.advance(cx, frames_tick)?;
-        let Some(choices) = cx.driver.choose(self.role, !inputs.is_empty()) else { return Ok(false) };
+        let watermark = cx.shared.watermarks.before(&cx.shared.topology, self.role.task);
+        let Some(choices) = cx.driver.choose(self.role, !inputs.is_empty(), watermark) else { return Ok(false) };
         let mut made = cx.driver.run(self.role, &choices, &self.inlets.take(&inputs))?;
         let (checksum, witnesses) = (checksum(&made), std::mem::take(&mut made.witnesses));
         let step = Step { by: self.role.since, tick: self.clock, inputs, choices, checksum, witnesses };
         assert!(!step.is_seal(), "a live step has decisions");
-        self.finish_step(&step, made);
+        self.finish_step(cx, &step, made);
         self.log.push(step);
         Ok(room_bytes > 0 && self.inlets.has_arrivals())
     }
@@ -44,7 +45,7 @@ impl Primary {
                 return Ok(true);
             };
             if step.is_seal() {
-                self.finish_step(&step, Made::default());
+                self.finish_step(cx, &step, Made::default());
                 continue;
             }
             if self.should_pause_replay(cx)
@@ -59,7 +60,7 @@ impl Primary {
                 return Err(cx.driver.blame(self.role, &step.witnesses, &made.witnesses));
             }
             made_bytes += made.sink.len() + made.frames.iter().map(|(_, frame)| frame.len()).sum::<usize>();
-            self.finish_step(&step, made);
+            self.finish_step(cx, &step, made);
             if let Phase::Replaying { stepped_at, .. } = &mut self.phase {
                 *stepped_at = cx.now;
             }
@@ -70,9 +71,12 @@ impl Primary {
         Ok(true)
     }
 
-    fn finish_step(&mut self, step: &Step, made: Made) {
+    fn finish_step(&mut self, cx: &mut Cx, step: &Step, made: Made) {
         (self.offset, self.by) = (self.offset + 1, step.by);
         made.frames.into_iter().for_each(|(channel, frame)| self.outlets.push(channel, frame, step.tick, self.offset));
+        if let Some(promises) = &mut self.promises {
+            promises.push(self.offset, cx.driver.watermark(self.role).unwrap_or_default());
+        }
         if !made.sink.is_empty() {
             self.sink.as_mut().expect("only a sink makes output to commit").push(made.sink, step.tick);
         }

@@ -3,7 +3,7 @@
 use super::Driver;
 use super::links::Links;
 use crate::message::{Body, Letter, Message};
-use crate::{Assignment, Config, Placement, Progress, Record, TaskId, Tick, Time, Topology, WorkerId};
+use crate::{Assignment, Config, Placement, Progress, Record, TaskId, Tick, Time, Topology, Watermarks, WorkerId};
 use std::collections::VecDeque;
 
 /// What all of a worker's roles share.
@@ -16,6 +16,8 @@ pub(crate) struct Shared {
     pub heard: Tick,
     /// Steps at or below this are final.
     pub frontier: Tick,
+    /// Those that came with `heard`, unless a rollback has begun since.
+    pub watermarks: Watermarks,
 }
 
 /// Letters on their way out.

@@ -4,7 +4,7 @@
 //! succeeds or its role is retired, and calls [`Worker::halt`](super::Worker::halt) if it never can.
 
 use crate::message::Message;
-use crate::{Mark, Record, Role, TaskId, Tick, WorkerId};
+use crate::{Mark, Record, Role, TaskId, Tick, Watermark, WorkerId};
 use bytes::Bytes;
 
 /// A worker's hands.
@@ -39,10 +39,15 @@ pub trait Driver {
 
     /// Makes a live step's decisions, which must not be empty. Gives `None` if no frames are offered and there is
     /// nothing else to do. Otherwise [`run`](Driver::run) follows at once.
-    fn choose(&mut self, primary: Role, frames_offered: bool) -> Option<Bytes>;
+    ///
+    /// The task has consumed every frame that came before `watermark`. To act on it is a decision like any other.
+    fn choose(&mut self, primary: Role, frames_offered: bool, watermark: Option<Watermark>) -> Option<Bytes>;
 
     /// Runs a step, live or replayed, on frames that are each named by their producer. An error stops the job.
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String>;
+
+    /// The watermark of a started task's output as of its last step, or `None` if no later task ever waits for one.
+    fn watermark(&mut self, primary: Role) -> Option<Watermark>;
 
     /// Rule 12: words for a replay whose output differs, given the witnesses that were logged and those just made.
     fn blame(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> String;

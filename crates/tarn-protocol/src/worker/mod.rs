@@ -19,7 +19,7 @@ pub use driver::{Changed, Driver, Event, Made};
 
 use crate::message::{Beat, Body, Letter, Message, Order, Report, Standing};
 use crate::primary::Primary;
-use crate::{Config, CoordinatorId, Mark, Record, Role, Safeguard, TaskId, Tick, Time, Topology, WorkerId};
+use crate::{Config, CoordinatorId, Mark, Record, Role, Safeguard, TaskId, Tick, Time, Topology, Watermarks, WorkerId};
 use cx::{Post, Shared};
 use gate::Gate;
 use ledger::LedgerWriter;
@@ -44,7 +44,7 @@ impl Worker {
     pub fn new(me: WorkerId, config: Config, topology: Topology) -> Worker {
         let (record, heard, frontier) = (Record::default(), Tick::ZERO, Tick::ZERO);
         Worker {
-            shared: Shared { me, config, topology, record, heard, frontier },
+            shared: Shared { me, config, topology, record, heard, frontier, watermarks: Watermarks::default() },
             post: Post::default(),
             roles: Roles::default(),
             gate: Gate::default(),
@@ -208,33 +208,35 @@ impl Worker {
     pub fn is_news(&self, last: &Report, report: &Report) -> bool {
         // The head of the row passes the standing on.
         if self.tree.has_head() {
-            Report { standing: report.standing, ..last.clone() } != *report
+            Report { standing: report.standing.clone(), ..last.clone() } != *report
         } else {
             last != report
         }
     }
 
     fn standing(&self) -> Standing {
-        let Shared { config, record, heard, .. } = &self.shared;
+        let Shared { config, topology, record, heard, .. } = &self.shared;
         let of = |duty: &Duty| match duty {
-            Duty::Primary(primary) => Some(primary.standing(config)),
+            Duty::Primary(primary) => Some(primary.standing(config, topology)),
             Duty::Standby(_) => None,
             _ => Some(Standing::default()),
         };
-        let unhindered = Standing { tick: *heard, cut_held: Tick::MAX, uploaded: Tick::MAX };
+        let unhindered = Standing { tick: *heard, cut_held: Tick::MAX, uploaded: Tick::MAX, ..Standing::default() };
         let standing = self.roles.0.values().filter_map(of).fold(unhindered, Standing::lower);
         if record.progress.halt.is_some() { Standing::default() } else { standing }
     }
 
     fn on_beat(&mut self, now: Time, driver: &mut dyn Driver, beat: Beat) {
-        let Shared { record, heard, frontier, .. } = &mut self.shared;
+        let Shared { record, heard, frontier, watermarks, .. } = &mut self.shared;
         // Rule 1. A later epoch's assignment is on its way, since the leader sees this worker's epoch in its reports.
         if beat.tick.epoch != record.assignment.epoch {
             return;
         }
         self.tree.pass_down(driver, &beat);
         self.led_at = Some(now);
-        *heard = beat.tick.max(*heard);
+        if beat.tick > *heard {
+            (*heard, *watermarks) = (beat.tick, beat.watermarks);
+        }
         *frontier = beat.frontier.max(*frontier);
         let record = Record { version: beat.version, assignment: record.assignment.clone(), progress: beat.progress };
         self.adopt(now, driver, record);
@@ -245,10 +247,10 @@ impl Worker {
             return;
         }
         let old = std::mem::replace(&mut self.shared.record, record).assignment;
-        let Shared { record: Record { assignment, progress, .. }, frontier, .. } = &mut self.shared;
+        let Shared { record: Record { assignment, progress, .. }, frontier, watermarks, .. } = &mut self.shared;
         if assignment.rollback != old.rollback {
             // Rule 9: what was final but never shown to a reader may now be chosen afresh.
-            *frontier = Tick::ZERO;
+            (*frontier, *watermarks) = (Tick::ZERO, Watermarks::default());
         }
         *frontier = progress.cut.max(progress.target.unwrap_or_default()).max(*frontier);
         if assignment.leader != old.leader {

@@ -42,7 +42,7 @@ impl Tree {
 
     pub fn pass_up(&mut self, driver: &mut dyn Driver, standing: Standing) {
         if let Some((head, told)) = self.head.as_mut().filter(|(_, told)| *told != standing) {
-            *told = standing;
+            *told = standing.clone();
             driver.send(*head, Message::Standing(self.epoch, standing));
         }
     }
@@ -55,6 +55,6 @@ impl Tree {
 
     /// What holds for all the rest of the row.
     pub fn row_standing(&self) -> Option<Standing> {
-        self.row.values().copied().reduce(Standing::lower)
+        self.row.values().cloned().reduce(Standing::lower)
     }
 }

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use tarn_connectors::Position;
 use tarn_protocol::message::{Body, Letter, Message, Piece, ToStandby};
 use tarn_protocol::worker::{Changed, Driver, Made};
-use tarn_protocol::{Mark, Role, TaskId, Tick, WorkerId};
+use tarn_protocol::{Mark, Role, TaskId, Tick, Watermark, WorkerId};
 use tarn_state::State;
 
 pub(super) struct Hands {
@@ -158,11 +158,11 @@ impl Driver for Hands {
         self.at_work(primary).filter(|_| may_step).map_or(0, |(running, _)| running.room_bytes())
     }
 
-    fn choose(&mut self, primary: Role, frames_offered: bool) -> Option<Bytes> {
+    fn choose(&mut self, primary: Role, frames_offered: bool, watermark: Option<Watermark>) -> Option<Bytes> {
         if !frames_offered && (!self.may_step(primary) || self.archive.is_full()) {
             return None;
         }
-        self.at_work(primary)?.0.choose(frames_offered)
+        self.at_work(primary)?.0.choose(frames_offered, watermark)
     }
 
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
@@ -175,6 +175,11 @@ impl Driver for Hands {
             self.liaison.mention(FromWorker::Reached(primary.since, Phase::CaughtUp));
         }
         Ok(made)
+    }
+
+    fn watermark(&mut self, primary: Role) -> Option<Watermark> {
+        // A task that failed to start has stopped the job, and until then must hold up the tasks after it.
+        self.at_work(primary).map_or(Some(Watermark::default()), |(running, _)| running.watermark())
     }
 
     fn blame(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> String {

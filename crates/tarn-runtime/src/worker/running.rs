@@ -3,14 +3,14 @@
 use super::Process;
 use super::source::{Positions, Read, Source};
 use crate::job::Instance;
-use crate::program::{Failure, PlannedVertex, Program, Stages, StepInput, StepOutput, TaskSetting};
+use crate::program::{EventTime, Failure, PlannedVertex, Program, Share, Stages, StepInput, StepOutput, TaskSetting};
 use crate::threads::die;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::worker::{Changed, Made};
-use tarn_protocol::{Role, TaskId, VertexId};
+use tarn_protocol::{Role, TaskId, VertexId, Watermark};
 use tarn_state::State;
 
 /// A step should take about this long at most, since the worker's links and other tasks wait for it.
@@ -32,6 +32,13 @@ struct Choices<'a> {
     answers: &'a [u8],
 }
 
+/// More decisions, which follow the [`Choices`] of a task that goes by event time.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Timing {
+    watermark: Watermark,
+    shares: Option<Vec<Share>>,
+}
+
 /// What a task needs, beside its keyed state, to go on from a cut.
 #[derive(Default, Serialize, Deserialize)]
 struct Memo {
@@ -48,6 +55,8 @@ pub(super) struct Running {
     output: StepOutput,
     budget_bytes: usize,
     clock_us: u64,
+    /// If it goes by event time, what its live steps were last told.
+    timing: Option<(EventTime, Timing)>,
     pub is_live: bool,
     /// Whether the last step took about all that it was allowed, so that more is probably waiting.
     pub was_full: bool,
@@ -79,6 +88,7 @@ impl Running {
         Ok(Running {
             process: process.clone(),
             vertex,
+            timing: stages.event_time().map(|event_time| (event_time, Timing::default())),
             stages,
             source,
             output: StepOutput { channels, ..StepOutput::default() },
@@ -103,7 +113,11 @@ impl Running {
         self.stages.next_timer_us().filter(|_| self.is_live)
     }
 
-    pub fn choose(&mut self, frames_offered: bool) -> Option<Bytes> {
+    pub fn watermark(&self) -> Option<Watermark> {
+        self.stages.watermark()
+    }
+
+    pub fn choose(&mut self, frames_offered: bool, watermark: Option<Watermark>) -> Option<Bytes> {
         let room_bytes = self.room_bytes();
         let reads =
             self.source.as_mut().filter(|_| room_bytes > 0).map_or(Vec::new(), |source| source.choose(room_bytes));
@@ -111,26 +125,46 @@ impl Running {
         let clock_us =
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
         let timer_due = self.stages.next_timer_us().is_some_and(|due_us| due_us <= clock_us);
-        if !frames_offered && reads.is_empty() && !timer_due && !self.stages.has_answers() {
+        let (timing, is_news) = self.choose_timing(watermark, &reads).unzip();
+        if !frames_offered && is_news != Some(true) && reads.is_empty() && !timer_due && !self.stages.has_answers() {
             return None;
         }
         let choices = Choices { clock_us, seed: rand::random(), reads, answers: &self.stages.take_answers() };
-        Some(postcard::to_stdvec(&choices).expect("choices can always be encoded").into())
+        let encoded =
+            timing.map_or_else(|| postcard::to_stdvec(&choices), |timing| postcard::to_stdvec(&(&choices, timing)));
+        Some(encoded.expect("choices can always be encoded").into())
+    }
+
+    /// Also says whether anything has changed, which is reason enough for a step.
+    fn choose_timing(&mut self, watermark: Option<Watermark>, reads: &[Read]) -> Option<(Timing, bool)> {
+        let (event_time, told) = self.timing.as_mut()?;
+        let shares = self.source.as_ref().and_then(|source| source.shares(reads, event_time.idle_after));
+        let now = Timing { watermark: watermark.unwrap_or(told.watermark), shares };
+        let before = std::mem::replace(told, now.clone());
+        let is_news = now != before;
+        Some((Timing { shares: now.shares.filter(|shares| Some(shares) != before.shares.as_ref()), ..now }, is_news))
     }
 
     pub fn can_replay(&mut self, choices: &[u8]) -> bool {
-        self.source.as_mut().is_none_or(|source| source.has(&decode(choices).reads))
+        self.source.as_mut().is_none_or(|source| source.has(&decode(choices).0.reads))
     }
 
     pub fn run(&mut self, state: &mut State, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
-        let (Choices { clock_us, seed, reads, answers }, started) = (decode(choices), Instant::now());
+        let ((Choices { clock_us, seed, reads, answers }, timing), started) = (decode(choices), Instant::now());
         assert!(self.source.as_mut().is_none_or(|source| source.has(&reads)), "a step's messages have been fetched");
         let topology = &self.process.job.topology;
         let frames: Vec<_> =
             frames.iter().map(|(producer, frame)| (topology.locate(*producer).0, &frame[..])).collect();
         let messages = self.source.as_ref().map_or(Vec::new(), |source| source.messages(&reads));
-        let input =
-            StepInput { clock_us, seed: u64::from_le_bytes(seed), answers, messages: &messages, frames: &frames };
+        let input = StepInput {
+            clock_us,
+            seed: u64::from_le_bytes(seed),
+            answers,
+            messages: &messages,
+            frames: &frames,
+            shares: timing.shares.as_deref(),
+            watermark: timing.watermark,
+        };
         self.stages.run(input, state, &mut self.output).map_err(stop_job)?;
         state.end_step();
         let sizes =
@@ -194,8 +228,11 @@ impl Running {
     }
 }
 
-fn decode(choices: &[u8]) -> Choices<'_> {
-    postcard::from_bytes(choices).expect("choices are checksummed wherever they travel")
+fn decode(choices: &[u8]) -> (Choices<'_>, Timing) {
+    let decoded = postcard::take_from_bytes(choices).and_then(|(choices, rest)| {
+        Ok((choices, if rest.is_empty() { Timing::default() } else { postcard::from_bytes(rest)? }))
+    });
+    decoded.expect("choices are checksummed wherever they travel")
 }
 
 /// A stage's failure would happen again on a standby. A disk's would not.

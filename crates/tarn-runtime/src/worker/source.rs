@@ -2,7 +2,7 @@
 
 use super::Process;
 use super::inbox::Note;
-use crate::program::Fetched;
+use crate::program::{Fetched, Share};
 use crate::retry::{Backoff, persist};
 use crate::threads::Errand;
 use parking_lot::Mutex;
@@ -36,8 +36,9 @@ pub(super) type Positions = BTreeMap<u32, u64>;
 pub(super) struct Source {
     origin: Origin,
     partitions: BTreeMap<u32, Partition>,
-    /// Partitions that have been found, each with its first offset.
-    found: mpsc::Receiver<(u32, u64)>,
+    /// Partitions that have been found together, each with its first offset, and whether any such list has come.
+    found: mpsc::Receiver<Vec<(u32, u64)>>,
+    has_found: bool,
     /// Where the last step stopped, so that a backlog in one partition does not starve the rest.
     turn: u32,
     published: Arc<Mutex<Positions>>,
@@ -59,8 +60,12 @@ struct Partition {
     skip: usize,
     fetched_end: u64,
     fetched: mpsc::Receiver<Batch>,
+    waiting_since: WaitingSince,
     _fetching: Errand,
 }
+
+/// When a partition's reader began to wait for its next batch, if it is waiting.
+type WaitingSince = Arc<Mutex<Option<Instant>>>;
 
 impl Source {
     /// The task reads the partitions that leave the remainder `index` when divided by `parallelism`.
@@ -85,6 +90,7 @@ impl Source {
             _watching: Errand::start(&process.stores, watching),
             origin,
             found,
+            has_found: false,
             turn: 0,
             published,
         }
@@ -97,11 +103,11 @@ impl Source {
     /// Decides what a live step reads: about `budget_bytes`, if that much has arrived.
     pub fn choose(&mut self, mut budget_bytes: usize) -> Vec<Read> {
         let mut reads = Vec::new();
-        while let Ok((partition, start)) = self.found.try_recv() {
+        while let Ok(found) = self.found.try_recv() {
             // Where a partition starts is a decision too, so it is logged at once.
-            if !self.partitions.contains_key(&partition) {
-                reads.push(Read { partition, start, length: 0 });
-            }
+            let new = found.into_iter().filter(|(partition, _)| !self.partitions.contains_key(partition));
+            reads.extend(new.map(|(partition, start)| Read { partition, start, length: 0 }));
+            self.has_found = true;
         }
         let (later, earlier) = (self.partitions.range(self.turn..), self.partitions.range(..self.turn));
         for number in later.chain(earlier).map(|(number, _)| *number).collect::<Vec<_>>() {
@@ -114,6 +120,19 @@ impl Source {
             }
         }
         reads
+    }
+
+    /// Its partitions as of the step that has just chosen `reads`, once it knows them.
+    ///
+    /// One is idle only if its reader has waited in vain, so neither a backlog nor a recovery makes it seem so.
+    pub fn shares(&self, reads: &[Read], idle_after: Option<Duration>) -> Option<Vec<Share>> {
+        let known = self.partitions.iter().map(|(number, partition)| Share {
+            partition: *number,
+            is_idle: idle_after.is_some_and(|time| partition.has_waited(time)),
+        });
+        let new = reads.iter().filter(|read| !self.partitions.contains_key(&read.partition));
+        self.has_found
+            .then(|| known.chain(new.map(|read| Share { partition: read.partition, is_idle: false })).collect())
     }
 
     /// Whether all that a step reads has been fetched.
@@ -150,9 +169,25 @@ impl Source {
 
 impl Partition {
     fn open(origin: &Origin, number: u32, position: u64) -> Partition {
-        let (sender, fetched) = mpsc::channel(4);
-        let fetching = Errand::start(&origin.process.stores, origin.clone().fetch(number, position, sender));
-        Partition { position, batches: VecDeque::new(), skip: 0, fetched_end: position, fetched, _fetching: fetching }
+        let ((sender, fetched), waiting_since) = (mpsc::channel(4), WaitingSince::default());
+        let fetching = Errand::start(
+            &origin.process.stores,
+            origin.clone().fetch(number, position, sender, waiting_since.clone()),
+        );
+        Partition {
+            position,
+            batches: VecDeque::new(),
+            skip: 0,
+            fetched_end: position,
+            fetched,
+            waiting_since,
+            _fetching: fetching,
+        }
+    }
+
+    fn has_waited(&self, time: Duration) -> bool {
+        let has_waited = self.waiting_since.lock().is_some_and(|since| since.elapsed() >= time);
+        has_waited && self.batches.is_empty() && self.fetched.is_empty()
     }
 
     fn receive(&mut self) -> bool {
@@ -192,11 +227,14 @@ impl Partition {
 }
 
 impl Origin {
-    async fn fetch(self, partition: u32, offset: u64, batches: mpsc::Sender<Batch>) {
+    async fn fetch(self, partition: u32, offset: u64, batches: mpsc::Sender<Batch>, waiting_since: WaitingSince) {
         let (mut reader, mut backoff) = (self.input.read(&self.stream, partition, offset), Backoff::new("read input"));
         loop {
             let next_at = Instant::now() + self.process.job.settings.flush_interval;
-            match reader.next().await {
+            *waiting_since.lock() = Some(Instant::now());
+            let outcome = reader.next().await;
+            *waiting_since.lock() = None;
+            match outcome {
                 Ok(batch) => {
                     let is_small = batch.size_bytes() < SMALL_BATCH_BYTES;
                     let Ok(()) = batches.send(batch).await else { return };
@@ -213,17 +251,26 @@ impl Origin {
     }
 
     /// Finds this task's partitions, also those added later, and shows outside tools how far it has read.
-    async fn watch(self, index: u32, parallelism: u32, found: mpsc::Sender<(u32, u64)>, read: Arc<Mutex<Positions>>) {
+    async fn watch(
+        self,
+        index: u32,
+        parallelism: u32,
+        found: mpsc::Sender<Vec<(u32, u64)>>,
+        read: Arc<Mutex<Positions>>,
+    ) {
         let (input, stream, mut next) = (&self.input, &self.stream, index);
         let work = async {
             loop {
                 let count = persist("find an input's partitions", || input.partitions(stream)).await?;
+                let mut new = Vec::new();
                 while next < count {
                     let first = persist("find where an input starts", || input.first_offset(stream, next)).await?;
-                    let _ = found.send((next, first)).await;
-                    self.process.inbox.wake();
+                    new.push((next, first));
                     next += parallelism;
                 }
+                // All go together, or the first could move the watermark before the rest were known.
+                let _ = found.send(new).await;
+                self.process.inbox.wake();
                 for _ in 0..PUBLISHES_PER_DISCOVERY {
                     sleep(PUBLISH_INTERVAL).await;
                     let offsets: Vec<(u32, u64)> = std::mem::take(&mut *read.lock()).into_iter().collect();

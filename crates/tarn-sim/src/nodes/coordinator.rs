@@ -41,7 +41,7 @@ impl CoordinatorNode {
         match (from, cargo) {
             (Node::Worker(index), Cargo::Report(report)) => {
                 self.connected.insert(index);
-                self.machine.on_report(now, &workers[index].member, report);
+                self.machine.on_report(now, &workers[index].member, *report);
                 return self.act(world);
             }
             (Node::Worker(index), Cargo::Effort(effort)) => {

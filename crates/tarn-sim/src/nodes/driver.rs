@@ -1,6 +1,7 @@
 //! A simulated worker's hands. They panic at any call that [`Driver`]'s documentation does not allow.
 
 use super::node_of;
+use crate::event_time::EventTime;
 use crate::job::{self, Rows, Stages};
 use crate::world::{Call, Cargo, Due, Node, Packet, Reply, World};
 use crate::{FailureKind, Moment};
@@ -8,7 +9,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use tarn_protocol::message::{Body, Message};
 use tarn_protocol::worker::{Changed, Driver, Event, Made};
-use tarn_protocol::{Mark, Role, TaskId, Tick, WorkerId};
+use tarn_protocol::{Mark, Role, TaskId, Tick, Watermark, WorkerId};
 
 /// How many bytes of frames a step takes, unless the driver balks.
 pub(super) const ROOM_BYTES: usize = 1000;
@@ -24,6 +25,7 @@ pub(crate) struct Holding {
     pub rows: Option<Rows>,
     unapplied: Vec<Bytes>,
     pub stages: Option<Stages>,
+    pub event_time: Option<EventTime>,
     pub is_live: bool,
     /// How much output it held at the last heartbeat, if it was live then.
     pub live_output_bytes: Option<usize>,
@@ -155,7 +157,10 @@ impl Driver for Hands<'_> {
 
     fn start(&mut self, primary: Role, memo: Bytes) {
         let rows = self.holding(primary).rows.take().expect("a primary starts only once its state is here");
-        self.holding(primary).stages = Some(Stages::start(&self.world.setup.topology, primary.task, rows, &memo));
+        let (event_time, own_memo) = self.world.setup.event_time.then(|| EventTime::start(&memo)).unzip();
+        let stages = Stages::start(&self.world.setup.topology, primary.task, rows, own_memo.unwrap_or(&memo));
+        let holding = self.holding(primary);
+        (holding.stages, holding.event_time) = (Some(stages), event_time);
     }
 
     fn can_replay(&mut self, primary: Role, _: &[u8]) -> bool {
@@ -172,19 +177,35 @@ impl Driver for Hands<'_> {
         if self.world.chance(self.world.setup.balk_permille) { self.world.rng.usize(..2) * 100 } else { ROOM_BYTES }
     }
 
-    fn choose(&mut self, primary: Role, frames_offered: bool) -> Option<Bytes> {
+    fn choose(&mut self, primary: Role, frames_offered: bool, watermark: Option<Watermark>) -> Option<Bytes> {
         let holding = &self.holdings[&primary];
         let stages = holding.stages.as_ref().filter(|_| holding.is_live).expect("only a live task chooses");
-        stages.choose(self.world.now, &mut self.world.rng, self.world.input_ends[primary.task.index()], frames_offered)
+        let input_end = self.world.input_ends[primary.task.index()];
+        let own = stages.choose(self.world.now, &mut self.world.rng, input_end, frames_offered);
+        match &holding.event_time {
+            Some(event_time) => event_time.choose(own, watermark, self.world.rng.u64(..)),
+            None => own,
+        }
     }
 
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
         let noise = if self.world.setup.nondeterministic == Some(primary.task) { self.world.rng.u64(..) } else { 0 };
-        let made = self.stages(primary).run(choices, frames, noise);
+        let is_source = self.world.setup.topology.input_count(primary.task) == 0;
+        let Holding { stages, event_time, .. } = self.holding(primary);
+        let stages = stages.as_mut().expect("a primary runs only once it has started");
+        let made = match event_time {
+            Some(event_time) => event_time.run(choices, frames, is_source, |own| stages.run(own, frames, noise)),
+            None => Ok(stages.run(choices, frames, noise)),
+        };
+        let made = made.inspect_err(|overtaken| self.world.fail(FailureKind::Wrong.because(overtaken)))?;
         let frames = made.frames.iter().map(|(_, frame)| frame).chain([&made.sink]);
         let size_bytes = frames.map(|frame| frame.len() + FRAME_OVERHEAD_BYTES).sum();
         self.world.largest_step_bytes = self.world.largest_step_bytes.max(size_bytes);
         Ok(made)
+    }
+
+    fn watermark(&mut self, primary: Role) -> Option<Watermark> {
+        self.holding(primary).event_time.as_ref().map(|event_time| Watermark::at(event_time.watermark_us))
     }
 
     fn blame(&mut self, primary: Role, _: &[u8], _: &[u8]) -> String {
@@ -192,7 +213,11 @@ impl Driver for Hands<'_> {
     }
 
     fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String> {
-        Ok(self.stages(primary).cut(wanted))
+        let mut changed = self.stages(primary).cut(wanted);
+        if let Some(event_time) = &self.holding(primary).event_time {
+            changed.memo = event_time.add_to_memo(&changed.memo);
+        }
+        Ok(changed)
     }
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick) {

@@ -114,7 +114,7 @@ impl WorkerNode {
         let (report, leader) = (machine.report(now), Node::Coordinator(machine.record().assignment.leader.0 as usize));
         let to_all = std::mem::take(&mut self.heartbeat_is_due);
         for to in coordinators.filter(|to| to_all || *to == leader && machine.is_news(&self.last_report, &report)) {
-            world.send(me, to, Cargo::Report(report.clone()));
+            world.send(me, to, Cargo::Report(Box::new(report.clone())));
         }
         self.last_report = report;
         if now >= self.accounted_at + world.setup.config.silence / 2 && self.machine.record().version > 0 {

@@ -131,7 +131,7 @@ fn copy_by_wire(cargo: &Cargo) -> Option<Cargo> {
     }
     match cargo {
         Cargo::Message(message) => Some(Cargo::Message(copy(message))),
-        Cargo::Report(report) => Some(Cargo::Report(copy(report))),
+        Cargo::Report(report) => Some(Cargo::Report(Box::new(copy(&**report)))),
         Cargo::Effort(effort) => Some(Cargo::Effort(copy(effort))),
         Cargo::Order(order) => Some(Cargo::Order(copy(order))),
         _ => None,

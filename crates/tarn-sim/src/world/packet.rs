@@ -43,7 +43,7 @@ pub struct Packet {
 #[derive(Debug)]
 pub(crate) enum Cargo {
     Message(Message),
-    Report(Report),
+    Report(Box<Report>),
     Effort(Effort),
     Order(Order),
     /// The connection from the sender was reset.

@@ -26,6 +26,8 @@ pub(super) struct Call<R> {
 pub(super) enum Reply<A> {
     Answered(A),
     TimedOut,
+    /// The service panicked on this call.
+    Panicked(String),
     /// The job's code broke. It travels as a reply because only a step can fail.
     Failed(String),
 }
@@ -140,7 +142,7 @@ impl<S: Service> Shared<S> {
         let attempts = AssertUnwindSafe(self.attempt_until_answered(&call, &mut last_error)).catch_unwind();
         let reply = match tokio::time::timeout(self.lookup.limits.timeout, attempts).await {
             Ok(Ok(Some(answer))) => Reply::Answered(answer),
-            Ok(Err(panic)) => Reply::Failed(format!("its service panicked: {}", panic_message(&*panic))),
+            Ok(Err(panic)) => Reply::Panicked(format!("its service panicked: {}", panic_message(&*panic))),
             Ok(Ok(None)) | Err(_) => {
                 self.warn_of_timeout(last_error);
                 Reply::TimedOut

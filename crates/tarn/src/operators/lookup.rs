@@ -3,9 +3,11 @@
 //! This half is deterministic: it sees answers only as a step's logged input. The [`Caller`] makes the calls.
 
 use super::caller::{Call, Caller, Reply};
+use super::hold::Hold;
 use super::{Operator, Restore};
 use crate::encoding::{Data, decode, encode};
 use crate::fault::{Fault, Result, panic_message};
+use crate::graph::Wiring;
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Reader, Tag};
 use crate::service::{Lookup, Outcome, Service};
@@ -16,7 +18,6 @@ use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
-use tarn_runtime::program::TaskSetting;
 use tarn_state::State;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -30,6 +31,9 @@ pub(crate) struct LookupStage<T, U, S: Service, F, G> {
     /// Keeps its ids apart from those of other stages and other jobs.
     salt: u128,
     caller: Caller<S>,
+    /// In a task that follows event time.
+    hold: Option<Hold>,
+    freed: Vec<Freed<T, S::Answer>>,
 }
 
 /// The records that wait, in a lane for each key that has any. The front of a lane is always unanswered.
@@ -54,8 +58,14 @@ struct Waiting<T, A> {
 #[derive(Serialize, Deserialize)]
 enum Progress<A> {
     Asking,
-    Done(Outcome<A>),
+    Done(Ending<A>),
 }
+
+/// A call's outcome, or the panic of its service.
+type Ending<A> = Result<Outcome<A>, String>;
+
+/// A record that need wait no longer.
+type Freed<T, A> = ((Tag, Ending<A>), T);
 
 impl<T, U, S: Service, F, G> LookupStage<T, U, S, F, G> {
     pub fn new(
@@ -64,13 +74,15 @@ impl<T, U, S: Service, F, G> LookupStage<T, U, S, F, G> {
         functions: Arc<(F, G)>,
         stage: &str,
         lookup: Lookup<S>,
-        setting: &TaskSetting,
+        wiring: &Wiring<'_>,
     ) -> Self {
         let (by_key, unanswered) = Default::default();
         let lanes = Lanes { by_key, unanswered, waiting_count: 0, next_call: 0 };
         let waiting_max = lookup.limits.waiting_max;
-        let salt = xxh3_128_with_seed(stage.as_bytes(), setting.instance);
-        LookupStage { input, output, functions, lanes, waiting_max, salt, caller: Caller::new(stage, lookup, setting) }
+        let salt = xxh3_128_with_seed(stage.as_bytes(), wiring.setting.instance);
+        let (caller, hold) =
+            (Caller::new(stage, lookup, &wiring.setting), wiring.follows_event_time().then(Hold::default));
+        LookupStage { input, output, functions, lanes, waiting_max, salt, caller, hold, freed: Vec::new() }
     }
 }
 
@@ -83,23 +95,23 @@ impl<T, A> Lanes<T, A> {
         self.waiting_count += 1;
     }
 
-    /// Notes the outcome of a call, and gives `leave` the records that it frees, in order, with their key.
+    /// Notes how a call ended, and gives `leave` the records that it frees, in order, with their key.
     fn settle(
         &mut self,
         call: u64,
-        outcome: Outcome<A>,
-        mut leave: impl FnMut(&[u8], Lineage, T, Outcome<A>),
+        ending: Ending<A>,
+        mut leave: impl FnMut(&[u8], Lineage, T, Ending<A>),
     ) -> Result<()> {
         let key = self.unanswered.remove(&call).ok_or_else(|| {
             Fault::new("its log answers a call that it did not make; does a stage read a clock or a random source?")
         })?;
         let lane = self.by_key.get_mut(&key).expect("an unanswered call has a lane");
         let position = lane.partition_point(|waiting| waiting.call < call);
-        lane[position].progress = Progress::Done(outcome);
-        while let Some(Waiting { record, lineage, progress: Progress::Done(outcome), .. }) =
+        lane[position].progress = Progress::Done(ending);
+        while let Some(Waiting { record, lineage, progress: Progress::Done(ending), .. }) =
             lane.pop_front_if(|waiting| matches!(waiting.progress, Progress::Done(_)))
         {
-            leave(&key, lineage, record, outcome);
+            leave(&key, lineage, record, ending);
             self.waiting_count -= 1;
         }
         if lane.is_empty() {
@@ -109,8 +121,8 @@ impl<T, A> Lanes<T, A> {
     }
 }
 
-/// A stage's part of the memo: the next call's number, and the lanes in the order of their first calls.
-type Memo<Key, Lane> = (u64, Vec<(Key, Lane)>);
+/// A stage's part of the memo: the next call's number, the lanes in the order of their first calls, and the hold.
+type Memo<Key, Lane, H> = (u64, Vec<(Key, Lane)>, Option<H>);
 
 impl<T: Data, U, S: Service, F, G> Operator for LookupStage<T, U, S, F, G>
 where
@@ -122,30 +134,38 @@ where
         let (lanes, mut output) = (&mut self.lanes, self.output.write());
 
         for (call, reply) in Reply::take_all(&mut step.input.answers)? {
-            let outcome = match reply {
-                Reply::Answered(answer) => Outcome::Answered(answer),
-                Reply::TimedOut => Outcome::TimedOut,
+            let ending = match reply {
+                Reply::Answered(answer) => Ok(Outcome::Answered(answer)),
+                Reply::TimedOut => Ok(Outcome::TimedOut),
+                Reply::Panicked(reason) => Err(reason),
                 Reply::Failed(reason) => return Err(Fault::new(reason)),
             };
-            lanes.settle(call, outcome, |key, lineage, record, outcome| {
-                output.push(Tag { rank: Rank::FIRST, key: step.keys.add(key), lineage }, finish(record, outcome));
+            lanes.settle(call, ending, |key, lineage, record, ending| {
+                self.freed.push(((Tag { rank: Rank::FIRST, key: step.keys.add(key), lineage }, ending), record));
             })?;
         }
-        for (tag, record) in self.input.read() {
+        step.attempt_each(self.freed.drain(..), &mut output, |_, output, (tag, ending), record| {
+            output.push(tag, finish(record, ending.map_err(Fault::of_record)?));
+            Ok(())
+        })?;
+        step.attempt_each(self.input.read(), &mut output, |step, output, tag, record| {
             let (key, lineage) = (step.keys.bytes(tag.key), tag.lineage);
             if let Some(request) = ask(&record) {
-                let id = lineage.call_id(self.salt, key);
-                self.caller.queue(Call { number: lanes.next_call, id, request });
+                self.caller.queue(Call { number: lanes.next_call, id: lineage.call_id(self.salt, key), request });
                 lanes.join(key, Waiting { record, lineage, call: lanes.next_call, progress: Progress::Asking });
                 lanes.next_call += 1;
             } else if lanes.by_key.contains_key(key) {
-                let progress = Progress::Done(Outcome::NotAsked);
+                let progress = Progress::Done(Ok(Outcome::NotAsked));
                 lanes.join(key, Waiting { record, lineage, call: lanes.next_call - 1, progress });
             } else {
                 output.push(tag, finish(record, Outcome::NotAsked));
             }
-        }
+            Ok(())
+        })?;
         self.caller.dispatch();
+        if let Some(hold) = &mut self.hold {
+            step.watermark = hold.pass(step.watermark, lanes.unanswered.keys().min().copied(), lanes.next_call);
+        }
         if lanes.waiting_count == 0 {
             // Numbers need only tell apart calls that wait together. So an idle stage has nothing to put in a memo.
             lanes.next_call = 0;
@@ -157,7 +177,8 @@ where
         if from.memo.is_empty() {
             return Ok(());
         }
-        let (next_call, lanes): Memo<KeyBytes, Vec<Waiting<T, S::Answer>>> = decode(from.memo)?;
+        let (next_call, lanes, hold): Memo<KeyBytes, Vec<Waiting<T, S::Answer>>, Hold> = decode(from.memo)?;
+        self.hold = self.hold.take().map(|fresh| hold.unwrap_or(fresh));
         self.lanes.next_call = next_call;
         for (key, lane) in lanes {
             lane.into_iter().for_each(|waiting| self.lanes.join(&key, waiting));
@@ -166,10 +187,10 @@ where
     }
 
     fn cut(&mut self, _: &mut State) -> Result<Vec<u8>> {
-        if self.lanes.waiting_count == 0 {
+        if self.lanes.waiting_count == 0 && self.hold.is_none() {
             return Ok(Vec::new());
         }
-        let mut memo: Memo<_, _> = (self.lanes.next_call, self.lanes.by_key.iter().collect());
+        let mut memo: Memo<_, _, _> = (self.lanes.next_call, self.lanes.by_key.iter().collect(), self.hold.as_ref());
         memo.1.sort_unstable_by_key(|(_, lane)| lane[0].call);
         let mut bytes = Vec::new();
         encode(&memo, &mut bytes)?;

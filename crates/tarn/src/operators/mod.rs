@@ -4,9 +4,13 @@
 //! has run for hours. So nothing here may depend on when cuts were taken, or on the order of a hash map.
 
 mod caller;
+mod deadlines;
+mod hold;
+pub(crate) mod join;
 pub(crate) mod lookup;
 pub(crate) mod merge;
 pub(crate) mod reorder;
+pub(crate) mod sessions;
 pub(crate) mod shuffle;
 pub(crate) mod sink;
 pub(crate) mod source;
@@ -14,10 +18,13 @@ pub(crate) mod stateful;
 pub(crate) mod stateless;
 pub(crate) mod timers;
 mod values;
+pub(crate) mod windows;
 
 use crate::fault::Result;
+use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
 use crate::task::Slots;
+use std::rc::Rc;
 use tarn_state::State;
 
 /// The slot for the engine's own rows. No stage is given it, so their keys may equal a job's without harm.
@@ -53,6 +60,13 @@ pub(crate) trait Operator {
 
     /// Appends exactly what its next `run` will take off the step's answers.
     fn take_answers(&mut self, _answers: &mut Vec<u8>) {}
+}
+
+/// The pipes of a stage that has two outputs.
+pub(crate) struct Pipes<T, U, V> {
+    pub input: Reader<T>,
+    pub output: Rc<Pipe<U>>,
+    pub side: Rc<Pipe<V>>,
 }
 
 /// What a stage picks up from.

@@ -43,17 +43,16 @@ impl<T, F> Reorder<T, F> {
 
 impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let mut output = self.output.write();
-        step.keys.resolve(step.state)?;
-        self.lines.begin_step(step.keys);
-        for (tag, record) in self.input.read() {
-            self.lines.update(step.state, step.keys.resolved(tag.key), |line| {
+        self.lines.begin_step(step)?;
+        step.attempt_each(self.input.read(), &mut self.output.write(), |step, output, tag, record| {
+            self.lines.update(&mut step.rows, step.keys.resolved(tag.key), |line, _| {
                 line.next = line.next.max(self.first);
                 let leave = |lineage, record| output.push(Tag { lineage, ..tag }, record);
                 line.admit(tag.lineage, record, &*self.number_of, leave);
-            })?;
-        }
-        self.lines.end_step(step.state)
+                Ok(())
+            })
+        })?;
+        self.lines.end_step(&mut step.rows)
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {

@@ -80,7 +80,9 @@ impl<T> Exit<T> {
 
 impl<T: Data> Operator for Exit<T> {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        for (tag, record) in self.input.read().as_slice() {
+        let batch = self.input.read();
+        let records = batch.as_slice().iter().map(|(tag, record)| (*tag, record));
+        step.attempt_each(records, &mut (), |step, (), tag, record| {
             let key = match &self.route {
                 Route::Forward | Route::SameKey => step.keys.bytes(tag.key),
                 Route::NewKey(key_of) => {
@@ -92,20 +94,20 @@ impl<T: Data> Operator for Exit<T> {
                 Route::Forward => self.own_index % self.consumers,
                 Route::SameKey | Route::NewKey(_) => partition_of(key, self.consumers),
             };
+            self.record.clear();
+            encode(record, &mut self.record)?;
             let frame = &mut step.output.channels[self.first_channel + consumer as usize];
             if let Some(edge) = self.edge {
                 put_number(edge, frame);
                 put_number(tag.rank.0, frame);
             }
             put_field(key, frame);
-            self.record.clear();
-            encode(record, &mut self.record)?;
             put_field(&self.record, frame);
             if self.sends_lineage {
                 frame.extend_from_slice(&tag.lineage.0.to_le_bytes());
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 }
 

@@ -20,14 +20,16 @@ pub(crate) struct Sink<T, F> {
 
 impl<T: Data, F: Encode<T>> Operator for Sink<T, F> {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        for (tag, record) in self.input.read().as_slice() {
+        let batch = self.input.read();
+        let records = batch.as_slice().iter().map(|(tag, record)| (*tag, record));
+        step.attempt_each(records, &mut (), |step, (), tag, record| {
             self.draft.set_key(self.keyed.then(|| step.keys.bytes(tag.key)));
             self.draft.value().clear();
             self.format.encode(record, &mut self.draft).map_err(|error| {
-                Fault::new(format!("one of its records cannot be written to stream \"{}\": {error}", self.stream))
+                Fault::of_record(format!("one of its records cannot be written to stream \"{}\": {error}", self.stream))
             })?;
             Written { stream: self.id, message: self.draft.message() }.append(&mut step.output.sink);
-        }
-        Ok(())
+            Ok(())
+        })
     }
 }

@@ -1,9 +1,11 @@
-//! A stage with a value for each key, and timers.
+//! A stage with a value for each key, and collections and timers.
 
-use super::timers::Timers;
+use super::timers::{Purpose, STEP_TIMERS_MAX, Timers};
 use super::values::Values;
 use super::{Operator, Restore};
-use crate::context::{Context, TimerContext};
+use crate::collections::Store;
+use crate::collections::chain::Chain;
+use crate::context::{Context, StateContext, TimerContext};
 use crate::encoding::Data;
 use crate::fault::Result;
 use crate::lineage::Lineage;
@@ -14,78 +16,130 @@ use std::rc::Rc;
 use std::sync::Arc;
 use tarn_state::State;
 
-/// A step fires this many timers at most, and one more for each of its records, so that firing keeps up with setting.
-/// It keeps a step short when a great many timers fall due together.
-const STEP_TIMERS_MAX: usize = 16_384;
-
 pub(crate) struct Stateful<T, U, K, S, F, G> {
     input: Reader<T>,
     output: Rc<Pipe<U>>,
     /// For a record, and for a timer.
     functions: Arc<(F, G)>,
+    memory: Memory<K, S>,
+    due: Vec<(Tag, ())>,
+}
+
+/// All that the stage keeps.
+struct Memory<K, S> {
+    slot: u8,
     values: Values<S>,
     timers: Timers,
-    /// If so, each timer has its lineage in front of its key.
+    /// Whether each of those has its lineage in front of its key.
     keeps_lineage: bool,
-    due: Vec<Tag>,
+    /// When the timers that the call at hand has asked for are due. They are set only if it succeeds.
+    new_timers: Vec<u64>,
+    sweeps: Timers,
     key: PhantomData<K>,
 }
 
 impl<T, U, K, S: Data + Default, F, G> Stateful<T, U, K, S, F, G> {
     pub fn new(input: Reader<T>, output: Rc<Pipe<U>>, functions: Arc<(F, G)>, keeps_lineage: bool) -> Self {
-        let (values, timers, due, key) = Default::default();
-        Stateful { input, output, functions, values, timers, keeps_lineage, due, key }
+        let (slot, values, timers, new_timers, sweeps, key) = Default::default();
+        let memory = Memory { slot, values, timers, keeps_lineage, new_timers, sweeps, key };
+        Stateful { input, output, functions, memory, due: Vec::new() }
+    }
+}
+
+impl<K, S: Data + Default> Memory<K, S> {
+    /// Calls the job's code with all that is kept for the key in `tag`.
+    #[inline]
+    fn call(
+        &mut self,
+        step: &mut Step<'_>,
+        tag: Tag,
+        code: impl FnOnce(&mut S, &mut TimerContext<K>) -> Result<()>,
+    ) -> Result<()> {
+        let key = step.keys.bytes(tag.key);
+        self.new_timers.clear();
+        self.values.update(&mut step.rows, step.keys.resolved(tag.key), |value, rows| {
+            let context = Context::new(step.input.clock_us, &mut step.random, key);
+            let store = Store { rows: rows.reborrow(), slot: self.slot, sweeps: &mut self.sweeps };
+            code(
+                value,
+                &mut TimerContext { context: StateContext { context, store }, new_timers: &mut self.new_timers },
+            )
+        })?;
+        for (index, &due_us) in (0..).zip(&self.new_timers) {
+            match self.keeps_lineage {
+                true => self.timers.set(due_us, &[&tag.lineage.timer(index).0.to_le_bytes(), key].concat()),
+                false => self.timers.set(due_us, key),
+            }
+        }
+        Ok(())
+    }
+
+    fn take_due(&mut self, step: &mut Step<'_>, limit: usize, due: &mut Vec<(Tag, ())>) {
+        self.timers.fire(step.input.clock_us, limit, |timer| {
+            let split = timer.split_first_chunk().filter(|_| self.keeps_lineage);
+            let (lineage, key) = split.map_or((0, timer), |(lineage, key)| (u64::from_le_bytes(*lineage), key));
+            due.push((Tag { rank: Rank::FIRST, key: step.keys.add(key), lineage: Lineage(lineage) }, ()));
+        });
+    }
+
+    /// Frees the room of elements whose time to live is over.
+    fn sweep(&mut self, step: &mut Step<'_>, limit: usize) -> Result<()> {
+        let (now_us, mut names) = (step.input.clock_us, Vec::new());
+        self.sweeps.fire(now_us, limit, |name| names.push(name.to_vec()));
+        for name in names {
+            let mut chain = Chain::open(step.rows.reborrow(), name)?;
+            if let Some(next_us) = chain.sweep(now_us)? {
+                self.sweeps.set(next_us, chain.name());
+            }
+        }
+        Ok(())
     }
 }
 
 impl<T: Data, U, K, S: Data + Default, F, G, I, J> Operator for Stateful<T, U, K, S, F, G>
 where
-    F: Fn(T, &mut S, &mut TimerContext<K>) -> I,
+    F: Fn(T, &mut S, &mut TimerContext<K>) -> Result<I>,
     G: Fn(&mut S, &mut TimerContext<K>) -> J,
     I: IntoIterator<Item = U>,
     J: IntoIterator<Item = U>,
 {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let Step { input, state, keys, random, .. } = step;
-        let (on_record, on_timer) = &*self.functions;
+        let ((on_record, on_timer), memory) = (&*self.functions, &mut self.memory);
         let (records, mut output) = (self.input.read(), self.output.write());
-
-        self.timers.fire(input.clock_us, STEP_TIMERS_MAX + records.len(), |timer| {
-            let split = timer.split_first_chunk().filter(|_| self.keeps_lineage);
-            let (lineage, key) = split.map_or((0, timer), |(lineage, key)| (u64::from_le_bytes(*lineage), key));
-            self.due.push(Tag { rank: Rank::FIRST, key: keys.add(key), lineage: Lineage(lineage) });
-        });
-        keys.resolve(state)?;
-        self.values.begin_step(keys);
-
-        for tag in self.due.drain(..) {
-            let context = Context::new(input.clock_us, random, keys.bytes(tag.key));
-            let lineage = self.keeps_lineage.then_some((tag.lineage, 0));
-            let cx = &mut TimerContext { context, timers: &mut self.timers, lineage };
-            self.values.update(state, keys.resolved(tag.key), |value| output.extend(tag, on_timer(value, cx)))?;
-        }
-        for (tag, record) in records {
-            let context = Context::new(input.clock_us, random, keys.bytes(tag.key));
-            let lineage = self.keeps_lineage.then_some((tag.lineage, 0));
-            let cx = &mut TimerContext { context, timers: &mut self.timers, lineage };
-            let resolved = keys.resolved(tag.key);
-            self.values.update(state, resolved, |value| output.extend(tag, on_record(record, value, cx)))?;
-        }
-        self.values.end_step(state)
+        memory.sweep(step, STEP_TIMERS_MAX + records.len())?;
+        memory.take_due(step, STEP_TIMERS_MAX + records.len(), &mut self.due);
+        memory.values.begin_step(step)?;
+        step.attempt_each(self.due.drain(..), &mut output, |step, output, tag, ()| {
+            memory.call(step, tag, |value, cx| {
+                output.extend(tag, on_timer(value, cx));
+                Ok(())
+            })
+        })?;
+        step.attempt_each(records, &mut output, |step, output, tag, record| {
+            memory.call(step, tag, |value, cx| {
+                output.extend(tag, on_record(record, value, cx)?);
+                Ok(())
+            })
+        })?;
+        memory.values.end_step(&mut step.rows)
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        let slot = from.slots.claim(from.stage)?;
-        self.values = Values::new(slot)?;
-        self.timers = Timers::restore(slot, from.memo, from.state)?;
+        let (slot, memory) = (from.slots.claim(from.stage)?, &mut self.memory);
+        let (timers, sweeps): (&[u8], &[u8]) =
+            if from.memo.is_empty() { Default::default() } else { postcard::from_bytes(from.memo)? };
+        (memory.slot, memory.values) = (slot, Values::new(slot)?);
+        memory.timers = Timers::restore(slot, Purpose::Stage, timers, from.state)?;
+        memory.sweeps = Timers::restore(slot, Purpose::Sweeps, sweeps, from.state)?;
         Ok(())
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        self.timers.cut(state)
+        let parts = (self.memory.timers.cut(state)?, self.memory.sweeps.cut(state)?);
+        Ok(if parts == Default::default() { Vec::new() } else { postcard::to_stdvec(&parts)? })
     }
 
     fn next_timer_us(&self) -> Option<u64> {
-        self.timers.next_us()
+        self.memory.timers.next_us().into_iter().chain(self.memory.sweeps.next_us()).min()
     }
 }

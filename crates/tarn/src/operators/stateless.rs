@@ -1,6 +1,6 @@
 //! Stages that remember nothing.
 
-use super::Operator;
+use super::{Operator, Pipes};
 use crate::context::Context;
 use crate::encoding::Data;
 use crate::fault::Result;
@@ -20,22 +20,19 @@ pub(crate) struct FlatMap<T, U, K, F> {
 
 impl<T: Data, U, K, I, F> Operator for FlatMap<T, U, K, F>
 where
-    F: Fn(T, &mut Context<K>) -> I,
+    F: Fn(T, &mut Context<K>) -> Result<I>,
     I: IntoIterator<Item = U>,
 {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let mut output = self.output.write();
-        for (tag, record) in self.input.read() {
-            output.extend(tag, (self.map)(record, &mut step.context(tag.key)));
-        }
-        Ok(())
+        step.attempt_each(self.input.read(), &mut self.output.write(), |step, output, tag, record| {
+            output.extend(tag, (self.map)(record, &mut step.context(tag.key))?);
+            Ok(())
+        })
     }
 }
 
 pub(crate) struct Split<T, L, R, K, F> {
-    pub input: Reader<T>,
-    pub left: Rc<Pipe<L>>,
-    pub right: Rc<Pipe<R>>,
+    pub pipes: Pipes<T, L, R>,
     pub choose: Arc<F>,
     pub key: PhantomData<K>,
 }
@@ -45,13 +42,13 @@ where
     F: Fn(T, &mut Context<K>) -> Either<L, R>,
 {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let (mut left, mut right) = (self.left.write(), self.right.write());
-        for (tag, record) in self.input.read() {
+        let (mut left, mut right) = (self.pipes.output.write(), self.pipes.side.write());
+        step.attempt_each(self.pipes.input.read(), &mut (), |step, (), tag, record| {
             match (self.choose)(record, &mut step.context(tag.key)) {
                 Either::Left(record) => left.push(tag, record),
                 Either::Right(record) => right.push(tag, record),
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 }

@@ -5,7 +5,7 @@
 //! the first cut that it lives to see, and never again; later cuts note only how far it has fired. So a timer crosses
 //! to the standbys once, and a timer with a fixed delay costs an append and no allocation.
 //!
-//! Time is only an argument here, so the same structure could follow a watermark.
+//! Time is only an argument here, so the same structure follows a watermark for windows.
 
 use super::ENGINE_SLOT;
 use crate::encoding::{put_field, take_field};
@@ -19,6 +19,22 @@ use tarn_state::{Row, State};
 /// The size at which a run is closed.
 const RUN_BYTES: usize = 32 * 1024;
 
+/// A step fires this many timers at most, and one more for each of its records, so that firing keeps up with setting.
+/// It keeps a step short when a great many timers fall due together.
+pub(super) const STEP_TIMERS_MAX: usize = 16_384;
+
+/// Which of a stage's sets of timers.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    /// Those that its records set.
+    Stage,
+    /// Those that remove what has expired from its collections.
+    Sweeps,
+}
+
+/// The stage's slot and a purpose.
+type Owner = [u8; 2];
+
 /// A timer's place in the order of firing.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Turn {
@@ -28,8 +44,8 @@ struct Turn {
 
 #[derive(Default)]
 pub(crate) struct Timers {
-    /// Tells this stage's rows from those of other stages.
-    owner: u8,
+    /// Tells its rows from those of other sets of timers.
+    owner: Owner,
     counts: Counts,
     /// Takes each new timer that is due no sooner than its last.
     open: Run,
@@ -164,7 +180,8 @@ impl Timers {
         Ok(postcard::to_stdvec(&self.counts)?)
     }
 
-    pub fn restore(owner: u8, memo: &[u8], state: &mut State) -> Result<Timers> {
+    pub fn restore(slot: u8, purpose: Purpose, memo: &[u8], state: &mut State) -> Result<Timers> {
+        let owner = [slot, purpose as u8];
         let counts = if memo.is_empty() { Counts::default() } else { postcard::from_bytes(memo)? };
         let mut timers = Timers { owner, counts, ..Timers::default() };
         for number in 0..timers.counts.runs {
@@ -195,7 +212,7 @@ impl Run {
         }
     }
 
-    fn store(&mut self, owner: u8, state: &mut State, new_number: impl FnOnce() -> u32) -> Result<()> {
+    fn store(&mut self, owner: Owner, state: &mut State, new_number: impl FnOnce() -> u32) -> Result<()> {
         let (number, stored_fired_bytes) = self.stored.unwrap_or_else(|| (new_number(), 0));
         if self.stored.is_none() {
             let row = Part::Timers.row(owner, number, state)?;
@@ -209,7 +226,7 @@ impl Run {
         Ok(())
     }
 
-    fn load(owner: u8, number: u32, state: &mut State) -> Result<Option<Run>> {
+    fn load(owner: Owner, number: u32, state: &mut State) -> Result<Option<Run>> {
         let (timers, fired) = (Part::Timers.row(owner, number, state)?, Part::FiredBytes.row(owner, number, state)?);
         let Some(bytes) = state.get(timers, ENGINE_SLOT) else { return Ok(None) };
         let fired_bytes = state.get(fired, ENGINE_SLOT).map_or(Ok(0), postcard::from_bytes)?;
@@ -220,8 +237,8 @@ impl Run {
 }
 
 impl Part {
-    fn row(self, owner: u8, number: u32, state: &mut State) -> Result<Row> {
-        let key = [b"\xfftimers", &[owner, self as u8][..], &number.to_be_bytes()].concat();
+    fn row(self, owner: Owner, number: u32, state: &mut State) -> Result<Row> {
+        let key = [b"\xfftimers", &owner[..], &[self as u8], &number.to_be_bytes()].concat();
         let mut rows = Vec::new();
         state.resolve(&[&key], &mut rows)?;
         Ok(rows[0])

@@ -6,8 +6,9 @@
 
 use crate::encoding::{Data, decode_over, encode};
 use crate::fault::Result;
-use crate::step::{Keys, Resolved};
-use tarn_state::{Row, State};
+use crate::rows::Rows;
+use crate::step::{Resolved, Step};
+use tarn_state::Row;
 
 #[derive(Default)]
 pub(super) struct Values<S> {
@@ -32,14 +33,23 @@ impl<S: Data + Default> Values<S> {
         Ok(Values { slot, scratch: None, repeated: Vec::new() })
     }
 
-    pub fn begin_step(&mut self, keys: &Keys) {
+    /// Finds the rows of all the keys that the step has mentioned so far.
+    pub fn begin_step(&mut self, step: &mut Step<'_>) -> Result<()> {
+        // Only what has been written can be undone, so with dead letters no value stays decoded.
+        step.keys.resolve(&mut step.rows, step.dead_letters.is_none())?;
         // Spare values are kept for their buffers, but not so many that one great step holds memory for good.
-        let count = keys.repeated_count();
+        let count = step.keys.repeated_count();
         self.repeated.resize_with(self.repeated.len().clamp(count, 2 * count + 64), Default::default);
+        Ok(())
     }
 
     #[inline]
-    pub fn update(&mut self, state: &mut State, key: Resolved, change: impl FnOnce(&mut S)) -> Result<()> {
+    pub fn update(
+        &mut self,
+        rows: &mut Rows<'_>,
+        key: Resolved,
+        change: impl FnOnce(&mut S, &mut Rows<'_>) -> Result<()>,
+    ) -> Result<()> {
         let (value, is_decoded) = match key.repeated {
             None => (self.scratch.get_or_insert_default(), false),
             Some(number) => {
@@ -48,19 +58,19 @@ impl<S: Data + Default> Values<S> {
             }
         };
         if !is_decoded {
-            self.slot.load(state, key.row, value)?;
+            self.slot.load(rows, key.row, value)?;
         }
-        change(value);
+        change(value, rows)?;
         if key.repeated.is_none() {
-            self.slot.store(state, key.row, value)?;
+            self.slot.store(rows, key.row, value)?;
         }
         Ok(())
     }
 
-    pub fn end_step(&mut self, state: &mut State) -> Result<()> {
+    pub fn end_step(&mut self, rows: &mut Rows<'_>) -> Result<()> {
         for (row, value) in &mut self.repeated {
             if let Some(row) = row.take() {
-                self.slot.store(state, row, value)?;
+                self.slot.store(rows, row, value)?;
             }
         }
         Ok(())
@@ -69,23 +79,19 @@ impl<S: Data + Default> Values<S> {
 
 impl Slot {
     #[inline]
-    fn load<S: Data>(&self, state: &State, row: Row, value: &mut S) -> Result<()> {
-        decode_over(state.get(row, self.number).unwrap_or(&self.default), value)
+    fn load<S: Data>(&self, rows: &Rows<'_>, row: Row, value: &mut S) -> Result<()> {
+        decode_over(rows.get(row, self.number).unwrap_or(&self.default), value)
     }
 
     /// Writes only what has changed, so that a stage which merely reads adds nothing to the next cut.
     #[inline]
-    fn store<S: Data>(&mut self, state: &mut State, row: Row, value: &S) -> Result<()> {
+    fn store<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<()> {
         self.buffer.clear();
         encode(value, &mut self.buffer)?;
-        if self.buffer == state.get(row, self.number).unwrap_or(&self.default) {
+        if self.buffer == rows.get(row, self.number).unwrap_or(&self.default) {
             return Ok(());
         }
-        if self.buffer == self.default {
-            state.clear(row, self.number);
-        } else {
-            state.set(row, self.number, &self.buffer);
-        }
+        rows.put(row, self.number, (self.buffer != self.default).then_some(&self.buffer));
         Ok(())
     }
 }

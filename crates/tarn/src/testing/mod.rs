@@ -1,23 +1,27 @@
 //! Runs a job inside a test: no servers, a clock that the test moves, and crashes on demand.
 
+mod inputs;
 mod replica;
 
 use crate::format::{Message, RawMessage};
 use crate::{Error, Job};
+use inputs::{Inbox, Partition};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::{RngCore, SeedableRng};
-use replica::{Inbox, Replicated};
+use replica::Replicated;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::{Written, partition_of};
-use tarn_protocol::Topology;
-use tarn_runtime::program::{Plan, TaskSetting};
+use tarn_protocol::{TaskId, Topology, Watermark, Watermarks};
+use tarn_runtime::program::{Plan, Share, TaskSetting};
 use tarn_state::Pool;
 
 /// The start of 2030.
 const CLOCK_START_US: u64 = 1_893_456_000_000_000;
 const STATE_MEMORY_BYTES: usize = 4 << 30;
+/// With faults, each kind strikes one step in this many.
+const FAULT_ODDS: u64 = 4;
 /// How long, by the real clock, [`TestRun::step_until`] keeps trying.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -29,8 +33,11 @@ pub struct TestRun {
     topology: Topology,
     tasks: Vec<Replicated>,
     inboxes: Vec<Inbox>,
+    /// For each task. Only a source's is used.
+    partitions: Vec<Partition>,
+    input_has_ended: bool,
+    has_faults: bool,
     outputs: BTreeMap<String, Vec<RawMessage>>,
-    sent_count: u64,
     clock_us: u64,
     seeds: Xoshiro256PlusPlus,
     // These two must outlive the tasks, so they come last.
@@ -62,7 +69,9 @@ impl TestRun {
         Ok(TestRun {
             inboxes: tasks.iter().map(|_| Inbox::default()).collect(),
             outputs: plan.outputs.iter().map(|stream| (stream.clone(), Vec::new())).collect(),
-            sent_count: 0,
+            partitions: vec![Partition { next_offset: 0, written_at_us: CLOCK_START_US }; tasks.len()],
+            input_has_ended: false,
+            has_faults: false,
             clock_us: CLOCK_START_US,
             seeds: Xoshiro256PlusPlus::seed_from_u64(0),
             plan,
@@ -71,6 +80,29 @@ impl TestRun {
             _runtime: runtime,
             _dir: dir,
         })
+    }
+
+    /// Like [`new`](Self::new), but [`step`](Self::step) injects cuts, crashes and rollbacks, as `seed` decides.
+    ///
+    /// Every step is also replayed at once, and each record that a stage emits and each write to its state is compared.
+    /// So a stage that depends on anything but its record, its state and its context is named the first time that it
+    /// does. Each replay starts from a fresh standby, which takes time in proportion to all cuts so far.
+    ///
+    /// ```
+    /// # use tarn::{Job, format::Json, testing::TestRun};
+    /// let job = Job::new("stamps");
+    /// job.source("read", "in", Json).map("stamp", |_: u8, _| std::time::SystemTime::now()).sink("out", Json);
+    ///
+    /// let mut run = TestRun::with_faults(job, 2, 0)?;
+    /// run.send("in", None, b"1");
+    /// assert!(run.step().unwrap_err().to_string().contains(r#"stage "stamp""#));
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn with_faults(job: Job, parallelism: u32, seed: u64) -> Result<TestRun, Error> {
+        job.graph.borrow_mut().is_scrutinized = true;
+        let mut run = TestRun::new(job, parallelism)?;
+        (run.has_faults, run.seeds) = (true, Xoshiro256PlusPlus::seed_from_u64(seed));
+        Ok(run)
     }
 
     /// The job's shape.
@@ -88,8 +120,9 @@ impl TestRun {
         for vertex in &self.plan.vertices {
             if vertex.source.as_deref() == Some(stream) {
                 let task = first_task + partition_of(key.unwrap_or_default(), vertex.shape.parallelism);
-                self.inboxes[task as usize].messages.push((self.sent_count, Message { key, value }.into()));
-                self.sent_count += 1;
+                let Partition { next_offset: offset, .. } = self.partitions[task as usize];
+                self.partitions[task as usize] = Partition { next_offset: offset + 1, written_at_us: self.clock_us };
+                self.inboxes[task as usize].messages.push((offset, Message { key, value }.into()));
             }
             first_task += vertex.shape.parallelism;
         }
@@ -100,6 +133,11 @@ impl TestRun {
         self.clock_us
     }
 
+    /// Takes the watermark to the end of time, so that the next step closes every window.
+    pub fn end_input(&mut self) {
+        self.input_has_ended = true;
+    }
+
     /// Moves the clock on. Nothing else does.
     pub fn advance(&mut self, time: Duration) {
         self.clock_us += time.as_micros() as u64;
@@ -108,18 +146,57 @@ impl TestRun {
     /// Has each task that has work take one step, from the sources on. So whatever has been sent goes all the way
     /// through, unless it waits for something.
     pub fn step(&mut self) -> Result<(), Error> {
-        for (id, task) in self.topology.tasks().zip(&mut self.tasks) {
-            let inbox = &mut self.inboxes[id.index()];
-            let Some((frames, sink)) = task.step(inbox, self.clock_us, self.seeds.next_u64())? else { continue };
+        if self.injects_fault() {
+            self.roll_back()?;
+        }
+        let mut written = &self.step_all()?[..];
+        while let Some(Written { stream, message }) = Written::take(&mut written) {
+            self.outputs.get_mut(&self.plan.outputs[usize::from(stream)]).expect("planned").push(message.into());
+        }
+        if self.has_faults {
+            self.tasks.iter_mut().try_for_each(Replicated::check_replay)?;
+        }
+        if self.injects_fault() {
+            self.cut()?;
+        }
+        if self.injects_fault() {
+            self.crash()?;
+        }
+        Ok(())
+    }
+
+    fn injects_fault(&mut self) -> bool {
+        self.has_faults && self.seeds.next_u64().is_multiple_of(FAULT_ODDS)
+    }
+
+    /// Gives what the sinks wrote.
+    fn step_all(&mut self) -> Result<Vec<u8>, Error> {
+        let (mut written, mut watermarks) = (Vec::new(), Watermarks::default());
+        for id in self.topology.tasks() {
+            self.tell_time(id, &watermarks);
+            let task = &mut self.tasks[id.index()];
+            let made = task.step(&mut self.inboxes[id.index()], self.clock_us, self.seeds.next_u64())?;
+            let (frames, sink) = made.unwrap_or_default();
             for (consumer, frame) in frames {
                 self.inboxes[consumer.index()].frames.push((self.topology.locate(id).0, frame));
             }
-            let mut sink = &sink[..];
-            while let Some(Written { stream, message }) = Written::take(&mut sink) {
-                self.outputs.get_mut(&self.plan.outputs[usize::from(stream)]).expect("planned").push(message.into());
+            written.extend(sink);
+            let has_ended =
+                self.input_has_ended && self.topology.input_count(id) == 0 && !self.inboxes[id.index()].has_records();
+            if let Some(watermark) = task.stages().watermark() {
+                watermarks.add(&self.topology, id, if has_ended { Watermark::at(u64::MAX) } else { watermark });
             }
         }
-        Ok(())
+        Ok(written)
+    }
+
+    fn tell_time(&mut self, id: TaskId, watermarks: &Watermarks) {
+        let Some(event_time) = self.tasks[id.index()].stages().event_time() else { return };
+        let inbox = &mut self.inboxes[id.index()];
+        let is_idle = !inbox.has_records() && self.partitions[id.index()].is_idle(self.clock_us, event_time.idle_after);
+        let partition = self.topology.locate(id).1;
+        inbox.share = (self.topology.input_count(id) == 0).then_some(Share { partition, is_idle });
+        inbox.watermark = watermarks.before(&self.topology, id).unwrap_or_default();
     }
 
     /// Takes steps until `done`, waiting for lookups in between. Gives up after a minute.
@@ -140,12 +217,32 @@ impl TestRun {
         self.tasks.iter_mut().map(Replicated::cut).sum()
     }
 
+    /// Makes a [`cut`](Self::cut), and counts the rows that all tasks' state then has. A test can tell by this that a
+    /// job lets go of its state.
+    pub fn rows(&mut self) -> Result<u64, Error> {
+        self.cut()?;
+        Ok(self.tasks.iter().map(Replicated::rows).sum())
+    }
+
     /// Loses every primary. Each standby takes over, replays the steps since the last cut, and goes on.
     ///
     /// It is an error, naming the stage, if the replay's output differs by one byte. That finds a stage which reads a
     /// clock or a random source behind Tarn's back.
     pub fn crash(&mut self) -> Result<(), Error> {
         self.tasks.iter_mut().try_for_each(Replicated::crash)
+    }
+
+    /// Takes a step that is never committed, and then loses every copy of every task. They are restored from the last
+    /// cut and replay what was committed, as in [`crash`](Self::crash).
+    ///
+    /// The lost step's input is still there, and the next step takes it afresh, with other random words. Services may
+    /// have been called for it.
+    pub fn roll_back(&mut self) -> Result<(), Error> {
+        let (inboxes, log_lens): (_, Vec<_>) =
+            (self.inboxes.clone(), self.tasks.iter().map(Replicated::log_len).collect());
+        self.step_all()?;
+        self.inboxes = inboxes;
+        self.tasks.iter_mut().zip(log_lens).try_for_each(|(task, log_len)| task.roll_back(log_len))
     }
 
     /// For each of the plan's vertices, the real time that its stages have taken since the last call or crash.

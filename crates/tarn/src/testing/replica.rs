@@ -1,22 +1,15 @@
 //! One task of a test run: its primary, and what a standby would need in order to take over.
 
+use super::inputs::Inbox;
 use crate::Error;
-use crate::format::{Message, RawMessage};
+use crate::format::Message;
 use bytes::Bytes;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tarn_protocol::{TaskId, VertexId};
-use tarn_runtime::program::{Fetched, Program, Stages, StepInput, StepOutput, TaskSetting};
+use tarn_protocol::{TaskId, Watermark};
+use tarn_runtime::program::{Fetched, Program, Share, Stages, StepInput, StepOutput, TaskSetting};
 use tarn_state::{Pool, State};
-
-/// What has been sent to a task.
-#[derive(Default)]
-pub(super) struct Inbox {
-    /// Each with its offset.
-    pub messages: Vec<(u64, RawMessage)>,
-    pub frames: Vec<(VertexId, Vec<u8>)>,
-}
 
 /// What a step made: frames for consumers, and messages for sinks.
 pub(super) type Made = (Vec<(TaskId, Vec<u8>)>, Vec<u8>);
@@ -29,6 +22,7 @@ pub(super) struct Replicated {
     memo: Vec<u8>,
     /// The steps since the last cut, each with its output.
     log: Vec<(Logged, StepOutput)>,
+    has_stepped: bool,
 }
 
 struct Recipe {
@@ -41,11 +35,14 @@ struct Recipe {
 }
 
 struct Primary {
+    partition: u32,
     stages: Box<dyn Stages>,
     state: State,
     /// Used again for each step, as a worker does.
     output: StepOutput,
     busy: Duration,
+    /// What its last live step was told of event time.
+    told: (Option<Share>, Watermark),
 }
 
 struct Logged {
@@ -66,16 +63,21 @@ impl Replicated {
         let mut recipe = Recipe { program, setting, consumers, pool, dir, incarnation: 0 };
         let mut primary = recipe.promote(&[], &[])?;
         primary.stages.go_live();
-        Ok(Replicated { recipe, primary, changes: Vec::new(), memo: Vec::new(), log: Vec::new() })
+        Ok(Replicated { recipe, primary, changes: Vec::new(), memo: Vec::new(), log: Vec::new(), has_stepped: false })
     }
 
     /// Takes a step, if there is anything to do.
     pub fn step(&mut self, inbox: &mut Inbox, clock_us: u64, seed: u64) -> Result<Option<Made>, Error> {
         let stages = &mut self.primary.stages;
-        let inbox = if stages.has_room() { std::mem::take(inbox) } else { Inbox::default() };
+        let (share, watermark) = self.primary.told;
+        let mut inbox =
+            if stages.has_room() { std::mem::take(inbox) } else { Inbox { share, watermark, ..Inbox::default() } };
+        self.primary.told = (inbox.share, inbox.watermark);
+        let has_news = stages.event_time().is_some() && self.primary.told != (share, watermark);
+        inbox.share.take_if(|_| !has_news);
         let answers = stages.take_answers();
         let timer_is_due = stages.next_timer_us().is_some_and(|due_us| due_us <= clock_us);
-        if inbox.messages.is_empty() && inbox.frames.is_empty() && answers.is_empty() && !timer_is_due {
+        if !inbox.has_records() && !has_news && answers.is_empty() && !timer_is_due {
             return Ok(None);
         }
         let step = Logged { clock_us, seed, answers, inbox };
@@ -83,7 +85,27 @@ impl Replicated {
         let frames = self.recipe.consumers.iter().copied().zip(output.channels.iter().cloned());
         let made = (frames.filter(|(_, frame)| !frame.is_empty()).collect(), output.sink.clone());
         self.log.push((step, output));
+        self.has_stepped = true;
         Ok(Some(made))
+    }
+
+    pub fn stages(&self) -> &dyn Stages {
+        &*self.primary.stages
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.primary.state.stats().cached_rows
+    }
+
+    /// How many steps it has taken since the last cut.
+    pub fn log_len(&self) -> usize {
+        self.log.len()
+    }
+
+    /// Loses the steps after the first `log_len`, and the primary that took them.
+    pub fn roll_back(&mut self, log_len: usize) -> Result<(), Error> {
+        self.log.truncate(log_len);
+        self.crash()
     }
 
     pub fn take_busy(&mut self) -> Duration {
@@ -102,21 +124,33 @@ impl Replicated {
     }
 
     pub fn crash(&mut self) -> Result<(), Error> {
-        self.primary = self.recipe.promote(&self.changes, &self.memo)?;
+        self.primary = self.replay()?;
+        self.primary.stages.go_live();
+        Ok(())
+    }
+
+    /// Replays the log on a standby that is then thrown away, if the log has grown since the last call.
+    pub fn check_replay(&mut self) -> Result<(), Error> {
+        if std::mem::take(&mut self.has_stepped) { self.replay().map(drop) } else { Ok(()) }
+    }
+
+    fn replay(&mut self) -> Result<Primary, Error> {
+        let mut successor = self.recipe.promote(&self.changes, &self.memo)?;
         for (step, original) in &self.log {
-            let replayed = self.primary.run(step)?;
-            if (&replayed.channels, &replayed.sink) != (&original.channels, &original.sink) {
-                let stages = &self.recipe.setting.plan.vertices[self.recipe.setting.vertex.0].stages;
-                let witness = replayed.witnesses.iter().zip(&original.witnesses).position(|(now, then)| now != then);
+            let replayed = successor.run(step)?;
+            let stages = &self.recipe.setting.plan.vertices[self.recipe.setting.vertex.0].stages;
+            let witness = replayed.witnesses.iter().zip(&original.witnesses).position(|(now, then)| now != then);
+            let witness = witness.map(|byte| byte * stages.len() / original.witnesses.len());
+            if witness.is_some() || (&replayed.channels, &replayed.sink) != (&original.channels, &original.sink) {
                 let suspects = witness.map_or(&stages[..], |index| &stages[index..=index]).join("\" or \"");
                 return Err(format!(
-                    "stage \"{suspects}\" gave other output in a replay; take time and randomness from its context"
+                    "stage \"{suspects}\" gave other output or kept other state in a replay; take time and randomness \
+                     from its context, ask services with lookup, and rely on no hash map's order"
                 )
                 .into());
             }
         }
-        self.primary.stages.go_live();
-        Ok(())
+        Ok(successor)
     }
 }
 
@@ -130,7 +164,14 @@ impl Recipe {
         stages.restore(memo, &mut state)?;
         state.end_step();
         let output = StepOutput { channels: vec![Vec::new(); self.consumers.len()], ..StepOutput::default() };
-        Ok(Primary { stages, state, output, busy: Duration::ZERO })
+        Ok(Primary {
+            partition: self.setting.index,
+            stages,
+            state,
+            output,
+            busy: Duration::ZERO,
+            told: Default::default(),
+        })
     }
 }
 
@@ -138,13 +179,21 @@ impl Primary {
     fn run(&mut self, step: &Logged) -> Result<StepOutput, Error> {
         let Logged { clock_us, seed, ref answers, ref inbox } = *step;
         let messages = inbox.messages.iter().map(|(offset, raw)| Fetched {
-            partition: 0,
+            partition: self.partition,
             offset: *offset,
             message: Message { key: raw.key.as_deref(), value: &raw.value },
         });
         let messages: Vec<_> = messages.collect();
         let frames: Vec<_> = inbox.frames.iter().map(|(from, frame)| (*from, &frame[..])).collect();
-        let input = StepInput { clock_us, seed, answers, messages: &messages, frames: &frames };
+        let input = StepInput {
+            clock_us,
+            seed,
+            answers,
+            messages: &messages,
+            frames: &frames,
+            shares: inbox.share.as_ref().map(std::slice::from_ref),
+            watermark: inbox.watermark,
+        };
         self.output.channels.iter_mut().chain([&mut self.output.sink]).for_each(Vec::clear);
         let start = Instant::now();
         self.stages.run(input, &mut self.state, &mut self.output)?;

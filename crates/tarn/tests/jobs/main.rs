@@ -1,6 +1,10 @@
 //! Small jobs on the public API, run through cuts and crashes. Every crash demands a replay of identical bytes.
 
+mod collections;
+mod dead_letters;
+mod event_time;
 mod graphs;
+mod http;
 mod lookups;
 mod mistakes;
 mod state;

@@ -37,7 +37,7 @@ fn a_plan_is_refused_with_all_of_its_mistakes() {
 #[test]
 fn an_undecodable_message_stops_the_job_and_names_the_remedy() {
     let error = error_of(b"seven", |numbers| numbers.sink("out", Json));
-    assert_mentions(error, &["stage \"read\"", "stream \"in\"", "`seven`", "source_with_rejects"]);
+    assert_mentions(error, &["stage \"read\"", "stream \"in\"", "`seven`", "dead_letters"]);
 }
 
 #[test]
@@ -94,5 +94,21 @@ fn a_frame_that_is_cut_short_is_an_error_and_no_panic() -> Outcome {
             Err(error) => assert_mentions(error.to_string(), &["a frame that it cannot read"]),
         }
     }
+    Ok(())
+}
+
+#[test]
+fn with_faults_a_stage_is_named_even_if_only_its_state_differs_for_one_record() -> Outcome {
+    let (job, hidden) = (Job::new("test"), AtomicU64::new(0));
+    job.source("read", "in", Json)
+        .key_by(|number: &u64| *number)
+        .map_with_state("sly", move |number, kept: &mut u64, _| {
+            *kept = if number == 2 { hidden.fetch_add(1, Ordering::Relaxed) } else { 0 };
+        })
+        .map("innocent", |(), _| ())
+        .sink("out", Json);
+    let mut run = TestRun::with_faults(job, 1, 0)?;
+    send(&mut run, "in", [1, 2, 3]);
+    assert_mentions(run.step().unwrap_err().to_string(), &["stage \"sly\" gave"]);
     Ok(())
 }

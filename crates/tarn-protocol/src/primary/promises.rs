@@ -1,0 +1,45 @@
+//! A watermark never overtakes a record. A task reports a step's watermark only once that step is final, and final
+//! steps have consumed every frame up to it.
+//!
+//! No takeover undoes either. A rollback may, but then it also undoes every step that heard of the watermark, since
+//! those have later ticks.
+
+use crate::Watermark;
+use std::collections::VecDeque;
+
+/// While a consumer is stuck, later watermarks share the last place.
+const PENDING_MAX: usize = 1024;
+
+/// One task's output watermarks.
+#[derive(Default)]
+pub(super) struct Promises {
+    pub reported: Watermark,
+    /// The later ones, each with the length of the log with its step in it.
+    pending: VecDeque<(u64, Watermark)>,
+}
+
+impl Promises {
+    pub fn push(&mut self, log_end: u64, watermark: Watermark) {
+        let last = self.pending.back().map_or(self.reported, |(_, last)| *last);
+        if watermark == last {
+            return;
+        }
+        if last.is_idle && !watermark.is_idle {
+            // To be waited for again is always safe, so that news need not queue.
+            self.reported.is_idle = false;
+            self.pending.iter_mut().for_each(|(_, earlier)| earlier.is_idle = false);
+        }
+        self.pending.truncate(PENDING_MAX - 1);
+        self.pending.push_back((log_end, watermark));
+    }
+
+    /// Takes how many steps are final, and a way to find how many have had all their frames consumed.
+    pub fn settle(&mut self, final_end: u64, consumed_end: impl FnOnce() -> u64) {
+        if self.pending.front().is_some_and(|(log_end, _)| *log_end <= final_end) {
+            let end = final_end.min(consumed_end());
+            while let Some((_, watermark)) = self.pending.pop_front_if(|(log_end, _)| *log_end <= end) {
+                self.reported = watermark;
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Event time. Watermarks go up with reports and come down with ticks, so that no channel carries anything periodic.
+//!
+//! That way is shorter than the records', so `primary/promises.rs` lets a watermark take it only once they have arrived.
+
+use crate::{TaskId, Topology, VertexId};
+use serde::{Deserialize, Serialize};
+
+/// The event time before which a stream expects to have no more records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watermark {
+    /// In microseconds since 1970.
+    pub time_us: u64,
+    /// The stream has gone quiet, and other streams should not wait for it.
+    pub is_idle: bool,
+}
+
+impl Watermark {
+    /// That of a stream which nothing ever waits for.
+    pub const ABSENT: Watermark = Watermark { time_us: 0, is_idle: true };
+
+    /// That of a stream which is not idle.
+    pub fn at(time_us: u64) -> Watermark {
+        Watermark { time_us, is_idle: false }
+    }
+
+    /// That of two streams together. If both are idle, neither waits for the other.
+    pub fn beside(self, other: Watermark) -> Watermark {
+        let rank = |one: &Watermark| (one.is_idle, if one.is_idle { !one.time_us } else { one.time_us });
+        std::cmp::min_by_key(self, other, rank)
+    }
+}
+
+/// For each vertex that has one, the watermark of some of its tasks or of all. It is empty in a job with no event time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Watermarks(Vec<Entry>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Entry {
+    vertex: VertexId,
+    is_source: bool,
+    watermark: Watermark,
+}
+
+impl Watermarks {
+    /// Counts in one task's.
+    pub fn add(&mut self, topology: &Topology, task: TaskId, watermark: Watermark) {
+        let vertex = topology.locate(task).0;
+        self.add_entry(Entry { vertex, is_source: topology.vertices()[vertex.0].upstreams.is_empty(), watermark });
+    }
+
+    /// Counts in those of more tasks. It does no harm to count a task twice.
+    pub(crate) fn merge(&mut self, other: &Watermarks) {
+        other.0.iter().for_each(|entry| self.add_entry(*entry));
+    }
+
+    fn add_entry(&mut self, new: Entry) {
+        match self.0.binary_search_by_key(&new.vertex, |entry| entry.vertex) {
+            Err(index) => self.0.insert(index, new),
+            Ok(index) if new.is_source => self.0[index].watermark = self.0[index].watermark.beside(new.watermark),
+            // These tasks all follow the same inputs. One that is idle further back has only not caught up yet.
+            Ok(index) => {
+                let Watermark { time_us, is_idle } = &mut self.0[index].watermark;
+                (*time_us, *is_idle) = (new.watermark.time_us.min(*time_us), new.watermark.is_idle && *is_idle);
+            }
+        }
+    }
+
+    /// The watermark of all that is sent to `task`, if these are all tasks' and each of its upstreams has one.
+    pub fn before(&self, topology: &Topology, task: TaskId) -> Option<Watermark> {
+        let mut upstreams = topology.vertices()[topology.locate(task).0.0].upstreams.iter();
+        let of = |vertex: &VertexId| Some(self.0.iter().find(|entry| entry.vertex == *vertex)?.watermark);
+        let first = of(upstreams.next()?)?;
+        upstreams.try_fold(first, |all, vertex| Some(all.beside(of(vertex)?)))
+    }
+}

@@ -1,0 +1,60 @@
+//! The simulated job's event time, built so that a watermark which overtakes a frame shows at once.
+//!
+//! Each frame ends with the earliest time that it may have: its sender's watermark before the step that made it. A
+//! source's watermark rises by a random amount in a step with no frames, so it differs if that step is lost.
+
+use crate::job::{decode, encode};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tarn_protocol::worker::Made;
+use tarn_protocol::{TaskId, Watermark};
+
+const RISE_MAX_US: u64 = 1000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct EventTime {
+    pub watermark_us: u64,
+    /// Whether it is a source that has sent records since its watermark last rose.
+    may_rise: bool,
+}
+
+impl EventTime {
+    /// Picks up from a cut's memo, and gives the rest of that.
+    pub fn start(memo: &[u8]) -> (EventTime, &[u8]) {
+        postcard::take_from_bytes(memo).unwrap_or_default()
+    }
+
+    pub fn add_to_memo(&self, memo: &[u8]) -> Bytes {
+        [&encode(self), memo].concat().into()
+    }
+
+    /// Puts the step's watermark in front of the job's own choices, of which there may be none.
+    pub fn choose(&self, own: Option<Bytes>, heard: Option<Watermark>, draw: u64) -> Option<Bytes> {
+        let rise_us = if self.may_rise && own.is_none() { 1 + draw % RISE_MAX_US } else { 0 };
+        let watermark_us = heard.map_or(0, |heard| heard.time_us).max(self.watermark_us + rise_us);
+        (own.is_some() || watermark_us > self.watermark_us).then(|| encode(&(watermark_us, own)))
+    }
+
+    /// Has `run` take the job's own part of a step, if it has one. Fails if one of `frames` has been overtaken.
+    pub fn run(
+        &mut self,
+        choices: &[u8],
+        frames: &[(TaskId, Bytes)],
+        is_source: bool,
+        run: impl FnOnce(&[u8]) -> Made,
+    ) -> Result<Made, String> {
+        for (producer, frame) in frames {
+            let time_us = u64::from_le_bytes(*frame.last_chunk().expect("a frame ends with its time"));
+            if time_us < self.watermark_us {
+                return Err(format!("watermark {} overtook task {producer}'s frame of {time_us}", self.watermark_us));
+            }
+        }
+        let (watermark_us, own): (u64, Option<Bytes>) = decode(choices);
+        let mut made = own.as_deref().map(run).unwrap_or_default();
+        for (_, frame) in &mut made.frames {
+            *frame = [frame, &self.watermark_us.to_le_bytes()[..]].concat().into();
+        }
+        *self = EventTime { watermark_us, may_rise: is_source && own.is_some() };
+        Ok(made)
+    }
+}

@@ -1,0 +1,189 @@
+//! An ordered map of bytes with a row for each entry, so that a change writes a few small rows however large it is.
+//!
+//! State cannot list its keys, so the entries are linked to each other, from the least recently written on. That is
+//! also the order in which they expire.
+
+use crate::encoding::put_field;
+use crate::fault::{Fault, Result};
+use crate::operators::ENGINE_SLOT;
+use crate::rows::Rows;
+use crate::step::KeyBytes;
+use serde::{Deserialize, Serialize};
+use tarn_state::Row;
+
+/// As a time of expiry.
+pub(crate) const NEVER: u64 = u64::MAX;
+
+pub(crate) struct Chain<'a> {
+    rows: Rows<'a>,
+    /// The key of the head's row. An entry's has a dot and the entry's id behind that.
+    name: Vec<u8>,
+    head_row: Row,
+    head: Head,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Head {
+    len: u64,
+    first: Option<KeyBytes>,
+    last: Option<KeyBytes>,
+    /// How many entries `push` has numbered.
+    pushed: u64,
+    /// When the timer that will remove expired entries is due, if one is set.
+    sweep_us: Option<u64>,
+}
+
+/// What an entry's row holds in front of its value.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Links {
+    previous: Option<KeyBytes>,
+    pub next: Option<KeyBytes>,
+    expires_us: u64,
+}
+
+/// The name of one of the chains that the stage with `slot` has for `key`. No name is the start of another.
+pub(crate) fn chain_name(slot: u8, key: &[u8], parts: &[&[u8]]) -> Vec<u8> {
+    let mut name = vec![0xfe, slot];
+    put_field(key, &mut name);
+    put_field(&parts.concat(), &mut name);
+    name
+}
+
+impl<'a> Chain<'a> {
+    pub fn open(mut rows: Rows<'a>, name: Vec<u8>) -> Result<Self> {
+        let head_row = rows.resolve(&name)?;
+        let head = rows.get(head_row, ENGINE_SLOT).map(postcard::from_bytes).transpose()?.unwrap_or_default();
+        Ok(Chain { rows, name, head_row, head })
+    }
+
+    pub fn name(&self) -> &[u8] {
+        &self.name
+    }
+
+    pub fn len(&self) -> u64 {
+        self.head.len
+    }
+
+    pub fn first(&self) -> Option<KeyBytes> {
+        self.head.first.clone()
+    }
+
+    pub fn get(&mut self, id: &[u8]) -> Result<Option<(Links, &[u8])>> {
+        let row = self.row(id)?;
+        Ok(self.rows.get(row, ENGINE_SLOT).map(postcard::take_from_bytes).transpose()?)
+    }
+
+    /// An entry that the head or another entry leads to.
+    pub fn follow(&mut self, id: &[u8]) -> Result<(Links, &[u8])> {
+        self.get(id)?.ok_or_else(|| Fault::new("one of its stored collections has lost an entry"))
+    }
+
+    /// Adds an entry under an id of its own.
+    pub fn push(&mut self, value: &[u8], expires_us: u64) -> Result<()> {
+        self.head.pushed += 1;
+        self.append(&self.head.pushed.to_be_bytes(), value, expires_us)
+    }
+
+    pub fn insert(&mut self, id: &[u8], value: &[u8], expires_us: u64) -> Result<()> {
+        match self.get(id)? {
+            Some((links, _)) if links.next.is_none() || links.expires_us == NEVER && expires_us == NEVER => {
+                self.write(id, &Links { expires_us, ..links }, value)
+            }
+            Some(_) => self.remove(id).and_then(|()| self.append(id, value, expires_us)),
+            None => self.append(id, value, expires_us),
+        }
+    }
+
+    pub fn remove(&mut self, id: &[u8]) -> Result<()> {
+        let Some((Links { previous, next, .. }, _)) = self.get(id)? else { return Ok(()) };
+        let row = self.row(id)?;
+        self.rows.put(row, ENGINE_SLOT, None);
+        match &previous {
+            Some(previous) => self.relink(previous, |links| links.next = next.clone())?,
+            None => self.head.first = next.clone(),
+        }
+        match &next {
+            Some(next) => self.relink(next, |links| links.previous = previous)?,
+            None => self.head.last = previous,
+        }
+        self.head.len -= 1;
+        self.write_head()
+    }
+
+    pub fn clear(&mut self) -> Result<()> {
+        let mut next = self.first();
+        while let Some(id) = next {
+            next = self.follow(&id)?.0.next;
+            let row = self.row(&id)?;
+            self.rows.put(row, ENGINE_SLOT, None);
+        }
+        self.head.len = 0;
+        self.write_head()
+    }
+
+    /// Removes the entries that have expired by `now_us`.
+    pub fn expire(&mut self, now_us: u64) -> Result<()> {
+        // No entry expires before the sweep that is set for it.
+        while self.head.sweep_us.is_some_and(|sweep_us| sweep_us <= now_us)
+            && let Some(first) = self.first()
+            && self.follow(&first)?.0.expires_us <= now_us
+        {
+            self.remove(&first)?;
+        }
+        Ok(())
+    }
+
+    /// When to call [`sweep`](Self::sweep), if it has entries that will expire and no sweep is set.
+    pub fn plan_sweep(&mut self) -> Result<Option<u64>> {
+        let Some(first) = self.first().filter(|_| self.head.sweep_us.is_none()) else { return Ok(None) };
+        self.head.sweep_us = Some(self.follow(&first)?.0.expires_us).filter(|expires_us| *expires_us != NEVER);
+        self.write_head()?;
+        Ok(self.head.sweep_us)
+    }
+
+    /// Removes what has expired, and gives the time of the next sweep. A timer that is left over from before the chain
+    /// was last emptied does nothing.
+    pub fn sweep(&mut self, now_us: u64) -> Result<Option<u64>> {
+        self.expire(now_us)?;
+        self.head.sweep_us.take_if(|sweep_us| *sweep_us <= now_us);
+        self.plan_sweep()
+    }
+
+    fn append(&mut self, id: &[u8], value: &[u8], expires_us: u64) -> Result<()> {
+        let previous = self.head.last.replace(id.into());
+        match &previous {
+            Some(previous) => self.relink(previous, |links| links.next = Some(id.into()))?,
+            None => self.head.first = Some(id.into()),
+        }
+        self.write(id, &Links { previous, next: None, expires_us }, value)?;
+        self.head.len += 1;
+        self.write_head()
+    }
+
+    fn relink(&mut self, id: &[u8], change: impl FnOnce(&mut Links)) -> Result<()> {
+        let (mut links, value) = self.follow(id).map(|(links, value)| (links, value.to_vec()))?;
+        change(&mut links);
+        self.write(id, &links, &value)
+    }
+
+    fn write(&mut self, id: &[u8], links: &Links, value: &[u8]) -> Result<()> {
+        let (row, mut bytes) = (self.row(id)?, postcard::to_stdvec(links)?);
+        bytes.extend_from_slice(value);
+        self.rows.put(row, ENGINE_SLOT, Some(&bytes));
+        Ok(())
+    }
+
+    /// An empty chain has no rows at all.
+    fn write_head(&mut self) -> Result<()> {
+        if self.head.len == 0 {
+            self.head = Head::default();
+        }
+        let bytes = (self.head.len > 0).then(|| postcard::to_stdvec(&self.head)).transpose()?;
+        self.rows.put(self.head_row, ENGINE_SLOT, bytes.as_deref());
+        Ok(())
+    }
+
+    fn row(&mut self, id: &[u8]) -> Result<Row> {
+        self.rows.resolve(&[&self.name[..], b".", id].concat())
+    }
+}

@@ -1,0 +1,189 @@
+//! One key's collections while a stage has them open. Each is a typed view of a [`Chain`].
+
+use super::Declared;
+use super::chain::{Chain, NEVER, chain_name};
+use crate::context::StateContext;
+use crate::encoding::{Data, decode, encode};
+use crate::fault::Result;
+use crate::operators::timers::Timers;
+use crate::rows::Rows;
+use crate::time::micros;
+use std::marker::PhantomData;
+
+/// Where a stage keeps its collections.
+pub(crate) struct Store<'a> {
+    pub rows: Rows<'a>,
+    pub slot: u8,
+    /// For each chain that has entries to expire, a timer with its name.
+    pub sweeps: &'a mut Timers,
+}
+
+struct Opened<'a> {
+    chain: Chain<'a>,
+    /// For what is written now.
+    expires_us: u64,
+    sweeps: &'a mut Timers,
+}
+
+/// A key's value. See [`ValueState`](super::ValueState).
+pub struct Value<'a, V>(Opened<'a>, PhantomData<V>);
+
+/// A key's list, oldest first. See [`ListState`](super::ListState).
+pub struct List<'a, V>(Opened<'a>, PhantomData<V>);
+
+/// A key's map. See [`MapState`](super::MapState).
+pub struct Map<'a, K, V>(Opened<'a>, PhantomData<(K, V)>);
+
+impl<Key> StateContext<'_, Key> {
+    /// Opens this key's value.
+    pub fn value<V>(&mut self, state: super::ValueState<V>) -> Value<'_, V> {
+        Value(self.open(b"value ", state), PhantomData)
+    }
+
+    /// Opens this key's list.
+    pub fn list<V>(&mut self, state: super::ListState<V>) -> List<'_, V> {
+        List(self.open(b"list ", state), PhantomData)
+    }
+
+    /// Opens this key's map.
+    pub fn map<K, V>(&mut self, state: super::MapState<K, V>) -> Map<'_, K, V> {
+        Map(self.open(b"map ", state), PhantomData)
+    }
+
+    fn open<C>(&mut self, kind: &[u8], declared: Declared<C>) -> Opened<'_> {
+        let (now_us, Store { rows, slot, sweeps }) = (self.context.now_us(), &mut self.store);
+        let name = chain_name(*slot, self.context.key, &[kind, declared.name.as_bytes()]);
+        let mut chain = sure(Chain::open(rows.reborrow(), name));
+        sure(chain.expire(now_us));
+        Opened { chain, expires_us: declared.time_to_live.map_or(NEVER, |time| now_us + micros(time)), sweeps }
+    }
+}
+
+impl<V: Data> Value<'_, V> {
+    /// The value, if one is set.
+    pub fn get(&mut self) -> Option<V> {
+        self.0.get(&[])
+    }
+
+    /// Sets the value.
+    pub fn set(&mut self, value: &V) {
+        self.0.write(Some(&[]), value);
+    }
+
+    /// Removes the value.
+    pub fn clear(&mut self) {
+        sure(self.0.chain.clear());
+    }
+}
+
+impl<V: Data> List<'_, V> {
+    /// Adds an element at the end.
+    pub fn push(&mut self, value: &V) {
+        self.0.write(None, value);
+    }
+
+    /// Removes the oldest element, and gives it.
+    pub fn pop_front(&mut self) -> Option<V> {
+        let first = self.0.chain.first()?;
+        self.0.remove(&first)
+    }
+
+    /// The elements, each read when it is asked for.
+    pub fn iter(&mut self) -> impl Iterator<Item = V> {
+        self.0.entries(|_, value| decode(value))
+    }
+
+    /// How many elements it has.
+    pub fn len(&self) -> usize {
+        self.0.chain.len() as usize
+    }
+
+    /// Whether it has none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Removes them all.
+    pub fn clear(&mut self) {
+        sure(self.0.chain.clear());
+    }
+}
+
+impl<K: Data, V: Data> Map<'_, K, V> {
+    /// The value for `key`, if there is one.
+    pub fn get(&mut self, key: &K) -> Option<V> {
+        self.0.get(&encoded(key))
+    }
+
+    /// Sets the value for `key`.
+    pub fn insert(&mut self, key: &K, value: &V) {
+        self.0.write(Some(&encoded(key)), value);
+    }
+
+    /// Removes the value for `key`, and gives it.
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        self.0.remove(&encoded(key))
+    }
+
+    /// The entries, in the order in which they were added or, with a time to live, last written.
+    pub fn iter(&mut self) -> impl Iterator<Item = (K, V)> {
+        self.0.entries(|key, value| Ok((decode(key)?, decode(value)?)))
+    }
+
+    /// How many entries it has.
+    pub fn len(&self) -> usize {
+        self.0.chain.len() as usize
+    }
+
+    /// Whether it has none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Removes them all.
+    pub fn clear(&mut self) {
+        sure(self.0.chain.clear());
+    }
+}
+
+impl Opened<'_> {
+    fn get<V: Data>(&mut self, id: &[u8]) -> Option<V> {
+        sure(self.chain.get(id)).map(|(_, value)| sure(decode(value)))
+    }
+
+    fn remove<V: Data>(&mut self, id: &[u8]) -> Option<V> {
+        self.get(id).inspect(|_| sure(self.chain.remove(id)))
+    }
+
+    fn write<V: Data>(&mut self, id: Option<&[u8]>, value: &V) {
+        sure(match id {
+            Some(id) => self.chain.insert(id, &encoded(value), self.expires_us),
+            None => self.chain.push(&encoded(value), self.expires_us),
+        });
+        if self.expires_us != NEVER
+            && let Some(sweep_us) = sure(self.chain.plan_sweep())
+        {
+            self.sweeps.set(sweep_us, self.chain.name());
+        }
+    }
+
+    fn entries<E>(&mut self, decode: impl Fn(&[u8], &[u8]) -> Result<E>) -> impl Iterator<Item = E> {
+        let mut next = self.chain.first();
+        std::iter::from_fn(move || {
+            let id = next.take()?;
+            let (links, value) = sure(self.chain.follow(&id));
+            next = links.next;
+            Some(sure(decode(&id, value)))
+        })
+    }
+}
+
+fn encoded<V: Data>(value: &V) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    sure(encode(value, &mut bytes));
+    bytes
+}
+
+fn sure<T>(result: Result<T>) -> T {
+    result.unwrap_or_else(|fault| fault.escape())
+}

@@ -1,0 +1,111 @@
+//! What becomes of a record on which a stage fails.
+//!
+//! A dead letter is output like any other, made by a step that goes on to its end. So it is committed once, and a
+//! replay of that step fails on the record in the same way and carries on in the same way.
+
+use crate::fault::{Fault, Result, catch};
+use crate::format::Message;
+use crate::pipe::{Tag, Writer};
+use crate::step::{KeyId, Step};
+use serde::{Deserialize, Serialize};
+use tarn_connectors::Written;
+
+/// A message of the stream that [`Job::dead_letters`](crate::Job::dead_letters) names. It is written as JSON, with the
+/// record's key if it has one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeadLetter {
+    /// The stage that failed. A `key_by` or a sink goes by the stage before it.
+    pub stage: String,
+    /// The error, or the panic's message.
+    pub reason: String,
+    /// The record as it came to the stage, or null for a timer or a record that JSON cannot hold.
+    ///
+    /// For a source it is `{stream, partition, offset, key, value}`. The last two are text if they are UTF-8, and
+    /// otherwise lists of bytes.
+    pub record: serde_json::Value,
+}
+
+/// A record's tag, perhaps with something more.
+pub(crate) trait Tagged {
+    fn key(&self) -> KeyId;
+}
+
+impl Tagged for Tag {
+    fn key(&self) -> KeyId {
+        self.key
+    }
+}
+
+impl<X> Tagged for (Tag, X) {
+    fn key(&self) -> KeyId {
+        self.0.key
+    }
+}
+
+/// Output that can be taken back.
+pub(crate) trait Retract {
+    fn len(&self) -> usize;
+    fn truncate(&mut self, len: usize);
+}
+
+impl<T> Retract for Writer<'_, T> {
+    #[inline]
+    fn len(&self) -> usize {
+        self.batch.len()
+    }
+
+    fn truncate(&mut self, len: usize) {
+        self.batch.truncate(len);
+    }
+}
+
+/// For work that writes nothing until the job's code has had its last chance to fail.
+impl Retract for () {
+    fn len(&self) -> usize {
+        0
+    }
+
+    fn truncate(&mut self, _: usize) {}
+}
+
+impl Step<'_> {
+    /// Does `work` on each record. If the job's code fails on one, what that did to rows and to `output` is undone and
+    /// it becomes a dead letter, or else the job stops.
+    #[inline]
+    pub fn attempt_each<T: Clone + Serialize, X: Tagged, O: Retract>(
+        &mut self,
+        records: impl IntoIterator<Item = (X, T)>,
+        output: &mut O,
+        mut work: impl FnMut(&mut Self, &mut O, X, T) -> Result<()>,
+    ) -> Result<()> {
+        let (mut records, mut at_hand) = (records.into_iter(), None);
+        while let Err(fault) = catch(|| {
+            for (beside, record) in &mut records {
+                if self.dead_letters.is_some() {
+                    self.rows.start_undo();
+                    at_hand = Some((beside.key(), record.clone(), output.len()));
+                }
+                work(self, output, beside, record)?;
+            }
+            Ok(())
+        }) {
+            let Some(reason) = fault.record_reason() else { return Err(fault) };
+            let Some((key, record, output_len)) = at_hand.take() else {
+                return Err(Fault::new(format!("{reason}; to set such records aside, call Job::dead_letters")));
+            };
+            self.rows.undo();
+            output.truncate(output_len);
+            self.write_dead_letter(key, reason, serde_json::to_value(record).unwrap_or_default());
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn write_dead_letter(&mut self, key: KeyId, reason: &str, record: serde_json::Value) {
+        let letter = DeadLetter { stage: self.stage.to_owned(), reason: reason.to_owned(), record };
+        let value = serde_json::to_vec(&letter).expect("it holds only text and JSON");
+        let message = Message { key: Some(self.keys.bytes(key)).filter(|key| !key.is_empty()), value: &value };
+        let stream = self.dead_letters.expect("a record is kept at hand only for a dead letter");
+        Written { stream, message }.append(&mut self.output.sink);
+    }
+}

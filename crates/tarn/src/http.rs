@@ -1,0 +1,173 @@
+//! A [`Service`] for HTTP APIs that speak JSON.
+//!
+//! ```no_run
+//! use tarn::http::{Http, Request};
+//! use tarn::{Job, Lookup, Outcome, format::Json};
+//!
+//! let rates = Http::<f64>::new("https://rates.example.com/v1")?.header("authorization", "Bearer secret")?;
+//! let job = Job::new("euros");
+//! job.source("read", "prices", Json)
+//!     .key_by(|(currency, _): &(String, f64)| currency.clone())
+//!     .lookup(
+//!         "convert",
+//!         Lookup::new(rates).concurrency(64),
+//!         |(currency, _)| Some(Request::get(["rates", currency])),
+//!         |(_, price), outcome| match outcome {
+//!             Outcome::Answered(Ok(rate)) => Some(price * rate),
+//!             _ => None,
+//!         },
+//!     )
+//!     .sink("euros", Json);
+//! # Ok::<(), tarn::Error>(())
+//! ```
+
+use crate::{CallId, Data, Error, Service};
+use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
+use reqwest::{Client, StatusCode, Url};
+use serde::{Deserialize, Serialize};
+use std::marker::PhantomData;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+/// Answers go into the decision log, so a body longer than this is refused.
+const BODY_BYTES_MAX: usize = 1 << 20;
+const EXCERPT_BYTES: usize = 200;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const JSON: HeaderValue = HeaderValue::from_static("application/json");
+
+/// An API whose answers are JSON documents of type `A`.
+///
+/// Each request has the call's [`CallId`] as its `Idempotency-Key` header. It is tried again after a broken connection
+/// or a status of 408, 429 or 5xx. Any other answer is final, and is an `A` or a [`Refusal`]. Redirects are not followed.
+pub struct Http<A> {
+    base: Url,
+    headers: HeaderMap,
+    client: OnceLock<Result<Client, String>>,
+    answer: PhantomData<fn() -> A>,
+}
+
+/// What to ask, relative to the API's URL.
+#[derive(Clone, Debug)]
+#[must_use]
+pub struct Request {
+    segments: Vec<String>,
+    query: Vec<(String, String)>,
+    body: Option<Result<Vec<u8>, String>>,
+}
+
+/// A final answer that is not an `A`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusal {
+    /// The HTTP status, or 0 if the request could not be made.
+    pub status: u16,
+    /// The start of the body, or what was wrong with it or with the request.
+    pub reason: String,
+}
+
+impl<A> Http<A> {
+    /// An API at `url`, which starts with `http://` or `https://`. Nothing connects yet.
+    pub fn new(url: &str) -> Result<Self, Error> {
+        let base = Url::parse(url).ok().filter(|base| matches!(base.scheme(), "http" | "https"));
+        let base = base.ok_or("a lookup's URL is not of the form http://HOST/PATH or https://HOST/PATH; correct it")?;
+        let headers = HeaderMap::from_iter([(ACCEPT, JSON)]);
+        Ok(Http { base, headers, client: OnceLock::new(), answer: PhantomData })
+    }
+
+    /// Sends a header with every request. Its value never reaches a log.
+    pub fn header(mut self, name: &str, value: &str) -> Result<Self, Error> {
+        let invalid = || format!("the header \"{name}\" has a character that HTTP does not allow; remove it");
+        let mut value = HeaderValue::from_str(value).map_err(|_| invalid())?;
+        value.set_sensitive(true);
+        self.headers.insert(HeaderName::from_bytes(name.as_bytes()).map_err(|_| invalid())?, value);
+        Ok(self)
+    }
+
+    fn client(&self) -> Result<&Client, &str> {
+        let build = || {
+            let builder = Client::builder().default_headers(self.headers.clone()).connect_timeout(CONNECT_TIMEOUT);
+            builder.redirect(reqwest::redirect::Policy::none()).build().map_err(|error| describe(error).to_string())
+        };
+        self.client.get_or_init(build).as_ref().map_err(String::as_str)
+    }
+
+    fn url(&self, request: &Request) -> Result<Url, String> {
+        // No escaping keeps these from leading to another resource.
+        if let Some(segment) = request.segments.iter().find(|segment| matches!(segment.as_str(), "" | "." | "..")) {
+            return Err(format!("\"{segment}\" cannot be part of a path"));
+        }
+        let mut url = self.base.clone();
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(&request.segments);
+        if !request.query.is_empty() {
+            url.query_pairs_mut().extend_pairs(&request.query);
+        }
+        Ok(url)
+    }
+}
+
+impl Request {
+    /// A GET of the path made of `segments`. Each is escaped, so it may come from a record.
+    pub fn get(segments: impl IntoIterator<Item: ToString>) -> Request {
+        let segments = segments.into_iter().map(|segment| segment.to_string()).collect();
+        Request { segments, query: Vec::new(), body: None }
+    }
+
+    /// Like [`get`](Self::get), but a POST of `body` as JSON.
+    pub fn post(segments: impl IntoIterator<Item: ToString>, body: &impl Serialize) -> Request {
+        let body = serde_json::to_vec(body).map_err(|error| format!("the request's body is not JSON: {error}"));
+        Request { body: Some(body), ..Request::get(segments) }
+    }
+
+    /// Adds a parameter to the query.
+    pub fn query(mut self, name: &str, value: impl ToString) -> Request {
+        self.query.push((name.to_owned(), value.to_string()));
+        self
+    }
+}
+
+impl<A: Data + Send> Service for Http<A> {
+    type Request = Request;
+    type Answer = Result<A, Refusal>;
+
+    async fn call(&self, request: &Request, id: CallId) -> Result<Self::Answer, Error> {
+        let outgoing = match (self.url(request), request.body.clone().transpose()) {
+            (Ok(url), Ok(None)) => self.client()?.get(url),
+            (Ok(url), Ok(Some(body))) => self.client()?.post(url).header(CONTENT_TYPE, JSON).body(body),
+            (Err(reason), _) | (_, Err(reason)) => return Ok(Err(Refusal { status: 0, reason })),
+        };
+        let mut response = outgoing.header("idempotency-key", id.to_string()).send().await.map_err(describe)?;
+        let status = response.status();
+        if status.is_server_error() || matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS) {
+            return Err(format!("the service answered {status}").into());
+        }
+        let mut body = Vec::new();
+        while body.len() <= BODY_BYTES_MAX
+            && let Some(chunk) = response.chunk().await.map_err(describe)?
+        {
+            body.extend_from_slice(&chunk);
+        }
+        Ok(read_answer(status, &body).map_err(|reason| Refusal { status: status.as_u16(), reason }))
+    }
+
+    fn warm_up(&self) {
+        // Loading the system's certificates takes a while. If it fails, each call says so.
+        let _ = self.client();
+    }
+}
+
+fn read_answer<A: Data>(status: StatusCode, body: &[u8]) -> Result<A, String> {
+    if !status.is_success() {
+        return Err(String::from_utf8_lossy(&body[..body.len().min(EXCERPT_BYTES)]).into_owned());
+    }
+    if body.len() > BODY_BYTES_MAX {
+        return Err(format!("the body is longer than {BODY_BYTES_MAX} bytes"));
+    }
+    let document = if body.is_empty() { b"null" } else { body };
+    serde_json::from_slice(document).map_err(|error| format!("the body is not the JSON that was expected: {error}"))
+}
+
+/// An error with its causes, and without the URL, which may hold a secret.
+fn describe(error: reqwest::Error) -> Error {
+    let error = error.without_url();
+    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+    causes.map(ToString::to_string).collect::<Vec<_>>().join(": ").into()
+}

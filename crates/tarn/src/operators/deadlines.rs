@@ -1,0 +1,54 @@
+//! What every stage that goes by event time has: its own watermark, and timers that fire when it reaches them.
+//!
+//! A step's records are judged by the watermark that the stage had before the step, and only then does it move.
+
+use super::Restore;
+use super::timers::{Purpose, STEP_TIMERS_MAX, Timers};
+use crate::fault::Result;
+use crate::step::Step;
+use tarn_protocol::Watermark;
+use tarn_state::State;
+
+#[derive(Default)]
+pub(super) struct Deadlines {
+    /// It never goes back, though the task's may when an idle input wakes.
+    pub watermark_us: u64,
+    pub timers: Timers,
+}
+
+impl Deadlines {
+    /// Follows the step's watermark, and gives the keys of the timers that it has reached. `set_count` is how many
+    /// the step may have set.
+    ///
+    /// If some must wait for another step, so must the watermark that the stages after this one see.
+    pub fn advance(&mut self, step: &mut Step<'_>, set_count: usize) -> Vec<Vec<u8>> {
+        let mut due = Vec::new();
+        self.watermark_us = self.watermark_us.max(step.watermark.time_us);
+        self.timers.fire(self.watermark_us, STEP_TIMERS_MAX + set_count, |key| due.push(key.to_vec()));
+        if let Some(overdue_us) = self.overdue_us() {
+            step.watermark = Watermark::at(step.watermark.time_us.min(overdue_us - 1));
+        }
+        due
+    }
+
+    /// Asks for a step at once while timers are overdue.
+    pub fn next_timer_us(&self) -> Option<u64> {
+        self.overdue_us().map(|_| 0)
+    }
+
+    fn overdue_us(&self) -> Option<u64> {
+        self.timers.next_us().filter(|due_us| *due_us <= self.watermark_us)
+    }
+
+    /// Also gives the stage's slot.
+    pub fn restore(from: Restore<'_>) -> Result<(Deadlines, u8)> {
+        let slot = from.slots.claim(from.stage)?;
+        let (watermark_us, memo) =
+            if from.memo.is_empty() { (0, from.memo) } else { postcard::take_from_bytes(from.memo)? };
+        Ok((Deadlines { watermark_us, timers: Timers::restore(slot, Purpose::Stage, memo, from.state)? }, slot))
+    }
+
+    pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
+        Ok([postcard::to_stdvec(&self.watermark_us)?, self.timers.cut(state)?].concat())
+    }
+}

@@ -1,0 +1,122 @@
+//! Session windows. A key's open sessions are one value, since a record may join two of them.
+
+use super::deadlines::Deadlines;
+use super::values::Values;
+use super::{Operator, Pipes, Restore};
+use crate::encoding::{Data, decode_key};
+use crate::fault::Result;
+use crate::lineage::Lineage;
+use crate::pipe::{Rank, Tag};
+use crate::step::Step;
+use crate::time::{Timed, time_of};
+use crate::windowed::Window;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tarn_state::State;
+
+pub(crate) struct Sessions<T, K, A, F, G> {
+    pipes: Pipes<T, Window<K, A>, T>,
+    gap_us: u64,
+    /// To fold, and to merge.
+    functions: Arc<(F, G)>,
+    /// In the order of time. None overlaps another.
+    open: Values<Vec<Session<A>>>,
+    deadlines: Deadlines,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Session<A> {
+    start_us: u64,
+    end_us: u64,
+    /// When its timer is due. A session that grows keeps its timer, and sets another only when that one fires.
+    timer_us: u64,
+    value: A,
+}
+
+impl<T, K, A, F, G> Sessions<T, K, A, F, G> {
+    pub fn new(pipes: Pipes<T, Window<K, A>, T>, gap_us: u64, functions: Arc<(F, G)>) -> Self {
+        Sessions { pipes, gap_us, functions, open: Values::default(), deadlines: Deadlines::default() }
+    }
+}
+
+impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T), G: Fn(&mut A, A)> Sessions<T, K, A, F, G> {
+    /// Gives the number of records.
+    fn fold_records(&mut self, step: &mut Step<'_>) -> Result<usize> {
+        let ((fold, merge), records) = (&*self.functions, self.pipes.input.read());
+        let record_count = records.len();
+        self.open.begin_step(step)?;
+        step.attempt_each(records, &mut self.pipes.side.write(), |step, late, tag, record| {
+            let start_us = time_of(&record);
+            if start_us < self.deadlines.watermark_us {
+                late.push(tag, record);
+                return Ok(());
+            }
+            self.open.update(&mut step.rows, step.keys.resolved(tag.key), |sessions, _| {
+                let end_us = start_us + self.gap_us;
+                let index = sessions.partition_point(|session| session.end_us <= start_us);
+                if sessions.get(index).is_none_or(|session| session.start_us >= end_us) {
+                    sessions.insert(index, Session { start_us, end_us, timer_us: end_us, value: A::default() });
+                    self.deadlines.timers.set(end_us, step.keys.bytes(tag.key));
+                }
+                let bridged = sessions.get(index + 1).is_some_and(|next| next.start_us < end_us);
+                let (later, session) = (bridged.then(|| sessions.remove(index + 1)), &mut sessions[index]);
+                (session.start_us, session.end_us) = (session.start_us.min(start_us), session.end_us.max(end_us));
+                fold(&mut session.value, &record);
+                if let Some(later) = later {
+                    session.end_us = later.end_us;
+                    merge(&mut session.value, later.value);
+                }
+                Ok(())
+            })
+        })?;
+        self.open.end_step(&mut step.rows)?;
+        Ok(record_count)
+    }
+
+    fn close_sessions(&mut self, step: &mut Step<'_>, record_count: usize) -> Result<()> {
+        let (due, mut output) = (self.deadlines.advance(step, record_count), self.pipes.output.write());
+        let Deadlines { watermark_us, timers } = &mut self.deadlines;
+        let ids: Vec<_> = due.iter().map(|key| step.keys.add(key)).collect();
+        self.open.begin_step(step)?;
+        for (key, id) in due.iter().zip(ids) {
+            self.open.update(&mut step.rows, step.keys.resolved(id), |sessions, _| {
+                let closed_count = sessions.partition_point(|session| session.end_us <= *watermark_us);
+                for Session { start_us, end_us, value, .. } in sessions.drain(..closed_count) {
+                    let tag = Tag { rank: Rank::FIRST, key: id, lineage: Lineage::of_window(key, end_us) };
+                    output.push(tag, Window { key: decode_key(key)?, start_us, end_us, value });
+                }
+                if let Some(grown) = sessions.first_mut().filter(|session| session.timer_us <= *watermark_us) {
+                    grown.timer_us = grown.end_us;
+                    timers.set(grown.end_us, key);
+                }
+                Ok(())
+            })?;
+        }
+        self.open.end_step(&mut step.rows)
+    }
+}
+
+impl<T: Data + Timed, K: Data, A: Data + Default, F, G> Operator for Sessions<T, K, A, F, G>
+where
+    F: Fn(&mut A, &T),
+    G: Fn(&mut A, A),
+{
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
+        let record_count = self.fold_records(step)?;
+        self.close_sessions(step, record_count)
+    }
+
+    fn restore(&mut self, from: Restore<'_>) -> Result<()> {
+        let (deadlines, slot) = Deadlines::restore(from)?;
+        (self.deadlines, self.open) = (deadlines, Values::new(slot)?);
+        Ok(())
+    }
+
+    fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
+        self.deadlines.cut(state)
+    }
+
+    fn next_timer_us(&self) -> Option<u64> {
+        self.deadlines.next_timer_us()
+    }
+}

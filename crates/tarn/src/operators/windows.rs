@@ -1,0 +1,103 @@
+//! Tumbling and sliding windows. Each key has a row for each open window, under the key and the window's end.
+
+use super::deadlines::Deadlines;
+use super::values::Values;
+use super::{Operator, Pipes, Restore};
+use crate::encoding::{Data, decode_key};
+use crate::fault::{Fault, Result};
+use crate::lineage::Lineage;
+use crate::pipe::{Rank, Tag};
+use crate::step::Step;
+use crate::time::{Timed, time_of};
+use crate::windowed::{Window, Windows};
+use std::sync::Arc;
+use tarn_state::State;
+
+pub(crate) struct FixedWindows<T, K, A, F> {
+    pipes: Pipes<T, Window<K, A>, T>,
+    windows: Windows,
+    fold: Arc<F>,
+    values: Values<Option<A>>,
+    deadlines: Deadlines,
+}
+
+impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T)> FixedWindows<T, K, A, F> {
+    pub fn new(pipes: Pipes<T, Window<K, A>, T>, windows: Windows, fold: Arc<F>) -> Self {
+        FixedWindows { pipes, windows, fold, values: Values::default(), deadlines: Deadlines::default() }
+    }
+
+    /// Gives the number of windows that it touched.
+    fn fold_records(&mut self, step: &mut Step<'_>) -> Result<usize> {
+        let (mut timely, mut places, mut row_key) = (Vec::new(), Vec::new(), Vec::new());
+        step.attempt_each(self.pipes.input.read(), &mut self.pipes.side.write(), |step, late, tag, record| {
+            let (mut ends, first_place) = (self.windows.ends_around(time_of(&record)).peekable(), places.len());
+            if ends.peek().is_some_and(|end_us| *end_us <= self.deadlines.watermark_us) {
+                late.push(tag, record);
+                return Ok(());
+            }
+            for end_us in ends {
+                row_key.clear();
+                row_key.extend(step.keys.bytes(tag.key).iter().chain(&end_us.to_be_bytes()));
+                places.push((step.keys.add(&row_key), end_us));
+            }
+            timely.push(((tag, first_place..places.len()), record));
+            Ok(())
+        })?;
+
+        self.values.begin_step(step)?;
+        let records = timely.iter().map(|(beside, record)| (beside.clone(), record));
+        step.attempt_each(records, &mut (), |step, (), (_, own_places), record| {
+            places[own_places].iter().try_for_each(|&(key, end_us)| {
+                self.values.update(&mut step.rows, step.keys.resolved(key), |value, _| {
+                    if value.is_none() {
+                        self.deadlines.timers.set(end_us, step.keys.bytes(key));
+                    }
+                    (self.fold)(value.get_or_insert_default(), record);
+                    Ok(())
+                })
+            })
+        })?;
+        self.values.end_step(&mut step.rows)?;
+        Ok(places.len())
+    }
+
+    fn close_windows(&mut self, step: &mut Step<'_>, touched_count: usize) -> Result<()> {
+        let (due, mut output) = (self.deadlines.advance(step, touched_count), self.pipes.output.write());
+        let ids: Vec<_> = due.iter().map(|row_key| step.keys.add(row_key)).collect();
+        self.values.begin_step(step)?;
+        for (row_key, id) in due.iter().zip(ids) {
+            let (key, end) = row_key.split_last_chunk().ok_or_else(|| Fault::new("its stored timers are damaged"))?;
+            let end_us = u64::from_be_bytes(*end);
+            self.values.update(&mut step.rows, step.keys.resolved(id), |value, _| {
+                // There is none if the record that opened the window became a dead letter.
+                let Some(value) = value.take() else { return Ok(()) };
+                let tag = Tag { rank: Rank::FIRST, key: step.keys.add(key), lineage: Lineage::of_window(key, end_us) };
+                let start_us = end_us.saturating_sub(self.windows.length_us);
+                output.push(tag, Window { key: decode_key(key)?, start_us, end_us, value });
+                Ok(())
+            })?;
+        }
+        self.values.end_step(&mut step.rows)
+    }
+}
+
+impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T)> Operator for FixedWindows<T, K, A, F> {
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
+        let touched_count = self.fold_records(step)?;
+        self.close_windows(step, touched_count)
+    }
+
+    fn restore(&mut self, from: Restore<'_>) -> Result<()> {
+        let (deadlines, slot) = Deadlines::restore(from)?;
+        (self.deadlines, self.values) = (deadlines, Values::new(slot)?);
+        Ok(())
+    }
+
+    fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
+        self.deadlines.cut(state)
+    }
+
+    fn next_timer_us(&self) -> Option<u64> {
+        self.deadlines.next_timer_us()
+    }
+}

@@ -1,0 +1,36 @@
+//! What has been sent to one task of a test run, and not yet taken.
+
+use crate::format::RawMessage;
+use crate::time::micros;
+use std::time::Duration;
+use tarn_protocol::{VertexId, Watermark};
+use tarn_runtime::program::Share;
+
+/// A step's input. A source task reads one partition, whose number is its index.
+#[derive(Clone, Default)]
+pub(super) struct Inbox {
+    /// Each with its offset.
+    pub messages: Vec<(u64, RawMessage)>,
+    pub frames: Vec<(VertexId, Vec<u8>)>,
+    pub share: Option<Share>,
+    pub watermark: Watermark,
+}
+
+impl Inbox {
+    pub fn has_records(&self) -> bool {
+        !self.messages.is_empty() || !self.frames.is_empty()
+    }
+}
+
+/// A source task's partition.
+#[derive(Clone, Copy)]
+pub(super) struct Partition {
+    pub next_offset: u64,
+    pub written_at_us: u64,
+}
+
+impl Partition {
+    pub fn is_idle(&self, now_us: u64, idle_after: Option<Duration>) -> bool {
+        idle_after.is_some_and(|quiet| now_us >= self.written_at_us + micros(quiet))
+    }
+}

@@ -1,0 +1,188 @@
+//! The stages that go by event time: windows and interval joins.
+//!
+//! Each gives two streams: its results, and the records that came too late to count in them.
+
+use crate::encoding::Data;
+use crate::operators::join::IntervalJoin;
+use crate::operators::sessions::Sessions;
+use crate::operators::windows::FixedWindows;
+use crate::operators::{Operator, Pipes};
+use crate::stream::Stream;
+use crate::time::{Timed, micros};
+use either::Either;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A record is folded into each window that it is in, so this bounds its cost.
+const OVERLAP_MAX: u64 = 1000;
+
+/// Windows of one length, which start at whole multiples of their step since 1970.
+#[derive(Clone, Copy, Debug)]
+pub struct Windows {
+    pub(crate) length_us: u64,
+    pub(crate) step_us: u64,
+}
+
+impl Windows {
+    /// Each starts where the last ends, so a record is in one.
+    pub fn tumbling(length: Duration) -> Windows {
+        Windows::sliding(length, length)
+    }
+
+    /// One starts at every `step`, so a record is in several.
+    pub fn sliding(length: Duration, step: Duration) -> Windows {
+        Windows { length_us: micros(length), step_us: micros(step) }
+    }
+
+    /// The ends of the windows that hold `time_us`, in ascending order.
+    pub(crate) fn ends_around(self, time_us: u64) -> impl Iterator<Item = u64> {
+        let last_end_us = time_us - time_us % self.step_us + self.length_us;
+        let earlier_count = (last_end_us - time_us - 1) / self.step_us;
+        (0..=earlier_count).rev().map(move |steps| last_end_us - steps * self.step_us)
+    }
+
+    fn mistake(self) -> Option<String> {
+        if self.step_us == 0 || self.step_us > self.length_us {
+            return Some("the windows' step must be above 0 and no more than their length".to_owned());
+        }
+        let overlap = self.length_us.div_ceil(self.step_us);
+        (overlap > OVERLAP_MAX)
+            .then(|| format!("{overlap} windows overlap, but {OVERLAP_MAX} may, so lengthen the step"))
+    }
+}
+
+/// What one key's records in one window came to. Its event time is the window's last microsecond.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window<K, A> {
+    /// The key.
+    pub key: K,
+    /// The first time in the window, in microseconds since 1970.
+    pub start_us: u64,
+    /// The first time after it.
+    pub end_us: u64,
+    /// What the records were folded into.
+    pub value: A,
+}
+
+impl<K, A> Timed for Window<K, A> {
+    fn event_time_us(&self) -> u64 {
+        self.end_us.saturating_sub(1)
+    }
+}
+
+/// Two records that an interval join has matched. Its event time is the later of theirs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Joined<L, R> {
+    /// From the stream that `interval_join` was called on.
+    pub left: L,
+    /// From the other.
+    pub right: R,
+}
+
+impl<L: Timed, R: Timed> Timed for Joined<L, R> {
+    fn event_time_us(&self) -> u64 {
+        self.left.event_time_us().max(self.right.event_time_us())
+    }
+}
+
+/// A stage's results, and then its late records.
+pub type WithLate<U, T, K> = (Stream<U, K>, Stream<T, K>);
+
+impl<T: Data + Timed, K: Data> Stream<T, K> {
+    /// Folds each key's records into a value for each window, and gives that once the watermark reaches the window's end.
+    ///
+    /// Records are folded in the order of their arrival. One is late if any of its windows has closed, and then counts
+    /// in none. A window with no records gives nothing.
+    ///
+    /// ```
+    /// # use std::time::Duration;
+    /// # use tarn::{Job, Timed, Watermarks, Windows, format::Json, testing::TestRun};
+    /// #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    /// struct Second(u64);
+    ///
+    /// impl Timed for Second {
+    ///     fn event_time_us(&self) -> u64 {
+    ///         self.0 * 1_000_000
+    ///     }
+    /// }
+    ///
+    /// let job = Job::new("minutes");
+    /// let (minutes, late) = job
+    ///     .timed_source::<Second>("read", "in", Json, Watermarks::lagging(Duration::from_secs(5)))
+    ///     .key_by(|_| ())
+    ///     .window("count", Windows::tumbling(Duration::from_secs(60)), |count: &mut u32, _| *count += 1);
+    /// minutes.map("value", |minute, _| minute.value).sink("counts", Json);
+    /// late.sink("late", Json);
+    ///
+    /// let mut run = TestRun::new(job, 1)?;
+    /// for second in ["10", "62", "59", "65", "58"] {
+    ///     run.send("in", None, second.as_bytes());
+    ///     run.step()?;
+    /// }
+    /// assert_eq!(run.take_text("counts"), ["2"]);
+    /// assert_eq!(run.take_text("late"), ["58"]);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn window<A: Data + Default>(
+        self,
+        name: &str,
+        windows: Windows,
+        fold: impl Fn(&mut A, &T) + Send + Sync + 'static,
+    ) -> WithLate<Window<K, A>, T, K> {
+        let fold = Arc::new(fold);
+        self.add_timed_stage(name, windows.mistake(), move |pipes| FixedWindows::new(pipes, windows, fold.clone()))
+    }
+
+    /// Like [`window`](Self::window), for *sessions*: runs of a key's records that are each less than `gap` after the
+    /// one before. A session ends `gap` after its last record.
+    ///
+    /// A record may close the gap between two sessions, and then `merge` adds the later's value to the earlier's. A
+    /// record is late if it is behind the watermark.
+    pub fn session_window<A: Data + Default>(
+        self,
+        name: &str,
+        gap: Duration,
+        fold: impl Fn(&mut A, &T) + Send + Sync + 'static,
+        merge: impl Fn(&mut A, A) + Send + Sync + 'static,
+    ) -> WithLate<Window<K, A>, T, K> {
+        let (gap_us, functions) = (micros(gap), Arc::new((fold, merge)));
+        let mistake = (gap_us == 0).then(|| "the sessions' gap is 0, so raise it".to_owned());
+        self.add_timed_stage(name, mistake, move |pipes| Sessions::new(pipes, gap_us, functions.clone()))
+    }
+
+    /// Pairs each record with every one of `other` that has the same key and happened from `before` earlier to `after`
+    /// later, both ends included.
+    ///
+    /// A pair leaves as soon as both have come. Records are kept until the watermark shows that nothing more can match
+    /// them, and one is late if it is behind the watermark.
+    ///
+    /// # Panics
+    /// If the streams belong to different jobs.
+    pub fn interval_join<R: Data + Timed>(
+        self,
+        name: &str,
+        other: Stream<R, K>,
+        before: Duration,
+        after: Duration,
+    ) -> WithLate<Joined<T, R>, Either<T, R>, K> {
+        self.merge(other)
+            .add_timed_stage(name, None, move |pipes| IntervalJoin::new(pipes, micros(before), micros(after)))
+    }
+
+    fn add_timed_stage<U: Data, O: Operator + 'static>(
+        self,
+        name: &str,
+        mistake: Option<String>,
+        recipe: impl Fn(Pipes<T, U, T>) -> O + Send + Sync + 'static,
+    ) -> WithLate<U, T, K> {
+        let mut graph = self.graph.borrow_mut();
+        let vertex = self.flow.place(&mut graph).port.vertex;
+        graph.vertices[vertex.0].reads_watermark = true;
+        let untimed = "no watermark arrives, so read its input with timed_source";
+        let mistakes = mistake.into_iter().chain((!graph.has_timed_source(vertex)).then(|| untimed.to_owned()));
+        graph.mistakes.extend(mistakes.map(|mistake| format!("in stage \"{name}\" {mistake}")));
+        drop(graph);
+        self.add_forked_stage(name, recipe)
+    }
+}
