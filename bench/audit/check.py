@@ -84,6 +84,8 @@ def lookups(branches, calls):
         if request in committed:
             ids[call].add(request)
     yield from (f"lookups: {call} stands for {len(asked)} records" for call, asked in ids.items() if len(asked) > 1)
+    counts = Counter(request for asked in ids.values() for request in asked)
+    yield from (f"lookups: the record {request} has {count} call ids" for request, count in counts.items() if count > 1)
 
 
 def judge(acknowledged, junk, calls, output):

@@ -1,5 +1,6 @@
 """The audit's senders, readers and oracle, for the embedded log and for Kafka."""
 
+import functools
 import http.client
 import json
 import random
@@ -146,9 +147,15 @@ class Record:
         self.log, self.rate, self.large_share, self.stopped = log, rate, large_share, False
         self.acknowledged, self.sent_at, self.junk, self.appends = [], [], [], {"left": [], "right": []}
         self.seen = {stream: defaultdict(list) for stream in OUTPUTS}
-        for stream, partitions in self.seen.items():
-            log.follow(stream, lambda index, value, to=partitions: to[index].append((value, time.time())))
+        self.inputs_seen, self.lock = 0, threading.Lock()
+        for stream in OUTPUTS:
+            log.follow(stream, functools.partial(self.note, stream))
         self.senders = [background(self.send, side) for side in ("left", "right")]
+
+    def note(self, stream, partition, value):
+        with self.lock:
+            self.seen[stream][partition].append((value, time.time()))
+            self.inputs_seen += stream == "links" and b'"thread":null' not in value
 
     def send(self, side):
         counts, sequence = Counter(), 0

@@ -12,6 +12,7 @@ from rig import Launcher, Stuck, until
 RESUME_SECONDS = 2
 
 
+def no_fault(run): time.sleep(2)  # shows how much of a wait is the machine's
 def kill_tolerated(run): run.job.kill(run.job.workers(max(run.tolerate, 1)))
 def wipe_tolerated(run): run.job.kill(run.job.workers(max(run.tolerate, 1)), wipe=True)
 def pause_tolerated(run): run.job.pause(run.job.workers(max(run.tolerate, 1)), 2.5)
@@ -83,7 +84,7 @@ def pause_s3_and_wipe_too_many(run):
 
 TOLERATED = [kill_tolerated, wipe_tolerated, pause_tolerated, pause_about_a_silence, kill_leader, pause_leader]
 BEYOND = [wipe_too_many, pause_too_many, kill_leader_and_worker, pause_leader_and_worker, kill_one_after_another]
-BEYOND += [pause_launcher, kill_launcher, stop_launcher, kill_everything, burst_and_kill, idle_and_kill, storm]
+BEYOND += [pause_launcher, kill_launcher, stop_launcher, kill_everything, burst_and_kill, idle_and_kill, storm, no_fault]
 SERVERS = [crash_broker_and_worker, crash_etcd_and_worker, pause_s3_and_wipe_too_many]
 
 
@@ -114,7 +115,7 @@ class Run:
     """One scenario, on two ports from `port`."""
 
     def __init__(self, name, folder, port, servers):
-        self.name, self.servers, self.struck = name, servers, []
+        self.name, self.servers, self.struck, self.ends = name, servers, [], []
         scenario = SCENARIOS[name]
         self.tolerate, self.faults = scenario.tolerate, TOLERATED + BEYOND
         settings = [*scenario.settings.split(), "--tolerate", str(self.tolerate)]
@@ -141,6 +142,10 @@ class Run:
         time.sleep(0.7)
         self.catch_up()
         after = self.job.settle(self.tolerate)
+        # What has been sent by now must be out before the next fault, which would otherwise add to its wait.
+        self.ends.append(time.time())
+        time.sleep(0.5)  # Counts cannot show that later records have overtaken one that waits for a lookup.
+        self.catch_up()
         if fault in TOLERATED and self.tolerate and after["rollbacks"] > before["rollbacks"]:
             yield f"promise 3: {fault.__name__} led to a rollback"
 
@@ -148,7 +153,7 @@ class Run:
         now = time.time()
         until(lambda: self.job.status() and self.record.was_acknowledged_since(now), "both inputs to be taken again")
         sent = len(self.record.acknowledged)
-        until(lambda: self.job.status() and self.record.count("links") > sent, "the links to catch up")
+        until(lambda: self.job.status() and self.record.inputs_seen >= sent, "the links to catch up")
         links = self.record.count("links")
         until(lambda: self.job.status() and self.record.count("cloth") >= links, "the cloth to catch up")
 
@@ -172,8 +177,8 @@ class Run:
 
     def time_faults(self):
         waits, figures = self.record.waits(), []
-        for (fault, began), (_, ended) in zip(self.struck, self.struck[1:] + [(None, time.time())]):
-            worst_of = lambda pairs: max((wait for sent, wait in pairs if began - 0.2 < sent < ended - 0.5), default=0)
+        for (fault, began), ended in zip(self.struck, self.ends):
+            worst_of = lambda pairs: max((wait for sent, wait in pairs if began - 0.2 < sent < ended), default=0)
             worst, worst_append = worst_of(waits), max(map(worst_of, self.record.appends.values()))
             figures.append(f"{fault.__name__} {worst:.2f} ({worst_append:.2f})")
             if fault in TOLERATED and self.tolerate and worst > RESUME_SECONDS:
