@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Duration;
 use tarn::format::{Json, Raw};
-use tarn::{CallId, Context, Job, Lookup, Outcome, Service, TimerContext};
+use tarn::{CallId, Context, Job, Lookup, Outcome, Service, StateContext, TimerContext};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -72,7 +72,7 @@ fn plain(link: Link, (chain, pad): &mut (Chain, String), cx: &mut Context<String
     }
 }
 
-fn pair(branch: Branch, waiting: &mut BTreeMap<u64, Branch>, _: &mut Context<String>) -> Option<[Branch; 2]> {
+fn pair(branch: Branch, waiting: &mut BTreeMap<u64, Branch>, _: &mut StateContext<String>) -> Option<[Branch; 2]> {
     let Some(first) = waiting.remove(&branch.link.n) else {
         waiting.insert(branch.link.n, branch);
         return None;
