@@ -1,7 +1,8 @@
 # Kafka from Maven Central, in KRaft mode. Every member is a broker, and the first three are controllers too.
 # Part of ../servers.
 
-kafka_version=${TARN_KAFKA_VERSION:-4.4.0}
+# Later releases can break a transaction apart; see docs/kafka.md.
+kafka_version=${TARN_KAFKA_VERSION:-4.2.0}
 kafka_jars=$home/kafka-$kafka_version
 
 kafka_default_port() { echo 19092; }

@@ -28,7 +28,7 @@ impl Output for Kafka {
 
         let transactional_id = self.own_name(self.job.instance, sink.task);
         let producer = Producer::init(self.client.clone(), transactional_id).await?;
-        let position = positions.read(sink.task).await?;
+        let position = positions.read(sink.task, &producer).await?;
         let writer = KafkaWriter {
             client: self.client.clone(),
             task: sink.task,

@@ -5,7 +5,7 @@
 //! summary and delete what it covers. A partition that starts later than any summary covers has lost something, and
 //! says so: a lost position is never mistaken for "nothing committed".
 
-use super::client::{Appended, Client, Partition, ScanEnd, Scanned};
+use super::client::{Appended, Client, Partition, Producer, ScanEnd, Scanned};
 use super::pins::foreign;
 use super::records::Kind;
 use crate::{Error, Message, Position, Result};
@@ -42,8 +42,8 @@ struct Dated {
 #[derive(Default)]
 struct Tally {
     committed: BTreeMap<TaskId, Dated>,
-    /// Positions whose marker has not come yet, by producer id.
-    open: HashMap<i64, (TaskId, Dated)>,
+    /// Positions whose marker has not come yet, by producer id, each with its producer's epoch.
+    open: HashMap<i64, (TaskId, Dated, i16)>,
     covered_below: u64,
 }
 
@@ -52,13 +52,14 @@ impl Tally {
     fn add(&mut self, scanned: &Scanned<'_>) -> Option<()> {
         match scanned.kind {
             Kind::Commit | Kind::Abort => {
-                if let (Some((task, dated)), Kind::Commit) = (self.open.remove(&scanned.producer_id), scanned.kind) {
+                if let (Some((task, dated, _)), Kind::Commit) = (self.open.remove(&scanned.producer_id), scanned.kind) {
                     self.commit(task, dated);
                 }
             }
             Kind::Plain | Kind::Transactional => match postcard::from_bytes(scanned.value).ok()? {
                 Note::Reached(task, position) => {
-                    self.open.insert(scanned.producer_id, (task, Dated { offset: scanned.offset, position }));
+                    let dated = Dated { offset: scanned.offset, position };
+                    self.open.insert(scanned.producer_id, (task, dated, scanned.producer_epoch));
                 }
                 Note::Summary { covers_below, committed } => {
                     self.covered_below = self.covered_below.max(covers_below);
@@ -68,6 +69,11 @@ impl Tally {
             Kind::Other => {}
         }
         Some(())
+    }
+
+    /// Whether a transaction from before this epoch is still open. The producer's next marker would decide its fate.
+    fn has_lost_marker(&self, (producer_id, epoch): (i64, i16)) -> bool {
+        self.open.get(&producer_id).is_some_and(|&(.., opened_in)| opened_in < epoch)
     }
 
     fn commit(&mut self, task: TaskId, dated: Dated) {
@@ -95,9 +101,17 @@ impl Positions {
         write(Message { key: Some(KEY), value: &Note::Reached(task, position).encode() });
     }
 
-    /// The task's last committed position. Its transactional id must have been initialised just before.
-    pub async fn read(&self, task: TaskId) -> Result<Position> {
+    /// The task's last committed position. `producer` must have just initialised its transactional id.
+    pub async fn read(&self, task: TaskId, producer: &Producer) -> Result<Position> {
         let (tally, _) = self.tally().await?;
+        if tally.has_lost_marker(producer.identity()) {
+            return Err(Error::Fatal(format!(
+                "Kafka has ended task {task}'s last transaction without marking it in {}, so nothing tells whether \
+                 it was committed; Kafka 4.3 and 4.4 can do that, so use another release and start the job afresh \
+                 (see docs/kafka.md)",
+                self.partition
+            )));
+        }
         Ok(tally.committed.get(&task).map(|dated| dated.position).unwrap_or_default())
     }
 
@@ -121,7 +135,7 @@ impl Positions {
 
     async fn summarise(&self) -> Result<()> {
         let (tally, end) = self.tally().await?;
-        let covers_below = tally.open.values().map(|(_, dated)| dated.offset).min().unwrap_or(end);
+        let covers_below = tally.open.values().map(|(_, dated, _)| dated.offset).min().unwrap_or(end);
         let value = Note::Summary { covers_below, committed: tally.committed }.encode();
         self.client.append_one(&self.partition, Message { key: Some(KEY), value: &value }).await?;
         self.client.delete_before(&self.partition, covers_below).await
@@ -148,5 +162,22 @@ impl Positions {
 impl Note {
     fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a note is plain data")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_earlier_epochs_unmarked_position_shows_that_a_marker_was_lost() {
+        let (mut tally, value) = (Tally::default(), &Note::Reached(TaskId(0), Position::default()).encode());
+        let scanned = |kind| Scanned { offset: 0, kind, producer_id: 7, producer_epoch: 5, key: KEY, value };
+        tally.add(&scanned(Kind::Transactional));
+        assert!(tally.has_lost_marker((7, 6)));
+        assert!(!tally.has_lost_marker((7, 4)), "a zombie sees its successor at work");
+        assert!(!tally.has_lost_marker((8, 6)), "another sink is at work");
+        tally.add(&scanned(Kind::Abort));
+        assert!(!tally.has_lost_marker((7, 6)));
     }
 }

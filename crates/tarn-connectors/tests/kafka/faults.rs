@@ -193,6 +193,27 @@ async fn a_lone_broker_may_be_killed_but_one_that_comes_back_with_less_input_sto
     assert_fatal(reader.next().await, "has lost its messages from 1 on");
 }
 
+/// Kafka 4.3 and 4.4 fail this, by KAFKA-20734.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_transaction_that_is_aborted_while_its_partition_has_no_leader_stays_aborted() {
+    let servers = Servers::start("kafka", &["--count", "3", "--heap", "256m"]);
+    let job = Job::on(&servers.endpoints);
+    job.outsider.tool("TopicCommand", &["--create", "--topic", job.output(0), "--replica-assignment", "3"]);
+    job.outsider.create_topic(job.output(1), 1, &[("max.message.bytes", "1000")]);
+    let kafka = job.claim().await;
+    let open = async || eventually("the sink opens", async || passing(kafka.open(role(0, 1)).await)).await.0;
+    let half_too_large = [frame(0, b"key", ["aborted"]), frame(1, b"key", [[0; 2000]])];
+    assert_fatal(open().await.commit(&half_too_large, position(1)).await, "too large");
+
+    servers.order("stop", "kafka-3").await;
+    let (mut writer, ()) = tokio::join!(open(), servers.order("start", "kafka-3"));
+    while passing(commit(&mut writer, "committed", 1).await).is_none() {
+        writer = open().await;
+    }
+    let is_there = async || Some(job.outsider.consume(job.output(0), "%s")).filter(|found| !found.is_empty());
+    assert_eq!(eventually("the commit is read", is_there).await, ["committed"]);
+}
+
 #[tokio::test]
 async fn a_sink_that_was_quiet_until_kafka_forgot_its_transactional_id_keeps_its_position() {
     let forgetful =

@@ -58,6 +58,7 @@ pub struct Scanned<'a> {
     pub offset: u64,
     pub kind: Kind,
     pub producer_id: i64,
+    pub producer_epoch: i16,
     pub key: &'a [u8],
     pub value: &'a [u8],
 }
@@ -229,7 +230,8 @@ fn scan_batch(
         let record = record.map_err(unreadable)?;
         let Some(key) = record.key else { continue };
         let (key, value) = (&buffer[key], &buffer[record.value]);
-        visit(Scanned { offset: record.offset, kind: batch.kind, producer_id: batch.producer_id, key, value })?;
+        let RecordBatch { kind, producer_id, producer_epoch, .. } = *batch;
+        visit(Scanned { offset: record.offset, kind, producer_id, producer_epoch, key, value })?;
     }
     Ok(())
 }

@@ -46,6 +46,11 @@ impl Producer {
         })
     }
 
+    /// Its producer id and epoch.
+    pub fn identity(&self) -> (i64, i16) {
+        (self.id.0, self.epoch)
+    }
+
     /// Commits the messages, of which there must be some, and tells where the last partition's were put.
     /// After an error the producer must not be used again.
     pub async fn commit(&mut self, outbox: Outbox<'_>) -> Result<Appended> {

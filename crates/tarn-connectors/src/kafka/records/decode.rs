@@ -40,6 +40,7 @@ pub struct RecordBatch {
     pub offsets: Range<u64>,
     pub leader_epoch: i32,
     pub producer_id: i64,
+    pub producer_epoch: i16,
     pub kind: Kind,
     /// Where its records are in the buffer, compressed or not.
     pub body: Range<usize>,
@@ -84,12 +85,13 @@ impl RecordBatch {
 
         let mut header = bytes.get(CHECKED_FROM..HEADER_BYTES).ok_or(Malformed::Layout)?;
         let (attributes, last_offset_delta, _timestamps) = (header.get_u16(), header.get_u32(), header.get_u128());
-        let (producer_id, _producer_epoch, _first_sequence) = (header.get_i64(), header.get_i16(), header.get_i32());
+        let (producer_id, producer_epoch, _first_sequence) = (header.get_i64(), header.get_i16(), header.get_i32());
         let base_offset = u64::try_from(base_offset).map_err(|_| Malformed::Layout)?;
         let mut batch = RecordBatch {
             offsets: base_offset..base_offset + u64::from(last_offset_delta) + 1,
             leader_epoch,
             producer_id,
+            producer_epoch,
             kind: if attributes & TRANSACTIONAL_BIT == 0 { Kind::Plain } else { Kind::Transactional },
             body: place.start + HEADER_BYTES..place.end,
             compression: attributes & COMPRESSION_BITS,
