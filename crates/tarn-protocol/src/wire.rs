@@ -94,7 +94,9 @@ pub fn take_value<T: DeserializeOwned>(contents: &mut &[u8]) -> Result<T, Malfor
 
 /// One value as a packet of its own.
 pub fn encode(value: &impl Serialize) -> Bytes {
-    let mut buffer = Vec::new();
+    // Measuring first is far cheaper than growing a large buffer step by step.
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(0);
+    let mut buffer = Vec::with_capacity(HEADER_BYTES + size);
     let packet = OpenPacket::new(&mut buffer);
     packet.push(&mut buffer, value);
     packet.close(&mut buffer);

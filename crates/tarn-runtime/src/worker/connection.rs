@@ -7,8 +7,6 @@ use tarn_protocol::wire::{self, Malformed};
 
 /// A frame is whatever one step made, so there is no natural limit. Memory grows only as bytes really arrive.
 const PACKET_BYTES_MAX: usize = 1 << 30;
-/// A buffer that once held something large is not kept at that size.
-const IDLE_BUFFER_BYTES: usize = 512 << 10;
 
 pub(super) struct Connection {
     pub stream: TcpStream,
@@ -50,6 +48,10 @@ impl Connection {
         }
     }
 
+    pub fn shrink(&mut self) {
+        self.partial.shrink_to_fit();
+    }
+
     fn take_in(&mut self, mut bytes: &[u8], deliver: &mut impl FnMut(Message)) -> Result<(), Malformed> {
         // Only a packet that straddles two reads is copied.
         while !self.partial.is_empty() && !bytes.is_empty() {
@@ -58,7 +60,7 @@ impl Connection {
             self.partial.extend_from_slice(more);
             bytes = rest;
             if decode_packets(&self.partial, deliver)?.is_empty() {
-                shrink(&mut self.partial);
+                self.partial.clear();
             }
         }
         self.partial.extend_from_slice(decode_packets(bytes, deliver)?);
@@ -74,11 +76,6 @@ fn decode_packets<'a>(mut bytes: &'a [u8], deliver: &mut impl FnMut(Message)) ->
         }
     }
     Ok(bytes)
-}
-
-pub(super) fn shrink(buffer: &mut Vec<u8>) {
-    buffer.clear();
-    buffer.shrink_to(IDLE_BUFFER_BYTES);
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@
 //! connections. It reads both and writes to one.
 
 use super::Process;
-use super::connection::{Connection, Ended, shrink};
+use super::connection::{Connection, Ended};
 use super::inbox::Note;
 use crate::net::{self, Purpose};
 use crate::retry::Backoff;
@@ -14,15 +14,16 @@ use mio::{Interest, Registry, Token};
 use std::collections::{BTreeSet, HashMap};
 use std::io::{ErrorKind, Write};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tarn_protocol::message::{Body, Letter, Message};
 use tarn_protocol::wire::OpenPacket;
 use tarn_protocol::{Assignment, WorkerId};
 
 const PACKET_BYTES: usize = 64 << 10;
-const SCRATCH_BYTES: usize = 512 << 10;
+const SCRATCH_BYTES: usize = 256 << 10;
 /// Credit keeps a link far below this. Beyond it, messages are lost.
 const OUTGOING_BYTES_MAX: usize = 256 << 20;
+const SHRINK_INTERVAL: Duration = Duration::from_secs(20);
 const SECOND_DIALER_DELAY: Duration = Duration::from_millis(100);
 /// In silences.
 pub(super) const GIVE_UP_SILENCES: u32 = 4;
@@ -39,6 +40,7 @@ pub(super) struct Links {
     /// The links that have something to write.
     dirty: Vec<WorkerId>,
     scratch: Box<[u8]>,
+    shrunk_at: Instant,
 }
 
 #[derive(Default)]
@@ -66,6 +68,7 @@ impl Links {
             next_token: 0,
             dirty: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
+            shrunk_at: Instant::now(),
         }
     }
 
@@ -134,6 +137,16 @@ impl Links {
         }
         self.process.counters.writes.add(writes as usize);
         writes
+    }
+
+    /// Gives back the memory of buffers that once held something large. Doing so after every burst would cost more in
+    /// page faults than all the copying does.
+    pub fn shrink_now_and_then(&mut self) {
+        if self.shrunk_at.elapsed() >= SHRINK_INTERVAL {
+            self.shrunk_at = Instant::now();
+            self.links.values_mut().for_each(|link| link.outgoing.shrink_to_fit());
+            self.connections.values_mut().for_each(|(_, connection)| connection.shrink());
+        }
     }
 
     pub fn on_connected(&mut self, peer: WorkerId, stream: std::net::TcpStream, dialed: bool) {
@@ -225,7 +238,7 @@ impl Link {
             }
         }
         if self.written == self.outgoing.len() {
-            shrink(&mut self.outgoing);
+            self.outgoing.clear();
             self.written = 0;
         } else if self.written > self.outgoing.len() / 2 {
             self.outgoing.drain(..std::mem::take(&mut self.written));

@@ -168,6 +168,7 @@ impl Rounds {
             hands.holdings.iter_mut().filter_map(|(role, holding)| Some((role.task, holding.running.as_mut()?)));
         let stepping = running.map(|(task, running)| (task, std::mem::take(&mut running.stepping))).collect();
         hands.liaison.mention(FromWorker::Effort(meter.take(stepping)));
+        hands.links.shrink_now_and_then();
         let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
         process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());
         process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
