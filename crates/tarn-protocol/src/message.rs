@@ -151,6 +151,8 @@ pub struct Report {
     pub standing: Standing,
     /// If it is the head of a row, how far those of the rest of the row have.
     pub row: Option<Standing>,
+    /// One of its sinks has output that only a higher frontier can release.
+    pub awaits_frontier: bool,
     /// Its joining standbys that have nearly caught up.
     pub caught_up: Vec<Role>,
     /// A takeover failed rule 8's check, so the job must roll back.

@@ -9,6 +9,12 @@ pub const VERSION: u32 = 1;
 /// A packet's header: the length of its contents, then their CRC-32C.
 pub const HEADER_BYTES: usize = 8;
 
+/// CRC-32C, several times faster on large inputs than the processor's own instruction for it.
+#[inline]
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}
+
 /// Why bytes were refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
@@ -61,7 +67,7 @@ impl OpenPacket {
         let (header, contents) = buffer[self.start..].split_at_mut(HEADER_BYTES);
         let length = u32::try_from(contents.len()).expect("a packet holds less than 4 GiB");
         header[..4].copy_from_slice(&length.to_le_bytes());
-        header[4..].copy_from_slice(&crc32c::crc32c(contents).to_le_bytes());
+        header[4..].copy_from_slice(&checksum(contents).to_le_bytes());
     }
 }
 
@@ -76,9 +82,9 @@ pub fn contents_length(buffer: &[u8], limit: usize) -> Result<Option<usize>, Mal
 /// Takes the first packet off `buffer` and gives its contents, or `None` if it has not all arrived.
 pub fn take_packet<'a>(buffer: &mut &'a [u8], limit: usize) -> Result<Option<&'a [u8]>, Malformed> {
     let Some(length) = contents_length(buffer, limit)? else { return Ok(None) };
-    let Some((checksum, rest)) = buffer[4..].split_first_chunk() else { return Ok(None) };
+    let Some((expected, rest)) = buffer[4..].split_first_chunk() else { return Ok(None) };
     let Some((contents, rest)) = rest.split_at_checked(length) else { return Ok(None) };
-    if crc32c::crc32c(contents) != u32::from_le_bytes(*checksum) {
+    if checksum(contents) != u32::from_le_bytes(*expected) {
         return Err(Malformed::Checksum);
     }
     *buffer = rest;

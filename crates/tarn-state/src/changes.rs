@@ -128,7 +128,7 @@ impl Changes {
     fn close_chunk(&mut self) {
         let mut chunk = std::mem::take(&mut self.open_chunk);
         if !chunk.is_empty() {
-            chunk.extend(crc32c::crc32c(&chunk).to_le_bytes());
+            chunk.extend(tarn_protocol::wire::checksum(&chunk).to_le_bytes());
             chunk.shrink_to_fit();
             self.chunk_bytes += chunk.len();
             self.chunks.push(chunk.into());
@@ -182,7 +182,9 @@ impl Change {
 /// A chunk's records, once its checksum has been checked.
 pub(crate) fn records_of(chunk: &[u8]) -> Result<&[u8]> {
     match chunk.split_last_chunk() {
-        Some((records, checksum)) if !records.is_empty() && crc32c::crc32c(records).to_le_bytes() == *checksum => {
+        Some((records, checksum))
+            if !records.is_empty() && tarn_protocol::wire::checksum(records).to_le_bytes() == *checksum =>
+        {
             Ok(records)
         }
         _ => Err(Error::transfer(format!("a cut's chunk of {} bytes does not match its checksum", chunk.len()))),

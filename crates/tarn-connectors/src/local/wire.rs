@@ -63,8 +63,9 @@ pub fn encode(call: u64, content: &impl Serialize) -> io::Result<Vec<u8>> {
     let mut frame = vec![0; HEADER_BYTES + length];
     let (header, payload) = frame.split_at_mut(HEADER_BYTES);
     postcard::to_slice(&(call, content), payload).map_err(io::Error::other)?;
-    header
-        .copy_from_slice([MAGIC, (length as u32).to_le_bytes(), crc32c::crc32c(payload).to_le_bytes()].as_flattened());
+    header.copy_from_slice(
+        [MAGIC, (length as u32).to_le_bytes(), tarn_protocol::wire::checksum(payload).to_le_bytes()].as_flattened(),
+    );
     Ok(frame)
 }
 
@@ -90,7 +91,7 @@ pub async fn read<T: DeserializeOwned>(socket: &mut (impl AsyncRead + Unpin)) ->
     if socket.take(length as u64).read_to_end(&mut payload).await? < length {
         return Err(ErrorKind::UnexpectedEof.into());
     }
-    if crc32c::crc32c(&payload) != checksum {
+    if tarn_protocol::wire::checksum(&payload) != checksum {
         return Err(invalid(format!("a frame of {length} bytes does not match its checksum")));
     }
     let (call, content) =

@@ -149,11 +149,38 @@ impl Coordinator {
     /// Takes a worker's report.
     pub fn on_report(&mut self, now: Time, from: &Member, report: Report) {
         let (epoch, reported, is_leader) = (self.record.assignment.epoch, report.epoch, self.is_leader());
+        let may_move_frontier = is_leader && report.standing.tick > self.pulse.frontier;
         let contact = self.contacts.on_report(now, from, report, is_leader);
         if is_leader && reported < epoch && contact.told_at.is_none_or(|at| now >= at + self.config.probe_after()) {
             contact.told_at = Some(now);
             self.actions.push_back(Action::Send(from.id, Order::Assign(self.record.clone())));
         }
+        if may_move_frontier && !self.record.assignment.grid.tree {
+            self.hasten_commits();
+        }
+    }
+
+    /// Tells the sinks that are waiting as soon as the frontier moves, which is half a tick sooner than the next beat.
+    fn hasten_commits(&mut self) {
+        let before = self.pulse.frontier;
+        self.pulse.count_reports(&self.contacts);
+        if self.pulse.frontier > before {
+            let waiting = self.reports().filter(|(_, report)| report.awaits_frontier);
+            let sends: Vec<Action> = waiting.map(|(worker, _)| Action::Send(worker, self.last_beat())).collect();
+            self.actions.extend(sends);
+        }
+    }
+
+    fn last_beat(&self) -> Order {
+        let (Record { version, progress, .. }, Pulse { tick, frontier, .. }) = (&self.record, &self.pulse);
+        let watermarks = self.pulse.watermarks();
+        Order::Beat(Beat {
+            tick: *tick,
+            frontier: *frontier,
+            version: *version,
+            progress: progress.clone(),
+            watermarks,
+        })
     }
 
     /// Takes a worker's account of its time.
@@ -236,21 +263,11 @@ impl Coordinator {
         {
             self.propose(now, change);
         }
-        let Record { version, progress, .. } = &self.record;
-        if self.pulse.beat(now, &self.config, progress, !self.store_is_busy) {
-            let Pulse { tick, frontier, .. } = self.pulse;
-            let beat = Beat {
-                tick,
-                frontier,
-                version: *version,
-                progress: progress.clone(),
-                watermarks: self.pulse.watermarks(),
-            };
+        if self.pulse.beat(now, &self.config, &self.record.progress, !self.store_is_busy) {
+            let beat = self.last_beat();
             match self.pulse.audience(now, &self.config) {
-                Some(heads) => {
-                    self.actions.extend(heads.iter().map(|head| Action::Send(*head, Order::Beat(beat.clone()))))
-                }
-                None => self.actions.push_back(Action::Broadcast(Order::Beat(beat))),
+                Some(heads) => self.actions.extend(heads.iter().map(|head| Action::Send(*head, beat.clone()))),
+                None => self.actions.push_back(Action::Broadcast(beat)),
             }
         }
         if self.pulse.mark_is_due(now, &self.config) {

@@ -17,6 +17,10 @@ impl Primary {
         matches!(self.phase, Phase::LostDecisions)
     }
 
+    pub fn awaits_frontier(&self, frontier: Tick) -> bool {
+        self.sink.as_ref().is_some_and(|sink| sink.log().last_tick() > frontier)
+    }
+
     /// How much of the log is safe.
     pub(super) fn confirmed(&self, config: &Config) -> u64 {
         let in_ledger = if config.keeps(Safeguard::LedgerGate) { self.in_ledger } else { self.log.end() };

@@ -46,6 +46,10 @@ impl SentLog {
         self.first + self.frames.len() as u64
     }
 
+    pub fn last_tick(&self) -> Tick {
+        self.frames.back().map_or(Tick::ZERO, |sent| sent.tick)
+    }
+
     pub fn push(&mut self, payload: Bytes, tick: Tick, log_end: u64) {
         let start_bytes = self.end_bytes;
         self.end_bytes += payload.len() + FRAME_OVERHEAD_BYTES;

@@ -190,7 +190,11 @@ impl Worker {
         };
         for (task, duty) in &self.roles.0 {
             match duty {
-                Duty::Primary(primary) => report.lost_decisions |= primary.has_lost_decisions(),
+                Duty::Primary(primary) => {
+                    report.lost_decisions |= primary.has_lost_decisions();
+                    report.awaits_frontier |=
+                        !record.assignment.grid.tree && primary.awaits_frontier(self.shared.frontier);
+                }
                 Duty::Standby(standby) => {
                     let seat = record.assignment.tasks[task.index()].seat(self.shared.me);
                     let joining = seat.is_some_and(|seat| seat.listed.is_none());

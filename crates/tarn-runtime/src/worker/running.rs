@@ -18,8 +18,8 @@ const STEP_TIME: Duration = Duration::from_millis(4);
 const STEP_BYTES_MIN: usize = 256;
 /// Small enough that a step's records stay in the processor's cache, and less for a source, so that in a backlog the
 /// tasks downstream drain faster than it fills them.
-const STEP_BYTES_MAX: usize = 512 << 10;
-const SOURCE_STEP_BYTES_MAX: usize = 128 << 10;
+const STEP_BYTES_MAX: usize = 192 << 10;
+const SOURCE_STEP_BYTES_MAX: usize = 80 << 10;
 /// The clock of a task that has moved may stand still this long to avoid going back.
 const CLOCK_HOLD_US: u64 = 1_000_000;
 

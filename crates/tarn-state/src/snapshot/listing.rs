@@ -23,7 +23,7 @@ pub(crate) type Listing = Vec<(Listed, Option<String>)>;
 
 impl Listed {
     pub fn of_bytes(name: &str, bytes: &[u8]) -> Listed {
-        Listed { name: name.to_owned(), size_bytes: bytes.len() as u64, checksum: crc32c::crc32c(bytes) }
+        Listed { name: name.to_owned(), size_bytes: bytes.len() as u64, checksum: tarn_protocol::wire::checksum(bytes) }
     }
 
     pub fn of_file(dir: &Path, name: &str) -> Result<Listed> {

@@ -79,7 +79,7 @@ impl RecordBatch {
         if format != FORMAT {
             return Err(Malformed::Format(format));
         }
-        if checksum != crc32c::crc32c(&bytes[CHECKED_FROM..]) {
+        if checksum != tarn_protocol::wire::checksum(&bytes[CHECKED_FROM..]) {
             return Err(Malformed::Checksum);
         }
 

@@ -72,7 +72,7 @@ impl BatchBuilder {
         checked.put_i32(stamp.first_sequence);
         checked.put_i32(self.count);
 
-        let checksum = crc32c::crc32c(&self.bytes[CHECKED_FROM..]);
+        let checksum = tarn_protocol::wire::checksum(&self.bytes[CHECKED_FROM..]);
         let length = self.bytes.len() - COUNTED_FROM;
         // The broker fills in the base offset and the leader epoch.
         let mut front = &mut self.bytes[..CHECKED_FROM];
