@@ -153,10 +153,11 @@ fn a_relay_that_is_cut_off_is_evicted_and_not_the_workers_at_either_end() {
 
 #[test]
 fn nobody_is_evicted_for_the_answers_that_a_dead_relay_did_not_pass_on() {
-    let mut setup = chain(1);
+    // The grid is laid out by host, so this puts workers with no roles at the corners between the two primaries.
+    let mut setup = Setup { hosts: vec![0, 4, 6, 7, 1, 2, 3, 5], ..Setup::chain(&[1, 1], 1) };
     setup.config.relays_from = 0;
     let mut sim = Sim::protected(setup);
-    let (sender, receiver) = (sim.primary(MIDDLE), sim.primary(SINK));
+    let (sender, receiver) = (sim.primary(SOURCE), sim.primary(MIDDLE));
     let is_ack = |packet: &Packet| matches!(packet.body(), Some(Body::Ack(_)));
     let (_, relay) = sim.run_until_sent(move |packet| packet.from == receiver && is_ack(packet));
     assert_ne!(relay, sender);
