@@ -119,6 +119,12 @@ impl Fragments {
         self.extend((steps.first..=u64::MAX).zip(steps.steps));
     }
 
+    /// Whether it holds another incarnation's step at the offset of any of these.
+    pub(crate) fn contradicts(&self, steps: &Steps) -> bool {
+        let mut offered = (steps.first..=u64::MAX).zip(&steps.steps);
+        offered.any(|(offset, step)| self.0.get(&offset).is_some_and(|held| held.by != step.by))
+    }
+
     pub(crate) fn merge(&mut self, other: Fragments) {
         self.extend(other.0);
     }

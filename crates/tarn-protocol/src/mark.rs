@@ -24,6 +24,8 @@ pub enum Mark {
     InheritedSeal,
     /// A rollback found steps to replay in the ledger.
     ReplaysLedger,
+    /// A rollback found steps in the ledger that a newer incarnation's overrule.
+    OverruledInLedger,
     /// A consumer that was itself recovering put off its answer.
     AnswerHeldBack,
     /// A consumer answered with what its log needs, which was more than it had received.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 use tarn_protocol::message::{Effort, Order, Report};
-use tarn_protocol::{CoordinatorId, Epoch, Member, TaskId, Tick, WorkerId, wire};
+use tarn_protocol::{TaskId, CoordinatorId, Epoch, Member, TaskId, Tick, WorkerId, wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
@@ -63,6 +63,8 @@ pub(crate) enum FromWorker {
     Report(Report),
     Effort(Effort),
     Counters(BTreeMap<String, u64>),
+    /// How many records each of its primaries has taken in.
+    Records(BTreeMap<TaskId, u64>),
     /// A primary of this incarnation has come this far.
     Reached(Epoch, Phase),
 }

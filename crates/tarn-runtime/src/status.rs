@@ -78,6 +78,9 @@ pub struct TaskStatus {
     pub role: TaskRole,
     /// The epoch at which the worker was given that role.
     pub incarnation: u32,
+    /// How many records a primary has taken in since it was appointed, replayed ones included.
+    #[serde(default)]
+    pub records: u64,
 }
 
 /// What a worker does for a task.

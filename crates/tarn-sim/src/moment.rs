@@ -64,7 +64,7 @@ pub enum Moment {
     Tolerated,
 }
 
-const MARKS: [Mark; 22] = [
+const MARKS: [Mark; 23] = [
     Mark::Promoted,
     Mark::Settled,
     Mark::WentLive,
@@ -75,6 +75,7 @@ const MARKS: [Mark; 22] = [
     Mark::StoppedAtZombieStep,
     Mark::InheritedSeal,
     Mark::ReplaysLedger,
+    Mark::OverruledInLedger,
     Mark::AnswerHeldBack,
     Mark::LogNeedsMore,
     Mark::AskedAgain,

@@ -79,9 +79,14 @@ impl Primary {
     pub fn roll_back(cx: &mut Cx, role: Role, part: Option<Bytes>, ledger: Vec<Bytes>) -> Result<Primary, String> {
         let damaged = |what: &str, error| format!("task {}'s {what} is damaged: {error}", role.task);
         let cut = part.map(|part| wire::decode(&part)).transpose().map_err(|error| damaged("checkpoint", error))?;
-        let mut steps = Fragments::default();
+        let (mut steps, mut is_contested) = (Fragments::default(), false);
         for entry in ledger {
-            steps.add(wire::decode(&entry).map_err(|error| damaged("ledger", error))?);
+            let written = wire::decode(&entry).map_err(|error| damaged("ledger", error))?;
+            is_contested |= steps.contradicts(&written);
+            steps.add(written);
+        }
+        if is_contested {
+            cx.driver.mark(role.task, Mark::OverruledInLedger);
         }
         let mut primary = Primary::new(cx, role, cut.unwrap_or_default());
         let target = cx.progress().target.expect("a restore starts only once there is a target");

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::message::Order;
-use tarn_protocol::{Assignment, Epoch, Member, wire};
+use tarn_protocol::{TaskId, Assignment, Epoch, Member, wire};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -27,6 +27,7 @@ pub(super) struct Line {
     pub number: u64,
     pub member: Member,
     pub counters: BTreeMap<String, u64>,
+    pub records: BTreeMap<TaskId, u64>,
     orders: mpsc::Sender<Bytes>,
     /// The epoch of the last assignment sent on it.
     told: Option<Epoch>,
@@ -73,7 +74,8 @@ async fn attend(process: &Process, number: u64, mut stream: TcpStream) -> Result
 
     let (worker, name, (orders, mut unsent)) = (member.id, member.name.clone(), mpsc::channel(UNSENT_ORDERS_MAX));
     tracing::debug!("{name} has connected");
-    process.notes.send(Note::Joined(Line { number, member, counters: BTreeMap::new(), orders, told: None })).await?;
+    let (counters, records) = Default::default();
+    process.notes.send(Note::Joined(Line { number, member, counters, records, orders, told: None })).await?;
     let listen = async {
         while let Ok(said) = timeout(ABANDON_AFTER, net::read(&mut reader, net::CONTROL_BYTES_MAX)).await {
             process.notes.send(Note::Said(worker, number, said?)).await?;

@@ -145,6 +145,7 @@ impl Desk {
                     FromWorker::Report(report) => self.coordinator.on_report(now, &line.member, report),
                     FromWorker::Effort(effort) => self.coordinator.on_effort(now, worker, effort),
                     FromWorker::Counters(counters) => line.counters = counters,
+                    FromWorker::Records(records) => line.records = records,
                     FromWorker::Reached(incarnation, phase) => self.timeline.reached(now, incarnation, phase),
                     FromWorker::Clock(_) => {}
                 }

@@ -59,7 +59,7 @@ impl Desk {
                 (seat.worker, role, seat.since)
             });
             for (worker, role, since) in seats.chain([(placement.primary, TaskRole::Primary, placement.incarnation)]) {
-                workers.entry(worker).and_modify(|worker| worker.tasks.push(self.task(task, role, since)));
+                workers.entry(worker).and_modify(|it| it.tasks.push(self.task(worker, task, role, since)));
             }
         }
         let mut workers: Vec<_> = workers.into_values().collect();
@@ -67,13 +67,14 @@ impl Desk {
         workers
     }
 
-    fn task(&self, task: TaskId, role: TaskRole, since: Epoch) -> TaskStatus {
+    fn task(&self, worker: WorkerId, task: TaskId, role: TaskRole, since: Epoch) -> TaskStatus {
         let (vertex, index) = self.process.job.topology.locate(task);
         TaskStatus {
             stages: self.process.job.plan.vertices[vertex.0].stages.clone(),
             index,
             role,
             incarnation: since.0,
+            records: self.lines.get(&worker).and_then(|line| line.records.get(&task)).copied().unwrap_or(0),
         }
     }
 }

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// One number. Only the thread that runs the rounds writes it.
+/// One number.
 #[derive(Default)]
 pub(super) struct Counter(AtomicU64);
 
 impl Counter {
     pub fn add(&self, amount: usize) {
-        self.set(self.get() + amount as u64);
+        self.0.fetch_add(amount as u64, Relaxed);
     }
 
     pub fn set(&self, value: u64) {
@@ -57,6 +57,10 @@ counters! {
     commits,
     /// Letters from or to a role that had been replaced.
     refused_messages,
+    /// Commits that the output store refused, because a later sink had fenced this one.
+    refused_commits,
+    /// Tasks that, in a rollback, found a replaced primary's steps in the ledger and passed over them.
+    refused_ledger_logs,
     /// Connections closed because of bytes that made no sense.
     malformed_packets,
     resends,

@@ -100,6 +100,7 @@ impl Driver for Hands {
     fn mark(&mut self, task: TaskId, mark: Mark) {
         let phase = match mark {
             Mark::Fenced => return self.process.counters.refused_messages.add(1),
+            Mark::OverruledInLedger => return self.process.counters.refused_ledger_logs.add(1),
             Mark::Resent => return self.process.counters.resends.add(1),
             Mark::CheckFailed => return tracing::warn!("task {task} lost decisions that a consumer relies on"),
             Mark::Settled => Phase::Gathered,

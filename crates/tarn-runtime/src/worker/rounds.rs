@@ -169,6 +169,8 @@ impl Rounds {
         let stepping = running.map(|(task, running)| (task, std::mem::take(&mut running.stepping))).collect();
         hands.liaison.mention(FromWorker::Effort(meter.take(stepping)));
         hands.links.shrink_now_and_then();
+        let records = hands.holdings.iter().filter_map(|(role, it)| Some((role.task, it.running.as_ref()?.records)));
+        hands.liaison.mention(FromWorker::Records(records.collect()));
         let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
         process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());
         process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);

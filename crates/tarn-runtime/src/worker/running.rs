@@ -62,6 +62,8 @@ pub(super) struct Running {
     pub was_full: bool,
     /// How long its steps have taken since this was last emptied.
     pub stepping: Duration,
+    /// How many records its steps have taken in.
+    pub records: u64,
 }
 
 impl Running {
@@ -97,6 +99,7 @@ impl Running {
             is_live: false,
             was_full: false,
             stepping: Duration::ZERO,
+            records: 0,
         })
     }
 
@@ -200,6 +203,7 @@ impl Running {
         let frames: Vec<_> = filled.map(|(channel, buffer)| (channel, take(buffer))).collect();
         let counters = &self.process.counters;
         counters.steps.add(1);
+        self.records += *records;
         counters.records.add(std::mem::take(records) as usize);
         counters.payload_bytes.add(frames.iter().map(|(_, frame)| frame.len()).sum());
         Made { frames, sink: take(sink), witnesses: std::mem::take(witnesses) }

@@ -64,6 +64,7 @@ impl Caller {
                     }
                     Err(Error::Fatal(reason)) => Err(reason),
                     Err(error) => {
+                        self.process.counters.refused_commits.add(matches!(error, Error::Fenced).into());
                         self.writer = None;
                         self.backoff.wait(error).await;
                         Ok(Event::CommitFailed(role))
