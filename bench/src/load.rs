@@ -14,7 +14,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 /// A lane starts a request at most this often, which adds half as much to the mean wait.
-const PACE: Duration = Duration::from_millis(1);
+const PACE: Duration = Duration::from_millis(2);
 const REQUEST_BYTES_MAX: usize = 512 << 10;
 
 /// Sends a workload as it falls due, until dropped.

@@ -37,12 +37,7 @@ fn main() -> ExitCode {
 /// Returns whether all was well.
 fn run(command: Command) -> Result<bool> {
     match command {
-        Command::Scenario(scenario) => {
-            let report = scenario.run()?;
-            report.explain();
-            println!("{}", serde_json::to_string(&report)?);
-            Ok(report.correct)
-        }
+        Command::Scenario(scenario) => scenario.run(),
         Command::Faults(suite) => {
             let summary = suite.run()?;
             println!("{}", serde_json::to_string(&summary)?);

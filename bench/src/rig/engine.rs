@@ -1,6 +1,7 @@
 //! A running job, and what can be done to it whoever starts its processes.
 
 use super::cluster::Cluster;
+use super::flink::{self, Interpreter};
 use super::launcher::Launcher;
 use super::options::{EngineOptions, Job};
 use super::place::read_log;
@@ -55,7 +56,11 @@ impl Engine {
             Some(cluster) => Box::new(cluster),
             None => Box::new(Launcher::new(options, job, folder)?),
         };
-        let (url, watcher) = (processes.urls().swap_remove(0), Watcher::start(processes.urls()));
+        let url = processes.urls().swap_remove(0);
+        let watcher = Watcher::start(match options.flink {
+            Some(_) => Watcher::of_flink(&url, Interpreter::new(&Launcher::data_folder(options, folder))),
+            None => Watcher::new(&processes.urls()),
+        });
         let mut engine = Engine { url, options: options.clone(), processes, cluster, watcher };
         engine.launch()?;
         engine.await_well()?;
@@ -77,6 +82,18 @@ impl Engine {
     /// Kills every process at one moment. On a cluster this is a power cut.
     pub fn kill_everything(&mut self) -> Result<()> {
         self.processes.kill_all()
+    }
+
+    /// Has an engine that commits only at checkpoints make them every second from now on.
+    pub fn hurry(&self) {
+        if self.options.flink.is_some() {
+            flink::hurry(self.url.clone());
+        }
+    }
+
+    /// Where a worker keeps its files.
+    pub fn folder(&self, worker: &Worker) -> Result<PathBuf> {
+        self.processes.worker_folder(&worker.name)
     }
 
     /// Kills some workers at the same moment.
@@ -181,7 +198,7 @@ impl Engine {
 
     fn is_well(&self, status: &Status) -> bool {
         let is_whole = status.workers.len() == self.options.workers() as usize && status.coordinators.len() > 1;
-        self.is_protected(status) && is_whole
+        self.is_protected(status) && (is_whole || self.options.flink.is_some())
     }
 
     fn is_protected(&self, status: &Status) -> bool {

@@ -1,4 +1,4 @@
-//! An engine whose processes are started, and restarted, by `tarn run`.
+//! An engine whose processes are started, and restarted, by `tarn run`, or by the script that does as much for Flink.
 
 use super::engine::Processes;
 use super::options::{EngineOptions, Job};
@@ -7,6 +7,7 @@ use super::process::{Group, Signal, send_signal};
 use super::usage::{self, Cpu};
 use super::wait_for;
 use anyhow::{Context, Result, ensure};
+use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -25,14 +26,19 @@ impl Launcher {
     /// One that has not started yet, with data and log in `folder`.
     pub fn new(options: &EngineOptions, job: &Job, folder: &Path) -> Result<Launcher> {
         let (ports, log) = (Ports::claim()?, folder.join("engine.log"));
-        let data = options.data_parent.as_deref().unwrap_or(folder).join("data");
-        let mut words = options.invocation("tarn")?.into_iter();
-        let mut command = Command::new(words.next().context("there is a program to run")?);
-        command.args(words).args(["run", "--http", &format!("127.0.0.1:{}", ports.first), "--dir"]).arg(&data);
-        command.args(options.settings().map(|(name, value)| format!("--{name}={value}")));
-        command.args(&options.extra_flags).arg("--").arg(options.binary(job.binary)?).args(&job.arguments);
+        let data = Launcher::data_folder(options, folder);
+        let words = match options.flink {
+            Some(state) => state.invocation(options, job, &data, ports.first)?,
+            None => tarn_run(options, job, &data, ports.first)?,
+        };
+        let mut command = Command::new(&words[0]);
+        command.args(&words[1..]);
         command.envs(options.variables.clone()).stdin(Stdio::null()).stdout(log_file(&log)?).stderr(log_file(&log)?);
         Ok(Launcher { command, group: None, data, log, earlier_cpu: Cpu::default(), ports })
+    }
+
+    pub fn data_folder(options: &EngineOptions, folder: &Path) -> PathBuf {
+        options.data_parent.as_deref().unwrap_or(folder).join("data")
     }
 
     fn pid(&self) -> Result<u32> {
@@ -43,6 +49,16 @@ impl Launcher {
         let log = read_log(&self.log);
         log.lines().skip(log.lines().count().saturating_sub(10)).collect::<Vec<_>>().join("\n")
     }
+}
+
+fn tarn_run(options: &EngineOptions, job: &Job, data: &Path, port: u16) -> Result<Vec<OsString>> {
+    let mut words = options.invocation("tarn")?;
+    words.extend(["run".into(), format!("--http=127.0.0.1:{port}").into(), "--dir".into(), data.into()]);
+    words.extend(options.settings().map(|(name, value)| format!("--{name}={value}").into()));
+    words.extend(options.extra_flags.iter().map(OsString::from));
+    words.extend(["--".into(), options.binary(job.binary)?.into()]);
+    words.extend(job.arguments.iter().map(OsString::from));
+    Ok(words)
 }
 
 impl Processes for Launcher {
@@ -83,7 +99,7 @@ impl Processes for Launcher {
     }
 
     fn ensure_supervised(&self) -> Result<()> {
-        ensure!(!usage::has_ended(self.pid()?), "`tarn run` has exited; its log ends:\n{}", self.log_tail());
+        ensure!(!usage::has_ended(self.pid()?), "the launcher has exited; its log ends:\n{}", self.log_tail());
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! How to start the engine, and with what job.
 
+use super::flink::FlinkState;
 use anyhow::{Result, ensure};
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -26,7 +27,10 @@ pub struct EngineOptions {
     /// Where `tarn` and the job's binary are [default: beside this program]
     #[arg(long)]
     pub bin_dir: Option<PathBuf>,
-    /// More flags for `tarn run`
+    /// Run Flink in place of Tarn, through Kafka, with its state kept this way
+    #[arg(long, value_name = "STATE")]
+    pub flink: Option<FlinkState>,
+    /// More flags for `tarn run`, or KEY=VALUE settings for Flink
     #[arg(last = true, value_name = "TARN-RUN-FLAGS")]
     pub extra_flags: Vec<String>,
     /// More variables for every process.
@@ -46,12 +50,23 @@ pub struct EngineOptions {
 impl EngineOptions {
     /// The cores that the engine can count on: those that it was given, or half of those that it shares with the clients.
     pub fn cores(&self) -> u32 {
-        let count = |range: &str| match range.split_once('-') {
-            Some((first, last)) => last.parse::<u32>().ok()?.checked_sub(first.parse().ok()?).map(|span| span + 1),
-            None => Some(1),
-        };
         let shared = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32).div_ceil(2);
-        self.cpus.as_ref().and_then(|cpus| cpus.split(',').map(count).sum()).unwrap_or(shared)
+        self.cpu_list().map_or(shared, |cpus| cpus.len() as u32)
+    }
+
+    /// Each of `--cpus`, if that was given and makes sense.
+    pub fn cpu_list(&self) -> Option<Vec<u32>> {
+        let mut cpus = Vec::new();
+        for range in self.cpus.as_ref()?.split(',') {
+            let (first, last) = range.split_once('-').unwrap_or((range, range));
+            cpus.extend((first.parse::<u16>().ok()?..=last.parse().ok()?).map(u32::from));
+        }
+        Some(cpus)
+    }
+
+    /// How long a healthy engine may hold its output back. Flink commits only at checkpoints.
+    pub fn commit_delay(&self) -> Duration {
+        if self.flink.is_some() { 2 * self.checkpoint_interval } else { Duration::ZERO }
     }
 
     /// `--workers`, or its default, which leaves room for a task's standbys after as many failures as are tolerated.
@@ -76,8 +91,12 @@ impl EngineOptions {
 
     /// The words that run a binary on the engine's CPUs.
     pub(super) fn invocation(&self, name: &str) -> Result<Vec<OsString>> {
-        let pinning = self.cpus.iter().flat_map(|cpus| ["taskset", "-c", cpus]).map(OsString::from);
-        Ok(pinning.chain([self.binary(name)?.into()]).collect())
+        Ok(self.pinning().into_iter().chain([self.binary(name)?.into()]).collect())
+    }
+
+    /// The words that keep the command after them on the engine's CPUs.
+    pub(super) fn pinning(&self) -> Vec<OsString> {
+        self.cpus.iter().flat_map(|cpus| ["taskset", "-c", cpus]).map(OsString::from).collect()
     }
 
     /// Where one of the engine's or the job's programs is.

@@ -2,6 +2,7 @@
 
 use super::process::Undertaker;
 use anyhow::{Context, Result};
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::Range;
@@ -76,6 +77,19 @@ fn is_text(path: &Path) -> bool {
     let mut start = [0; 256];
     File::open(path).and_then(|mut file| std::io::Read::read_exact(&mut file, &mut start)).is_ok()
         && !start.contains(&0)
+}
+
+/// Writes the files under `folder` to their disk and drops them from the page cache. Nobody else's pages are touched.
+pub fn drop_cached_pages(folder: &Path) -> Result<()> {
+    for path in fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
+        if path.is_dir() {
+            drop_cached_pages(&path)?;
+        } else if let Ok(file) = File::open(&path) {
+            file.sync_data()?;
+            posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
+        }
+    }
+    Ok(())
 }
 
 /// Opens a log for a child process to append to.

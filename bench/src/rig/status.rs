@@ -36,13 +36,15 @@ pub struct Worker {
 }
 
 /// A worker's part in one task.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct Task {
     pub stages: Vec<String>,
     pub index: u32,
     pub role: String,
     #[serde(default)]
     pub incarnation: u64,
+    #[serde(default)]
+    pub records: u64,
 }
 
 /// The leader or a spare.
@@ -106,6 +108,11 @@ impl Status {
 }
 
 impl Worker {
+    /// One of its counters.
+    pub fn counter(&self, name: &str) -> u64 {
+        self.counters.get(name).copied().unwrap_or(0)
+    }
+
     /// The tasks that it runs.
     pub fn primaries(&self) -> impl Iterator<Item = &Task> {
         self.tasks.iter().filter(|task| task.role == "primary")
@@ -126,6 +133,13 @@ impl Task {
     /// Whether both are the same task, in whatever role.
     pub fn is(&self, other: &Task) -> bool {
         self.stages == other.stages && self.index == other.index
+    }
+}
+
+/// The same part in the same task, however much work it has done since.
+impl PartialEq for Task {
+    fn eq(&self, other: &Task) -> bool {
+        self.is(other) && (&self.role, self.incarnation) == (&other.role, other.incarnation)
     }
 }
 

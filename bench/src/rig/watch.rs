@@ -1,5 +1,6 @@
 //! Looks at the engine a few times a second, for what would otherwise be lost with a process or between two questions.
 
+use super::flink::{Interpreter, JOBS_PATH};
 use super::status::Status;
 use super::usage::resident_bytes;
 use crate::clock::now_us;
@@ -26,6 +27,9 @@ pub struct Watch {
     pub peak_rss_bytes: u64,
     /// The most that any worker had resident.
     pub peak_worker_rss_bytes: u64,
+    /// How often another coordinator has been seen to lead.
+    pub leader_changes: u64,
+    leader_pid: Option<u32>,
     /// The last counters of every worker process that there has been.
     counters_by_pid: BTreeMap<u32, BTreeMap<String, u64>>,
     pub(super) launcher_pid: Option<u32>,
@@ -52,6 +56,10 @@ impl Watch {
         // A launcher that has no coordinator to ask knows nothing of the counts.
         if !self.is_stale(status) {
             self.status = status.clone();
+            if let Ok(leader) = status.leader() {
+                self.leader_changes +=
+                    u64::from(self.leader_pid.replace(leader.pid).is_some_and(|it| it != leader.pid));
+            }
         }
     }
 
@@ -75,18 +83,25 @@ pub struct Watcher {
     /// Which of them answered last.
     favourite: AtomicUsize,
     agent: ureq::Agent,
+    /// Only for an engine that is not Tarn.
+    interpreter: Option<Interpreter>,
 }
 
 impl Watcher {
     /// One that asks only when told to.
     pub fn new(urls: &[String]) -> Watcher {
         let (urls, agent) = (urls.iter().map(|url| format!("{url}/status")).collect(), agent(Some(REQUEST_TIMEOUT)));
-        Watcher { watch: Mutex::default(), urls, favourite: AtomicUsize::new(0), agent }
+        Watcher { watch: Mutex::default(), urls, favourite: AtomicUsize::new(0), agent, interpreter: None }
     }
 
-    /// Watches the engine that is at any one of `urls`, until the last reference is dropped.
-    pub fn start(urls: Vec<String>) -> Arc<Watcher> {
-        let watcher = Arc::new(Watcher::new(&urls));
+    /// One for the Flink whose JobManager is at `url`.
+    pub(super) fn of_flink(url: &str, interpreter: Interpreter) -> Watcher {
+        Watcher { urls: vec![format!("{url}{JOBS_PATH}")], interpreter: Some(interpreter), ..Watcher::new(&[]) }
+    }
+
+    /// Has it ask a few times a second, until the last reference is dropped.
+    pub fn start(self) -> Arc<Watcher> {
+        let watcher = Arc::new(self);
         let weak = Arc::downgrade(&watcher);
         thread::spawn(move || {
             while let Some(watcher) = weak.upgrade() {
@@ -112,7 +127,11 @@ impl Watcher {
         let mut response = self.agent.get(url).call()?;
         let body = response.body_mut().with_config().limit(1 << 30).read_to_string()?;
         ensure!(response.status() == 200, "{url} gave {}: {body}", response.status());
-        let status = serde_json::from_str(&body).with_context(|| format!("{url} gave {body}"))?;
+        let status = match &self.interpreter {
+            Some(interpreter) => interpreter.interpret(&body),
+            None => serde_json::from_str(&body).map_err(Into::into),
+        };
+        let status = status.with_context(|| format!("{url} gave {body}"))?;
         let mut watch = self.watch.lock();
         ensure!(self.urls.len() == 1 || !watch.is_stale(&status), "{url} has yet to learn that it no longer leads");
         watch.note(&status);

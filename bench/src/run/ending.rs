@@ -1,5 +1,6 @@
 //! A run from its warm-up on: the measured script, the drain, the check and the report.
 
+use super::report::rounded;
 use super::{Report, Run};
 use crate::check::check;
 use crate::clock::{Span, millis, now_us};
@@ -19,7 +20,7 @@ const LINGER: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct Totals {
     pub at_us: u64,
-    pub verdicts: u64,
+    pub payments: u64,
     pub cpu: Cpu,
     pub watch: Watch,
 }
@@ -29,13 +30,15 @@ impl Run {
         let mut report = Report::new(&self.narrator.name, &self.options, self.seed);
         let loaded_us = now_us();
         let warmed = self.warm_up();
-        let first = self.totals();
+        self.measure_from_now();
         report.note_problem(warmed.and_then(|()| script(&mut self)));
-        let last = self.totals();
+        let (first, last) = (std::mem::take(&mut self.first), self.totals());
         report.note_usage(&first, &last);
-        report.notes = std::mem::take(&mut self.notes);
+        (report.notes, report.figures) = (std::mem::take(&mut self.notes), std::mem::take(&mut self.figures));
+        report.start_s = rounded(self.start_time.as_secs_f64());
 
         self.set_rate(0);
+        self.engine.hurry();
         self.narrator.stop_following();
         self.say("draining, and then sending the closing payments");
         let drained = self.await_answers();
@@ -58,11 +61,12 @@ impl Run {
         report
     }
 
-    fn totals(&self) -> Totals {
+    pub(super) fn totals(&self) -> Totals {
         // This only refreshes the watch. If the engine is gone, whatever waits for it next says so.
         _ = self.engine.status();
+        let payments = self.processed().unwrap_or_else(|_| self.verdicts.count());
         let cpu = self.engine.cpu().unwrap_or_default();
-        Totals { at_us: now_us(), verdicts: self.verdicts.count(), cpu, watch: self.engine.watch() }
+        Totals { at_us: now_us(), payments, cpu, watch: self.engine.watch() }
     }
 
     fn close(&self) -> Result<()> {

@@ -4,7 +4,12 @@ use super::{FaultReport, Run};
 use crate::clock::{Span, millis, now_us};
 use crate::rig::{Signal, Status, Worker};
 use anyhow::Result;
-use std::time::Duration;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+/// How long a slowed worker runs at a time, and how long it is slowed for at most.
+const CRAWL_SLICE: Duration = Duration::from_millis(10);
+const CRAWL_MAX: Duration = Duration::from_secs(15);
 
 /// What a fault did to the job.
 pub struct Aftermath {
@@ -89,6 +94,21 @@ impl Run {
             run.engine.await_status("its tasks to be live elsewhere", Status::is_running)?;
             run.engine.signal(victim.pid, Signal::SIGCONT)?;
             Ok(noticed)
+        })
+    }
+
+    /// Lets a worker run for a tenth of the time, in slices too short to pass for silence, until others have its tasks.
+    /// If it is never evicted the fault ends by itself, and shows in the waits.
+    pub fn slow_down(&mut self, victim: &Worker) -> Result<Aftermath> {
+        self.strike(&format!("a tenth of its time to {}", describe(&[victim])), |run| {
+            let began = Instant::now();
+            while began.elapsed() < CRAWL_MAX && run.engine.watch().status.worker(&victim.name).is_ok() {
+                run.engine.signal(victim.pid, Signal::SIGSTOP)?;
+                sleep(9 * CRAWL_SLICE);
+                run.engine.signal(victim.pid, Signal::SIGCONT)?;
+                sleep(CRAWL_SLICE);
+            }
+            run.engine.status()
         })
     }
 

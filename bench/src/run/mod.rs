@@ -1,6 +1,7 @@
 //! One run of Kestrel under load: set up, warmed up, put through a scenario's script, drained, checked and reported.
 
 mod ending;
+mod figures;
 mod injuries;
 mod machines;
 mod narrator;
@@ -13,10 +14,10 @@ pub use machines::Direction;
 pub use options::Options;
 pub use report::{FaultReport, Report};
 
-use crate::clock::{SECOND_US, Span, now_us};
+use crate::clock::{SECOND_US, Span, micros, now_us};
 use crate::load::Load;
 use crate::reader::Reader;
-use crate::rig::{Engine, Folder, RiskService, wait_for};
+use crate::rig::{Engine, Folder, PATIENCE, RiskService, wait_at_most};
 use crate::transport::Transport;
 use crate::waits::Waits;
 use anyhow::Result;
@@ -49,6 +50,11 @@ pub struct Run {
     faults: Vec<FaultReport>,
     disturbances: Vec<Span>,
     notes: Vec<String>,
+    figures: serde_json::Map<String, serde_json::Value>,
+    /// How long the engine took to start, until it was protected.
+    start_time: Duration,
+    /// The totals at the start of the measured time.
+    first: ending::Totals,
     /// Whether the job has been stopped for good, on purpose.
     is_over: bool,
     topics: Option<setup::Topics>,
@@ -150,11 +156,12 @@ impl Run {
 
     /// Waits until verdicts flow, and flow promptly.
     pub fn catch_up(&self) -> Result<()> {
-        wait_for("the engine to catch up with the load", || {
+        let prompt_us = CAUGHT_UP_WAIT_US + micros(self.options.engine.commit_delay());
+        wait_at_most(self.patience(), "the engine to catch up with the load", || {
             let from_us = now_us();
             self.await_answers()?;
             let lap = Span::since(from_us);
-            Ok((lap.length_us().max(self.waits(lap).quantile_us(0.5)) < CAUGHT_UP_WAIT_US).then_some(()))
+            Ok((lap.length_us().max(self.waits(lap).quantile_us(0.5)) < prompt_us).then_some(()))
         })
     }
 
@@ -172,12 +179,16 @@ impl Run {
         while let reached = count()
             && reached < goal
         {
-            wait_for(&format!("the last {} of {goal} {what}", goal - reached), || {
+            wait_at_most(self.patience(), &format!("the last {} of {goal} {what}", goal - reached), || {
                 self.ensure_healthy()?;
                 Ok((count() > reached).then_some(()))
             })?;
         }
         Ok(())
+    }
+
+    fn patience(&self) -> Duration {
+        PATIENCE + self.options.engine.commit_delay()
     }
 
     fn ensure_healthy(&self) -> Result<()> {

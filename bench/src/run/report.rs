@@ -18,6 +18,8 @@ pub struct Report {
     pub faults: Vec<FaultReport>,
     /// The scenario's name.
     pub scenario: String,
+    /// `tarn`, or `flink-` and how it keeps its state.
+    pub engine: String,
     /// `embedded` or `kafka`.
     pub transport: &'static str,
     /// With `--seed`, it repeats the inputs.
@@ -28,11 +30,17 @@ pub struct Report {
     pub parallelism: u32,
     /// As given to `tarn run`.
     pub tolerate: u32,
+    /// As given to `tarn run`.
+    pub checkpoint_interval_s: f64,
+    /// How many cores the engine had to itself, if it was given any.
+    pub cores: Option<usize>,
+    /// From the launch until the job was running and protected, with every process up.
+    pub start_s: f64,
     /// The measured time.
     pub seconds: f64,
     /// Payments due each second.
     pub offered_rate: u64,
-    /// Verdicts seen each second.
+    /// Verdicts seen each second; for Flink, verdicts written.
     pub achieved_rate: u64,
     /// The highest rate held, if the scenario searched for it.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -70,12 +78,24 @@ pub struct Report {
     pub payload_bytes: u64,
     /// Bytes of decisions sent.
     pub decision_bytes: u64,
+    /// Those of them that went to standbys.
+    pub decision_bytes_to_standbys: u64,
+    /// Those that frames carried.
+    pub decision_bytes_carried: u64,
+    /// Those that went to the ledger.
+    pub decision_bytes_to_ledger: u64,
+    /// Bytes of decisions sent, over payments.
+    pub decision_bytes_per_payment: f64,
+    /// Bytes of any kind that workers passed on for others. They are in no other figure.
+    pub relayed_bytes: u64,
     /// Bytes of headers and acknowledgements sent.
     pub overhead_bytes: u64,
     /// Bytes of state sent to standbys.
     pub state_bytes: u64,
     /// Decisions and overhead, over payload.
     pub recovery_bytes: f64,
+    /// The same, over the number of standbys that a task has.
+    pub recovery_bytes_per_standby: f64,
     /// State sent to standbys, over payload.
     pub state_bytes_per_payload_byte: f64,
     /// Over the whole run. In a run without faults, these are false alarms.
@@ -86,11 +106,13 @@ pub struct Report {
     pub handovers: u64,
     /// Over the whole run.
     pub checkpoints: u64,
+    /// Over the whole run.
+    pub leader_changes: u64,
     /// Worker processes that were started in place of others.
     pub worker_restarts: usize,
     /// Messages from fenced tasks that workers turned away.
     pub refused_messages: u64,
-    /// Commits by fenced sinks that the launcher turned away.
+    /// Commits by fenced sinks that the output store turned away.
     pub refused_commits: u64,
     /// Verdicts whose lookup timed out.
     pub lookup_timeouts: u64,
@@ -101,6 +123,9 @@ pub struct Report {
     /// Some of those, in words.
     #[serde(skip)]
     pub findings: String,
+    /// Figures of the scenario's own, each a field by itself.
+    #[serde(flatten)]
+    pub figures: serde_json::Map<String, serde_json::Value>,
     /// Figures of the scenario's own, in words.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub notes: Vec<String>,
@@ -170,6 +195,9 @@ impl Report {
     pub(super) fn new(scenario: &str, options: &Options, seed: u64) -> Report {
         Report {
             scenario: scenario.to_owned(),
+            engine: options.engine.flink.map_or("tarn".to_owned(), |state| format!("flink-{}", state.name())),
+            checkpoint_interval_s: options.engine.checkpoint_interval.as_secs_f64(),
+            cores: options.engine.cpu_list().map(|cpus| cpus.len()),
             transport: if options.kafka.is_some() { "kafka" } else { "embedded" },
             seed,
             workers: options.engine.workers(),
@@ -186,7 +214,7 @@ impl Report {
 
     pub(super) fn note_usage(&mut self, first: &Totals, last: &Totals) {
         let seconds = Span { from_us: first.at_us, until_us: last.at_us }.seconds();
-        let (payments, cpu) = ((last.verdicts - first.verdicts) as f64, last.cpu - first.cpu);
+        let (payments, cpu) = ((last.payments - first.payments) as f64, last.cpu - first.cpu);
         self.seconds = rounded(seconds);
         self.achieved_rate = ratio(payments, seconds) as u64;
         self.payments_per_core_second = ratio(payments, cpu.seconds()) as u64;
@@ -198,6 +226,11 @@ impl Report {
         [self.payload_bytes, self.decision_bytes, self.overhead_bytes, self.state_bytes] =
             ["payload_bytes", "decision_bytes", "overhead_bytes", "state_bytes"].map(bytes);
         self.recovery_bytes = ratio((self.decision_bytes + self.overhead_bytes) as f64, self.payload_bytes as f64);
+        self.recovery_bytes_per_standby = ratio(self.recovery_bytes, self.tolerate.into());
+        [self.decision_bytes_to_standbys, self.decision_bytes_carried, self.decision_bytes_to_ledger] =
+            ["decision_bytes_to_standbys", "decision_bytes_carried", "decision_bytes_to_ledger"].map(bytes);
+        self.decision_bytes_per_payment = ratio(self.decision_bytes as f64, payments);
+        self.relayed_bytes = bytes("relayed_bytes");
         self.state_bytes_per_payload_byte = ratio(self.state_bytes as f64, self.payload_bytes as f64);
         (self.peak_rss_bytes, self.peak_worker_rss_bytes) =
             (last.watch.peak_rss_bytes, last.watch.peak_worker_rss_bytes);
@@ -248,7 +281,8 @@ impl Report {
     pub(super) fn note_engine(&mut self, watch: &Watch) {
         let status = &watch.status;
         (self.takeovers, self.rollbacks, self.handovers) = (status.takeovers, status.rollbacks, status.handovers);
-        (self.checkpoints, self.refused_commits) = (status.checkpoints, status.refused_commits);
+        (self.checkpoints, self.leader_changes) = (status.checkpoints, watch.leader_changes);
+        self.refused_commits = status.refused_commits.max(watch.counter("refused_commits"));
         self.refused_messages = watch.counter("refused_messages");
         self.worker_restarts = watch.worker_processes().saturating_sub(self.workers as usize);
     }
@@ -258,10 +292,10 @@ fn gap_ms(history: &History, span: Span) -> f64 {
     millis(history.verdicts.iter().map(|sightings| sightings.gap_us(span)).max().unwrap_or(0))
 }
 
-fn ratio(numerator: f64, denominator: f64) -> f64 {
+pub(super) fn ratio(numerator: f64, denominator: f64) -> f64 {
     if denominator > 0.0 { rounded(numerator / denominator) } else { 0.0 }
 }
 
-fn rounded(value: f64) -> f64 {
+pub(super) fn rounded(value: f64) -> f64 {
     (value * 1000.0).round() / 1000.0
 }

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A run's own topics, and its own broker unless it was lent some.
 pub struct Topics {
@@ -65,7 +65,8 @@ impl Run {
         let topics = topics.transpose()?;
         engine_options.extra_flags.extend(topics.iter().map(|topics| format!("--kafka={}", topics.brokers)));
         let job = options.kestrel(&risk.address, topics.as_ref().map(|topics| topics.prefix.as_str()));
-        let engine = Engine::start(&engine_options, &job, folder)?;
+        let (began, engine) = (Instant::now(), Engine::start(&engine_options, &job, folder)?);
+        let start_time = began.elapsed();
         narrator.say(format_args!("it is running, at {}", engine.url));
 
         let transport: Arc<dyn Transport> = match &topics {
@@ -85,6 +86,9 @@ impl Run {
             faults: Vec::new(),
             disturbances: Vec::new(),
             notes: Vec::new(),
+            figures: Default::default(),
+            start_time,
+            first: Default::default(),
             is_over: false,
             topics,
         })
@@ -103,6 +107,10 @@ impl Run {
         }
         self.say(format_args!("sending {} payments a second", self.options.rate()));
         self.set_rate(self.options.rate());
-        self.hold(self.options.warm_up)
+        match self.options.engine.flink {
+            // A JVM is slow until it has compiled its code.
+            Some(_) => self.disturb(|run| run.hold(run.options.warm_up)),
+            None => self.hold(self.options.warm_up),
+        }
     }
 }

@@ -1,45 +1,102 @@
-//! The scenarios. Each turns options into a report, nearly always by giving [`Run::conduct`] a short script.
+//! The scenarios. Each turns its flags into a report, nearly always by giving [`Run::conduct`] a short script. A
+//! [series](series) makes many such runs, to compare them.
 
-mod crash;
+mod campaign;
 mod demo;
+mod long_log;
 mod peak;
+mod peers;
+mod quiet;
+mod recovery;
+mod scaling;
+mod series;
+mod setup;
+mod silence;
+mod sweep;
+mod wide;
 
-use crate::run::{Options, Report, Run};
+use crate::run::{Report, Run};
 use anyhow::Result;
+use setup::Setup;
 
 /// A named way to run Kestrel, and to judge it.
 #[derive(clap::Subcommand)]
 pub enum Scenario {
     /// A steady load for 60 s, with no faults
-    Steady(Options),
-    /// Ten or more SIGKILLs, with victims of every role, at moments spread over the checkpoint interval
-    Crash(Options),
+    Steady(Setup),
     /// Three times the rate for a third of the time, and then the usual rate again
-    Burst(Options),
-    /// Search for the highest rate that holds for 60 s, starting from --rate
-    Peak(Options),
+    Burst(Setup),
+    /// Search for the highest rate that holds for 60 s
+    Peak(Setup),
+    /// Keep a backlog waiting for 60 s, and see how fast it is worked off
+    Saturate(Setup),
+    /// Ten minutes of load and one of overload, in which nothing may be taken for a failure
+    Calm(Setup),
+    /// What a worker costs when there is no input
+    Idle(Setup),
+    /// Ten or more SIGKILLs, with victims of every role, at moments spread over the checkpoint interval
+    Crash(Setup),
+    /// Workers that are paused, cut off, half cut off or far too slow
+    Silence(silence::Flags),
+    /// The leading coordinator killed and paused, by turns
+    Coordinator(Setup),
+    /// Two workers killed at once, where two failures are tolerated
+    Neighbours(Setup),
+    /// Every worker killed in turn, each once the job is protected again
+    Rolling(Setup),
+    /// A primary and its standby lost with their disks
+    Rollback(Setup),
+    /// A kill with 75 million records in the sent logs on disk
+    LongLog(long_log::Flags),
+    /// Worst wait as the checkpoint interval and the state grow, for several engines
+    Sweep(sweep::Flags),
+    /// Tarn and Flink in turn, on the same cores, broker and load
+    Peers(peers::Flags),
+    /// The peak rate with 0, 1 and 2 standbys
+    Standbys(Setup),
+    /// The peak rate on 2, 4, 8 and 16 cores
+    Cores(scaling::Flags),
+    /// Recovery bytes and waits at parallelism 8 to 512, for each way of carrying decisions
+    Wide(wide::Flags),
+    /// 600 workers at parallelism 512: their start, a calm minute and some kills
+    Crowd(Setup),
     /// Watch a worker get killed under load, and the output carry on
-    Demo(Options),
+    Demo(Setup),
 }
 
 impl Scenario {
-    /// Runs it.
-    pub fn run(self) -> Result<Report> {
+    /// Runs it, and prints its figures. Returns whether all was correct.
+    pub fn run(self) -> Result<bool> {
         match self {
-            Scenario::Steady(options) => steady(&options),
-            Scenario::Crash(options) => crash::run(&options),
-            Scenario::Burst(options) => burst(&options),
-            Scenario::Peak(options) => peak::run(&options),
-            Scenario::Demo(options) => demo::run(options),
+            Scenario::Steady(setup) => setup.perform(steady),
+            Scenario::Burst(setup) => setup.perform(burst),
+            Scenario::Peak(setup) => setup.perform(|setup| peak::search("peak", &setup.options)),
+            Scenario::Saturate(setup) => setup.through_kafka().perform(|it| peak::saturate("saturate", &it.options)),
+            Scenario::Calm(setup) => setup.at_full_size().perform(quiet::calm),
+            Scenario::Idle(setup) => setup.at_full_size().perform(quiet::idle),
+            Scenario::Crash(setup) => setup.perform(recovery::crash),
+            Scenario::Silence(flags) => silence::run(flags),
+            Scenario::Coordinator(setup) => setup.at_full_size().perform(recovery::coordinator),
+            Scenario::Neighbours(setup) => setup.at_full_size().tolerating(2).perform(recovery::neighbours),
+            Scenario::Rolling(setup) => setup.at_full_size().perform(recovery::rolling),
+            Scenario::Rollback(setup) => setup.at_full_size().perform(recovery::rollback),
+            Scenario::LongLog(flags) => long_log::run(flags),
+            Scenario::Sweep(flags) => sweep::run(flags),
+            Scenario::Peers(flags) => peers::run(flags),
+            Scenario::Standbys(setup) => scaling::standbys(setup),
+            Scenario::Cores(flags) => scaling::cores(flags),
+            Scenario::Wide(flags) => wide::run(flags),
+            Scenario::Crowd(setup) => wide::crowd(setup),
+            Scenario::Demo(setup) => setup.perform(|setup| demo::run(setup.options.clone())),
         }
     }
 }
 
-fn steady(options: &Options) -> Result<Report> {
+fn steady(Setup { options, .. }: &Setup) -> Result<Report> {
     Run::conduct("steady", options, |run| run.hold(options.duration_or(60)))
 }
 
-fn burst(options: &Options) -> Result<Report> {
+fn burst(Setup { options, .. }: &Setup) -> Result<Report> {
     let third = options.duration_or(60) / 3;
     Run::conduct("burst", options, |run| {
         run.hold(third)?;

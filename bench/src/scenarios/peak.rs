@@ -1,80 +1,127 @@
-//! `peak`: the highest rate that holds, with p99 wait under a second and no growing backlog.
+//! How much an engine can do: its rate with a backlog always waiting, and the highest rate that it holds.
 //!
-//! Short trials double the rate and then bisect it. Long ones confirm it, stepping down until one holds. Every trial is
-//! a whole run on a fresh engine, with every answer checked, so none inherits another's state or backlog.
+//! The first is an upper bound of the second, and takes one short run to find. Long trials then step down from just
+//! below it, until one holds. Every trial is a whole run on a fresh engine, with every answer checked.
 
 use crate::clock::{SECOND_US, Span, now_us};
 use crate::run::{Options, Report, Run};
 use anyhow::{Result, ensure};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-const SHORT_TRIAL: Duration = Duration::from_secs(10);
-const BISECTIONS: usize = 3;
+const SHORT_TRIAL_SECONDS: u64 = 12;
 const STEP_DOWN_PERCENT: u64 = 7;
 const RATE_MIN: u64 = 100;
-/// A trial is given up once the median wait is this long.
-const HOPELESS_WAIT_US: u64 = 3 * SECOND_US;
-/// The backlog is growing if the median wait rises by more than this from a trial's first fifth to its last.
+/// A rate holds if p99 wait is below this, and the backlog does not grow.
+const WAIT_MAX_US: u64 = SECOND_US;
+/// The backlog is growing if it rises by more than this much work from a trial's first fifth to its last.
 const GROWTH_MAX_US: u64 = 100_000;
+/// How many seconds of work are kept waiting for a saturated engine, and how many of its own rate that is judged by.
+const BACKLOG_SECONDS: u64 = 4;
+/// Enough writers for about a million payments a second.
+const SATURATING_LANES: u64 = 4;
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
-pub fn run(options: &Options) -> Result<Report> {
-    let mut search = Search { held: 0, failed: None, bisections: 0 };
-    let (mut rate, mut is_confirming) = (options.rate(), false);
+pub fn search(name: &str, options: &Options) -> Result<Report> {
+    let bound = saturate(name, &Options { seconds: Some(SHORT_TRIAL_SECONDS), ..options.clone() })?;
+    eprintln!("saturated, it does {} a second", bound.achieved_rate);
+    if !bound.correct {
+        return Ok(bound);
+    }
+    let mut rate = bound.achieved_rate;
     loop {
+        rate = rate * (100 - STEP_DOWN_PERCENT) / 100;
         ensure!(rate >= RATE_MIN, "the engine holds no rate of {RATE_MIN} payments a second or more");
-        let (report, has_held) =
-            trial(options, rate, if is_confirming { options.duration_or(60) } else { SHORT_TRIAL })?;
-        eprintln!(
-            "{rate} a second {}: p99 wait {} ms",
-            if has_held { "held" } else { "did not hold" },
-            report.p99_wait_ms
-        );
-        if !report.correct {
+        let (mut report, has_held) = trial(name, &Options { rate: Some(rate), ..options.clone() })?;
+        let verb = if has_held { "held" } else { "did not hold" };
+        eprintln!("{rate} a second {verb}: p99 wait {} ms", report.p99_wait_ms);
+        if has_held || !report.correct {
+            report.peak_rate = has_held.then_some(rate);
+            report.figures.insert("saturated_rate".to_owned(), bound.achieved_rate.into());
             return Ok(report);
         }
-        (rate, is_confirming) = match (is_confirming, has_held) {
-            (true, true) => return Ok(Report { peak_rate: Some(rate), ..report }),
-            (true, false) => (rate * (100 - STEP_DOWN_PERCENT) / 100, true),
-            (false, _) => search.next(rate, has_held).map_or((search.held, true), |rate| (rate, false)),
-        };
     }
 }
 
-struct Search {
-    held: u64,
-    failed: Option<u64>,
-    bisections: usize,
+/// Sends as much as keeps a few seconds of work waiting. The waits of such a run mean nothing.
+pub fn saturate(name: &str, options: &Options) -> Result<Report> {
+    let lanes = options.lanes.or(Some(SATURATING_LANES));
+    Run::conduct(name, &Options { lanes, warm_up: Duration::ZERO, ..options.clone() }, |run| {
+        run.excuse_overload();
+        let mut feeder = Feeder { counts: VecDeque::new() };
+        feeder.feed(run, options.warm_up)?;
+        run.measure_from_now();
+        // If this is near zero, the engine ran dry, and it is the clients' or the broker's limit that was found.
+        let least_backlog = feeder.feed(run, options.duration_or(60))?;
+        run.record("least_backlog", least_backlog);
+        Ok(())
+    })
 }
 
-impl Search {
-    /// The rate for the next short trial, if another is needed.
-    fn next(&mut self, rate: u64, has_held: bool) -> Option<u64> {
-        if has_held {
-            self.held = rate;
-        } else {
-            self.failed = Some(rate);
-        }
-        let Some(failed) = self.failed else { return Some(2 * rate) };
-        self.bisections += usize::from(self.held > 0);
-        (self.bisections <= BISECTIONS).then_some(self.held.midpoint(failed))
-    }
+struct Feeder {
+    /// When the engine had processed how many payments, over the last few seconds.
+    counts: VecDeque<(u64, u64)>,
 }
 
-fn trial(options: &Options, rate: u64, duration: Duration) -> Result<(Report, bool)> {
-    let mut is_level = false;
-    let report = Run::conduct("peak", &Options { rate: Some(rate), ..options.clone() }, |run| {
-        let (began, from_us) = (Instant::now(), now_us());
-        let median_us = |span| run.waits(span).quantile_us(0.5);
+impl Feeder {
+    /// Returns the least backlog of acknowledged payments that it saw.
+    fn feed(&mut self, run: &Run, duration: Duration) -> Result<u64> {
+        let (began, mut least_backlog) = (Instant::now(), u64::MAX);
         while began.elapsed() < duration {
-            run.hold(Duration::from_secs(1))?;
-            if median_us(Span::since(now_us() - SECOND_US)) > HOPELESS_WAIT_US {
-                return Ok(());
-            }
+            let (at_us, processed) = (now_us(), run.processed()?);
+            self.counts.retain(|(then_us, _)| then_us + BACKLOG_SECONDS * SECOND_US > at_us);
+            let pace = self
+                .counts
+                .front()
+                .map_or(0, |(then_us, count)| processed.saturating_sub(*count) * SECOND_US / (at_us - then_us).max(1));
+            self.counts.push_back((at_us, processed));
+            // What it takes in a second, and half of what the backlog lacks.
+            let (pace, backlog) = (pace.max(run.options.rate() / 2), run.payments_due().saturating_sub(processed));
+            run.set_rate(((2 + BACKLOG_SECONDS) * pace).saturating_sub(backlog) / 2);
+            least_backlog = least_backlog.min(run.payments_acknowledged().saturating_sub(processed));
+            run.hold(LOOK_INTERVAL)?;
         }
-        let span = Span::since(from_us);
-        is_level = median_us(span.part(4, 5)) <= median_us(span.part(0, 5)) + GROWTH_MAX_US;
+        Ok(least_backlog)
+    }
+}
+
+/// A steady run that is given up once it cannot hold. Also returns whether it held, as does the report's `held`.
+pub fn trial(name: &str, options: &Options) -> Result<(Report, bool)> {
+    let (duration, mut is_level) = (options.duration_or(60), false);
+    let is_flink = options.engine.flink.is_some();
+    let mut report = Run::conduct(name, options, |run| {
+        is_level = if is_flink { keeps_backlog_level(run, duration)? } else { keeps_waits_level(run, duration)? };
+        if !is_level {
+            run.excuse_overload();
+        }
         Ok(())
     })?;
-    let has_held = is_level && report.p99_wait_ms < 1000.0;
+    let has_held = is_level && (is_flink || report.p99_wait_ms * 1000.0 < WAIT_MAX_US as f64);
+    report.figures.insert("held".to_owned(), has_held.into());
     Ok((report, has_held))
+}
+
+fn keeps_waits_level(run: &Run, duration: Duration) -> Result<bool> {
+    let (began, from_us) = (Instant::now(), now_us());
+    while began.elapsed() < duration {
+        run.hold(Duration::from_secs(1))?;
+        // A hundredth of the whole trial's payments may wait too long, and they may all come early.
+        let (waits, allowed) = (run.waits(Span::since(from_us)), run.options.rate() * duration.as_secs() / 100);
+        if waits.count() > allowed && waits.quantile_us(1.0 - allowed as f64 / waits.count() as f64) > WAIT_MAX_US {
+            return Ok(false);
+        }
+    }
+    let median_us = |fifth| run.waits(Span::since(from_us).part(fifth, 5)).quantile_us(0.5);
+    Ok(run.backlog() < run.options.rate() && median_us(4) <= median_us(0) + GROWTH_MAX_US)
+}
+
+/// For an engine that commits only at checkpoints: its backlog must be all but cleared at some time in the last third.
+fn keeps_backlog_level(run: &Run, duration: Duration) -> Result<bool> {
+    run.hold(duration * 2 / 3)?;
+    let (began, mut least_backlog) = (Instant::now(), u64::MAX);
+    while began.elapsed() < duration / 3 {
+        least_backlog = least_backlog.min(run.payments_due().saturating_sub(run.processed()?));
+        run.hold(LOOK_INTERVAL)?;
+    }
+    Ok(least_backlog < run.options.rate())
 }

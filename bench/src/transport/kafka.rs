@@ -31,12 +31,15 @@ pub struct Kafka {
     prefix: String,
     /// How often writers have been told to look for new partitions.
     rescans: Arc<AtomicU32>,
+    /// A client that sees uncommitted messages too, once one is needed.
+    onlooker: Mutex<Option<BaseConsumer>>,
 }
 
 impl Kafka {
     /// The topics whose names are `prefix` followed by a stream's name.
     pub fn new(brokers: &str, prefix: &str) -> Kafka {
-        Kafka { brokers: brokers.to_owned(), prefix: prefix.to_owned(), rescans: Arc::default() }
+        let (brokers, prefix) = (brokers.to_owned(), prefix.to_owned());
+        Kafka { brokers, prefix, rescans: Arc::default(), onlooker: Mutex::default() }
     }
 
     /// How many brokers are up.
@@ -107,6 +110,18 @@ impl Kafka {
         let topic = topic.with_context(|| format!("no topic of this run ends in {ending:?}"))?;
         let offsets = |id| producer.client().fetch_watermarks(topic.name(), id, REQUEST_TIMEOUT);
         topic.partitions().iter().map(|partition| Ok(offsets(partition.id()).map(|(low, high)| low..high)?)).collect()
+    }
+
+    /// How many messages have been written to a stream, committed or not. The end of a transaction counts as one.
+    pub fn written_count(&self, stream: &str) -> Result<u64> {
+        let (topic, mut onlooker) = (self.topic(stream), self.onlooker.lock());
+        let consumer = match &mut *onlooker {
+            Some(consumer) => consumer,
+            none => none.insert(self.config().set("isolation.level", "read_uncommitted").create()?),
+        };
+        let metadata = consumer.fetch_metadata(Some(&topic), REQUEST_TIMEOUT)?;
+        let partitions = metadata.topics().iter().flat_map(|topic| topic.partitions());
+        partitions.map(|it| Ok(consumer.fetch_watermarks(&topic, it.id(), REQUEST_TIMEOUT)?.1 as u64)).sum()
     }
 
     /// What goes in front of the names of the job and its streams.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 use tarn_protocol::message::{Effort, Order, Report};
-use tarn_protocol::{TaskId, CoordinatorId, Epoch, Member, TaskId, Tick, WorkerId, wire};
+use tarn_protocol::{CoordinatorId, Epoch, Member, TaskId, Tick, WorkerId, wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 

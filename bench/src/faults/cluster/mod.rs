@@ -13,6 +13,7 @@ mod overload;
 mod roles;
 mod soak;
 mod stores;
+mod zombie;
 
 use super::{Case, long, short};
 use crate::rig::Cluster;
@@ -59,6 +60,7 @@ pub const CASES: &[Case] = &[
     long("only-s3", launcher::only_s3, "`tarn run` can use S3 without Kafka or etcd"),
     long("launcher-full-disk", launcher::full_disk, "`tarn run` loses nothing to a full disk, and resumes"),
     short("cluster-tour", roles::tour, "a cluster survives one fault of each common kind"),
+    short("zombie", zombie::run, "a woken worker's frames, commits and ledger writes arrive, and all are refused"),
     short("clock-jumps", clocks::run, "clocks that jump an hour either way change no answer"),
     short("full-disk", disks::full, "a worker whose disk is full is replaced, and returns when there is room"),
     short("corrupt-checkpoint", losses::checkpoint, "a damaged checkpoint stops the job, which names the object"),

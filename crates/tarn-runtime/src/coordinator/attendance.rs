@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::message::Order;
-use tarn_protocol::{TaskId, Assignment, Epoch, Member, wire};
+use tarn_protocol::{Assignment, Epoch, Member, TaskId, wire};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;

@@ -1,0 +1,64 @@
+//! A worker that wakes after its takeover, with writes of every kind on their way and nobody to tell it the news.
+
+use super::{Site, conduct};
+use crate::faults::workers::expect_takeover;
+use crate::rig::sandbox::{ETCD, KAFKA};
+use crate::rig::{Cut, Signal, Worker};
+use crate::run::{Options, Report, Run};
+use anyhow::{Result, ensure};
+use std::time::Duration;
+
+/// Long enough for many steps, and too short for anyone to be taken for dead.
+const BLINK: Duration = Duration::from_millis(100);
+/// Long enough for TCP to send again what was held up.
+const HAUNTING: Duration = Duration::from_secs(4);
+/// Whether a commit is on its way at the very moment of the cut is up to chance.
+const ATTEMPTS_MAX: usize = 5;
+
+/// No checkpoint comes in the meantime, so the rollback reads all that the zombie wrote to the ledger.
+pub fn run(name: &str, mut options: Options) -> Result<Report> {
+    options.engine.checkpoint_interval = Duration::from_secs(3600);
+    conduct(name, options, &[], |run, site| {
+        let counter = |run: &Run, name| run.engine.watch().counter(name);
+        let mut attempts = 0;
+        while counter(run, "refused_commits") == 0 || counter(run, "refused_messages") == 0 {
+            attempts += 1;
+            let (commits, messages) = (counter(run, "refused_commits"), counter(run, "refused_messages"));
+            ensure!(attempts <= ATTEMPTS_MAX, "zombies had {commits} commits and {messages} messages refused");
+            let status = run.engine.await_settled()?;
+            haunt(run, &site, status.holders_of("decide")?[0])?;
+            run.engine.await_settled()?;
+        }
+
+        run.kill_everything()?;
+        run.engine.await_settled()?;
+        let [commits, messages, logs] =
+            ["refused_commits", "refused_messages", "refused_ledger_logs"].map(|name| counter(run, name));
+        ensure!(logs > 0, "the rollback met no step of a zombie's in the ledger");
+        run.note(format!("zombies: {attempts}; refused: {commits} commits, {messages} messages, {logs} logs"));
+        Ok(())
+    })
+}
+
+/// Cuts hold the victim's commits and ledger writes in its sockets, and keep its last steps from its standbys. When its
+/// successors are at work it gets Kafka and the other workers back, and only then those who could tell it why.
+fn haunt(run: &mut Run, site: &Site<'_>, victim: &Worker) -> Result<()> {
+    let address = [site.cluster.machine(&victim.name)?.address];
+    let (workers, coordinators): (Vec<_>, Vec<_>) = site.cluster.machines().into_iter().partition(|it| it.is_worker());
+    let workers = Vec::from_iter(workers.iter().map(|machine| machine.address));
+    let authorities = Vec::from_iter(coordinators.iter().map(|machine| machine.address).chain([ETCD]));
+    let aftermath = run.strike(&format!("{} is paused with writes on their way", victim.name), |run| {
+        let from_kafka = Cut::one_way(&address, &[KAFKA])?;
+        let from_workers = Cut::between(&address, &workers)?;
+        run.hold(BLINK)?;
+        run.engine.signal(victim.pid, Signal::SIGSTOP)?;
+        let _from_authorities = Cut::between(&address, &authorities)?;
+        let noticed = run.engine.await_dismissal(&[victim])?;
+        run.catch_up()?;
+        drop((from_kafka, from_workers));
+        run.engine.signal(victim.pid, Signal::SIGCONT)?;
+        run.hold(HAUNTING)?;
+        Ok(noticed)
+    })?;
+    expect_takeover(&aftermath)
+}
