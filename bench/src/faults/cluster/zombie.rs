@@ -1,9 +1,10 @@
 //! A worker that wakes after its takeover, with writes of every kind on their way and nobody to tell it the news.
 
 use super::{Site, conduct};
+use crate::faults::RUN_UP;
 use crate::faults::workers::expect_takeover;
 use crate::rig::sandbox::{ETCD, KAFKA};
-use crate::rig::{Cut, Signal, Worker};
+use crate::rig::{Cut, Signal, Status, Worker};
 use crate::run::{Options, Report, Run};
 use anyhow::{Result, ensure};
 use std::time::Duration;
@@ -19,30 +20,38 @@ const ATTEMPTS_MAX: usize = 5;
 pub fn run(name: &str, mut options: Options) -> Result<Report> {
     options.engine.checkpoint_interval = Duration::from_secs(3600);
     conduct(name, options, &[], |run, site| {
-        let counter = |run: &Run, name| run.engine.watch().counter(name);
-        let mut attempts = 0;
-        while counter(run, "refused_commits") == 0 || counter(run, "refused_messages") == 0 {
+        let mut attempts = 1;
+        while !is_refused(run, &site)? {
+            ensure!(attempts < ATTEMPTS_MAX, "none of {attempts} zombies had both a commit and a message refused");
             attempts += 1;
-            let (commits, messages) = (counter(run, "refused_commits"), counter(run, "refused_messages"));
-            ensure!(attempts <= ATTEMPTS_MAX, "zombies had {commits} commits and {messages} messages refused");
-            let status = run.engine.await_settled()?;
-            haunt(run, &site, status.holders_of("decide")?[0])?;
-            run.engine.await_settled()?;
         }
-
         run.kill_everything()?;
         run.engine.await_settled()?;
         let [commits, messages, logs] =
-            ["refused_commits", "refused_messages", "refused_ledger_logs"].map(|name| counter(run, name));
+            ["refused_commits", "refused_messages", "refused_ledger_logs"].map(|name| run.engine.watch().counter(name));
         ensure!(logs > 0, "the rollback met no step of a zombie's in the ledger");
         run.note(format!("zombies: {attempts}; refused: {commits} commits, {messages} messages, {logs} logs"));
         Ok(())
     })
 }
 
+/// Makes a zombie of a sink's worker. Returns whether it had both a commit and a message refused.
+fn is_refused(run: &mut Run, site: &Site<'_>) -> Result<bool> {
+    let before = run.engine.await_settled()?;
+    let victim = before.holders_of("decide")?[0];
+    let refused_by_others = |status: &Status| -> u64 {
+        status.workers.iter().filter(|it| it.name != victim.name).map(|it| it.counter("refused_messages")).sum()
+    };
+    let asleep = haunt(run, site, victim)?;
+    let after = run.engine.await_settled()?;
+    let commits = after.worker(&victim.name)?.counter("refused_commits");
+    Ok(commits > victim.counter("refused_commits") && refused_by_others(&after) > refused_by_others(&asleep))
+}
+
 /// Cuts hold the victim's commits and ledger writes in its sockets, and keep its last steps from its standbys. When its
 /// successors are at work it gets Kafka and the other workers back, and only then those who could tell it why.
-fn haunt(run: &mut Run, site: &Site<'_>, victim: &Worker) -> Result<()> {
+/// Returns the status from just before it woke.
+fn haunt(run: &mut Run, site: &Site<'_>, victim: &Worker) -> Result<Status> {
     let address = [site.cluster.machine(&victim.name)?.address];
     let (workers, coordinators): (Vec<_>, Vec<_>) = site.cluster.machines().into_iter().partition(|it| it.is_worker());
     let workers = Vec::from_iter(workers.iter().map(|machine| machine.address));
@@ -53,12 +62,15 @@ fn haunt(run: &mut Run, site: &Site<'_>, victim: &Worker) -> Result<()> {
         run.hold(BLINK)?;
         run.engine.signal(victim.pid, Signal::SIGSTOP)?;
         let _from_authorities = Cut::between(&address, &authorities)?;
-        let noticed = run.engine.await_dismissal(&[victim])?;
+        run.engine.await_dismissal(&[victim])?;
         run.catch_up()?;
+        run.hold(RUN_UP)?;
+        let asleep = run.engine.status()?;
         drop((from_kafka, from_workers));
         run.engine.signal(victim.pid, Signal::SIGCONT)?;
         run.hold(HAUNTING)?;
-        Ok(noticed)
+        Ok(asleep)
     })?;
-    expect_takeover(&aftermath)
+    expect_takeover(&aftermath)?;
+    Ok(aftermath.noticed)
 }
