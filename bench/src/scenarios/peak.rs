@@ -32,7 +32,7 @@ pub fn search(name: &str, options: &Options) -> Result<Report> {
     loop {
         rate = rate * (100 - STEP_DOWN_PERCENT) / 100;
         ensure!(rate >= RATE_MIN, "the engine holds no rate of {RATE_MIN} payments a second or more");
-        let (mut report, has_held) = trial(name, &Options { rate: Some(rate), ..options.clone() })?;
+        let (mut report, has_held) = trial(name, &Options { rate: Some(rate), ..options.clone() }, true)?;
         let verb = if has_held { "held" } else { "did not hold" };
         eprintln!("{rate} a second {verb}: p99 wait {} ms", report.p99_wait_ms);
         if has_held || !report.correct {
@@ -85,12 +85,20 @@ impl Feeder {
     }
 }
 
-/// A steady run that is given up once it cannot hold. Also returns whether it held, as does the report's `held`.
-pub fn trial(name: &str, options: &Options) -> Result<(Report, bool)> {
+/// A steady run at a rate that may be too much. The report's `held` says whether the engine kept up.
+pub fn attempt(name: &str, options: &Options) -> Result<Report> {
+    Ok(trial(name, options, false)?.0)
+}
+
+/// Also returns whether the rate held. With `may_give_up`, it ends as soon as that is out of reach.
+fn trial(name: &str, options: &Options, may_give_up: bool) -> Result<(Report, bool)> {
     let (duration, mut is_level) = (options.duration_or(60), false);
     let is_flink = options.engine.flink.is_some();
     let mut report = Run::conduct(name, options, |run| {
-        is_level = if is_flink { keeps_backlog_level(run, duration)? } else { keeps_waits_level(run, duration)? };
+        is_level = match is_flink {
+            true => keeps_backlog_level(run, duration)?,
+            false => keeps_waits_level(run, duration, may_give_up)?,
+        };
         if !is_level {
             run.excuse_overload();
         }
@@ -101,18 +109,17 @@ pub fn trial(name: &str, options: &Options) -> Result<(Report, bool)> {
     Ok((report, has_held))
 }
 
-fn keeps_waits_level(run: &Run, duration: Duration) -> Result<bool> {
-    let (began, from_us) = (Instant::now(), now_us());
-    while began.elapsed() < duration {
+fn keeps_waits_level(run: &Run, duration: Duration, may_give_up: bool) -> Result<bool> {
+    let (began, from_us, mut is_hopeless) = (Instant::now(), now_us(), false);
+    while began.elapsed() < duration && !(is_hopeless && may_give_up) {
         run.hold(Duration::from_secs(1))?;
         // A hundredth of the whole trial's payments may wait too long, and they may all come early.
         let (waits, allowed) = (run.waits(Span::since(from_us)), run.options.rate() * duration.as_secs() / 100);
-        if waits.count() > allowed && waits.quantile_us(1.0 - allowed as f64 / waits.count() as f64) > WAIT_MAX_US {
-            return Ok(false);
-        }
+        is_hopeless =
+            waits.count() > allowed && waits.quantile_us(1.0 - allowed as f64 / waits.count() as f64) > WAIT_MAX_US;
     }
     let median_us = |fifth| run.waits(Span::since(from_us).part(fifth, 5)).quantile_us(0.5);
-    Ok(run.backlog() < run.options.rate() && median_us(4) <= median_us(0) + GROWTH_MAX_US)
+    Ok(!is_hopeless && run.backlog() < run.options.rate() && median_us(4) <= median_us(0) + GROWTH_MAX_US)
 }
 
 /// For an engine that commits only at checkpoints: its backlog must be all but cleared at some time in the last third.

@@ -62,7 +62,7 @@ pub fn run(Flags { engines, loads, rounds, setup }: Flags) -> Result<bool> {
                 let options = peer.configure(series.options());
                 series.run(json!({ "engine": peer, "load": load }), || match load {
                     Load::Saturated => peak::saturate("peers", &options),
-                    Load::Steady => Ok(peak::trial("peers", &options)?.0),
+                    Load::Steady => peak::attempt("peers", &options),
                 })?;
             }
         }

@@ -45,7 +45,7 @@ pub fn run(Flags { parallelisms, tolerates, carries, task_rate, setup }: Flags) 
                 options.seconds.get_or_insert(20);
                 options.shape.wide |= parallelism >= WIDE_FROM;
                 let labels = json!({ "parallelism": parallelism, "tolerate": tolerate, "carry": carry });
-                series.run(labels, || Ok(peak::trial("wide", &options)?.0))?;
+                series.run(labels, || peak::attempt("wide", &options))?;
             }
         }
     }
