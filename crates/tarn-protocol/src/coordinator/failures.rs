@@ -48,6 +48,7 @@ impl Coordinator {
             self.troubles.needs_rollback = None;
             return match () {
                 () if self.record.progress.halt.is_some() => Verdict::Waiting,
+                () if !failed.is_empty() && self.may_be_cut_off(now) => Verdict::Waiting,
                 () if !failed.is_empty() => Verdict::Act(self.take_over(&failed, self.describe(&failed))),
                 () => self.judge_links(now),
             };
@@ -62,6 +63,11 @@ impl Coordinator {
         let has_workers = available >= self.config.workers || now >= since + self.config.silence * wait;
         let may_return = self.contacts.failed(now, &assignment, SILENT_BEFORE_ROLLBACK).len() < failed.len();
         if has_workers && !may_return { Verdict::Act(self.roll_back(now, cause)) } else { Verdict::Waiting }
+    }
+
+    /// Workers go silent a moment apart when it is the leader that has lost its network, and the first is not to blame.
+    fn may_be_cut_off(&self, now: Time) -> bool {
+        !self.record.assignment.members.iter().any(|member| self.contacts.is_in_touch(now, member.id))
     }
 
     /// Evicts one end of the links that workers say are broken: the end that is on most of them.

@@ -241,3 +241,16 @@ fn counts_and_measured_work_do_not_move_one_standby_back_and_forth() {
         }
     }
 }
+
+#[test]
+fn a_leader_that_loses_all_its_workers_one_just_after_another_blames_none() {
+    let mut sim = Sim::protected(chain(1));
+    let (leader, first) = (sim.leader(), sim.primary(MIDDLE));
+    sim.lose(move |packet| packet.from == first && packet.to == leader);
+    sim.run_for_millis(100);
+    sim.lose(move |&Packet { from, to, .. }| from == leader && to.is_worker() || from.is_worker() && to == leader);
+    sim.run_until_next(Moment::NewLeader);
+    sim.run_for_millis(2000);
+    assert_eq!(sim.count(Moment::Takeover), 0);
+    sim.finish();
+}
