@@ -37,6 +37,7 @@
 mod cache;
 mod changes;
 mod checkpoints;
+mod difference;
 mod error;
 mod folder;
 mod mask;

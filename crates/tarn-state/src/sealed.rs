@@ -1,10 +1,14 @@
 //! Small records that carry their own checksum: a format byte, the value, and a CRC-32C of both.
 
+use crate::error::{self, Error};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::io::{Read, Write};
 
 /// Raise this whenever the layout of rows, snapshots or checkpoints changes.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
+/// Room for a list of a million files, or for a very large row.
+const SENT_BYTES_MAX: u32 = 64 << 20;
 
 pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = postcard::to_extend(value, vec![FORMAT]).expect("plain data encodes into memory");
@@ -23,4 +27,23 @@ pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
         }
         _ => Err("does not match its checksum".to_owned()),
     }
+}
+
+/// Writes a record to a stream, after its length.
+pub(crate) fn send(to: &mut impl Write, value: &impl Serialize) -> error::Result<()> {
+    let record = seal(value);
+    let length = u32::try_from(record.len()).map_err(Error::transfer)?;
+    to.write_all(&[&length.to_le_bytes(), &record[..]].concat()).and_then(|()| to.flush()).map_err(Error::transfer)
+}
+
+/// Reads what [`send`] wrote. Memory is taken only as bytes arrive, whatever length they claim.
+pub(crate) fn receive<T: DeserializeOwned>(from: &mut impl Read, what: &str) -> error::Result<T> {
+    let (mut length, mut record) = ([0; 4], Vec::new());
+    from.read_exact(&mut length).map_err(Error::transfer)?;
+    let length = u32::from_le_bytes(length);
+    if length > SENT_BYTES_MAX {
+        return Err(Error::transfer(format!("{what} claims {length} bytes, over {SENT_BYTES_MAX}")));
+    }
+    from.take(length.into()).read_to_end(&mut record).map_err(Error::transfer)?;
+    unseal(&record).map_err(|fault| Error::transfer(format!("{what} {fault}")))
 }

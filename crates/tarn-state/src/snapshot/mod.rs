@@ -7,7 +7,7 @@ use crate::checkpoints::Copies;
 use crate::error::{Error, Result};
 use crate::folder::Folder;
 use listing::Listed;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tokio::sync::oneshot;
 
@@ -41,8 +41,12 @@ impl Snapshot {
         &self.files
     }
 
+    pub(crate) fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
     pub(crate) fn path_of(&self, file: &SnapshotFile) -> PathBuf {
-        self.folder.path().join(&file.listed.name)
+        self.path().join(&file.listed.name)
     }
 }
 

@@ -3,20 +3,15 @@
 use super::Snapshot;
 use super::listing::{self, Listed, pump};
 use crate::error::{At, Error, Result};
-use crate::folder;
-use crate::sealed::{seal, unseal};
+use crate::{folder, sealed};
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::Path;
 
-/// Room for some 300,000 files.
-const LIST_BYTES_MAX: u32 = 8 << 20;
-
 impl Snapshot {
     /// Writes the snapshot to a stream, to seed a new standby. Blocks.
     pub fn send(&self, to: &mut impl Write) -> Result<()> {
-        let list = seal(&self.files().iter().map(|file| &file.listed).collect::<Vec<_>>());
-        to.write_all(&[&(list.len() as u32).to_le_bytes(), &list[..]].concat()).map_err(Error::transfer)?;
+        sealed::send(to, &self.files().iter().map(|file| &file.listed).collect::<Vec<_>>())?;
         for file in self.files() {
             let path = self.path_of(file);
             let mut from = File::open(&path).at(&path)?;
@@ -47,15 +42,7 @@ impl Snapshot {
 }
 
 fn receive_list(from: &mut impl Read) -> Result<Vec<Listed>> {
-    let mut length = [0; 4];
-    from.read_exact(&mut length).map_err(Error::transfer)?;
-    let length = u32::from_le_bytes(length);
-    if length > LIST_BYTES_MAX {
-        return Err(Error::transfer(format!("the list of files claims {length} bytes, over {LIST_BYTES_MAX}")));
-    }
-    let mut list = vec![0; length as usize];
-    from.read_exact(&mut list).map_err(Error::transfer)?;
-    let files: Vec<Listed> = unseal(&list).map_err(|fault| Error::transfer(format!("the list of files {fault}")))?;
+    let files: Vec<Listed> = sealed::receive(from, "the list of files")?;
     match files.iter().find(|listed| !listed.has_plain_name()) {
         Some(listed) => Err(Error::transfer(format!("{:?} is not a plain file name", listed.name))),
         None => Ok(files),

@@ -1,4 +1,4 @@
-//! Making a state of a received or downloaded snapshot.
+//! Making a state of a received or downloaded snapshot, or of the files that another state left.
 
 use super::State;
 use super::standby::Stored;
@@ -7,10 +7,10 @@ use crate::error::{At, Result};
 use crate::pool::Pool;
 use crate::record::Record;
 use crate::snapshot::{SnapshotFile, listing};
-use crate::store::is_dump;
+use crate::store::{Rocks, is_dump};
 use crate::sweep::Sweeps;
-use std::ops::ControlFlow;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -68,12 +68,47 @@ impl State {
         if self.store.written().stored_bytes > pool.free_bytes() as u64 {
             return Ok(false);
         }
-        let outcome = self.store.rocks().clone().scan(|key, body| {
+        let rocks = self.rocks();
+        let mut scan = rocks.scan();
+        while let Some((key, body)) = scan.row()? {
             let record = Record { key, body_bytes: body.len(), patch: None, data: body };
-            let is_loaded = self.apply_record(self.cache.prepare(key), &record, Stored::Already).is_ok();
+            self.apply_record(self.cache.prepare(key), &record, Stored::Already)?;
             self.account.report(self.cached_bytes(), 0);
-            if is_loaded && pool.free_bytes() > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
-        Ok(outcome.is_continue())
+            if pool.free_bytes() == 0 {
+                return Ok(false);
+            }
+            scan.advance();
+        }
+        Ok(true)
+    }
+
+    /// Drops the state. If it has spilled, its files are not removed but moved to `dir`, in the background, for
+    /// [`mend`](State::mend). Returns whether they will be.
+    pub fn leave(self, dir: PathBuf) -> bool {
+        self.store.leave_at(dir)
+    }
+
+    /// Whether `dir` looks like the folder of a spilled state, so that [`mend`](State::mend) may find a use for it.
+    pub fn is_leftover(dir: &Path) -> bool {
+        dir.join("CURRENT").exists() && dir.join("IDENTITY").exists()
+    }
+
+    /// A state of whatever rows are in `dir`.
+    pub(crate) fn open_leftover(pool: &Pool, dir: PathBuf) -> Result<State> {
+        let mut state = State::create(pool, dir.clone());
+        fs::rename(&dir, state.store.path()).at(&dir)?;
+        state.store.adopt_rocks(Vec::new())?;
+        (state.sweeps, state.holds_all) = (Sweeps::new(true), false);
+        Ok(state)
+    }
+
+    pub(crate) fn rocks(&self) -> Arc<Rocks> {
+        self.store.rocks().clone()
+    }
+
+    /// Applies whole records, and waits for the disk if they leave too little memory.
+    pub(crate) fn overwrite(&mut self, records: &[u8]) -> Result<()> {
+        self.apply_records(records, Stored::NotYet)?;
+        self.make_way()
     }
 }

@@ -5,17 +5,17 @@ mod manifest;
 mod rocks;
 
 pub(crate) use files::is_dump;
+pub(crate) use rocks::{Rocks, Scan};
 
 use crate::error::{Error, Result};
 use crate::folder::Folder;
 use crate::pool::Pool;
-use crate::snapshot::{Promise, SnapshotFile};
+use crate::snapshot::{Promise, Snapshot, SnapshotFile};
 use crate::sweep::Progress;
 use files::Files;
 use parking_lot::Mutex;
-use rocks::Rocks;
 use std::collections::VecDeque;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 pub(crate) enum Job {
@@ -41,6 +41,15 @@ pub(crate) struct Written {
     pub progress: Progress,
     pub stored_bytes: u64,
     pub dumps: usize,
+}
+
+/// The rows of a spilled state's snapshot.
+pub(crate) fn open_to_read(pool: &Pool, snapshot: &Snapshot) -> Result<Rocks> {
+    if snapshot.files().iter().all(|file| is_dump(&file.listed.name)) {
+        return Err(Error::transfer("a state that fits in memory is only sent whole"));
+    }
+    Files::default().adopt_tables(snapshot.path(), snapshot.files().to_vec())?;
+    Rocks::open_to_read(pool, snapshot.path())
 }
 
 /// Dropping it abandons its jobs, and removes its folder in the background.
@@ -101,6 +110,15 @@ impl Store {
         shared.rocks.get_or_init(|| Arc::new(rocks));
         shared.note_size();
         Ok(())
+    }
+
+    /// If it has spilled, its folder is moved to `path` in the end, instead of being removed. Returns whether it has.
+    pub fn leave_at(&self, path: PathBuf) -> bool {
+        let is_of_use = self.shared().rocks.get().is_some() && self.check().is_ok();
+        if is_of_use {
+            self.shared().folder.leave_at(path);
+        }
+        is_of_use
     }
 
     pub fn submit(&self, job: Job) {

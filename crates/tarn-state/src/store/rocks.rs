@@ -5,14 +5,14 @@
 
 use super::manifest;
 use crate::error::{At, Error, Result};
+use crate::folder::sibling;
 use crate::pool::{Pool, READERS_MAX};
 use crate::record::Record;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, DB, DBCompactionStyle, DBCompressionType, IngestExternalFileOptions,
-    LogLevel, Options, ReadOptions, SstFileWriter, UniversalCompactOptions, properties,
+    BlockBasedIndexType, BlockBasedOptions, DB, DBCompactionStyle, DBCompressionType, DBRawIterator,
+    IngestExternalFileOptions, LogLevel, Options, ReadOptions, SstFileWriter, UniversalCompactOptions, properties,
 };
-use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -45,6 +45,11 @@ impl Rocks {
         Ok(Rocks { db: DB::open(&options, dir).at(dir)?, options, pool: pool.clone() })
     }
 
+    pub(super) fn open_to_read(pool: &Pool, dir: &Path) -> Result<Rocks> {
+        let options = options(pool);
+        Ok(Rocks { db: DB::open_for_read_only(&options, dir, false).at(dir)?, options, pool: pool.clone() })
+    }
+
     /// Adds a batch of whole records, unless `check` fails while it waits for its turn.
     pub(super) fn ingest(&self, mut batch: &[u8], check: impl Fn() -> Result<()>) -> Result<()> {
         let mut records: Vec<_> = std::iter::from_fn(|| Record::take(&mut batch))
@@ -52,7 +57,8 @@ impl Rocks {
             .collect();
         records.sort_unstable_by_key(|&(prefix, key, _)| (prefix, key));
 
-        let path = self.db.path().join("incoming");
+        // Never a name that was used before, which a crash could have left as a link to a table.
+        let path = sibling(&self.db.path().join("table"), "incoming");
         let mut table = SstFileWriter::create(&self.options);
         table.open(&path).at(&path)?;
         for (_, key, body) in records {
@@ -67,7 +73,6 @@ impl Rocks {
         let mut by_moving = IngestExternalFileOptions::default();
         by_moving.set_move_files(true);
         self.db.ingest_external_file_opts(&by_moving, vec![&path]).at(&path)?;
-        // The name is used again, and must not still be a link to the table that was just added.
         if path.exists() { fs::remove_file(&path).at(&path) } else { Ok(()) }
     }
 
@@ -126,19 +131,29 @@ impl Rocks {
         self.db.get(key).at(self.db.path())
     }
 
-    /// Shows every key and body to `visit`, unless it breaks off.
-    pub fn scan(&self, mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>) -> Result<ControlFlow<()>> {
+    /// Every row as of now, in order of key.
+    pub fn scan(&self) -> Scan<'_> {
         let mut once_through = ReadOptions::default();
         once_through.fill_cache(false);
         let mut rows = self.db.raw_iterator_opt(once_through);
         rows.seek_to_first();
-        while let Some((key, body)) = rows.item() {
-            if visit(key, body).is_break() {
-                return Ok(ControlFlow::Break(()));
-            }
-            rows.next();
-        }
-        rows.status().at(self.db.path()).map(ControlFlow::Continue)
+        Scan { rows, path: self.db.path() }
+    }
+}
+
+pub(crate) struct Scan<'a> {
+    rows: DBRawIterator<'a>,
+    path: &'a Path,
+}
+
+impl Scan<'_> {
+    /// The key and body that it has come to, or `None` after the last.
+    pub fn row(&self) -> Result<Option<(&[u8], &[u8])>> {
+        self.rows.item().map_or_else(|| self.rows.status().at(self.path).map(|()| None), |row| Ok(Some(row)))
+    }
+
+    pub fn advance(&mut self) {
+        self.rows.next();
     }
 }
 

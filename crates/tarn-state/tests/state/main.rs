@@ -3,6 +3,7 @@
 mod cache;
 mod checkpoints;
 mod corruption;
+mod leftovers;
 mod model;
 mod spool;
 mod support;

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use std::collections::BTreeMap;
-use tarn_state::{PendingSnapshot, State};
+use tarn_state::{Error, PendingSnapshot, State};
 
 const KEYS: u16 = 400;
 const SLOTS: [u8; 3] = [0, 1, 255];
@@ -32,7 +32,7 @@ enum Event {
     Cut,
     Snapshot,
     CheckOldestSnapshot,
-    /// The primary is lost, with whatever it did since the last cut.
+    /// The primary is lost, with whatever it did since the last cut. Its files, if any, become the new standby's.
     Promote,
     /// Both start again from a snapshot.
     Restore,
@@ -173,7 +173,15 @@ impl World {
         std::mem::swap(&mut self.primary, &mut self.standby);
         assert!(self.primary.cut(true).is_empty(), "what a standby applied is not its own change");
         let pending = self.primary.snapshot();
-        self.standby = self.workers[1].seed(&finish(&mut self.primary, pending).unwrap());
+        let (snapshot, worker) = (finish(&mut self.primary, pending).unwrap(), &self.workers[1]);
+        let deposed = std::mem::replace(&mut self.standby, worker.create());
+        let mended = worker.leave(deposed).then(|| worker.mend(&snapshot));
+        self.standby = match mended {
+            Some(Ok((state, _))) => state,
+            // The new primary's state may fit in its memory.
+            None | Some(Err(Error::Transfer(_))) => worker.seed(&snapshot),
+            Some(Err(error)) => panic!("{error}"),
+        };
     }
 
     fn restore(&mut self) {

@@ -2,7 +2,9 @@
 
 use futures::FutureExt;
 use std::fs;
+use std::io::{self, Read, Write};
 use std::ops::Range;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tarn_state::{PendingSnapshot, Pool, Result, Snapshot, State};
@@ -45,6 +47,39 @@ impl Worker {
 
     pub fn seed(&self, snapshot: &Snapshot) -> State {
         self.receive(snapshot).and_then(|()| self.open()).unwrap()
+    }
+
+    /// Retires a state, and says whether it has left files in [`dir`](Worker::dir).
+    pub fn leave(&self, state: State) -> bool {
+        state.leave(self.dir()) && eventually(|| State::is_leftover(&self.dir()).then_some(true))
+    }
+
+    /// Mends what was left, and counts the bytes that passed either way.
+    pub fn mend(&self, snapshot: &Snapshot) -> Result<(State, usize)> {
+        let (near, mut far) = UnixStream::pair().unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(move || snapshot.send_difference(&Pool::new(ROOMY).unwrap(), &mut far));
+            let mut near = Counted(near, 0);
+            Ok((State::mend(&self.pool, self.dir(), &mut near)?, near.1))
+        })
+    }
+}
+
+struct Counted(UnixStream, usize);
+
+impl Read for Counted {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).inspect(|count| self.1 += count)
+    }
+}
+
+impl Write for Counted {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes).inspect(|count| self.1 += count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
     }
 }
 
