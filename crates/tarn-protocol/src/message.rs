@@ -155,6 +155,8 @@ pub struct Report {
     pub awaits_frontier: bool,
     /// Its joining standbys that have nearly caught up.
     pub caught_up: Vec<Role>,
+    /// The tasks for which it has old files, that would spare a new standby there most of the copying.
+    pub leftovers: Vec<TaskId>,
     /// A takeover failed rule 8's check, so the job must roll back.
     pub lost_decisions: bool,
     /// Why the job must stop, if it must.

@@ -2,12 +2,11 @@
 //! It runs no user code.
 
 use crate::cut::{Cut, Piece};
-use crate::flow::Inflow;
+use crate::flow::{Inflow, Receipt};
 use crate::log::Fragments;
 use crate::message::{Body, FromStandby, ToStandby};
 use crate::worker::{Backlog, Cx};
 use crate::{Epoch, Role, Tick, wire};
-use bytes::Bytes;
 use std::collections::VecDeque;
 use std::mem::take;
 
@@ -27,11 +26,13 @@ struct Feed {
     from: Epoch,
     steps: Inflow,
     pieces: Inflow,
-    /// The cut that is arriving.
-    changes: Vec<Bytes>,
+    /// How many pieces the primary has been told of. It is told of no more while the driver is behind.
+    confirmed: u64,
+    /// The cut that is arriving. The driver holds its changes.
+    change_bytes: usize,
     slices: Vec<u8>,
-    /// Whole cuts that are not known to be complete, each with the changes that lead up to it.
-    held: VecDeque<(Vec<Bytes>, Cut)>,
+    /// Whole cuts that are not known to be complete, each with the size of the changes that lead up to it.
+    held: VecDeque<(usize, Cut)>,
 }
 
 impl Standby {
@@ -41,8 +42,8 @@ impl Standby {
 
     /// Rule 6: applies what has become complete. If the primary has been replaced, the rest never will be.
     pub fn follow(&mut self, cx: &mut Cx) {
-        while let Some((changes, mut cut)) = self.feed.held.pop_front_if(|(_, cut)| cut.tick <= cx.progress().cut) {
-            changes.into_iter().for_each(|chunk| cx.driver.apply(self.role, chunk));
+        while let Some((size_bytes, mut cut)) = self.feed.held.pop_front_if(|(_, cut)| cut.tick <= cx.progress().cut) {
+            cx.driver.apply(self.role, size_bytes);
             cut.complete_from(self.applied.take().expect("a cut is held only after the first"));
             self.log.drop_before(cut.offset);
             self.applied = Some(cut);
@@ -50,7 +51,31 @@ impl Standby {
         let from = cx.placement(self.role.task).incarnation;
         if from != self.feed.from {
             self.feed = Feed { from, ..Feed::default() };
+            if self.applied.is_some() {
+                cx.driver.forget(self.role);
+            }
         }
+    }
+
+    /// Confirms the pieces that came while the driver was behind, once it no longer is.
+    pub fn poll(&mut self, cx: &mut Cx) {
+        if self.feed.confirmed < self.feed.pieces.received && !self.is_behind(cx) {
+            let receipt = self.confirm_pieces(cx);
+            self.reply(cx, FromStandby::Pieces(receipt));
+        }
+    }
+
+    fn is_behind(&self, cx: &mut Cx) -> bool {
+        self.applied.is_some() && cx.driver.is_behind(self.role)
+    }
+
+    /// One that is behind still answers, so that it is not taken for dead, but says nothing new.
+    fn confirm_pieces(&mut self, cx: &mut Cx) -> Receipt {
+        if self.is_behind(cx) {
+            return Receipt { received: self.feed.confirmed, resend: false };
+        }
+        self.feed.confirmed = self.feed.pieces.received;
+        self.feed.pieces.receipt()
     }
 
     /// What a new primary starts from, if this standby is at the cut that the assignment names.
@@ -59,8 +84,8 @@ impl Standby {
     }
 
     pub fn backlog(&self) -> Backlog {
-        let changes = self.feed.held.iter().flat_map(|(changes, _)| changes).chain(&self.feed.changes);
-        Backlog { steps: self.log.len(), cut_bytes: changes.map(Bytes::len).sum(), ..Backlog::default() }
+        let held_bytes: usize = self.feed.held.iter().map(|(size_bytes, _)| size_bytes).sum();
+        Backlog { steps: self.log.len(), cut_bytes: held_bytes + self.feed.change_bytes, ..Backlog::default() }
     }
 
     pub fn handle(&mut self, cx: &mut Cx, message: ToStandby) {
@@ -81,17 +106,24 @@ impl Standby {
                     // One that is joining holds up no cut, so this one may be complete already.
                     self.follow(cx);
                 }
-                FromStandby::Pieces(self.feed.pieces.receipt())
+                FromStandby::Pieces(self.confirm_pieces(cx))
             }
             ToStandby::Ask => FromStandby::Answer(self.log.clone()),
         };
+        self.reply(cx, reply);
+    }
+
+    fn reply(&self, cx: &mut Cx, reply: FromStandby) {
         let task = self.role.task;
         cx.send(cx.placement(task).primary, task, task, Body::FromStandby(reply));
     }
 
     fn take_piece(&mut self, cx: &mut Cx, piece: Piece) {
         match piece {
-            Piece::Changes(chunk) => self.feed.changes.push(chunk),
+            Piece::Changes(chunk) => {
+                self.feed.change_bytes += chunk.len();
+                cx.driver.hold(self.role, chunk);
+            }
             Piece::Cut { bytes, last } => {
                 self.feed.slices.extend_from_slice(&bytes);
                 if last {
@@ -104,7 +136,7 @@ impl Standby {
 
     fn hold(&mut self, cx: &mut Cx, cut: Cut) {
         if self.applied.is_some() {
-            return self.feed.held.push_back((take(&mut self.feed.changes), cut));
+            return self.feed.held.push_back((take(&mut self.feed.change_bytes), cut));
         }
         // A new standby's flow starts at a cut for which its primary keeps a snapshot. That cut need never complete:
         // any later one includes it, and a standby that is not yet promotable goes when its primary does.

@@ -34,8 +34,8 @@ pub(crate) enum Purpose {
     Control { to: CoordinatorId, from: Member },
     /// Two workers exchange messages.
     Link { to: WorkerId, from: WorkerId },
-    /// A new standby copies its primary's state.
-    Snapshot { to: WorkerId, task: TaskId, cut: Tick },
+    /// A new standby copies its primary's state, or if it `has_leftover`, only what differs from that.
+    Snapshot { to: WorkerId, task: TaskId, cut: Tick, has_leftover: bool },
 }
 
 /// How to reach a coordinator, as posted in the control store.

@@ -29,6 +29,8 @@ pub struct Setup {
     pub input_interval: Duration,
     /// How often, in a thousand, a task's driver is not ready for a step.
     pub balk_permille: u32,
+    /// Whether a role that ends leaves files for a later standby, as one with a large state does.
+    pub leaves_files: bool,
     /// The thousandths of a core that each task is said to cost. Empty if workers say nothing of that.
     pub costs_permille: Vec<u16>,
     /// A task whose code reads a random source behind Tarn's back.
@@ -94,6 +96,7 @@ impl Setup {
             flush_interval: MILLI,
             input_interval: MILLI * 5,
             balk_permille: 0,
+            leaves_files: false,
             costs_permille: Vec::new(),
             nondeterministic: None,
             event_time: false,
@@ -122,6 +125,7 @@ impl Setup {
             flush_interval: MILLI * pick(rng, &[1, 3]),
             input_interval: MILLI * pick(rng, &[8, 20, 20, 60]),
             balk_permille: pick(rng, &[0, 0, 50, 300]),
+            leaves_files: rng.bool(),
             nondeterministic: None,
             event_time: false,
             roles_apart: false,

@@ -12,6 +12,8 @@ use bytes::Bytes;
 use std::collections::VecDeque;
 
 const CHUNK_BYTES: usize = 64 << 10;
+/// A standby may have to read the row of every patch in a chunk from its disk, and its loop waits for that.
+const SPILLED_CHUNK_PATCHES_MAX: usize = 128;
 /// How many entries ahead a row's changed bytes are prefetched. Its header is prefetched twice as far ahead.
 const LOOKAHEAD: usize = 8;
 
@@ -42,6 +44,8 @@ pub(crate) struct Changes {
     /// The number of the first entry. Numbers wrap.
     first: u32,
     open_chunk: Vec<u8>,
+    open_patches: usize,
+    pub has_spilled: bool,
     chunks: Vec<Bytes>,
     chunk_bytes: usize,
 }
@@ -116,10 +120,11 @@ impl Changes {
         }
         if change.before == Before::Warm && change.mask.marked_bytes(body.len()) + MASK_BYTES < body.len() {
             record::write_patch(&mut self.open_chunk, row.key(), body, change.mask);
+            self.open_patches += usize::from(self.has_spilled);
         } else {
             record::write_whole(&mut self.open_chunk, row.key(), body);
         }
-        if self.open_chunk.len() >= CHUNK_BYTES {
+        if self.open_chunk.len() >= CHUNK_BYTES || self.open_patches >= SPILLED_CHUNK_PATCHES_MAX {
             self.close_chunk();
             self.open_chunk.reserve(CHUNK_BYTES + CHUNK_BYTES / 16);
         }
@@ -127,6 +132,7 @@ impl Changes {
 
     fn close_chunk(&mut self) {
         let mut chunk = std::mem::take(&mut self.open_chunk);
+        self.open_patches = 0;
         if !chunk.is_empty() {
             chunk.extend(tarn_protocol::wire::checksum(&chunk).to_le_bytes());
             chunk.shrink_to_fit();

@@ -135,7 +135,7 @@ impl State {
                 }
             }
         }
-        Ok(state)
+        state.settle()
     }
 }
 

@@ -4,8 +4,8 @@ use crate::cache::Spares;
 use crate::error::{At, Result};
 use parking_lot::Mutex;
 use std::path::Path;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use tokio::runtime::{Builder, Runtime};
 
@@ -29,6 +29,7 @@ pub struct Pool(Arc<Shared>);
 struct Shared {
     budget_bytes: usize,
     cached_bytes: AtomicUsize,
+    store_reads: AtomicU64,
     usages: Mutex<Vec<Arc<Usage>>>,
     block_cache: OnceLock<rocksdb::Cache>,
     spares: Spares,
@@ -48,6 +49,7 @@ impl Pool {
         Ok(Pool(Arc::new(Shared {
             budget_bytes: memory_bytes,
             cached_bytes: AtomicUsize::new(0),
+            store_reads: AtomicU64::new(0),
             usages: Mutex::default(),
             block_cache: OnceLock::new(),
             spares: Spares::default(),
@@ -62,6 +64,15 @@ impl Pool {
             self.0.usages.lock().iter().map(|usage| usage.in_transit_bytes.load(Relaxed)).sum();
         let block_bytes = self.0.block_cache.get().map_or(0, rocksdb::Cache::get_usage);
         self.0.cached_bytes.load(Relaxed) + in_transit_bytes + block_bytes + self.0.spares.size_bytes()
+    }
+
+    /// How many rows its states have ever looked for on disk.
+    pub fn store_reads(&self) -> u64 {
+        self.0.store_reads.load(Relaxed)
+    }
+
+    pub(crate) fn count_reads(&self, rows: usize) {
+        self.0.store_reads.fetch_add(rows as u64, Relaxed);
     }
 
     pub(crate) fn budget_bytes(&self) -> usize {

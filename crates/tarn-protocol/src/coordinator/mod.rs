@@ -320,6 +320,7 @@ impl Coordinator {
         next.members.sort_by_key(|member| member.id);
         changed |= cut_completes && balance::finish(&mut next, tolerate, cut);
         changed |= standbys::list(&mut next, &self.contacts, epoch, quiet >= silence);
+        changed |= standbys::reuse_leftovers(&mut next, &self.contacts, tolerate);
         let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
         if !changed && is_protected && self.record.is_protected(tolerate) && quiet >= silence * 2 {
             changed =

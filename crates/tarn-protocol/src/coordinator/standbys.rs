@@ -3,6 +3,7 @@
 use super::contacts::Contacts;
 use super::effort::Efforts;
 use super::load::Load;
+use crate::message::Report;
 use crate::{Assignment, Epoch, Move, Role, Seat, TaskId};
 
 /// Gives every task the standbys that it lacks, as far as there are hosts for them. Returns whether it added any.
@@ -25,6 +26,37 @@ pub(super) fn fill(next: &mut Assignment, efforts: &Efforts, tolerate: usize) ->
         }
     }
     added
+}
+
+/// Seats a missing standby, or one that is still copying, on a member that has the task's old files instead. Returns
+/// whether it seated any.
+pub(super) fn reuse_leftovers(next: &mut Assignment, contacts: &Contacts, tolerate: usize) -> bool {
+    let report = |worker| contacts.get(worker).and_then(|contact| contact.report.as_ref());
+    let leftovers = |worker| report(worker).map_or(&[][..], |report| &report.leftovers);
+    let offers = next.members.iter().flat_map(|member| leftovers(member.id).iter().map(|task| (member.id, *task)));
+    let mut seated = false;
+    for (worker, task) in offers.collect::<Vec<_>>() {
+        let Some(mut placement) = next.tasks.get(task.index()).filter(|it| it.moving.is_none()).cloned() else {
+            continue;
+        };
+        // One that has files of its own, or would leave some, would only win the seat back.
+        let is_copying = |seat: &Seat| {
+            let has_caught_up = |report: &Report| report.caught_up.contains(&Role { task, since: seat.since });
+            seat.listed.is_none()
+                && !leftovers(seat.worker).contains(&task)
+                && !report(seat.worker).is_some_and(has_caught_up)
+        };
+        if placement.standbys.len() >= tolerate {
+            let Some(index) = placement.standbys.iter().position(is_copying) else { continue };
+            placement.standbys.remove(index);
+        }
+        let was_seated = next.tasks[task.index()].seat(worker).is_some();
+        if !was_seated && placement.workers().all(|other| !next.share_host(other, worker)) {
+            placement.standbys.push(Seat::joining(worker, next.epoch));
+            (next.tasks[task.index()], seated) = (placement, true);
+        }
+    }
+    seated
 }
 
 /// Lists the joining standbys that have caught up, by their reports of the epoch `now`. Each epoch costs a cut, so

@@ -51,6 +51,15 @@ impl Primary {
         Ok(())
     }
 
+    /// Sends changes ahead of their cut, so that they do not pile up here when cuts are far apart. A standby that is
+    /// not being fed yet will find them in its snapshot.
+    pub(super) fn feed_early_changes(&mut self, cx: &mut Cx) {
+        let chunks = cx.driver.early_changes(self.role);
+        if self.replicas.any_fed() {
+            chunks.into_iter().for_each(|chunk| self.replicas.push(Piece::Changes(chunk)));
+        }
+    }
+
     fn record_cut(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), String> {
         let changed = cx.driver.cut(self.role, self.replicas.any_fed())?;
         changed.chunks.into_iter().for_each(|chunk| self.replicas.push(Piece::Changes(chunk)));

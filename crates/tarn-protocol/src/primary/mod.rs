@@ -186,7 +186,7 @@ impl Primary {
     pub fn poll(&mut self, cx: &mut Cx) -> Result<bool, String> {
         self.finish_gathering(cx);
         let busy = match self.phase {
-            Phase::Replaying { .. } => self.replay(cx)?,
+            Phase::Replaying { .. } => cx.driver.is_ready(self.role) && self.replay(cx)?,
             Phase::Live => self.work(cx)?,
             Phase::Gathering(_) => false,
             Phase::LostDecisions => return Ok(false),
@@ -213,6 +213,7 @@ impl Primary {
         self.replicas.send_steps(cx, &self.log);
         self.outlets.send(cx, &carry::Rule::new(cx, self.role.task, &self.log, &self.replicas));
         self.inlets.send_acks(cx);
+        self.feed_early_changes(cx);
         self.replicas.send_pieces(cx);
         self.outlets.shed(cx, self.cuts.none_recorded() && !cx.shared.record.has_cut());
         self.sink.as_mut().map_or(Ok(()), |sink| sink.commit(cx))

@@ -28,6 +28,10 @@ pub trait Driver {
     /// After a restore or a promotion, makes the task's stages from a cut's memo. It is empty when the job is new.
     fn start(&mut self, primary: Role, memo: Bytes);
 
+    /// Whether it has [started](Driver::start), which waits for the changes that its standby self had yet to apply.
+    /// Until then it runs no step and records no cut.
+    fn is_ready(&mut self, primary: Role) -> bool;
+
     /// Whether a logged step could be run now. It could not if, say, its source messages are still being fetched.
     fn can_replay(&mut self, primary: Role, choices: &[u8]) -> bool;
 
@@ -55,6 +59,9 @@ pub trait Driver {
     /// Rule 5: records a cut. Changes since the last one are only given if they are `wanted`. An error stops the job.
     fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String>;
 
+    /// The first chunks of the next cut's changes, if it would rather not keep them until then.
+    fn early_changes(&mut self, primary: Role) -> Vec<Bytes>;
+
     /// Keeps a snapshot of the state as of the cut just recorded, until it is released.
     fn keep_snapshot(&mut self, primary: Role, cut: Tick);
 
@@ -68,8 +75,17 @@ pub trait Driver {
     /// nearly all the changes given since are applied.
     fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick);
 
-    /// Rule 6: applies a complete cut's changes to a standby's state, in order. It may do so later.
-    fn apply(&mut self, standby: Role, changes: Bytes);
+    /// Keeps a chunk of changes, which is never empty, for a cut that is not known to be complete.
+    fn hold(&mut self, standby: Role, chunk: Bytes);
+
+    /// Rule 6: the oldest `size_bytes` of held chunks are a complete cut's. Applies them in order, now or later.
+    fn apply(&mut self, standby: Role, size_bytes: usize);
+
+    /// Drops the other held chunks, since their primary has been replaced.
+    fn forget(&mut self, standby: Role);
+
+    /// Whether it has so much left to [`apply`](Driver::apply) that the primary must be held back.
+    fn is_behind(&mut self, standby: Role) -> bool;
 
     /// Stores a channel's next frames, numbered from `first`. Only a consumer's replay could ever need them.
     fn archive(&mut self, primary: Role, channel: usize, first: u64, frames: Vec<Bytes>);
@@ -108,7 +124,7 @@ pub struct Made {
 /// The driver's share of a cut.
 #[derive(Debug, Default)]
 pub struct Changed {
-    /// Changes to keyed state, in chunks for [`Driver::apply`].
+    /// Changes to keyed state, in chunks for [`Driver::hold`].
     pub chunks: Vec<Bytes>,
     /// The rest, for [`Driver::start`].
     pub memo: Bytes,
@@ -130,6 +146,8 @@ pub enum Event {
     Uploaded(Role, Tick),
     /// A new standby is ready to be listed.
     CaughtUp(Role),
+    /// These are now the tasks whose [snapshots](Driver::copy_snapshot) it could copy cheaply, from old files.
+    Leftovers(Vec<TaskId>),
     /// Frames have come back from the archive.
     Unarchived {
         /// Whose.

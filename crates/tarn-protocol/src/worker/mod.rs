@@ -34,6 +34,7 @@ pub struct Worker {
     gate: Gate,
     tree: Tree,
     ledger: LedgerWriter,
+    leftovers: Vec<TaskId>,
     /// When the leader last spoke. `None` if it never has, or its connection has been reset since.
     led_at: Option<Time>,
     swept_at: Time,
@@ -50,6 +51,7 @@ impl Worker {
             gate: Gate::default(),
             tree: Tree::default(),
             ledger: LedgerWriter::default(),
+            leftovers: Vec::new(),
             led_at: None,
             swept_at: Time::ZERO,
         }
@@ -122,6 +124,7 @@ impl Worker {
         let (roles, cx) = (&mut self.roles, &mut Cx { now, shared: &self.shared, post: &mut self.post, driver });
         match event {
             Event::InLedger(write) => self.ledger.confirm(write, roles),
+            Event::Leftovers(tasks) => self.leftovers = tasks,
             Event::CaughtUp(role) => {
                 if let Some(Duty::Standby(standby)) = roles.0.get_mut(&role.task) {
                     standby.caught_up |= standby.role == role;
@@ -165,6 +168,9 @@ impl Worker {
                     Err(reason) => self.halt(role, reason),
                 }
             }
+            if let Some(Duty::Standby(standby)) = self.roles.0.get_mut(&task) {
+                standby.poll(&mut Cx { now, shared: &self.shared, post: &mut self.post, driver });
+            }
             while let Some(letter) = self.post.local.pop_front() {
                 self.open(now, driver, self.shared.me, letter);
             }
@@ -186,6 +192,7 @@ impl Worker {
             row: self.tree.row_standing(),
             unreachable: self.post.links.unreachable(now, config.silence),
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
+            leftovers: self.leftovers.clone(),
             ..Report::default()
         };
         for (task, duty) in &self.roles.0 {

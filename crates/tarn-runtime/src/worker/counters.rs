@@ -52,6 +52,10 @@ counters! {
     relayed_bytes,
     /// Cuts sent to standbys.
     state_bytes,
+    /// Snapshots sent to new standbys, and the digests that those with leftovers sent back.
+    copied_bytes,
+    /// Rows that were looked for on disk.
+    state_reads,
     /// Writes to links' sockets.
     writes,
     commits,
@@ -67,6 +71,8 @@ counters! {
     /// Gauges.
     state_memory_bytes,
     state_disk_bytes,
+    /// Complete cuts that standbys have yet to apply.
+    standby_lag_bytes,
     sent_log_disk_bytes,
     sent_log_disk_frames,
 }

@@ -5,6 +5,9 @@ use std::time::{Duration, Instant};
 use tarn_protocol::TaskId;
 use tarn_protocol::message::Effort;
 
+/// Waiting this long for a row is what any sound disk costs, and a standby would do no better.
+const READ_TIME: Duration = Duration::from_micros(500);
+
 /// Measures the thread that made it.
 pub(super) struct Meter {
     since: Instant,
@@ -27,6 +30,11 @@ impl Meter {
         let (began, outcome) = (Instant::now(), wait());
         self.idle += began.elapsed().min(at_most);
         outcome
+    }
+
+    /// Keeps the waits for this many rows from counting as lost.
+    pub fn excuse_reads(&mut self, rows: u64) {
+        self.idle += READ_TIME.mul_f64(rows as f64);
     }
 
     /// Ends the period. The thread's processor time is shared out by how long each task's steps took.

@@ -1,5 +1,6 @@
 //! A worker's folder. A restarted worker is a new worker (rule 11), so nothing that it finds there is believed.
 
+use super::leftovers::Leftovers;
 use anyhow::{Context, Result, bail, ensure};
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -8,8 +9,9 @@ use std::path::{Path, PathBuf};
 const FREE_BYTES_MIN: u64 = 8 << 20;
 const RUN_PREFIX: &str = "run-";
 
-/// Locks `dir`, and makes an empty folder in it for this process. Those of earlier ones go in the background.
-pub(super) fn claim(dir: &Path) -> Result<(PathBuf, File)> {
+/// Locks `dir`, and makes a folder in it for this process. Those of earlier ones go in the background, less their
+/// leftovers, unless the disk is full.
+pub(super) fn claim(dir: &Path) -> Result<(PathBuf, Leftovers, File)> {
     let context = || format!("cannot use the folder {}", dir.display());
     fs::create_dir_all(dir).with_context(context)?;
     let lock = File::create(dir.join("worker.lock")).with_context(context)?;
@@ -20,15 +22,18 @@ pub(super) fn claim(dir: &Path) -> Result<(PathBuf, File)> {
     let entries = fs::read_dir(dir).with_context(context)?.flatten();
     let old: Vec<PathBuf> =
         entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(RUN_PREFIX)).map(|e| e.path()).collect();
-    let removal = std::thread::spawn(move || old.iter().for_each(|old| drop(fs::remove_dir_all(old))));
+    let remove = |old: &[PathBuf]| old.iter().for_each(|old| drop(fs::remove_dir_all(old)));
     if free_bytes(dir).with_context(context)? < FREE_BYTES_MIN {
-        let _ = removal.join();
+        remove(&old);
         let free = free_bytes(dir).with_context(context)?;
         ensure!(free >= FREE_BYTES_MIN, "the disk of {} is full, with {free} bytes free; make room", dir.display());
     }
     let own = dir.join(format!("{RUN_PREFIX}{:016x}", rand::random::<u64>()));
     fs::create_dir(&own).with_context(context)?;
-    Ok((own, lock))
+    let leftovers = Leftovers::new(own.clone());
+    old.iter().for_each(|old| leftovers.salvage(old));
+    std::thread::spawn(move || remove(&old));
+    Ok((own, leftovers, lock))
 }
 
 fn free_bytes(dir: &Path) -> Result<u64> {

@@ -11,10 +11,11 @@ use super::{Process, errands, seeding};
 use crate::job::Instance;
 use crate::net::{FromWorker, Phase};
 use crate::program::Program;
-use crate::threads::Errand;
+use crate::threads::{Errand, die};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tarn_connectors::Position;
 use tarn_protocol::message::{Body, Letter, Message, Piece, ToStandby};
 use tarn_protocol::worker::{Changed, Driver, Made};
@@ -36,6 +37,8 @@ pub(super) struct Hands {
     pub has_backlog: bool,
 }
 
+/// How much of a round one task's recovery may take, since the worker's links and other tasks wait for it.
+const RECOVERY_TIME: Duration = Duration::from_millis(8);
 const NOT_STARTED: &str = "the task's stages could not be started";
 
 impl Hands {
@@ -58,6 +61,21 @@ impl Hands {
     /// Whether the disks are keeping up with this task.
     fn may_step(&mut self, role: Role) -> bool {
         self.at_work(role).is_some_and(|(_, state)| !state.is_congested())
+    }
+
+    /// Applies a slice of what a new primary's standby self had left, and starts its stages after the last.
+    fn try_to_start(&mut self, primary: Role) {
+        let holding = self.holding(primary);
+        holding.apply_until(Instant::now() + RECOVERY_TIME);
+        let is_up_to_date = holding.is_up_to_date();
+        let Some(memo) = holding.memo.take_if(|_| is_up_to_date) else { return };
+        let (process, program, instance) = (self.process.clone(), self.program.clone(), self.instance());
+        let holding = self.holding(primary);
+        let state = holding.state.as_mut().expect("a primary starts once its state is here");
+        match Running::start(&process, program.as_ref(), &instance, primary, &memo, state) {
+            Ok(running) => holding.running = Some(running),
+            Err(reason) => drop(process.inbox.offer(Note::Halt(primary, reason))),
+        }
     }
 
     fn call_sink(&mut self, role: Role, call: Call) {
@@ -116,9 +134,7 @@ impl Driver for Hands {
         if let Some(mut holding) = self.holdings.remove(&role) {
             self.process.snapshots.release(role.task, None);
             self.archive.request(Request::Retire(role));
-            // Freeing a large cache takes longer than a round may.
-            let state = holding.state.take();
-            self.process.bulk.spawn_blocking(|| drop(state));
+            holding.state.take().into_iter().for_each(|state| self.process.leftovers.keep(role.task, state));
         }
     }
 
@@ -129,22 +145,26 @@ impl Driver for Hands {
     }
 
     fn promote(&mut self, standby: Role, primary: Role) {
-        let mut holding = self.holdings.remove(&standby).expect("a promotable standby has its state");
-        holding.apply_all();
+        let holding = self.holdings.remove(&standby).expect("a promotable standby has its state");
         self.holdings.insert(primary, holding);
     }
 
     fn start(&mut self, primary: Role, memo: Bytes) {
-        let (process, program, instance) = (self.process.clone(), self.program.clone(), self.instance());
-        let holding = self.holding(primary);
-        let state = holding.state.as_mut().expect("a primary starts once its state is here");
-        match Running::start(&process, program.as_ref(), &instance, primary, &memo, state) {
-            Ok(running) => holding.running = Some(running),
-            Err(reason) => drop(process.inbox.offer(Note::Halt(primary, reason))),
-        }
+        self.holding(primary).memo = Some(memo);
+        self.try_to_start(primary);
+    }
+
+    fn is_ready(&mut self, primary: Role) -> bool {
+        self.try_to_start(primary);
+        self.holding(primary).running.is_some()
     }
 
     fn can_replay(&mut self, primary: Role, choices: &[u8]) -> bool {
+        // Steps that were quick with a warm cache may be slow with a cold one.
+        if self.at_work(primary).is_some_and(|(running, _)| running.has_replayed_for(RECOVERY_TIME)) {
+            self.has_backlog = true;
+            return false;
+        }
         self.may_step(primary) && self.at_work(primary).is_some_and(|(running, _)| running.can_replay(choices))
     }
 
@@ -192,6 +212,10 @@ impl Driver for Hands {
         running.cut(state, wanted)
     }
 
+    fn early_changes(&mut self, primary: Role) -> Vec<Bytes> {
+        self.at_work(primary).map_or(Vec::new(), |(_, state)| state.take_early_chunks())
+    }
+
     fn keep_snapshot(&mut self, primary: Role, cut: Tick) {
         let snapshot = self.holding(primary).state.as_mut().expect("it has just been cut").snapshot();
         self.process.snapshots.keep(primary.task, cut, snapshot);
@@ -214,8 +238,20 @@ impl Driver for Hands {
         self.holdings.insert(standby, Holding::new(&self.process, standby, errand, true));
     }
 
-    fn apply(&mut self, standby: Role, changes: Bytes) {
-        self.holding(standby).enqueue(changes);
+    fn hold(&mut self, standby: Role, chunk: Bytes) {
+        self.holding(standby).backlog.push(chunk).unwrap_or_else(|error| die(error));
+    }
+
+    fn apply(&mut self, standby: Role, size_bytes: usize) {
+        self.holding(standby).backlog.complete(size_bytes as u64);
+    }
+
+    fn forget(&mut self, standby: Role) {
+        self.holding(standby).backlog.forget_incomplete();
+    }
+
+    fn is_behind(&mut self, standby: Role) -> bool {
+        self.holding(standby).is_behind()
     }
 
     fn archive(&mut self, primary: Role, channel: usize, first: u64, frames: Vec<Bytes>) {

@@ -1,6 +1,7 @@
 //! All that a worker holds for one role. Dropping it frees the lot and ends its errands.
 
 use super::Process;
+use super::backlog::Backlog;
 use super::running::Running;
 use super::sink::Sink;
 use crate::threads::{Errand, die};
@@ -8,16 +9,21 @@ use bytes::Bytes;
 use std::path::PathBuf;
 use std::time::Instant;
 use tarn_protocol::Role;
-use tarn_state::{Spool, State};
+use tarn_state::State;
 
 /// Changes that wait to be applied go to disk beyond this, as they do while a large state is being copied.
-const BACKLOG_MEMORY_BYTES: usize = 16 << 20;
+const BACKLOG_MEMORY_BYTES_MAX: u64 = 16 << 20;
+/// A standby that is further behind holds its primary back, since a takeover would wait for all of it.
+const OVERDUE_BYTES_MAX: u64 = 16 << 20;
+/// One that is joining does so only to spare its disk.
+const JOINING_OVERDUE_BYTES_MAX: u64 = 4 << 30;
 
 pub(super) struct Holding {
     /// `None` while it is being restored or copied.
     pub state: Option<State>,
-    /// A standby's complete cuts that are not yet in its state.
-    backlog: Spool,
+    pub backlog: Backlog,
+    /// What a primary will start from, once its backlog has been applied.
+    pub memo: Option<Bytes>,
     /// Whether the protocol has yet to hear that this standby has caught up.
     pub is_joining: bool,
     pub running: Option<Running>,
@@ -34,10 +40,11 @@ pub(super) fn state_dir(process: &Process, role: Role) -> PathBuf {
 
 impl Holding {
     pub fn new(process: &Process, role: Role, errand: Errand, is_joining: bool) -> Holding {
-        let backlog = Spool::new(state_dir(process, role).with_extension("backlog"), BACKLOG_MEMORY_BYTES);
+        let memory_bytes = (process.job.settings.memory_bytes / 64).min(BACKLOG_MEMORY_BYTES_MAX);
         Holding {
             state: None,
-            backlog,
+            backlog: Backlog::new(state_dir(process, role), memory_bytes as usize),
+            memo: None,
             is_joining,
             running: None,
             sink: None,
@@ -51,30 +58,22 @@ impl Holding {
         self.running.as_mut().zip(self.state.as_mut())
     }
 
-    pub fn enqueue(&mut self, changes: Bytes) {
-        self.backlog.push(changes).unwrap_or_else(|error| die(error));
+    pub fn is_behind(&self) -> bool {
+        self.backlog.overdue_bytes() > if self.is_joining { JOINING_OVERDUE_BYTES_MAX } else { OVERDUE_BYTES_MAX }
     }
 
     /// Whether there are changes that could be applied now.
     pub fn can_apply(&self) -> bool {
-        !self.backlog.is_empty() && self.state.as_ref().is_some_and(|state| !state.is_congested())
+        self.backlog.complete_bytes() > 0 && self.state.as_ref().is_some_and(|state| !state.is_congested())
     }
 
     pub fn is_up_to_date(&self) -> bool {
-        self.state.is_some() && self.backlog.is_empty()
+        self.state.is_some() && self.backlog.complete_bytes() == 0
     }
 
     pub fn apply_until(&mut self, deadline: Instant) {
         while self.can_apply() && Instant::now() < deadline {
             self.apply_one();
-        }
-    }
-
-    /// A promotion cannot wait for later rounds: nothing else of the task's can happen until this is done.
-    pub fn apply_all(&mut self) {
-        while !self.backlog.is_empty() {
-            self.apply_one();
-            while self.maintain() && self.state.as_ref().is_some_and(State::is_congested) {}
         }
     }
 

@@ -25,7 +25,9 @@ async fn receive(process: Arc<Process>, mut stream: TcpStream) -> Result<()> {
     };
     match net::welcome(&process.job, &mut stream, is_for_me).await? {
         Purpose::Link { from, .. } => links::hand_over(&process, from, stream, false),
-        Purpose::Snapshot { task, cut, .. } => seeding::serve(process, stream, task, cut).await,
+        Purpose::Snapshot { task, cut, has_leftover, .. } => {
+            seeding::serve(process, stream, task, cut, has_leftover).await
+        }
         Purpose::Control { .. } => Ok(()),
     }
 }

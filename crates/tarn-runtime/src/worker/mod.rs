@@ -5,6 +5,7 @@
 //! [`inbox`]. To use more cores, run more workers with the same host label.
 
 mod archive;
+mod backlog;
 mod connection;
 mod counters;
 mod effort;
@@ -13,6 +14,7 @@ mod folder;
 mod hands;
 mod holding;
 mod inbox;
+mod leftovers;
 mod liaison;
 mod links;
 mod listener;
@@ -39,12 +41,13 @@ struct Process {
     job: Job,
     me: Member,
     clock: Clock,
-    /// Where roles keep their files. It starts empty.
+    /// Where roles keep their files. It starts empty, but for leftovers.
     dir: PathBuf,
     pool: Pool,
     inbox: inbox::Inbox,
     counters: counters::Counters,
     snapshots: seeding::Snapshots,
+    leftovers: leftovers::Leftovers,
     /// A thread for each kind of waiting, so that none is held up by another: the stores on a record's way; the job's
     /// own lookups; and copies of state. Heartbeats have a fourth.
     stores: Handle,
@@ -54,7 +57,7 @@ struct Process {
 
 /// Runs a worker until it fails.
 pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
-    let (dir, _lock) = folder::claim(&settings.dir)?;
+    let (dir, leftovers, _lock) = folder::claim(&settings.dir)?;
     let (stores, lookups, bulk) =
         (threads::runtime("stores")?, threads::runtime("lookups")?, threads::runtime("bulk")?);
     let _inside = stores.enter();
@@ -79,6 +82,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         job,
         me,
         dir,
+        leftovers,
         inbox,
         lookups,
         bulk,

@@ -58,6 +58,7 @@ pub(super) fn run(
     };
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
     let mut rounds = Rounds { process, worker, hands, meter: Meter::start() };
+    rounds.review_leftovers();
     let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
     loop {
         match rounds.meter.wait(wait, || poll.poll(&mut events, Some(wait))) {
@@ -158,12 +159,26 @@ impl Rounds {
         caught_up.into_iter().for_each(|role| worker.on_event(process.clock.now(), hands, Event::CaughtUp(role)));
         if self.meter.elapsed() >= process.job.settings.silence / 2 {
             self.take_readings();
+            self.review_leftovers();
         }
         more
     }
 
+    /// They may be needed until this worker is a member of a job that has all its standbys.
+    fn review_leftovers(&mut self) {
+        let Rounds { process, worker, hands, .. } = self;
+        let record = worker.record();
+        let is_whole = record.assignment.member(process.me.id).is_some()
+            && record.is_protected(process.job.settings.tolerate as usize);
+        let tasks = process.leftovers.review(!is_whole);
+        worker.on_event(process.clock.now(), hands, Event::Leftovers(tasks));
+    }
+
     fn take_readings(&mut self) {
         let Rounds { process, hands, meter, .. } = self;
+        let (before, reads) = (process.counters.state_reads.get(), process.pool.store_reads());
+        process.counters.state_reads.set(reads);
+        meter.excuse_reads(reads - before);
         let running =
             hands.holdings.iter_mut().filter_map(|(role, holding)| Some((role.task, holding.running.as_mut()?)));
         let stepping = running.map(|(task, running)| (task, std::mem::take(&mut running.stepping))).collect();
@@ -173,6 +188,8 @@ impl Rounds {
         hands.liaison.mention(FromWorker::Records(records.collect()));
         let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
         process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());
+        process.counters.standby_lag_bytes.set(hands.holdings.values().map(|it| it.backlog.complete_bytes()).sum());
+        process.counters.copied_bytes.set(process.snapshots.copied_bytes.load(Relaxed));
         process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
         process.counters.sent_log_disk_bytes.set(hands.archive.sizes.disk_bytes.load(Relaxed));
         process.counters.sent_log_disk_frames.set(hands.archive.sizes.disk_frames.load(Relaxed));

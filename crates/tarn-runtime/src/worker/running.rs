@@ -64,6 +64,7 @@ pub(super) struct Running {
     pub stepping: Duration,
     /// How many records its steps have taken in.
     pub records: u64,
+    replaying: Duration,
 }
 
 impl Running {
@@ -100,6 +101,7 @@ impl Running {
             was_full: false,
             stepping: Duration::ZERO,
             records: 0,
+            replaying: Duration::ZERO,
         })
     }
 
@@ -148,6 +150,15 @@ impl Running {
         Some((Timing { shares: now.shares.filter(|shares| Some(shares) != before.shares.as_ref()), ..now }, is_news))
     }
 
+    /// Whether its steps have taken that long since it last said so.
+    pub fn has_replayed_for(&mut self, time: Duration) -> bool {
+        let has = self.replaying >= time;
+        if has {
+            self.replaying = Duration::ZERO;
+        }
+        has
+    }
+
     pub fn can_replay(&mut self, choices: &[u8]) -> bool {
         self.source.as_mut().is_none_or(|source| source.has(&decode(choices).0.reads))
     }
@@ -182,6 +193,7 @@ impl Running {
     /// A step's cost for each byte depends on the job, and a thousandfold on whether its state is in memory.
     fn adjust_budget(&mut self, taken_bytes: usize, took: Duration) {
         self.stepping += took;
+        self.replaying += took;
         let most = if self.source.is_some() { SOURCE_STEP_BYTES_MAX } else { STEP_BYTES_MAX };
         let affordable = (taken_bytes as f64 * STEP_TIME.div_duration_f64(took)) as usize;
         if took > STEP_TIME * 2 && taken_bytes > 0 {

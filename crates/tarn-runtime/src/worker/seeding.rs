@@ -1,8 +1,9 @@
 //! Rule 11: copying a primary's state to a new standby, in the background, on a connection of its own, and no faster
-//! than the rebuild rate.
+//! than the rebuild rate. A standby that has a [leftover](super::leftovers) is sent only what differs from it.
 
 use super::Process;
 use super::inbox::Note;
+use super::leftovers::Leftover;
 use crate::net::{self, Purpose};
 use crate::retry::Backoff;
 use crate::threads::die;
@@ -11,9 +12,10 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use std::collections::HashMap;
-use std::io::{self, BufReader, BufWriter, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tarn_protocol::{Role, TaskId, Tick, WorkerId};
 use tarn_state::{Error, PendingSnapshot, Snapshot, State};
@@ -30,11 +32,17 @@ pub(super) struct Snapshots {
     bytes_per_second: u64,
     /// When the bytes sent so far will have been paid for.
     paid_at: Mutex<Instant>,
+    pub copied_bytes: AtomicU64,
 }
 
 impl Snapshots {
     pub fn new(bytes_per_second: u64) -> Snapshots {
-        Snapshots { kept: Mutex::default(), bytes_per_second, paid_at: Mutex::new(Instant::now()) }
+        Snapshots {
+            kept: Mutex::default(),
+            bytes_per_second,
+            paid_at: Mutex::new(Instant::now()),
+            copied_bytes: 0.into(),
+        }
     }
 
     pub fn keep(&self, task: TaskId, cut: Tick, snapshot: PendingSnapshot) {
@@ -51,6 +59,7 @@ impl Snapshots {
     }
 
     fn pay(&self, bytes: usize) {
+        self.copied_bytes.fetch_add(bytes as u64, Relaxed);
         let (now, mut paid_at) = (Instant::now(), self.paid_at.lock());
         let start = now.max(*paid_at);
         *paid_at = start + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
@@ -60,6 +69,12 @@ impl Snapshots {
 }
 
 struct Paced<'a>(&'a Snapshots, TcpStream);
+
+impl Read for Paced<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.1.read(buffer).inspect(|count| self.0.pay(*count))
+    }
+}
 
 impl Write for Paced<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
@@ -74,34 +89,54 @@ impl Write for Paced<'_> {
 }
 
 /// The primary's side.
-pub(super) async fn serve(process: Arc<Process>, stream: tokio::net::TcpStream, task: TaskId, cut: Tick) -> Result<()> {
+pub(super) async fn serve(
+    process: Arc<Process>,
+    stream: tokio::net::TcpStream,
+    task: TaskId,
+    cut: Tick,
+    has_leftover: bool,
+) -> Result<()> {
     let kept = process.snapshots.get(task, cut).with_context(|| format!("task {task} keeps no snapshot of {cut}"))?;
     let (snapshot, stream) = (unless_disk(kept.await)?, blocking(stream)?);
     let send = move || {
-        let mut writer = BufWriter::with_capacity(BUFFER_BYTES, Paced(&process.snapshots, stream));
-        unless_disk(snapshot.send(&mut writer))?;
-        Ok(writer.flush()?)
+        let mut stream = Paced(&process.snapshots, stream);
+        unless_disk(match has_leftover {
+            true => snapshot.send_difference(&process.pool, &mut stream),
+            false => snapshot.send(&mut BufWriter::with_capacity(BUFFER_BYTES, stream)),
+        })
     };
-    tokio::task::spawn_blocking(send).await?
+    Ok(tokio::task::spawn_blocking(send).await??)
 }
 
 /// The standby's side. It tries until it succeeds or is dropped.
 pub(super) async fn copy(process: Arc<Process>, standby: Role, from: WorkerId, address: String, cut: Tick) {
     let mut backoff = Backoff::new("copy a task's state from its primary");
     loop {
-        match copy_once(&process, standby, Purpose::Snapshot { to: from, task: standby.task, cut }, &address).await {
+        let leftover = process.leftovers.take(standby.task);
+        let purpose = Purpose::Snapshot { to: from, task: standby.task, cut, has_leftover: leftover.is_some() };
+        match copy_once(&process, standby, purpose, &address, leftover).await {
             Ok(state) => return process.inbox.post(Note::Loaded(standby, Box::new(state))),
             Err(error) => backoff.wait(error).await,
         }
     }
 }
 
-async fn copy_once(process: &Process, standby: Role, purpose: Purpose, address: &str) -> Result<State> {
-    let stream = blocking(net::dial(&process.job, address, purpose).await?)?;
+async fn copy_once(
+    process: &Process,
+    standby: Role,
+    purpose: Purpose,
+    address: &str,
+    leftover: Option<Leftover>,
+) -> Result<State> {
+    let mut stream = blocking(net::dial(&process.job, address, purpose).await?)?;
     // Blocking work cannot be aborted, but it ends soon once its socket is shut.
     let _shut_on_drop = ShutOnDrop(stream.try_clone()?);
     let (pool, dir) = (process.pool.clone(), super::holding::state_dir(process, standby));
     let receive = move || {
+        if let Some(leftover) = leftover {
+            // Damage to it says little about the disk as it is now, and the next try does without it.
+            return State::mend(&pool, leftover.await_path(), &mut stream);
+        }
         let received = Snapshot::receive(&mut BufReader::with_capacity(BUFFER_BYTES, stream), &dir);
         let opened = received.and_then(|()| State::open(&pool, dir.clone()));
         unless_disk(opened.inspect_err(|_| drop(std::fs::remove_dir_all(&dir))))
@@ -120,6 +155,7 @@ impl Drop for ShutOnDrop {
 fn blocking(stream: tokio::net::TcpStream) -> io::Result<TcpStream> {
     let stream = stream.into_std()?;
     stream.set_nonblocking(false)?;
+    stream.set_nodelay(true)?;
     stream.set_read_timeout(Some(STALL_TIMEOUT))?;
     stream.set_write_timeout(Some(STALL_TIMEOUT))?;
     Ok(stream)

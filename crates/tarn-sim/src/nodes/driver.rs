@@ -6,7 +6,7 @@ use crate::job::{self, Rows, Stages};
 use crate::world::{Call, Cargo, Due, Node, Packet, Reply, World};
 use crate::{FailureKind, Moment};
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tarn_protocol::message::{Body, Message};
 use tarn_protocol::worker::{Changed, Driver, Event, Made};
 use tarn_protocol::{Mark, Role, TaskId, Tick, Watermark, WorkerId};
@@ -23,7 +23,9 @@ pub(crate) type Holdings = BTreeMap<Role, Holding>;
 pub(crate) struct Holding {
     /// A standby's state, or a primary's until it starts. `None` while it is being fetched.
     pub rows: Option<Rows>,
+    held: VecDeque<Bytes>,
     unapplied: Vec<Bytes>,
+    is_ready: bool,
     pub stages: Option<Stages>,
     pub event_time: Option<EventTime>,
     pub is_live: bool,
@@ -40,6 +42,7 @@ pub(super) struct Hands<'a> {
     pub me: Node,
     pub world: &'a mut World,
     pub holdings: &'a mut Holdings,
+    pub leftovers: &'a mut BTreeSet<TaskId>,
 }
 
 impl Hands<'_> {
@@ -108,7 +111,8 @@ impl Hands<'_> {
     }
 
     fn stages(&mut self, primary: Role) -> &mut Stages {
-        self.holding(primary).stages.as_mut().expect("a primary runs only once it has started")
+        let holding = self.holding(primary);
+        holding.stages.as_mut().filter(|_| holding.is_ready).expect("a primary runs only once it is ready")
     }
 
     fn begin(&mut self, role: Role, holding: Holding) {
@@ -140,7 +144,10 @@ impl Driver for Hands<'_> {
     }
 
     fn retire(&mut self, role: Role) {
-        self.holdings.remove(&role);
+        let had_state = self.holdings.remove(&role).is_some_and(|it| it.rows.is_some() || it.stages.is_some());
+        if had_state && self.world.setup.leaves_files {
+            self.leftovers.insert(role.task);
+        }
     }
 
     fn restore(&mut self, primary: Role, checkpoint: Tick) {
@@ -152,6 +159,7 @@ impl Driver for Hands<'_> {
 
     fn promote(&mut self, standby: Role, primary: Role) {
         let holding = self.holdings.remove(&standby).expect("only a standby that has state is promoted");
+        assert!(holding.held.is_empty(), "what is held has been applied or forgotten by then");
         self.begin(primary, holding);
     }
 
@@ -161,6 +169,12 @@ impl Driver for Hands<'_> {
         let stages = Stages::start(&self.world.setup.topology, primary.task, rows, own_memo.unwrap_or(&memo));
         let holding = self.holding(primary);
         (holding.stages, holding.event_time) = (Some(stages), event_time);
+    }
+
+    fn is_ready(&mut self, primary: Role) -> bool {
+        let balks = self.world.chance(self.world.setup.balk_permille);
+        self.holding(primary).is_ready |= !balks;
+        self.holding(primary).is_ready
     }
 
     fn can_replay(&mut self, primary: Role, _: &[u8]) -> bool {
@@ -220,6 +234,11 @@ impl Driver for Hands<'_> {
         Ok(changed)
     }
 
+    fn early_changes(&mut self, primary: Role) -> Vec<Bytes> {
+        let is_due = self.holding(primary).is_ready && self.world.chance(self.world.setup.balk_permille);
+        if is_due { self.stages(primary).cut(true).chunks } else { Vec::new() }
+    }
+
     fn keep_snapshot(&mut self, primary: Role, cut: Tick) {
         let rows = self.stages(primary).rows.clone();
         assert!(self.holding(primary).snapshots.insert(cut, rows).is_none(), "a cut is recorded once");
@@ -237,16 +256,33 @@ impl Driver for Hands<'_> {
     }
 
     fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick) {
+        self.leftovers.remove(&standby.task);
         self.begin(standby, Holding::default());
         self.later(node_of(from), Cargo::Fetch(standby, cut));
     }
 
-    fn apply(&mut self, standby: Role, changes: Bytes) {
+    fn hold(&mut self, standby: Role, chunk: Bytes) {
+        self.holding(standby).held.push_back(chunk);
+    }
+
+    fn apply(&mut self, standby: Role, mut size_bytes: usize) {
         let holding = self.holding(standby);
-        match &mut holding.rows {
-            Some(rows) => job::apply(rows, &changes),
-            None => holding.unapplied.push(changes),
+        while size_bytes > 0 {
+            let chunk = holding.held.pop_front().expect("only what is held is applied");
+            size_bytes = size_bytes.checked_sub(chunk.len()).expect("a cut is made of whole chunks");
+            match &mut holding.rows {
+                Some(rows) => job::apply(rows, &chunk),
+                None => holding.unapplied.push(chunk),
+            }
         }
+    }
+
+    fn forget(&mut self, standby: Role) {
+        self.holding(standby).held.clear();
+    }
+
+    fn is_behind(&mut self, _: Role) -> bool {
+        self.world.chance(self.world.setup.balk_permille)
     }
 
     fn archive(&mut self, primary: Role, channel: usize, first: u64, frames: Vec<Bytes>) {

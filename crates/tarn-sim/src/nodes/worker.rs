@@ -4,8 +4,10 @@ use super::driver::{Hands, Holdings, ROOM_BYTES};
 use super::{Life, Process};
 use crate::FailureKind;
 use crate::world::{Cargo, Due, Node, World};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tarn_protocol::message::{Effort, Report};
+use tarn_protocol::worker::Event;
 use tarn_protocol::{CoordinatorId, Member, TaskId, Time, Worker, WorkerId};
 
 /// The least time between rounds, so that the clock moves however busy a worker is.
@@ -16,6 +18,7 @@ pub(crate) struct WorkerNode {
     pub member: Member,
     pub machine: Worker,
     pub holdings: Holdings,
+    leftovers: BTreeSet<TaskId>,
     index: usize,
     has_turn_coming: bool,
     heartbeat_is_due: bool,
@@ -37,6 +40,7 @@ impl WorkerNode {
             member: Member { id, name, host, ..Member::default() },
             machine: Worker::new(id, world.setup.config.clone(), world.setup.topology.clone()),
             holdings: Holdings::default(),
+            leftovers: BTreeSet::new(),
             index,
             has_turn_coming: false,
             heartbeat_is_due: false,
@@ -96,7 +100,7 @@ impl WorkerNode {
             return;
         }
         let (me, now, machine) = (Node::Worker(self.index), self.process.clock(world), &mut self.machine);
-        let mut hands = Hands { me, world, holdings: &mut self.holdings };
+        let mut hands = Hands { me, world, holdings: &mut self.holdings, leftovers: &mut self.leftovers };
         for (from, cargo) in self.process.inbox.drain(..) {
             match (from, cargo) {
                 (Node::Worker(sender), Cargo::Message(message)) => {
@@ -110,6 +114,8 @@ impl WorkerNode {
                 },
             }
         }
+        let leftovers = Event::Leftovers(hands.leftovers.iter().copied().collect());
+        machine.on_event(now, &mut hands, leftovers);
         let busy = machine.poll(now, &mut hands);
         let (report, leader) = (machine.report(now), Node::Coordinator(machine.record().assignment.leader.0 as usize));
         let to_all = std::mem::take(&mut self.heartbeat_is_due);

@@ -141,6 +141,11 @@ impl Packet {
         matches!(self.cargo, Cargo::Call(Call::Open(_)))
     }
 
+    /// Whether it is a new standby's request for a snapshot.
+    pub fn fetches_snapshot(&self) -> bool {
+        matches!(self.cargo, Cargo::Fetch(..))
+    }
+
     /// Whether it is a write to the ledger.
     pub fn appends_to_ledger(&self) -> bool {
         matches!(self.cargo, Cargo::Call(Call::Append(..)))

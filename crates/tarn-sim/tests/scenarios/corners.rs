@@ -207,3 +207,21 @@ fn a_deposed_leader_keeps_reading_and_leads_again_when_its_successor_dies() {
     assert_eq!((sim.leader(), sim.count(Moment::SwapRefused)), (first, refused));
     sim.finish();
 }
+
+#[test]
+fn a_falsely_accused_worker_with_old_files_takes_the_seat_of_a_standby_that_is_still_copying() {
+    for was_primary in [false, true] {
+        let mut sim = Sim::protected(Setup { leaves_files: true, ..chain(1) });
+        let accused = if was_primary { sim.primary(MIDDLE) } else { sim.standbys(MIDDLE)[0] };
+        let slow_copies = sim.hold(move |packet| packet.fetches_snapshot() && packet.from != accused);
+        sim.pause(accused);
+        sim.run_until(|sim| sim.primary(MIDDLE) != accused && sim.standbys(MIDDLE).iter().any(|it| *it != accused));
+        sim.resume(accused);
+        sim.run_until_protected();
+        assert_eq!(sim.standbys(MIDDLE), [accused]);
+        sim.lift(slow_copies);
+        sim.crash(sim.primary(MIDDLE));
+        sim.finish();
+        assert_eq!(sim.count(Moment::Rollback), 0);
+    }
+}

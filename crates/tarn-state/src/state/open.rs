@@ -99,7 +99,18 @@ impl State {
         fs::rename(&dir, state.store.path()).at(&dir)?;
         state.store.adopt_rocks(Vec::new())?;
         (state.sweeps, state.holds_all) = (Sweeps::new(true), false);
+        // A snapshot checks every byte. Damage that no scan meets would otherwise end one process after another.
+        drop(state.snapshot());
+        state.maintain()?;
         Ok(state)
+    }
+
+    /// Waits for the store's jobs, and fails if any did.
+    pub(crate) fn settle(self) -> Result<State> {
+        while self.store.jobs_queued() > 0 {
+            thread::sleep(Duration::from_millis(1));
+        }
+        self.store.check().map(|()| self)
     }
 
     pub(crate) fn rocks(&self) -> Arc<Rocks> {

@@ -37,6 +37,7 @@ impl State {
             return Ok(false);
         }
         self.account.pool.restock();
+        self.changes.has_spilled = self.sweeps.has_spilled();
         self.report_memory();
         let more = [self.shorten_changes(), self.move_hand(), self.sweep()];
         self.report_memory();

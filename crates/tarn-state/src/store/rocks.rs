@@ -99,6 +99,7 @@ impl Rocks {
 
     /// Each key's body, if it has one. Blocks, but spreads slow reads over the pool's threads.
     pub fn read(self: &Arc<Rocks>, keys: &[&[u8]]) -> Result<Vec<Body>> {
+        self.pool.count_reads(keys.len());
         let (started, mut bodies) = (Instant::now(), Vec::with_capacity(keys.len()));
         for (done, key) in keys.iter().enumerate() {
             if keys.len() - done > 1 && started.elapsed() > READ_ALONE_FOR {

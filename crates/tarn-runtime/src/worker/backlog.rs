@@ -1,0 +1,89 @@
+//! The changes that a standby has been sent and has not applied: first those of complete cuts, then the rest.
+
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use tarn_state::{Result, Spool};
+
+pub(super) struct Backlog {
+    /// One for each primary that has sent any, oldest first, and how much of it is complete. Only the last one grows.
+    feeds: VecDeque<(Spool, u64)>,
+    feeds_begun: u64,
+    last_cut_bytes: u64,
+    dir: PathBuf,
+    memory_bytes: usize,
+}
+
+impl Backlog {
+    /// More than `memory_bytes` goes to disk, in folders named after `dir`.
+    pub fn new(dir: PathBuf, memory_bytes: usize) -> Backlog {
+        let mut backlog = Backlog { feeds: VecDeque::new(), feeds_begun: 0, last_cut_bytes: 0, dir, memory_bytes };
+        backlog.forget_incomplete();
+        backlog
+    }
+
+    fn feed(&mut self) -> &mut (Spool, u64) {
+        self.feeds.back_mut().expect("the last feed is never removed")
+    }
+
+    pub fn push(&mut self, chunk: Bytes) -> Result<()> {
+        self.feed().0.push(chunk)
+    }
+
+    /// The next `size_bytes` of chunks make up a complete cut.
+    pub fn complete(&mut self, size_bytes: u64) {
+        self.feed().1 += size_bytes;
+        self.last_cut_bytes = size_bytes;
+    }
+
+    /// They are never read, however many they are.
+    pub fn forget_incomplete(&mut self) {
+        self.feeds.retain(|(_, complete_bytes)| *complete_bytes > 0);
+        self.feeds_begun += 1;
+        let dir = self.dir.with_extension(format!("backlog-{}", self.feeds_begun));
+        self.feeds.push_back((Spool::new(dir, self.memory_bytes), 0));
+    }
+
+    /// The oldest chunk of a complete cut.
+    pub fn pop(&mut self) -> Result<Option<Bytes>> {
+        let Some((spool, complete_bytes @ 1..)) = self.feeds.front_mut() else { return Ok(None) };
+        let chunk = spool.pop()?.expect("only chunks that it was given are complete");
+        *complete_bytes -= chunk.len() as u64;
+        if *complete_bytes == 0 && self.feeds.len() > 1 {
+            self.feeds.pop_front();
+        }
+        Ok(Some(chunk))
+    }
+
+    pub fn complete_bytes(&self) -> u64 {
+        self.feeds.iter().map(|(_, complete_bytes)| complete_bytes).sum()
+    }
+
+    /// What is left of the cuts before the last complete one. That one may be of any size, if cuts are far apart.
+    pub fn overdue_bytes(&self) -> u64 {
+        self.complete_bytes().saturating_sub(self.last_cut_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deposed_primarys_incomplete_changes_are_skipped_in_memory_and_on_disk() {
+        for memory_bytes in [0, 5, 100] {
+            let dir = tempfile::tempdir().unwrap();
+            let mut backlog = Backlog::new(dir.path().join("task"), memory_bytes);
+            for (chunks, complete_bytes) in [(["one", "two", "void"], 6), (["void"; 3], 0), (["six", "ten", "open"], 6)]
+            {
+                backlog.forget_incomplete();
+                chunks.into_iter().for_each(|chunk| backlog.push(chunk.into()).unwrap());
+                backlog.complete(complete_bytes);
+            }
+            assert_eq!(backlog.overdue_bytes(), 6);
+            assert_eq!(Vec::from_iter(std::iter::from_fn(|| backlog.pop().unwrap())), ["one", "two", "six", "ten"]);
+            backlog.complete(4);
+            assert_eq!(backlog.pop().unwrap().unwrap(), "open");
+        }
+    }
+}
