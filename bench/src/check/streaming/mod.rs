@@ -51,7 +51,8 @@ impl Terms {
 /// Judges the verdicts of some partitions. Its memory grows with their cards, the flags and the sample.
 pub struct Checker {
     terms: Terms,
-    cards: FxHashMap<u64, Card>,
+    /// By a byte of the card. One table would stop the reader whenever it grew, and that would show in the waits.
+    cards: Vec<FxHashMap<u64, Card>>,
     roads: Roads,
     flags: Flags,
     summary: Summary,
@@ -60,8 +61,8 @@ pub struct Checker {
 impl Checker {
     /// One that has seen nothing.
     pub fn new(terms: Terms) -> Checker {
-        let (cards, roads, flags, summary) = Default::default();
-        Checker { terms, cards, roads, flags, summary }
+        let (roads, flags, summary) = Default::default();
+        Checker { terms, cards: (0..=u8::MAX).map(|_| FxHashMap::default()).collect(), roads, flags, summary }
     }
 
     /// Judges a partition's next message, and gives the time at which its payment was due.
@@ -80,7 +81,8 @@ impl Checker {
         };
         let home = partition_of(&payment.card.to_le_bytes(), terms.partitions);
         require!(case, CardOrder, partition == home, "{subject}: the card belongs in partition {home}");
-        cards.entry(payment.card).or_default().follow(case, &subject, &payment, payment.sent_us);
+        let card = cards[usize::from(payment.card as u8)].entry(payment.card).or_default();
+        card.follow(case, &subject, &payment, payment.sent_us);
 
         let is_closing = workload.is_closing(number);
         require!(case, Bursts, !is_closing || verdict.burst == 1, "{subject}: a closing payment must see burst 1");
