@@ -121,7 +121,10 @@ impl Run {
 
     /// Does something that may hold timers and flags up. The checker does not count that time against them.
     pub fn disturb<T>(&mut self, action: impl FnOnce(&mut Run) -> Result<T>) -> Result<T> {
-        let (from_us, outer) = (now_us(), self.disturbances.len());
+        // A fault also undoes the work that was not committed yet, and with it the timers that had fired on time.
+        let undone_us = now_us() - micros(self.options.engine.commit_delay());
+        let from_us = undone_us.max(self.disturbances.last().map_or(0, |last| last.until_us)).min(now_us());
+        let outer = self.disturbances.len();
         let outcome = action(self);
         self.disturbances.truncate(outer);
         self.disturbances.push(Span::since(from_us));

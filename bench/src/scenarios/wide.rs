@@ -1,4 +1,7 @@
 //! Many tasks, and many workers, on one machine.
+//!
+//! These use the embedded log unless told otherwise. The reader has a Kafka client for each partition, and at 512 those
+//! and the sinks are too much for one broker on the same machine.
 
 use super::campaign::{REST, Victims, expect_no_rollback};
 use super::peak;
@@ -13,6 +16,8 @@ const HEADLINES: &[&str] =
     &["recovery_bytes_per_standby", "decision_bytes_per_payment", "p50_wait_ms", "p99_wait_ms", "held"];
 /// The least parallelism for which the workload has the milder skew.
 const WIDE_FROM: u32 = 128;
+/// The same at every parallelism, so that only the number of tasks changes.
+const WORKERS: u32 = 16;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -33,8 +38,9 @@ pub struct Flags {
     setup: Setup,
 }
 
-pub fn run(Flags { parallelisms, tolerates, carries, task_rate, setup }: Flags) -> Result<bool> {
-    let mut series = Series::start("wide", setup.at_full_size(), HEADLINES)?;
+pub fn run(Flags { parallelisms, tolerates, carries, task_rate, mut setup }: Flags) -> Result<bool> {
+    setup.options.engine.workers.get_or_insert(WORKERS);
+    let mut series = Series::start("wide", setup, HEADLINES)?;
     for &parallelism in &parallelisms {
         for &tolerate in &tolerates {
             for carry in &carries {
@@ -58,7 +64,7 @@ pub fn crowd(mut setup: Setup) -> Result<bool> {
     options.engine.parallelism.get_or_insert(512);
     options.rate.get_or_insert(5000);
     options.shape.wide = true;
-    setup.through_kafka().perform(calm_then_kills)
+    setup.perform(calm_then_kills)
 }
 
 fn calm_then_kills(setup: &Setup) -> Result<Report> {
