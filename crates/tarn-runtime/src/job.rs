@@ -58,6 +58,7 @@ impl Job {
     pub fn instance(&self, id: u64) -> Result<Instance> {
         let (name, outputs) = (self.plan.name.clone(), self.plan.outputs.clone());
         let checkpoints = SpreadCheckpoints::new(&self.checkpoints_url, &name, id)?;
+        let checkpoints = checkpoints.with_upload_memory(self.settings.memory_bytes / 16);
         let identity = JobIdentity { name, instance: id, outputs, tasks: self.topology.task_count() as u32 };
         Ok(Instance { id, stores: Stores::new(&self.settings, identity)?, checkpoints })
     }
@@ -91,6 +92,11 @@ impl Job {
     /// Two thirds of a worker's memory is for state. Its primaries share a quarter for their queues.
     pub fn state_memory_bytes(&self) -> usize {
         self.settings.memory_bytes as usize / 3 * 2
+    }
+
+    /// Changes pile up only while cuts are far apart, so this is a last resort, and no part of the budget.
+    pub fn uncut_bytes_max(&self) -> usize {
+        (self.settings.memory_bytes as usize / 2).max(128 << 20)
     }
 
     fn limits(&self) -> Limits {

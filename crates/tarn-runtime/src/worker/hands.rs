@@ -35,6 +35,8 @@ pub(super) struct Hands {
     /// What this round has done, which decides when the next one starts.
     pub stepped: bool,
     pub has_backlog: bool,
+    /// Whether so many changes wait for a cut, as when the control store is away, that no more may be made.
+    pub needs_cut: bool,
 }
 
 /// How much of a round one task's recovery may take, since the worker's links and other tasks wait for it.
@@ -76,6 +78,11 @@ impl Hands {
             Ok(running) => holding.running = Some(running),
             Err(reason) => drop(process.inbox.offer(Note::Halt(primary, reason))),
         }
+    }
+
+    /// Only a cut makes this room, so a replay, which takes none, does not wait for it.
+    fn may_step_live(&mut self, role: Role) -> bool {
+        self.may_step(role) && !self.archive.is_full() && !self.needs_cut
     }
 
     fn call_sink(&mut self, role: Role, call: Call) {
@@ -175,12 +182,12 @@ impl Driver for Hands {
     }
 
     fn room_bytes(&mut self, primary: Role) -> usize {
-        let may_step = self.may_step(primary) && !self.archive.is_full();
+        let may_step = self.may_step_live(primary);
         self.at_work(primary).filter(|_| may_step).map_or(0, |(running, _)| running.room_bytes())
     }
 
     fn choose(&mut self, primary: Role, frames_offered: bool, watermark: Option<Watermark>) -> Option<Bytes> {
-        if !frames_offered && (!self.may_step(primary) || self.archive.is_full()) {
+        if !frames_offered && !self.may_step_live(primary) {
             return None;
         }
         self.at_work(primary)?.0.choose(frames_offered, watermark)

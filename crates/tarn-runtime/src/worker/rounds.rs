@@ -55,6 +55,7 @@ pub(super) fn run(
         ledger_writes: Vec::new(),
         stepped: false,
         has_backlog: false,
+        needs_cut: false,
     };
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
     let mut rounds = Rounds { process, worker, hands, meter: Meter::start() };
@@ -156,6 +157,8 @@ impl Rounds {
                 caught_up.push(*role);
             }
         }
+        let uncut_bytes = hands.holdings.values().filter_map(|holding| Some(holding.state.as_ref()?.uncut_bytes()));
+        hands.needs_cut = uncut_bytes.sum::<usize>() >= process.job.uncut_bytes_max();
         caught_up.into_iter().for_each(|role| worker.on_event(process.clock.now(), hands, Event::CaughtUp(role)));
         if self.meter.elapsed() >= process.job.settings.silence / 2 {
             self.take_readings();

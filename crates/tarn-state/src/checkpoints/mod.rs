@@ -48,6 +48,8 @@ pub struct Checkpoints {
     uploads: Arc<Semaphore>,
     /// Apart from `uploads`, so that a rollback never queues behind a checkpoint that it has voided.
     downloads: Arc<Semaphore>,
+    /// One permit for each byte of the pieces that uploads hold.
+    upload_memory: Arc<Semaphore>,
 }
 
 impl Checkpoints {
@@ -101,6 +103,7 @@ impl Checkpoints {
             folder,
             uploads: limit(),
             downloads: limit(),
+            upload_memory: upload_memory(PIECE_BYTES * TRANSFERS_MAX as u64),
         }
     }
 
@@ -139,4 +142,9 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + '
 /// The stretches in which a file of this size is moved.
 fn pieces(size_bytes: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
     (0..size_bytes).step_by(PIECE_BYTES as usize).map(move |start| start..size_bytes.min(start + PIECE_BYTES))
+}
+
+/// Room for about `size_bytes`, but for one piece at least.
+fn upload_memory(size_bytes: u64) -> Arc<Semaphore> {
+    Arc::new(Semaphore::new(size_bytes.max(PIECE_BYTES) as usize))
 }

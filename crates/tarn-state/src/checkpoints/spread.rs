@@ -1,6 +1,6 @@
 //! Checkpoints that are too much for one store.
 
-use super::Checkpoints;
+use super::{Checkpoints, upload_memory};
 use crate::error::Result;
 use futures::future::join_all;
 use std::sync::Arc;
@@ -15,6 +15,13 @@ impl SpreadCheckpoints {
     /// `urls` has commas between URLs for [`Checkpoints::new`]. Their order decides where each task's parts are.
     pub fn new(urls: &str, job: &str, instance: u64) -> Result<SpreadCheckpoints> {
         urls.split(',').map(|url| Checkpoints::new(url, job, instance)).collect::<Result<_>>().map(SpreadCheckpoints)
+    }
+
+    /// Keeps the uploads to all its stores within about this much memory, or else to one piece at a time.
+    pub fn with_upload_memory(self, size_bytes: u64) -> SpreadCheckpoints {
+        let shared = upload_memory(size_bytes);
+        let limit = |store: &Checkpoints| Checkpoints { upload_memory: shared.clone(), ..store.clone() };
+        SpreadCheckpoints(self.0.iter().map(limit).collect())
     }
 
     /// The store of a task's parts.

@@ -95,6 +95,7 @@ impl Checkpoints {
     }
 
     async fn send_file(&self, listed: &Listed, path: PathBuf, object: &ObjectPath) -> Result<()> {
+        let _room = self.upload_memory.acquire_many(listed.size_bytes.min(PIECE_BYTES) as u32).await;
         if listed.size_bytes <= PIECE_BYTES {
             let bytes = read_whole(listed.clone(), path).await?;
             return self.store.put(object, bytes.into()).await.map(drop).map_err(unavailable);

@@ -52,6 +52,11 @@ impl State {
             || (!self.sweeps.is_idle() && self.sweeps.jobs_held() + self.store.jobs_queued() > JOBS_CONGESTED)
     }
 
+    /// The changes that wait in memory for the next cut, apart from the rows that they were made to.
+    pub fn uncut_bytes(&self) -> usize {
+        self.changes.chunk_bytes()
+    }
+
     pub(super) fn report_memory(&self) {
         let in_transit_bytes = self.sweeps.batch_bytes() + self.store.queued_bytes() + self.changes.chunk_bytes();
         self.account.report(self.cached_bytes(), in_transit_bytes);
