@@ -94,6 +94,8 @@ kafka_launch() {
     kafka_properties "$1" > server.properties
     if [ ! -f data/meta.properties ]; then
         kafka_tool kafka.tools.StorageTool format -t dGFybi10ZXN0LWthZmthMA -c server.properties "${users[@]}" >> log 2>&1
+        # The tool does not sync, and a broker whose power is cut before the kernel does will never start again.
+        sync data data/*
     fi
     launch java "-Xmx$heap" -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -cp "$kafka_jars/*" \
         -Dorg.slf4j.simpleLogger.showDateTime=true -Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS \
