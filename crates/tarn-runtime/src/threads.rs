@@ -8,7 +8,16 @@ use tokio::task::AbortHandle;
 
 /// A Tokio runtime on one thread of its own, for the life of the process.
 pub(crate) fn runtime(name: &str) -> Result<Handle> {
-    let runtime = Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
+    start(Builder::new_multi_thread().thread_name(name))
+}
+
+/// The same for copies of state, at a low priority.
+pub(crate) fn bulk_runtime() -> Result<Handle> {
+    start(Builder::new_multi_thread().thread_name("bulk").on_thread_start(tarn_state::give_way))
+}
+
+fn start(builder: &mut Builder) -> Result<Handle> {
+    let runtime = builder.worker_threads(1).enable_all().build();
     Ok(Box::leak(Box::new(runtime.context("cannot start a thread")?)).handle().clone())
 }
 

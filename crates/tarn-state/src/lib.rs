@@ -55,7 +55,7 @@ mod varint;
 pub use changes::Row;
 pub use checkpoints::{Checkpoints, SpreadCheckpoints};
 pub use error::{Error, Result};
-pub use pool::Pool;
+pub use pool::{Pool, give_way};
 pub use snapshot::{PendingSnapshot, Snapshot};
 pub use spool::Spool;
 pub use state::{State, Stats};

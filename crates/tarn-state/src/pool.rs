@@ -53,8 +53,8 @@ impl Pool {
             usages: Mutex::default(),
             block_cache: OnceLock::new(),
             spares: Spares::default(),
-            writers: Threads::new("state-write", WRITERS_MAX)?,
-            readers: Threads::new("state-read", READERS_MAX)?,
+            writers: Threads::new("state-write", WRITERS_MAX, give_way)?,
+            readers: Threads::new("state-read", READERS_MAX, || {})?,
         })))
     }
 
@@ -158,12 +158,27 @@ impl Drop for Account {
     }
 }
 
+/// Lowers the calling thread's priority, and that of the threads that it starts. A checkpoint or a copy of state is a
+/// second or so of work for each worker, and at peak traffic records would otherwise wait for as long.
+pub fn give_way() {
+    const NICENESS: i32 = 12;
+    // It fails only if the thread is nicer already.
+    let _ = rustix::process::setpriority_process(
+        None,
+        rustix::process::getpriority_process(None).unwrap_or(0).max(NICENESS),
+    );
+}
+
 /// Tokio's blocking pool, on its own: its threads start when there is work and end when there has been none.
 struct Threads(Option<Runtime>);
 
 impl Threads {
-    fn new(name: &str, count_max: usize) -> Result<Threads> {
-        let runtime = Builder::new_current_thread().thread_name(name).max_blocking_threads(count_max).build();
+    fn new(name: &str, count_max: usize, on_start: fn()) -> Result<Threads> {
+        let runtime = Builder::new_current_thread()
+            .thread_name(name)
+            .max_blocking_threads(count_max)
+            .on_thread_start(on_start)
+            .build();
         Ok(Threads(Some(runtime.at(Path::new(name))?)))
     }
 

@@ -103,7 +103,7 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         announced: Arc::default(),
         timeline: Timeline::default(),
         instance: None,
-        bulk: threads::runtime("bulk")?,
+        bulk: threads::bulk_runtime()?,
         store_call: None,
         fencing: None,
         marking: None,

@@ -58,8 +58,7 @@ struct Process {
 /// Runs a worker until it fails.
 pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let (dir, leftovers, _lock) = folder::claim(&settings.dir)?;
-    let (stores, lookups, bulk) =
-        (threads::runtime("stores")?, threads::runtime("lookups")?, threads::runtime("bulk")?);
+    let (stores, lookups, bulk) = (threads::runtime("stores")?, threads::runtime("lookups")?, threads::bulk_runtime()?);
     let _inside = stores.enter();
     let listener = net::listen(settings.listen)?;
     let me = Member {

@@ -7,6 +7,7 @@ use super::Process;
 use super::archive::Archive;
 use super::effort::Meter;
 use super::hands::Hands;
+use super::holding::Holding;
 use super::inbox::{Note, WAKER};
 use super::liaison::Liaison;
 use super::links::Links;
@@ -21,10 +22,12 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 use tarn_protocol::message::Order;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Record, Worker};
+use tarn_protocol::{Record, Role, Worker};
 
 /// The least time that a round gives to standbys' changes, if there are any. It gives more if its steps took longer.
 const APPLY_TIME: Duration = Duration::from_millis(1);
+/// In a backlog, snapshots and eviction get this fraction of the time that steps do.
+const UPKEEP_DIVISOR: u32 = 8;
 /// A round that writes to more links than this is followed by a longer wait, which bounds a worker's packets a second.
 const WRITES_PER_FLUSH_INTERVAL: u32 = 10;
 /// A round that took no step and wrote to no more links than this, as when it only acknowledged, costs no wait.
@@ -35,6 +38,8 @@ struct Rounds {
     worker: Worker,
     hands: Hands,
     meter: Meter,
+    /// How many turns of upkeep have been given out.
+    turns: usize,
 }
 
 pub(super) fn run(
@@ -58,7 +63,7 @@ pub(super) fn run(
         needs_cut: false,
     };
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
-    let mut rounds = Rounds { process, worker, hands, meter: Meter::start() };
+    let mut rounds = Rounds { process, worker, hands, meter: Meter::start(), turns: 0 };
     rounds.review_leftovers();
     let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
     loop {
@@ -127,36 +132,46 @@ impl Rounds {
         hands.liaison.report(worker, process.clock.now());
         process.counters.rounds.add(1);
         busy |= std::mem::take(&mut hands.has_backlog);
-        busy |= self.keep_house(started);
-
-        let settings = &self.process.job.settings;
-        let stepped = std::mem::take(&mut self.hands.stepped);
-        if busy {
+        let settings = &process.job.settings;
+        let is_paced = !busy && (std::mem::take(&mut hands.stepped) || writes > FREE_WRITES);
+        let pace = (settings.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL).max(settings.flush_interval);
+        let (next_round, longest_wait) = (started + pace.min(settings.silence / 16), settings.silence / 8);
+        if self.keep_house(started, if busy { started } else { next_round }) || busy {
             return Duration::ZERO;
         }
-        if stepped || writes > FREE_WRITES {
-            let pace = (settings.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL).max(settings.flush_interval);
-            let pause = pace.min(settings.silence / 16).saturating_sub(started.elapsed());
+        if is_paced {
+            let pause = next_round.saturating_duration_since(Instant::now());
             self.meter.wait(pause, || std::thread::sleep(pause));
         }
         let timers = self.hands.holdings.values().filter_map(|holding| holding.running.as_ref()?.next_timer_us());
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
         // A timer that is overdue belongs to a task that is pushed back, and must not make the loop spin.
-        until_timer.map_or(Duration::MAX, Duration::from_micros).clamp(Duration::from_millis(1), settings.silence / 8)
+        until_timer.map_or(Duration::MAX, Duration::from_micros).clamp(Duration::from_millis(1), longest_wait)
     }
 
-    /// The work that no record waits for. Returns whether there is more.
-    fn keep_house(&mut self, started: Instant) -> bool {
-        let Rounds { process, worker, hands, .. } = self;
-        let (deadline, mut more) = (Instant::now() + started.elapsed().max(APPLY_TIME), false);
-        let mut caught_up = Vec::new();
-        for (role, holding) in &mut hands.holdings {
-            holding.apply_until(deadline);
-            more |= holding.maintain() | holding.can_apply();
-            if holding.is_up_to_date() && std::mem::take(&mut holding.is_joining) {
-                caught_up.push(*role);
+    /// The work that no record waits for. It has until `spare_until`, and a share of the round even in a backlog.
+    /// Returns whether there is more.
+    fn keep_house(&mut self, started: Instant, spare_until: Instant) -> bool {
+        let Rounds { process, worker, hands, turns, .. } = self;
+        let (worked, mut holdings): (_, Vec<_>) = (started.elapsed(), hands.holdings.iter_mut().collect());
+        // A standby that is waited for must keep up whatever that costs. One that is joining has time.
+        let deadline = Instant::now() + worked.max(APPLY_TIME);
+        holdings.iter_mut().filter(|(_, it)| !it.is_joining).for_each(|(_, it)| it.apply_until(deadline));
+        let (deadline, mut settled) = (spare_until.max(Instant::now() + worked / UPKEEP_DIVISOR), 0);
+        while settled < holdings.len() {
+            *turns += 1;
+            let (count, slice) = (holdings.len(), Instant::now() + APPLY_TIME / 4);
+            let (_, holding) = &mut holdings[*turns % count];
+            holding.apply_until(slice);
+            settled = if holding.maintain() | holding.can_apply() { 0 } else { settled + 1 };
+            if settled == 0 && Instant::now() >= deadline {
+                break;
             }
         }
+        let more = settled < holdings.len();
+        let has_joined = |holding: &mut Holding| holding.is_up_to_date() && std::mem::take(&mut holding.is_joining);
+        let caught_up: Vec<Role> =
+            holdings.into_iter().filter_map(|(role, it)| has_joined(it).then_some(*role)).collect();
         let uncut_bytes = hands.holdings.values().filter_map(|holding| Some(holding.state.as_ref()?.uncut_bytes()));
         hands.needs_cut = uncut_bytes.sum::<usize>() >= process.job.uncut_bytes_max();
         caught_up.into_iter().for_each(|role| worker.on_event(process.clock.now(), hands, Event::CaughtUp(role)));

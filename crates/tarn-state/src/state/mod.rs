@@ -184,7 +184,7 @@ impl Drop for State {
     fn drop(&mut self) {
         if self.cache.allocated_bytes() > FREED_IN_PLACE_BYTES_MAX {
             let cache = std::mem::take(&mut self.cache);
-            self.account.pool.read_in_background(move || drop(cache));
+            self.account.pool.write_in_background(move || drop(cache));
         }
     }
 }
