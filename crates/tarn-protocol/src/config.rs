@@ -48,7 +48,7 @@ pub enum Carry {
 pub struct Limits {
     /// Frames received and not yet processed, shared out as credit among the task's inputs.
     pub input_bytes: usize,
-    /// Output that waits for credit, or for a consumer to come back.
+    /// Output that waits for credit. During a takeover only the next limit holds, so that the rest of the job goes on.
     pub unsent_bytes: usize,
     /// Output that is not known to be consumed by a final step, or committed.
     pub unconsumed_bytes: usize,
@@ -137,7 +137,7 @@ impl Default for Limits {
         Limits {
             input_bytes: 2 * MIB,
             unsent_bytes: 4 * MIB,
-            unconsumed_bytes: 32 * MIB,
+            unconsumed_bytes: 256 * MIB,
             kept_bytes: 32 * MIB,
             unconfirmed_steps: 10_000,
             unheld_bytes: 64 * MIB,

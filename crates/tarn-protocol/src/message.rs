@@ -151,6 +151,8 @@ pub struct Report {
     pub standing: Standing,
     /// If it is the head of a row, how far those of the rest of the row have.
     pub row: Option<Standing>,
+    /// One of its primaries has taken a step since the last complete cut.
+    pub has_changes: bool,
     /// One of its sinks has output that only a higher frontier can release.
     pub awaits_frontier: bool,
     /// Its joining standbys that have nearly caught up.

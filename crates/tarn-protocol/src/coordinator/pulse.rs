@@ -21,6 +21,8 @@ pub(super) struct Pulse {
     runners: BTreeMap<WorkerId, Option<WorkerId>>,
     /// What they all stood at when reports were last counted.
     standing: Standing,
+    /// Whether a cut would hold anything new.
+    has_changes: bool,
     /// The heads of the rows, if ticks go by tree, and when one last went to every worker directly.
     heads: Vec<WorkerId>,
     broadcast_at: Time,
@@ -84,6 +86,7 @@ impl Pulse {
             let own = report(*worker).map(|report| report.standing.clone()).unwrap_or_default();
             own.higher(head.and_then(|head| report(head)?.row.clone()).unwrap_or_default())
         };
+        self.has_changes = self.runners.keys().any(|worker| report(*worker).is_some_and(|it| it.has_changes));
         self.standing = self.runners.iter().map(standing).reduce(Standing::lower).unwrap_or_default();
         if self.standing.tick.epoch == self.tick.epoch {
             self.frontier = self.frontier.max(self.standing.tick);
@@ -99,7 +102,8 @@ impl Pulse {
         self.tick.beat += 1;
         let checkpoint_due = self.uploading.is_none() && now >= self.checkpoint_began_at + config.checkpoint_interval;
         // Each epoch gets a cut at once: new standbys start from one, and become promotable by another.
-        let cut_due = now >= self.cut_opened_at + config.cut_interval || progress.cut.epoch < self.tick.epoch;
+        let is_stale = self.has_changes && now >= self.cut_opened_at + config.cut_interval;
+        let cut_due = is_stale || progress.cut.epoch < self.tick.epoch;
         if may_open && self.is_settled() && (cut_due || checkpoint_due) {
             self.tick = self.tick.next_span(checkpoint_due);
             (self.open_cut, self.cut_opened_at) = (self.tick.cut(), now);

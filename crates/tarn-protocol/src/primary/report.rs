@@ -17,6 +17,10 @@ impl Primary {
         matches!(self.phase, Phase::LostDecisions)
     }
 
+    pub fn has_changes(&self) -> bool {
+        self.log.end() > self.log.first()
+    }
+
     pub fn awaits_frontier(&self, frontier: Tick) -> bool {
         self.sink.as_ref().is_some_and(|sink| sink.log().last_tick() > frontier)
     }

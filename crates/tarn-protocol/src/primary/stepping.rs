@@ -9,6 +9,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// A replay yields to the worker's other tasks after this many steps, or this many messages' worth of output.
 const REPLAY_STEPS_MAX: usize = 64;
 const REPLAY_MESSAGES_MAX: usize = 8;
+/// How many times a live task's backlog a replay may make before it slows down.
+const REPLAY_BACKLOG_FACTOR: usize = 8;
 
 impl Primary {
     /// Takes one live step, if there is anything to do and room for the result. Returns whether frames are left over.
@@ -85,7 +87,7 @@ impl Primary {
     fn is_pushed_back(&self, cx: &Cx) -> bool {
         let Limits { unsent_bytes, unconsumed_bytes, unconfirmed_steps, unheld_bytes, .. } = cx.config().limits;
         let uncommitted_bytes = self.sink.as_ref().map_or(0, |sink| sink.log().bytes_from(0));
-        self.outlets.sizes.unsent >= unsent_bytes
+        self.outlets.sizes.unsent >= unsent_bytes && !cx.shared.is_taking_over()
             || self.outlets.sizes.unconsumed + uncommitted_bytes >= unconsumed_bytes
             || self.log.end() - self.confirmed(cx.config()) >= unconfirmed_steps
             || self.replicas.unheld_bytes >= unheld_bytes
@@ -102,7 +104,8 @@ impl Primary {
     fn should_pause_replay(&self, cx: &Cx) -> bool {
         let Phase::Replaying { stepped_at, .. } = self.phase else { return false };
         let config = cx.config();
-        self.outlets.sizes.unsent >= config.limits.unconsumed_bytes && cx.now < stepped_at + config.tick_interval
+        self.outlets.sizes.unsent >= config.limits.unsent_bytes * REPLAY_BACKLOG_FACTOR
+            && cx.now < stepped_at + config.tick_interval
     }
 }
 

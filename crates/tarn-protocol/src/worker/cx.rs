@@ -20,6 +20,13 @@ pub(crate) struct Shared {
     pub watermarks: Watermarks,
 }
 
+impl Shared {
+    /// Whether a takeover may be under way. A new epoch that appoints no primary looks the same, for a tick or two.
+    pub fn is_taking_over(&self) -> bool {
+        self.frontier.epoch < self.record.assignment.epoch && self.record.has_cut()
+    }
+}
+
 /// Letters on their way out.
 #[derive(Default)]
 pub(crate) struct Post {

@@ -198,6 +198,7 @@ impl Worker {
         for (task, duty) in &self.roles.0 {
             match duty {
                 Duty::Primary(primary) => {
+                    report.has_changes |= primary.has_changes();
                     report.lost_decisions |= primary.has_lost_decisions();
                     report.awaits_frontier |=
                         !record.assignment.grid.tree && primary.awaits_frontier(self.shared.frontier);

@@ -22,7 +22,7 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 use tarn_protocol::message::Order;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Record, Role, Worker};
+use tarn_protocol::{Record, Role, Time, Worker};
 
 /// The least time that a round gives to standbys' changes, if there are any. It gives more if its steps took longer.
 const APPLY_TIME: Duration = Duration::from_millis(1);
@@ -82,7 +82,7 @@ pub(super) fn run(
                 .drain(..)
                 .for_each(|(peer, message)| rounds.worker.on_message(now, &mut rounds.hands, peer, message));
         }
-        wait = rounds.finish(started);
+        wait = rounds.finish(started, now);
     }
 }
 
@@ -125,11 +125,12 @@ impl Rounds {
     }
 
     /// Does the round's work. Returns how long the next may wait for something to happen.
-    fn finish(&mut self, started: Instant) -> Duration {
+    fn finish(&mut self, started: Instant, heard_until: Time) -> Duration {
         let Rounds { process, worker, hands, .. } = self;
         let mut busy = worker.poll(process.clock.now(), hands);
         let writes = hands.links.flush();
-        hands.liaison.report(worker, process.clock.now());
+        // However long this round has taken, nobody's silence is known of beyond its start.
+        hands.liaison.report(worker, heard_until);
         process.counters.rounds.add(1);
         busy |= std::mem::take(&mut hands.has_backlog);
         let settings = &process.job.settings;

@@ -15,6 +15,8 @@ use tarn_state::State;
 
 /// A step should take about this long at most, since the worker's links and other tasks wait for it.
 const STEP_TIME: Duration = Duration::from_millis(4);
+/// On a worker with more primaries than this, steps are shorter, so that its rounds are no longer.
+const PRIMARIES_AT_FULL_STEP: u32 = 8;
 const STEP_BYTES_MIN: usize = 256;
 /// Small enough that a step's records stay in the processor's cache, and less for a source, so that in a backlog the
 /// tasks downstream drain faster than it fills them.
@@ -195,8 +197,11 @@ impl Running {
         self.stepping += took;
         self.replaying += took;
         let most = if self.source.is_some() { SOURCE_STEP_BYTES_MAX } else { STEP_BYTES_MAX };
-        let affordable = (taken_bytes as f64 * STEP_TIME.div_duration_f64(took)) as usize;
-        if took > STEP_TIME * 2 && taken_bytes > 0 {
+        let job = &self.process.job;
+        let primaries = (job.topology.task_count() as u32 / job.settings.workers).max(PRIMARIES_AT_FULL_STEP);
+        let allowed = STEP_TIME * PRIMARIES_AT_FULL_STEP / primaries;
+        let affordable = (taken_bytes as f64 * allowed.div_duration_f64(took)) as usize;
+        if took > allowed * 2 && taken_bytes > 0 {
             self.budget_bytes = affordable.max(self.budget_bytes / 2).min(self.budget_bytes).max(STEP_BYTES_MIN);
         } else {
             self.budget_bytes = affordable.min(self.budget_bytes * 2).max(self.budget_bytes).min(most);

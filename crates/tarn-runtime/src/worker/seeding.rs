@@ -98,6 +98,7 @@ pub(super) async fn serve(
 ) -> Result<()> {
     let kept = process.snapshots.get(task, cut).with_context(|| format!("task {task} keeps no snapshot of {cut}"))?;
     let (snapshot, stream) = (unless_disk(kept.await)?, blocking(stream)?);
+    let bulk = process.bulk.clone();
     let send = move || {
         let mut stream = Paced(&process.snapshots, stream);
         unless_disk(match has_leftover {
@@ -105,7 +106,7 @@ pub(super) async fn serve(
             false => snapshot.send(&mut BufWriter::with_capacity(BUFFER_BYTES, stream)),
         })
     };
-    Ok(tokio::task::spawn_blocking(send).await??)
+    Ok(bulk.spawn_blocking(send).await??)
 }
 
 /// The standby's side. It tries until it succeeds or is dropped.
