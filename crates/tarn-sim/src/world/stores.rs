@@ -69,7 +69,7 @@ impl World {
     }
 
     fn perform(&mut self, caller: Node, call: Call) -> Option<Reply> {
-        let Stores { record, ledger, ledger_end, checkpoints } = &mut self.stores;
+        let Stores { record, ledger, ledger_end, checkpoints, .. } = &mut self.stores;
         match call {
             Call::Read => Some(Reply::Stored(Some(record.clone()))),
             Call::ReadOwner(sink) => Some(Reply::Event(Event::OwnerRead(sink, record.clone()))),
