@@ -103,6 +103,26 @@ impl Run {
         Ok(())
     }
 
+    /// As [`hold`](Run::hold), while someone else may kill workers, until `is_over`.
+    pub fn hold_for_visitor(&mut self, mut is_over: impl FnMut() -> bool) -> Result<()> {
+        let (mut epoch, mut calm_at_us) = (self.engine.status()?.epoch, now_us());
+        loop {
+            let (asked_at_us, is_last, status) = (now_us(), is_over(), self.engine.status()?);
+            if status.epoch != epoch {
+                self.say("the job is recovering from a failure");
+                epoch = self.engine.await_well()?.epoch;
+                self.catch_up()?;
+                // The failure came a moment before the epoch that answers it.
+                self.disturbances.push(Span::since(calm_at_us - SECOND_US));
+            }
+            if is_last {
+                return Ok(());
+            }
+            calm_at_us = asked_at_us;
+            self.hold(Duration::from_millis(250))?;
+        }
+    }
+
     /// Changes the number of payments a second.
     pub fn set_rate(&self, rate: u64) {
         self.load.reschedule(|workload, now_us| workload.set_rate(now_us, rate));

@@ -2,13 +2,12 @@
 
 use crate::program::Program;
 use crate::settings::{Given, Settings};
-use crate::{coordinator, threads, worker};
+use crate::{coordinator, logs, threads, worker};
 use anyhow::{Context, Result};
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
 use std::process::ExitCode;
 use std::sync::Arc;
 use tarn_state::Checkpoints;
-use tracing_subscriber::EnvFilter;
 
 /// What a job's binary is asked to be.
 #[derive(Clone, Debug, clap::Subcommand)]
@@ -40,12 +39,8 @@ pub fn exit_code(outcome: Result<()>) -> ExitCode {
 }
 
 /// Sends logs to standard error, as filtered by `TARN_LOG`, and lets the process open as many files as it may.
-pub fn set_up_process() {
-    let filter = EnvFilter::try_from_env("TARN_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    // A job that has set up its own logging keeps it.
-    let _ = logs.with_ansi(io::stderr().is_terminal()).log_internal_errors(false).try_init();
-
+pub fn set_up_process(settings: &Settings) {
+    logs::start(settings.log_format);
     let files = rustix::process::Resource::Nofile;
     let limit = rustix::process::getrlimit(files);
     if let Err(error) = rustix::process::setrlimit(files, rustix::process::Rlimit { current: limit.maximum, ..limit }) {
@@ -65,7 +60,7 @@ fn describe(given: &Given, program: &dyn Program) -> Result<()> {
 
 fn prepare(given: &Given) -> Result<Settings> {
     let settings = given.resolve()?;
-    set_up_process();
+    set_up_process(&settings);
     if settings.exit_with_stdin {
         let watcher = std::thread::Builder::new().name("launcher-watch".into());
         watcher.spawn(exit_with_stdin).context("cannot start a thread")?;

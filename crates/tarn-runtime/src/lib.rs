@@ -5,6 +5,8 @@ mod clock;
 mod command;
 mod coordinator;
 mod job;
+mod logs;
+pub mod monitor;
 mod net;
 pub mod program;
 mod retry;

@@ -3,6 +3,7 @@
 use crate::amendment::Amendment;
 use crate::clock::Reading;
 use crate::job::{Job, outline};
+use crate::status::{Delays, Excerpt, Load, Progress};
 use anyhow::{Context, Result, anyhow, bail};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
@@ -63,10 +64,23 @@ pub(crate) enum FromWorker {
     Report(Report),
     Effort(Effort),
     Counters(BTreeMap<String, u64>),
-    /// How many records each of its primaries has taken in.
-    Records(BTreeMap<TaskId, u64>),
+    Readings(Box<Readings>),
     /// A primary of this incarnation has come this far.
     Reached(Epoch, Phase),
+}
+
+/// What a worker has measured for those who watch the job: first how things stand, then what is new since the last.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Readings {
+    pub busy_percent: u8,
+    /// Each primary's count of records, and its load.
+    pub tasks: BTreeMap<TaskId, (u64, Load)>,
+    pub progress: Vec<Progress>,
+    pub commit_delays: Delays,
+    /// The size of each part that it has uploaded, and its checkpoint.
+    pub uploads: Vec<(Tick, u64)>,
+    pub errors: Vec<String>,
+    pub output: Vec<Excerpt>,
 }
 
 /// The phases of a new primary's recovery, each named for its end.

@@ -50,6 +50,7 @@ mod spool;
 mod state;
 mod store;
 mod sweep;
+mod transfer;
 mod varint;
 
 pub use changes::Row;
@@ -59,3 +60,4 @@ pub use pool::{Pool, give_way};
 pub use snapshot::{PendingSnapshot, Snapshot};
 pub use spool::Spool;
 pub use state::{State, Stats};
+pub use transfer::Transfer;

@@ -5,7 +5,7 @@ use crate::client::{Client, Target, document};
 use anyhow::{Context, Result};
 use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
-use tarn_runtime::status::{Recovery, Status, TaskRole};
+use tarn_runtime::status::{Recovery, Status, TaskRole, WorkerStatus};
 
 const RECOVERIES_SHOWN: usize = 5;
 
@@ -33,6 +33,10 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
     if let Some(error) = &status.error {
         writeln!(out, "error: {error}")?;
     }
+    status.progress.iter().try_for_each(|progress| writeln!(out, "{progress}"))?;
+    if let Some(bottleneck) = &status.bottleneck {
+        writeln!(out, "bottleneck: {}", bottleneck.words)?;
+    }
     let (takeovers, rollbacks) = (counted(status.takeovers, "takeover"), counted(status.rollbacks, "rollback"));
     writeln!(out, "{takeovers}, {rollbacks}, {}, epoch {}\n", counted(status.checkpoints, "checkpoint"), status.epoch)?;
 
@@ -46,7 +50,11 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
         let [primary, standby, joining] = [TaskRole::Primary, TaskRole::Standby, TaskRole::Joining]
             .map(|role| worker.tasks.iter().filter(|task| task.role == role).count());
         let joining = if joining > 0 { format!(", {joining} joining") } else { String::new() };
-        writeln!(out, "{:width$}  pid {:<7}  {primary} primary, {standby} standby{joining}", worker.name, worker.pid)?;
+        let WorkerStatus { name, pid, busy_percent, .. } = worker;
+        writeln!(
+            out,
+            "{name:width$}  pid {pid:<7}  {busy_percent:>3}% busy  {primary} primary, {standby} standby{joining}"
+        )?;
     }
     for recovery in &status.recoveries[status.recoveries.len().saturating_sub(RECOVERIES_SHOWN)..] {
         print_recovery(out, recovery)?;

@@ -2,6 +2,7 @@
 
 mod append;
 mod read;
+mod watch;
 
 pub use append::{CLIENT_HEADER, SEQUENCE_HEADER};
 pub use read::Place;
@@ -22,7 +23,8 @@ use tarn_runtime::program::Plan;
 use tarn_runtime::status::Status;
 use tokio::net::TcpListener;
 
-const ROUTES: &str = "there are GET /status, GET /streams, and GET and POST /streams/NAME/messages";
+const ROUTES: &str =
+    "there are the console at /, GET /status, /metrics and /streams, and GET and POST /streams/NAME/messages";
 
 /// What the API serves.
 pub struct Api {
@@ -31,6 +33,8 @@ pub struct Api {
     pub leader: Arc<Leader>,
     /// The brokers that have the streams, if the store does not.
     pub kafka: Option<String>,
+    /// Whether it kills a worker when asked to.
+    pub kill_button: bool,
 }
 
 /// Serves until it is dropped.
@@ -39,6 +43,7 @@ pub async fn serve(listener: TcpListener, api: Api) -> std::io::Result<()> {
         .route("/status", get(status))
         .route("/streams", get(streams))
         .route("/streams/{name}/messages", get(read::messages).post(append::messages))
+        .merge(watch::routes(api.kill_button))
         .fallback(async |uri: Uri| Problem::new(StatusCode::NOT_FOUND, format!("nothing is at {uri}; {ROUTES}")))
         .method_not_allowed_fallback(async |method: Method| {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("{method} is not allowed here; {ROUTES}"))
@@ -50,7 +55,7 @@ pub async fn serve(listener: TcpListener, api: Api) -> std::io::Result<()> {
 
 async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
     let refused_commits = api.kafka.is_none().then(|| api.store.refused_commits());
-    Json(Status { refused_commits, ..api.leader.status().await })
+    Json(Status { refused_commits, kill_button: api.kill_button, ..api.leader.status().await })
 }
 
 #[derive(Serialize)]

@@ -2,6 +2,7 @@
 
 use super::supervisor::{Kind, Member, Roster};
 use crate::client::{Client, document};
+use axum::body::Body;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use std::time::Duration;
@@ -34,6 +35,18 @@ impl Leader {
         // The launcher knows better than any coordinator which of them are up.
         let describe = |Member { name, pid, .. }| CoordinatorStatus { name, pid, leader: leader == Some(pid) };
         Status { coordinators: self.members(Kind::Coordinator).into_iter().map(describe).collect(), ..status }
+    }
+
+    /// The history, as JSON, from the coordinator that last gave the status.
+    pub async fn history(&self) -> Option<Body> {
+        let leader = self.latest.lock().0;
+        let address = self.members(Kind::Coordinator).into_iter().find(|member| member.pid == leader)?.http?;
+        tokio::time::timeout(PATIENCE, self.client.get(&format!("http://{address}/history"))).await.ok()?.ok()
+    }
+
+    /// The process id of a worker that is up.
+    pub fn worker_pid(&self, name: &str) -> Option<u32> {
+        self.members(Kind::Worker).into_iter().find(|member| member.name == name).map(|member| member.pid)
     }
 
     /// The leader's process id and its answer, or nothing once every coordinator has declined.

@@ -32,15 +32,18 @@ const QUEUE_BYTES: usize = 64 << 20;
 pub struct Options {
     #[command(flatten)]
     given: Given,
+    /// Let the console kill workers, to show a recovery
+    #[arg(long)]
+    kill_button: bool,
     /// The job's binary, and its own arguments
     #[arg(last = true, required = true, value_name = "JOB-BINARY")]
     job: Vec<OsString>,
 }
 
 pub async fn run(options: Options) -> Result<()> {
-    tarn_runtime::set_up_process();
     let mut given = defaults::fill_in(options.given)?;
     let settings = given.resolve()?;
+    tarn_runtime::set_up_process(&settings);
 
     // Whatever can be refused without touching the folder comes first.
     let job = Job::new(options.job)?;
@@ -64,7 +67,8 @@ pub async fn run(options: Options) -> Result<()> {
     let supervisor = Supervisor::start(job, &given, folder.path(), settings.workers);
     let leader = Arc::new(Leader::new(supervisor.roster()));
     tokio::spawn(local::serve(store_listener, store.clone()));
-    tokio::spawn(http::serve(http_listener, Api { plan, store, leader: leader.clone(), kafka: settings.kafka }));
+    let api = Api { plan, store, leader: leader.clone(), kafka: settings.kafka, kill_button: options.kill_button };
+    tokio::spawn(http::serve(http_listener, api));
     tokio::select! {
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
@@ -88,7 +92,7 @@ fn introduce(job_name: &str, settings: &Settings, is_resumed: bool, url: &str) {
     let Settings { workers, parallelism, tolerate, dir, .. } = settings;
     let (verb, workers) = (if is_resumed { "resuming" } else { "starting" }, counted(*workers, "worker"));
     say(format_args!("{verb} {job_name} on {workers}, with parallelism {parallelism} and tolerate {tolerate}"));
-    say(format_args!("data and logs are in {}; status is at {url}/status; Ctrl-C stops", dir.display()));
+    say(format_args!("data and logs are in {}; the console is at {url}; Ctrl-C stops", dir.display()));
     if settings.http.is_some_and(|address| !address.ip().is_loopback()) {
         say(format_args!("warning: anyone who can reach {url} can read and write the job's streams"));
     }

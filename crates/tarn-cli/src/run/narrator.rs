@@ -5,10 +5,12 @@ use crate::commands::status::headline;
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use tarn_runtime::status::{JobState, Status};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+/// Work that is over sooner than this is not worth a line.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Prints a line with the time of day in UTC. The job carries on if nobody is listening.
 pub fn say(news: impl Display) {
@@ -19,11 +21,17 @@ pub fn say(news: impl Display) {
 
 /// Says what changes in the job's status.
 pub async fn follow(leader: &Leader) -> Infallible {
-    let mut before = Status::default();
+    let (mut before, mut quiet_since) = (Status::default(), Instant::now());
     loop {
         tokio::time::sleep(LOOK_INTERVAL).await;
         let now = leader.status().await;
         news(&before, &now).into_iter().for_each(say);
+        if now.progress.is_empty() {
+            quiet_since = Instant::now();
+        } else if quiet_since.elapsed() >= PROGRESS_INTERVAL {
+            now.progress.iter().for_each(say);
+            quiet_since = Instant::now();
+        }
         before = now;
     }
 }

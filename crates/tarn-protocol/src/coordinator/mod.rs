@@ -141,6 +141,11 @@ impl Coordinator {
         self.record.version > 0 && self.record.assignment.leader == self.me
     }
 
+    /// The last tick that it issued.
+    pub fn tick(&self) -> Tick {
+        self.pulse.tick
+    }
+
     /// Whether it leads, and every task has been live since it was appointed.
     pub fn all_are_live(&self) -> bool {
         self.is_leader() && self.pulse.all_are_live(&self.record.assignment)

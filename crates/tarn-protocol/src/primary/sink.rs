@@ -7,13 +7,16 @@ use super::sent_log::SentLog;
 use crate::cut::Tail;
 use crate::flow::take_bytes;
 use crate::worker::{Cx, Event};
-use crate::{Mark, Role, Safeguard, Tick};
+use crate::{Mark, Role, Safeguard, Tick, Time};
 use bytes::Bytes;
+use std::collections::VecDeque;
 
 pub(super) struct Sink {
     role: Role,
     /// The frames that are not known to be committed.
     log: SentLog,
+    /// The numbers of those that this incarnation made, and when it did.
+    made_at: VecDeque<(u64, Time)>,
     phase: Phase,
     /// The count that this incarnation found, and the number of frames that its inherited log explains.
     found: Option<u64>,
@@ -38,14 +41,23 @@ impl Sink {
     pub fn open(cx: &mut Cx, role: Role, tail: Tail) -> Sink {
         cx.driver.open_sink(role);
         let log = SentLog::from_tail(tail);
-        Sink { role, log, phase: Phase::Fencing, found: None, inherited: None, has_committed: false }
+        Sink {
+            role,
+            log,
+            made_at: VecDeque::new(),
+            phase: Phase::Fencing,
+            found: None,
+            inherited: None,
+            has_committed: false,
+        }
     }
 
     pub fn log(&self) -> &SentLog {
         &self.log
     }
 
-    pub fn push(&mut self, payload: Bytes, tick: Tick) {
+    pub fn push(&mut self, now: Time, payload: Bytes, tick: Tick) {
+        self.made_at.push_back((self.log.end(), now));
         self.log.push(payload, tick, 0);
     }
 
@@ -69,6 +81,7 @@ impl Sink {
                 Phase::Idle(count)
             }
             (Phase::Committing(count), Event::Committed(_)) => {
+                take_before(&mut self.made_at, count).for_each(|at| cx.driver.note_commit_delay(cx.now - at));
                 if !std::mem::replace(&mut self.has_committed, true) {
                     cx.driver.mark(self.role.task, Mark::FirstCommit);
                 }
@@ -92,6 +105,7 @@ impl Sink {
         let Phase::Idle(committed) = self.phase else { return Ok(()) };
         self.check_count(committed)?;
         self.log.drop_before(committed);
+        drop(take_before(&mut self.made_at, committed));
         let frontier = cx.shared.frontier;
         let ready = self.log.from(committed).take_while(|sent| sent.tick <= frontier).map(|sent| sent.payload.clone());
         let frames: Vec<Bytes> = take_bytes(ready, cx.config().limits.commit_bytes, Bytes::len).collect();
@@ -121,4 +135,8 @@ impl Sink {
             _ => Ok(()),
         }
     }
+}
+
+fn take_before(made_at: &mut VecDeque<(u64, Time)>, count: u64) -> impl Iterator<Item = Time> {
+    made_at.drain(..made_at.partition_point(|(number, _)| *number < count)).map(|(_, at)| at)
 }

@@ -3,7 +3,7 @@
 use super::{Phase, Primary};
 use crate::Limits;
 use crate::log::Step;
-use crate::worker::{Cx, Made};
+use crate::worker::{Activity, Cx, Made, Pushback, Shared};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A replay yields to the worker's other tasks after this many steps, or this many messages' worth of output.
@@ -17,7 +17,7 @@ impl Primary {
     pub(super) fn work(&mut self, cx: &mut Cx) -> Result<bool, String> {
         // Even a task that is idle or pushed back follows the ticks, so that the frontier never waits for it.
         self.advance(cx, cx.shared.heard)?;
-        if self.is_pushed_back(cx) {
+        if self.pushback(cx.shared).is_some() {
             return Ok(false);
         }
         let room_bytes = cx.driver.room_bytes(self.role);
@@ -80,17 +80,35 @@ impl Primary {
             promises.push(self.offset, cx.driver.watermark(self.role).unwrap_or_default());
         }
         if !made.sink.is_empty() {
-            self.sink.as_mut().expect("only a sink makes output to commit").push(made.sink, step.tick);
+            self.sink.as_mut().expect("only a sink makes output to commit").push(cx.now, made.sink, step.tick);
         }
     }
 
-    fn is_pushed_back(&self, cx: &Cx) -> bool {
-        let Limits { unsent_bytes, unconsumed_bytes, unconfirmed_steps, unheld_bytes, .. } = cx.config().limits;
+    pub fn activity(&self, shared: &Shared) -> Activity {
+        let first = self.log.first();
+        match self.phase {
+            Phase::Live => Activity::Live(self.pushback(shared)),
+            Phase::Replaying { .. } => Activity::Replaying { done: self.offset - first, total: self.log.end() - first },
+            _ => Activity::Waiting,
+        }
+    }
+
+    /// Why it may take no live step, if one of its queues is full.
+    fn pushback(&self, shared: &Shared) -> Option<Pushback> {
+        let Limits { unsent_bytes, unconsumed_bytes, unconfirmed_steps, unheld_bytes, .. } = shared.config.limits;
+        let (sizes, confirmed) = (&self.outlets.sizes, self.confirmed(&shared.config));
         let uncommitted_bytes = self.sink.as_ref().map_or(0, |sink| sink.log().bytes_from(0));
-        self.outlets.sizes.unsent >= unsent_bytes && !cx.shared.is_taking_over()
-            || self.outlets.sizes.unconsumed + uncommitted_bytes >= unconsumed_bytes
-            || self.log.end() - self.confirmed(cx.config()) >= unconfirmed_steps
-            || self.replicas.unheld_bytes >= unheld_bytes
+        if self.log.end() - confirmed >= unconfirmed_steps {
+            Some(if self.in_ledger <= confirmed { Pushback::Ledger } else { Pushback::Standbys })
+        } else if self.replicas.unheld_bytes >= unheld_bytes {
+            Some(Pushback::Standbys)
+        } else if sizes.unsent >= unsent_bytes && !shared.is_taking_over() {
+            Some(Pushback::Consumers)
+        } else if sizes.unconsumed + uncommitted_bytes >= unconsumed_bytes {
+            Some(if uncommitted_bytes > sizes.unconsumed { Pushback::Commits } else { Pushback::Consumers })
+        } else {
+            None
+        }
     }
 
     /// Rule 12: only a sink's count can show that the ledger has lost the end of its log. Were it to report a tick

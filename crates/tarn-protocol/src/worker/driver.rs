@@ -6,6 +6,7 @@
 use crate::message::Message;
 use crate::{Mark, Record, Role, TaskId, Tick, Watermark, WorkerId};
 use bytes::Bytes;
+use std::time::Duration;
 
 /// A worker's hands.
 pub trait Driver {
@@ -14,6 +15,9 @@ pub trait Driver {
 
     /// Notes that something happened to a task.
     fn mark(&mut self, task: TaskId, mark: Mark);
+
+    /// Notes that a step's output has been committed, this long after the step.
+    fn note_commit_delay(&mut self, _delay: Duration) {}
 
     /// A role has ended: drops its state, its snapshots and its archive, and gives up on its work.
     fn retire(&mut self, role: Role);

@@ -4,6 +4,7 @@
 //! [`Worker::report`] to the leading coordinator if that [is news](Worker::is_news). It also sends the report to
 //! every coordinator once in each [heartbeat interval](Config::heartbeat_interval), and starts a round at least that often.
 
+mod activity;
 mod backlog;
 mod cx;
 mod driver;
@@ -13,14 +14,15 @@ mod links;
 mod roles;
 mod tree;
 
+pub use activity::{Activity, Pushback};
 pub use backlog::Backlog;
-pub(crate) use cx::Cx;
+pub(crate) use cx::{Cx, Shared};
 pub use driver::{Changed, Driver, Event, Made};
 
 use crate::message::{Beat, Body, Letter, Message, Order, Report, Standing};
 use crate::primary::Primary;
 use crate::{Config, CoordinatorId, Mark, Record, Role, Safeguard, TaskId, Tick, Time, Topology, Watermarks, WorkerId};
-use cx::{Post, Shared};
+use cx::Post;
 use gate::Gate;
 use ledger::LedgerWriter;
 use roles::{Duty, Roles};
@@ -73,6 +75,14 @@ impl Worker {
             Duty::Primary(primary) => Some((primary.role, primary.backlog())),
             Duty::Standby(standby) => Some((standby.role, standby.backlog())),
             Duty::Appointed(_) | Duty::Restoring(_) | Duty::Stranded(_) | Duty::Halted(..) => None,
+        })
+    }
+
+    /// What each running primary is doing.
+    pub fn activities(&self) -> impl Iterator<Item = (Role, Activity)> {
+        self.roles.0.values().filter_map(|duty| match duty {
+            Duty::Primary(primary) => Some((primary.role, primary.activity(&self.shared))),
+            _ => None,
         })
     }
 

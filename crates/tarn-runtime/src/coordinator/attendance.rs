@@ -2,7 +2,7 @@
 
 use super::{Note, Process};
 use crate::amendment::Amendment;
-use crate::net::{self, FromWorker, Purpose, ToWorker};
+use crate::net::{self, FromWorker, Purpose, Readings, ToWorker};
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use std::cell::LazyCell;
@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::message::Order;
-use tarn_protocol::{Assignment, Epoch, Member, TaskId, wire};
+use tarn_protocol::{Assignment, Epoch, Member, wire};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -26,11 +26,17 @@ pub(super) struct Line {
     /// Tells it from the same worker's earlier ones.
     pub number: u64,
     pub member: Member,
-    pub counters: BTreeMap<String, u64>,
-    pub records: BTreeMap<TaskId, u64>,
+    pub measures: Measures,
     orders: mpsc::Sender<Bytes>,
     /// The epoch of the last assignment sent on it.
     told: Option<Epoch>,
+}
+
+/// The latest that a worker has said of itself. They are shared, so that a status copies nothing on this thread.
+#[derive(Clone, Default)]
+pub(super) struct Measures {
+    pub counters: Arc<BTreeMap<String, u64>>,
+    pub readings: Arc<Readings>,
 }
 
 /// Sends an order, encoding it once for all. A line that has the `previous` assignment gets only what has changed.
@@ -74,8 +80,8 @@ async fn attend(process: &Process, number: u64, mut stream: TcpStream) -> Result
 
     let (worker, name, (orders, mut unsent)) = (member.id, member.name.clone(), mpsc::channel(UNSENT_ORDERS_MAX));
     tracing::debug!("{name} has connected");
-    let (counters, records) = Default::default();
-    process.notes.send(Note::Joined(Line { number, member, counters, records, orders, told: None })).await?;
+    let measures = Measures::default();
+    process.notes.send(Note::Joined(Line { number, member, measures, orders, told: None })).await?;
     let listen = async {
         while let Ok(said) = timeout(ABANDON_AFTER, net::read(&mut reader, net::CONTROL_BYTES_MAX)).await {
             process.notes.send(Note::Said(worker, number, said?)).await?;

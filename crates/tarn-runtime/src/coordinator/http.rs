@@ -1,7 +1,9 @@
-//! A coordinator's HTTP.
+//! A coordinator's HTTP, on a thread of its own.
 
 use super::{Note, Process};
+use crate::monitor::{self, console, metrics};
 use crate::settings::Settings;
+use crate::status::{History, Status};
 use crate::threads::die;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -11,8 +13,13 @@ use axum::{Json, Router};
 use serde_json::json;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
+use tarn_protocol::CoordinatorId;
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+const PROBE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Where others find the HTTP that is served at `bound`.
 pub(super) fn advertised(settings: &Settings, bound: SocketAddr) -> String {
@@ -23,19 +30,59 @@ pub(super) fn advertised(settings: &Settings, bound: SocketAddr) -> String {
 }
 
 pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
-    let routes = Router::new().route("/status", get(status)).with_state(process);
+    let routes = Router::new()
+        .route("/status", get(status))
+        .route("/history", get(history))
+        .route("/metrics", get(job_metrics))
+        .route("/healthz", get(healthz))
+        .route("/readyz", get(readyz))
+        .merge(console::routes())
+        .with_state(process);
     axum::serve(listener, routes).await.unwrap_or_else(|error| die(error));
 }
 
-/// A spare refuses, and says where the leader is if it knows.
-async fn status(State(process): State<Arc<Process>>) -> Response {
+/// A spare's refusal, which says where the leader is if it knows.
+struct Spare {
+    leader: Option<String>,
+    knows_job: bool,
+}
+
+impl IntoResponse for Spare {
+    fn into_response(self) -> Response {
+        let body = json!({ "error": "this coordinator is a spare; ask the leader", "leader": self.leader });
+        (StatusCode::SERVICE_UNAVAILABLE, Json(body)).into_response()
+    }
+}
+
+async fn ask<T>(process: &Process, note: fn(oneshot::Sender<Result<T, CoordinatorId>>) -> Note) -> Result<T, Spare> {
     let (reply, answer) = oneshot::channel();
-    let _ = process.notes.send(Note::Status(reply)).await;
-    let leader = match answer.await {
-        Ok(Ok(status)) => return Json(status).into_response(),
-        Ok(Err(leader)) => process.notices.borrow().iter().find(|n| n.id == leader).and_then(|n| n.http.clone()),
-        Err(_) => None,
-    };
-    let body = json!({ "error": "this coordinator is a spare; ask the leader", "leader": leader });
-    (StatusCode::SERVICE_UNAVAILABLE, Json(body)).into_response()
+    let _ = process.notes.send(note(reply)).await;
+    answer.await.unwrap_or(Err(CoordinatorId::default())).map_err(|leader| Spare {
+        leader: process.notices.borrow().iter().find(|notice| notice.id == leader).and_then(|it| it.http.clone()),
+        knows_job: leader != CoordinatorId::default(),
+    })
+}
+
+async fn status(State(process): State<Arc<Process>>) -> Result<Json<Status>, Spare> {
+    Ok(Json(ask(&process, Note::View).await?.status(&process)))
+}
+
+async fn history(State(process): State<Arc<Process>>) -> Result<Json<History>, Spare> {
+    Ok(Json(ask(&process, Note::History).await?))
+}
+
+async fn job_metrics(State(process): State<Arc<Process>>) -> Response {
+    ask(&process, Note::View).await.map_or_else(|_| metrics::of_spare(), |view| metrics::of_job(&view.status(&process)))
+}
+
+async fn healthz(State(process): State<Arc<Process>>) -> Response {
+    let answer = timeout(PROBE_PATIENCE, ask(&process, Note::History)).await;
+    monitor::probe(answer.is_ok(), "the thread that issues ticks does not answer")
+}
+
+/// A spare is ready too, or a rolling restart would wait for it for ever.
+async fn readyz(State(process): State<Arc<Process>>) -> Response {
+    let answer = timeout(PROBE_PATIENCE, ask(&process, Note::History)).await;
+    let is_ready = matches!(answer, Ok(Ok(_) | Err(Spare { knows_job: true, .. })));
+    monitor::probe(is_ready, "this coordinator has yet to read the job's record from the control store")
 }

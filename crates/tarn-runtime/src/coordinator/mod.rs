@@ -1,7 +1,8 @@
-//! The coordinator process. One thread runs it all: it carries no data, and its work for each tick is small.
+//! The coordinator process. One thread runs all but its HTTP: it carries no data, and its work for each tick is small.
 
 mod attendance;
 mod chores;
+mod chronicle;
 mod http;
 mod timeline;
 mod view;
@@ -11,10 +12,11 @@ use crate::job::{Instance, Job};
 use crate::net::{self, FromWorker, Notice};
 use crate::program::Program;
 use crate::settings::Settings;
-use crate::status::Status;
+use crate::status::History;
 use crate::threads::{self, Errand};
 use anyhow::{Result, bail, ensure};
 use attendance::Line;
+use chronicle::Chronicle;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tarn_protocol::coordinator::Action;
@@ -23,6 +25,7 @@ use tarn_protocol::{Assignment, Coordinator, CoordinatorId, Epoch, Record, Tick,
 use timeline::Timeline;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
+use view::View;
 
 /// Connections wait when this many notes are unread.
 const NOTES_MAX: usize = 4096;
@@ -51,8 +54,9 @@ enum Note {
     Store(tarn_connectors::Result<Record>),
     SinksFenced(Epoch, Result<Tick, String>),
     LedgerMarked(Vec<u64>),
-    /// Gets the status if this is the leader, and otherwise who is.
-    Status(oneshot::Sender<Result<Status, CoordinatorId>>),
+    /// These two get an answer if this is the leader, and otherwise who is, as far as it knows.
+    View(oneshot::Sender<Result<View, CoordinatorId>>),
+    History(oneshot::Sender<Result<History, CoordinatorId>>),
 }
 
 struct Desk {
@@ -62,6 +66,7 @@ struct Desk {
     /// The last assignment that was sent to them all.
     announced: Arc<Assignment>,
     timeline: Timeline,
+    chronicle: Chronicle,
     instance: Option<Instance>,
     /// Where the object store's slow work is done.
     bulk: Handle,
@@ -80,7 +85,13 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
 }
 
 async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
-    let (listener, web) = (net::listen(settings.listen)?, settings.http.map(net::listen).transpose()?);
+    // Answers may be megabytes long, and ticks must not wait for them.
+    let (listener, answering) = (net::listen(settings.listen)?, threads::runtime("http")?);
+    let listen_there = |address| {
+        let _inside = answering.enter();
+        net::listen(address)
+    };
+    let web = settings.http.map(listen_there).transpose()?;
     let me = Notice {
         id: CoordinatorId(rand::random()),
         name: settings.name.clone(),
@@ -95,13 +106,14 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let here = Handle::current();
     let _attending = Errand::start(&here, attendance::serve(process.clone(), listener));
     let _announcing = Errand::start(&here, chores::announce(process.clone()));
-    let _serving = web.map(|web| Errand::start(&here, http::serve(process.clone(), web)));
+    let _serving = web.map(|web| Errand::start(&answering, http::serve(process.clone(), web)));
     let mut desk = Desk {
         process,
         coordinator,
         lines: BTreeMap::new(),
         announced: Arc::default(),
         timeline: Timeline::default(),
+        chronicle: Chronicle::default(),
         instance: None,
         bulk: threads::bulk_runtime()?,
         store_call: None,
@@ -144,8 +156,11 @@ impl Desk {
                 match said {
                     FromWorker::Report(report) => self.coordinator.on_report(now, &line.member, report),
                     FromWorker::Effort(effort) => self.coordinator.on_effort(now, worker, effort),
-                    FromWorker::Counters(counters) => line.counters = counters,
-                    FromWorker::Records(records) => line.records = records,
+                    FromWorker::Counters(counters) => line.measures.counters = Arc::new(counters),
+                    FromWorker::Readings(mut readings) => {
+                        self.chronicle.take_events(&self.process.clock, &line.member.name, &mut readings);
+                        line.measures.readings = readings.into();
+                    }
                     FromWorker::Reached(incarnation, phase) => self.timeline.reached(now, incarnation, phase),
                     FromWorker::Clock(_) => {}
                 }
@@ -168,9 +183,14 @@ impl Desk {
             Note::SinksFenced(rollback, Ok(highest)) => self.coordinator.on_sinks_fenced(rollback, highest),
             Note::SinksFenced(rollback, Err(reason)) => self.halt = Some((rollback, reason)),
             Note::LedgerMarked(mark) => self.coordinator.on_ledger_marked(mark),
-            Note::Status(reply) => drop(reply.send(self.status())),
+            Note::View(reply) => drop(reply.send(self.as_leader(|| self.view()))),
+            Note::History(reply) => drop(reply.send(self.as_leader(|| self.chronicle.history(&self.process.clock)))),
         }
         Ok(false)
+    }
+
+    fn as_leader<T>(&self, answer: impl FnOnce() -> T) -> Result<T, CoordinatorId> {
+        self.coordinator.is_leader().then(answer).ok_or(self.coordinator.record().assignment.leader)
     }
 
     fn adopt(&mut self, record: Record) -> Result<()> {
@@ -203,6 +223,7 @@ impl Desk {
         }
         self.coordinator.poll(now);
         self.timeline.watch(now, &self.coordinator, self.process.job.settings.tolerate as usize);
+        self.chronicle.watch(now, &self.process.clock, &self.coordinator, &self.process.me.name);
     }
 
     fn perform(&mut self, action: Action) {

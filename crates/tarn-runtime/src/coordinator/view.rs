@@ -1,39 +1,39 @@
-//! The status, as the leader sees it.
+//! The status, as the leader sees it. The thread that issues ticks only takes a [`View`], and HTTP's does the rest.
 
-use super::Desk;
-use crate::status::{CoordinatorStatus, JobState, Status, TaskRole, TaskStatus, WorkerStatus};
+use super::attendance::Measures;
+use super::{Desk, Process};
+use crate::program::PlannedVertex;
+use crate::status::{
+    Bottleneck, CoordinatorStatus, JobState, Load, Progress, Status, TaskRole, TaskStatus, VertexStatus, WorkerStatus,
+};
 use std::collections::BTreeMap;
-use tarn_protocol::{CoordinatorId, Epoch, Member, Record, TaskId, WorkerId};
+use tarn_protocol::{Epoch, Member, Record, TaskId, WorkerId};
+
+pub(super) struct View {
+    /// The parts of the status that do not grow with the job.
+    outline: Status,
+    record: Record,
+    measures: BTreeMap<WorkerId, Measures>,
+}
 
 impl Desk {
-    /// Gives who leads instead, if this coordinator does not.
-    pub(super) fn status(&self) -> Result<Status, CoordinatorId> {
+    pub(super) fn view(&self) -> View {
         let record @ Record { assignment, progress, .. } = self.coordinator.record();
-        if !self.coordinator.is_leader() {
-            return Err(assignment.leader);
-        }
-        let (state, me) = (self.state(record), &self.process.me);
-        let notices = self.process.notices.borrow();
-        let others = notices.iter().filter(|notice| notice.name != me.name);
-        let mut coordinators: Vec<_> = others
-            .chain([me])
-            .map(|notice| CoordinatorStatus { name: notice.name.clone(), pid: notice.pid, leader: notice.id == me.id })
-            .collect();
-        coordinators.sort_by(|a, b| a.name.cmp(&b.name));
-        Ok(Status {
-            state,
+        let outline = Status {
+            state: self.state(record),
             error: progress.halt.clone(),
-            protected: state == JobState::Running && record.is_protected(self.process.job.settings.tolerate as usize),
             takeovers: assignment.takeovers,
             rollbacks: assignment.rollbacks,
             handovers: assignment.handovers,
             epoch: assignment.epoch.0,
             checkpoints: progress.checkpoints,
-            workers: self.workers(record),
-            coordinators,
+            last_checkpoint: self.chronicle.last_complete_checkpoint(),
+            commit_delays: self.chronicle.all_delays.clone(),
             recoveries: self.timeline.recoveries(),
             ..Status::default()
-        })
+        };
+        let measures = self.lines.iter().map(|(worker, line)| (*worker, line.measures.clone())).collect();
+        View { outline, record: record.clone(), measures }
     }
 
     fn state(&self, record: &Record) -> JobState {
@@ -45,21 +45,43 @@ impl Desk {
             () => JobState::RollingBack,
         }
     }
+}
 
-    fn workers(&self, record: &Record) -> Vec<WorkerStatus> {
-        let describe = |member: &Member| {
-            let counters = self.lines.get(&member.id).map(|line| line.counters.clone()).unwrap_or_default();
-            let Member { name, host, pid, .. } = member.clone();
-            (member.id, WorkerStatus { name, host, pid, tasks: Vec::new(), counters })
+impl View {
+    pub fn status(mut self, process: &Process) -> Status {
+        // A worker that was evicted may still be connected.
+        self.measures.retain(|worker, _| self.record.assignment.member(*worker).is_some());
+        let (workers, tolerate) = (self.workers(process), process.job.settings.tolerate);
+        let is_running = self.outline.state == JobState::Running;
+        let status = Status {
+            job: process.job.plan.name.clone(),
+            protected: is_running && self.record.is_protected(tolerate as usize),
+            tolerate,
+            vertices: vertices(process, &workers),
+            progress: Progress::sum(self.measures.values().flat_map(|it| it.readings.progress.iter().copied())),
+            workers,
+            coordinators: coordinators(process),
+            ..self.outline
         };
-        let mut workers: BTreeMap<WorkerId, WorkerStatus> = record.assignment.members.iter().map(describe).collect();
-        for (task, placement) in record.assignment.placements() {
+        Status { bottleneck: Bottleneck::of(&status).filter(|_| is_running), ..status }
+    }
+
+    fn workers(&self, process: &Process) -> Vec<WorkerStatus> {
+        let Record { assignment, progress, .. } = &self.record;
+        let describe = |member: &Member| {
+            let Measures { counters, readings } = self.measures.get(&member.id).cloned().unwrap_or_default();
+            let (counters, busy_percent) = (BTreeMap::clone(&counters), readings.busy_percent);
+            let Member { name, host, pid, .. } = member.clone();
+            (member.id, WorkerStatus { name, host, pid, busy_percent, tasks: Vec::new(), counters })
+        };
+        let mut workers: BTreeMap<WorkerId, WorkerStatus> = assignment.members.iter().map(describe).collect();
+        for (task, placement) in assignment.placements() {
             let seats = placement.standbys.iter().map(|seat| {
-                let role = if seat.is_promotable(record.progress.cut) { TaskRole::Standby } else { TaskRole::Joining };
+                let role = if seat.is_promotable(progress.cut) { TaskRole::Standby } else { TaskRole::Joining };
                 (seat.worker, role, seat.since)
             });
             for (worker, role, since) in seats.chain([(placement.primary, TaskRole::Primary, placement.incarnation)]) {
-                workers.entry(worker).and_modify(|it| it.tasks.push(self.task(worker, task, role, since)));
+                workers.entry(worker).and_modify(|it| it.tasks.push(self.task(process, worker, task, role, since)));
             }
         }
         let mut workers: Vec<_> = workers.into_values().collect();
@@ -67,14 +89,45 @@ impl Desk {
         workers
     }
 
-    fn task(&self, worker: WorkerId, task: TaskId, role: TaskRole, since: Epoch) -> TaskStatus {
-        let (vertex, index) = self.process.job.topology.locate(task);
+    fn task(&self, process: &Process, worker: WorkerId, task: TaskId, role: TaskRole, since: Epoch) -> TaskStatus {
+        let (vertex, index) = process.job.topology.locate(task);
+        let measures = self.measures.get(&worker).filter(|_| role == TaskRole::Primary);
+        let (records, load) = measures.and_then(|it| it.readings.tasks.get(&task).copied()).unzip();
         TaskStatus {
-            stages: self.process.job.plan.vertices[vertex.0].stages.clone(),
+            stages: process.job.plan.vertices[vertex.0].stages.clone(),
+            vertex: vertex.0,
             index,
             role,
             incarnation: since.0,
-            records: self.lines.get(&worker).and_then(|line| line.records.get(&task)).copied().unwrap_or(0),
+            records: records.unwrap_or(0),
+            load,
         }
     }
+}
+
+fn coordinators(Process { me, notices, .. }: &Process) -> Vec<CoordinatorStatus> {
+    let notices = notices.borrow();
+    let others = notices.iter().filter(|notice| notice.name != me.name);
+    let mut coordinators: Vec<_> = others
+        .chain([me])
+        .map(|notice| CoordinatorStatus { name: notice.name.clone(), pid: notice.pid, leader: notice.id == me.id })
+        .collect();
+    coordinators.sort_by(|a, b| a.name.cmp(&b.name));
+    coordinators
+}
+
+fn vertices(process: &Process, workers: &[WorkerStatus]) -> Vec<VertexStatus> {
+    let describe = |PlannedVertex { stages, source, shape, .. }: &PlannedVertex| VertexStatus {
+        stages: stages.clone(),
+        parallelism: shape.parallelism,
+        upstreams: shape.upstreams.iter().map(|upstream| upstream.0).collect(),
+        source: source.clone(),
+        sink: shape.sink,
+        load: Load::default(),
+    };
+    let mut vertices: Vec<_> = process.job.plan.vertices.iter().map(describe).collect();
+    for task in workers.iter().flat_map(|worker| &worker.tasks) {
+        vertices[task.vertex].load.include(task.load.unwrap_or_default());
+    }
+    vertices
 }

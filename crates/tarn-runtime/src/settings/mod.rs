@@ -89,6 +89,10 @@ pub struct Settings {
     #[arg(long, value_name = "ADDR", value_parser = values::address)]
     pub http: Option<SocketAddr>,
 
+    /// How log lines are written
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    pub log_format: LogFormat,
+
     /// Kafka's brokers, separated by commas, for input, output and the ledger
     #[arg(long, value_name = "BROKERS", value_parser = NonEmptyStringValueParser::new())]
     pub kafka: Option<String>,
@@ -142,6 +146,15 @@ pub struct Settings {
     /// Exit when standard input closes, as it does when the launcher dies
     #[arg(long, hide = true, action = clap::ArgAction::Set, default_value = "false")]
     pub exit_with_stdin: bool,
+}
+
+/// How log lines are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum LogFormat {
+    /// For people
+    Text,
+    /// One JSON object on each line
+    Json,
 }
 
 /// How much of a task's decision log its frames may carry (rule 2).

@@ -21,14 +21,20 @@ impl Counter {
     }
 }
 
+/// Takes the totals, a semicolon, and the gauges.
 macro_rules! counters {
-    ($($(#[$doc:meta])* $name:ident,)*) => {
+    ($($(#[doc = $total_doc:literal])* $total:ident,)* ; $($(#[doc = $gauge_doc:literal])* $gauge:ident,)*) => {
         #[derive(Default)]
-        pub(super) struct Counters { $($(#[$doc])* pub $name: Counter,)* }
+        pub(super) struct Counters { $(pub $total: Counter,)* $(pub $gauge: Counter,)* }
+
+        /// Each one's name, and its meaning if the name does not say it all.
+        pub(crate) const TOTALS: &[(&str, &str)] = &[$((stringify!($total), concat!($($total_doc),*)),)*];
+        pub(crate) const GAUGES: &[(&str, &str)] = &[$((stringify!($gauge), concat!($($gauge_doc),*)),)*];
 
         impl Counters {
             pub fn by_name(&self) -> BTreeMap<String, u64> {
-                [$((stringify!($name).to_owned(), self.$name.get()),)*].into()
+                let names = TOTALS.iter().chain(GAUGES).map(|(name, _)| name.to_string());
+                names.zip([$(self.$total.get(),)* $(self.$gauge.get(),)*]).collect()
             }
         }
     };
@@ -41,7 +47,7 @@ counters! {
     records,
     /// Records between tasks.
     payload_bytes,
-    /// Decisions sent anywhere: the sum of the next three.
+    /// Decisions sent anywhere: to standbys, on frames and to the ledger.
     decision_bytes,
     decision_bytes_to_standbys,
     decision_bytes_carried,
@@ -68,7 +74,7 @@ counters! {
     /// Connections closed because of bytes that made no sense.
     malformed_packets,
     resends,
-    /// Gauges.
+    ;
     state_memory_bytes,
     state_disk_bytes,
     /// Complete cuts that standbys have yet to apply.

@@ -25,6 +25,11 @@ impl Meter {
         self.since.elapsed()
     }
 
+    /// The share of the period so far that was not spent waiting by choice.
+    pub fn busy(&self) -> f64 {
+        (1.0 - self.idle.div_duration_f64(self.elapsed())).max(0.0)
+    }
+
     /// Runs something that waits for `at_most`.
     pub fn wait<T>(&mut self, at_most: Duration, wait: impl FnOnce() -> T) -> T {
         let (began, outcome) = (Instant::now(), wait());

@@ -6,18 +6,20 @@ use super::inbox::Note;
 use super::seeding::{Kept, unless_disk};
 use crate::job::Instance;
 use crate::retry::persist;
+use crate::status::Work;
 use crate::threads::die;
 use bytes::Bytes;
 use std::sync::Arc;
 use tarn_connectors::Error;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Role, TaskId, Tick};
-use tarn_state::State;
+use tarn_state::{State, Transfer};
 
 /// Rule 9: loads the checkpoint and the ledger side by side.
 pub(super) async fn restore(process: Arc<Process>, instance: Instance, primary: Role, checkpoint: Tick) {
+    let transfer = process.tray.lock().begin(Work::Restore);
     let ledger = persist("read the ledger", || instance.stores.ledger.read(primary.task));
-    match tokio::try_join!(load(&process, &instance, primary, checkpoint), ledger) {
+    match tokio::try_join!(load(&process, &instance, primary, checkpoint, &transfer), ledger) {
         Ok(((state, part), ledger)) => {
             process.inbox.post(Note::Loaded(primary, Box::new(state)));
             process.inbox.done(Event::Restored { primary, part, ledger });
@@ -31,13 +33,14 @@ async fn load(
     instance: &Instance,
     primary: Role,
     checkpoint: Tick,
+    transfer: &Transfer,
 ) -> Result<(State, Option<Bytes>), String> {
     let (pool, dir) = (process.pool.clone(), state_dir(process, primary));
     if checkpoint == Tick::ZERO {
         return Ok((State::create(&pool, dir), None));
     }
-    let download =
-        || async { sort(instance.checkpoints.of(primary.task).download(primary.task, checkpoint, &dir).await) };
+    let store = instance.checkpoints.of(primary.task);
+    let download = || async { sort(store.download_watched(primary.task, checkpoint, &dir, transfer).await) };
     let part = persist("download a checkpoint", download).await?;
     let opened = tokio::task::spawn_blocking(move || State::open(&pool, dir)).await;
     Ok((opened.unwrap_or_else(|panic| die(panic)).unwrap_or_else(|error| die(error)), Some(part)))
@@ -56,7 +59,10 @@ pub(super) async fn upload(
         sort(instance.checkpoints.of(primary.task).upload(primary.task, cut, &snapshot, part.clone()).await)
     };
     match persist("upload a checkpoint", upload).await {
-        Ok(()) => process.inbox.done(Event::Uploaded(primary, cut)),
+        Ok(()) => {
+            process.tray.lock().uploaded(cut, snapshot.size_bytes() + part.len() as u64);
+            process.inbox.done(Event::Uploaded(primary, cut));
+        }
         Err(reason) => process.inbox.post(Note::Halt(primary, reason)),
     }
 }

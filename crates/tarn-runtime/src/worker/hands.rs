@@ -1,6 +1,7 @@
 //! The protocol's [`Driver`] in a real process: each call goes to the part that does that work.
 
 use super::archive::{Archive, Request};
+use super::gauges::Gauges;
 use super::holding::Holding;
 use super::inbox::Note;
 use super::liaison::Liaison;
@@ -31,6 +32,7 @@ pub(super) struct Hands {
     pub links: Links,
     pub liaison: Liaison,
     pub archive: Archive,
+    pub gauges: Gauges,
     pub ledger_writes: Vec<Errand>,
     /// What this round has done, which decides when the next one starts.
     pub stepped: bool,
@@ -135,6 +137,10 @@ impl Driver for Hands {
         };
         tracing::debug!("task {task}: {phase:?}");
         self.primary_of(task).into_iter().for_each(|role| self.liaison.mention(FromWorker::Reached(role.since, phase)));
+    }
+
+    fn note_commit_delay(&mut self, delay: Duration) {
+        self.gauges.commit_delays.record(delay);
     }
 
     fn retire(&mut self, role: Role) {

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use std::path::PathBuf;
 use std::time::Instant;
 use tarn_protocol::Role;
+use tarn_protocol::worker::Pushback;
 use tarn_state::State;
 
 /// Changes that wait to be applied go to disk beyond this, as they do while a large state is being copied.
@@ -75,6 +76,14 @@ impl Holding {
         while self.can_apply() && Instant::now() < deadline {
             self.apply_one();
         }
+    }
+
+    /// What keeps a primary from taking records, of the things that the protocol does not know.
+    pub fn pushback(&self) -> Option<Pushback> {
+        if self.state.as_ref()?.is_congested() {
+            return Some(Pushback::Disk);
+        }
+        (self.running.as_ref()?.room_bytes() == 0).then_some(Pushback::Lookups)
     }
 
     /// A slice of the state's upkeep. Returns whether there is more to do at once.

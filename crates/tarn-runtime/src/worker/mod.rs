@@ -7,12 +7,15 @@
 mod archive;
 mod backlog;
 mod connection;
-mod counters;
+pub(crate) mod counters;
 mod effort;
 mod errands;
+mod excerpts;
 mod folder;
+mod gauges;
 mod hands;
 mod holding;
+mod http;
 mod inbox;
 mod leftovers;
 mod liaison;
@@ -30,6 +33,7 @@ use crate::program::Program;
 use crate::settings::Settings;
 use crate::{net, threads};
 use anyhow::Result;
+use parking_lot::Mutex;
 use std::path::PathBuf;
 use std::sync::Arc;
 use tarn_protocol::{Member, WorkerId};
@@ -46,6 +50,8 @@ struct Process {
     pool: Pool,
     inbox: inbox::Inbox,
     counters: counters::Counters,
+    tray: Mutex<gauges::Tray>,
+    health: Mutex<http::Health>,
     snapshots: seeding::Snapshots,
     leftovers: leftovers::Leftovers,
     /// A thread for each kind of waiting, so that none is held up by another: the stores on a record's way; the job's
@@ -76,6 +82,8 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         pool: Pool::new(job.state_memory_bytes())?,
         snapshots: seeding::Snapshots::new(job.settings.rebuild_bytes_per_second),
         counters: counters::Counters::default(),
+        tray: Mutex::default(),
+        health: Mutex::default(),
         clock: Clock::start(),
         stores: stores.clone(),
         job,
@@ -88,6 +96,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     });
     process.lookups.block_on(async { program.warm_up() });
     let _listening = threads::Errand::start(&stores, listener::serve(process.clone(), listener));
+    let _serving = process.job.settings.http.map(|address| http::start(process.clone(), address)).transpose()?;
     let liaison = liaison::Liaison::start(process.clone())?;
     rounds::run(process, program, poll, notes, liaison)
 }

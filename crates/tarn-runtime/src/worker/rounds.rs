@@ -6,6 +6,7 @@
 use super::Process;
 use super::archive::Archive;
 use super::effort::Meter;
+use super::gauges::Gauges;
 use super::hands::Hands;
 use super::holding::Holding;
 use super::inbox::{Note, WAKER};
@@ -52,6 +53,7 @@ pub(super) fn run(
     let hands = Hands {
         links: Links::new(process.clone(), poll.registry().try_clone()?),
         archive: Archive::start(process.clone())?,
+        gauges: Gauges::start(),
         process: process.clone(),
         program,
         instance: None,
@@ -176,6 +178,7 @@ impl Rounds {
         let uncut_bytes = hands.holdings.values().filter_map(|holding| Some(holding.state.as_ref()?.uncut_bytes()));
         hands.needs_cut = uncut_bytes.sum::<usize>() >= process.job.uncut_bytes_max();
         caught_up.into_iter().for_each(|role| worker.on_event(process.clock.now(), hands, Event::CaughtUp(role)));
+        hands.gauges.sample(started, worker, &hands.holdings, hands.archive.is_full());
         if self.meter.elapsed() >= process.job.settings.silence / 2 {
             self.take_readings();
             self.review_leftovers();
@@ -194,7 +197,10 @@ impl Rounds {
     }
 
     fn take_readings(&mut self) {
-        let Rounds { process, hands, meter, .. } = self;
+        let Rounds { process, worker, hands, meter, .. } = self;
+        let readings = hands.gauges.read(process, worker, &hands.holdings, meter.busy());
+        hands.liaison.mention(FromWorker::Readings(Box::new(readings)));
+        process.health.lock().note(process, worker.record());
         let (before, reads) = (process.counters.state_reads.get(), process.pool.store_reads());
         process.counters.state_reads.set(reads);
         meter.excuse_reads(reads - before);
@@ -203,8 +209,6 @@ impl Rounds {
         let stepping = running.map(|(task, running)| (task, std::mem::take(&mut running.stepping))).collect();
         hands.liaison.mention(FromWorker::Effort(meter.take(stepping)));
         hands.links.shrink_now_and_then();
-        let records = hands.holdings.iter().filter_map(|(role, it)| Some((role.task, it.running.as_ref()?.records)));
-        hands.liaison.mention(FromWorker::Records(records.collect()));
         let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
         process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());
         process.counters.standby_lag_bytes.set(hands.holdings.values().map(|it| it.backlog.complete_bytes()).sum());

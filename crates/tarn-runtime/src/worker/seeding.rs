@@ -6,6 +6,7 @@ use super::inbox::Note;
 use super::leftovers::Leftover;
 use crate::net::{self, Purpose};
 use crate::retry::Backoff;
+use crate::status::Work;
 use crate::threads::die;
 use anyhow::{Context, Result};
 use futures::FutureExt;
@@ -133,12 +134,13 @@ async fn copy_once(
     // Blocking work cannot be aborted, but it ends soon once its socket is shut.
     let _shut_on_drop = ShutOnDrop(stream.try_clone()?);
     let (pool, dir) = (process.pool.clone(), super::holding::state_dir(process, standby));
+    let transfer = process.tray.lock().begin(Work::Copy);
     let receive = move || {
         if let Some(leftover) = leftover {
             // Damage to it says little about the disk as it is now, and the next try does without it.
             return State::mend(&pool, leftover.await_path(), &mut stream);
         }
-        let received = Snapshot::receive(&mut BufReader::with_capacity(BUFFER_BYTES, stream), &dir);
+        let received = Snapshot::receive_watched(&mut BufReader::with_capacity(BUFFER_BYTES, stream), &dir, &transfer);
         let opened = received.and_then(|()| State::open(&pool, dir.clone()));
         unless_disk(opened.inspect_err(|_| drop(std::fs::remove_dir_all(&dir))))
     };

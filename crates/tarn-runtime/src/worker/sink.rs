@@ -60,6 +60,7 @@ impl Caller {
                 match self.writer.as_mut().expect("a sink opens before it commits").commit(&frames, position).await {
                     Ok(()) => {
                         self.backoff.reset();
+                        self.process.tray.lock().committed(frames);
                         Ok(Event::Committed(role))
                     }
                     Err(Error::Fatal(reason)) => Err(reason),

@@ -3,7 +3,7 @@
 use super::Snapshot;
 use super::listing::{self, Listed, pump};
 use crate::error::{At, Error, Result};
-use crate::{folder, sealed};
+use crate::{Transfer, folder, sealed};
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::Path;
@@ -27,12 +27,19 @@ impl Snapshot {
     /// Reads exactly what [`send`](Snapshot::send) wrote into `dir`, replacing whatever was there, ready for
     /// [`State::open`](crate::State::open). Blocks.
     pub fn receive(from: &mut impl Read, dir: &Path) -> Result<()> {
+        Snapshot::receive_watched(from, dir, &Transfer::default())
+    }
+
+    /// As [`receive`](Snapshot::receive), and keeps `transfer` up to date.
+    pub fn receive_watched(from: &mut impl Read, dir: &Path, transfer: &Transfer) -> Result<()> {
         let files = receive_list(from)?;
+        transfer.begin(files.iter().map(|listed| listed.size_bytes).fold(0, u64::saturating_add));
         folder::create_empty(dir)?;
         for listed in &files {
             let path = dir.join(&listed.name);
             let mut to = File::create(&path).at(&path)?;
-            let checksum = pump(from, listed.size_bytes, Error::transfer, |piece| to.write_all(piece).at(&path))?;
+            let store = |piece: &[u8]| to.write_all(piece).at(&path).inspect(|()| transfer.advance(piece.len()));
+            let checksum = pump(from, listed.size_bytes, Error::transfer, store)?;
             if checksum != listed.checksum {
                 return Err(Error::transfer(format!("file {} does not match its checksum", listed.name)));
             }

@@ -1,5 +1,17 @@
 //! What `GET /status` says. Outside scripts read it, so fields may be added but not renamed.
 
+mod bottleneck;
+mod delays;
+mod graph;
+mod history;
+mod progress;
+
+pub use bottleneck::Bottleneck;
+pub use delays::Delays;
+pub use graph::{Load, VertexStatus};
+pub use history::{Checkpoint, CommitDelay, Excerpt, History, LoggedError};
+pub use progress::{Progress, Work};
+
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -8,12 +20,16 @@ use std::fmt;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Status {
+    /// The job's name.
+    pub job: String,
     /// What the job is doing.
     pub state: JobState,
     /// Why it failed, if it has.
     pub error: Option<String>,
     /// Whether every task has all its standbys, ready to take over.
     pub protected: bool,
+    /// How many standbys that is.
+    pub tolerate: u32,
     /// How often standbys have taken over from a failure.
     pub takeovers: u64,
     /// How often the whole job has gone back to a checkpoint.
@@ -24,6 +40,16 @@ pub struct Status {
     pub epoch: u32,
     /// How many checkpoints have completed.
     pub checkpoints: u64,
+    /// The last of them, if it began under this leader.
+    pub last_checkpoint: Option<Checkpoint>,
+    /// The job's graph, each vertex after its upstreams.
+    pub vertices: Vec<VertexStatus>,
+    /// What limits the job, if anything but its input does.
+    pub bottleneck: Option<Bottleneck>,
+    /// The restores, replays and copies that are under way.
+    pub progress: Vec<Progress>,
+    /// The times from a sink's step until its output was committed, under this leader.
+    pub commit_delays: Delays,
     /// The workers that are up.
     pub workers: Vec<WorkerStatus>,
     /// The leader and its spares.
@@ -33,6 +59,9 @@ pub struct Status {
     /// How many commits by fenced sinks the launcher's store has refused since it started. Only `tarn run` knows.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub refused_commits: Option<u64>,
+    /// Whether the launcher kills a worker when asked to.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub kill_button: bool,
 }
 
 /// What a job is doing.
@@ -61,6 +90,9 @@ pub struct WorkerStatus {
     pub host: String,
     /// Its process id, on its own machine.
     pub pid: u32,
+    /// The share of the last second that its rounds did not spend waiting for work.
+    #[serde(default)]
+    pub busy_percent: u8,
     /// Its primaries and standbys.
     pub tasks: Vec<TaskStatus>,
     /// Totals and gauges, by name.
@@ -72,6 +104,9 @@ pub struct WorkerStatus {
 pub struct TaskStatus {
     /// The stages that are fused in the task.
     pub stages: Vec<String>,
+    /// Their place in [`Status::vertices`].
+    #[serde(default)]
+    pub vertex: usize,
     /// Which partition of those stages it is.
     pub index: u32,
     /// What the worker does for it.
@@ -81,6 +116,9 @@ pub struct TaskStatus {
     /// How many records a primary has taken in since it was appointed, replayed ones included.
     #[serde(default)]
     pub records: u64,
+    /// How hard a primary is working, once it has started.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load: Option<Load>,
 }
 
 /// What a worker does for a task.

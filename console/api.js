@@ -1,0 +1,45 @@
+// Requests to whoever served the page, with a token once one has been asked for.
+
+import { byId } from "./dom.js";
+
+const PATIENCE_MS = 10_000;
+const TOKEN_KEY = "tarn-token";
+
+/** An answer other than 200. A spare coordinator's says where the leader is. */
+export class Refusal extends Error {
+  constructor(status, { error, leader }) {
+    super(error ?? `the answer was ${status}`);
+    this.leader = leader;
+  }
+}
+
+export const get = async (path) => (await request("GET", path)).json();
+export const post = (path) => request("POST", path);
+
+async function request(method, path) {
+  for (;;) {
+    const token = sessionStorage.getItem(TOKEN_KEY);
+    const headers = token ? { Authorization: `Bearer ${token}` } : {};
+    const response = await fetch(path, { method, headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+    if (response.ok) return response;
+    const refusal = new Refusal(response.status, await response.json().catch(() => ({})));
+    const wantsToken = response.status === 401 || (response.status === 403 && token);
+    if (!wantsToken || !(await askForToken(token ? refusal.message : "It is kept until this tab is closed."))) {
+      throw refusal;
+    }
+  }
+}
+
+/** Says whether one was given. */
+async function askForToken(reason) {
+  const dialog = byId("token");
+  const [words, input] = dialog.querySelectorAll("p, input");
+  if (!dialog.open) {
+    [words.textContent, input.value] = [reason, ""];
+    dialog.showModal();
+  }
+  await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
+  const token = input.value.trim();
+  if (token) sessionStorage.setItem(TOKEN_KEY, token);
+  return token !== "";
+}

@@ -1,0 +1,84 @@
+// The console: it asks for the status and the history every second, and draws them. `docs/monitoring.md` has both.
+
+import { get, post } from "./api.js";
+import { showChart } from "./chart.js";
+import { byId } from "./dom.js";
+import { showGraph } from "./graph.js";
+import { showLogs } from "./logs.js";
+import { showRecoveries } from "./recoveries.js";
+import { showNotices, showSummary } from "./summary.js";
+import { showWorkers } from "./workers.js";
+
+const INTERVAL_MS = 1000;
+/** A large job's status is a megabyte or more, and is asked for less often. */
+const INTERVAL_MS_PER_WORKER = 4;
+const THEME_KEY = "tarn-theme";
+
+/** All that the page is drawn from. `chosen` has the vertex, the worker and the recovery that were clicked. */
+const view = {
+  status: null,
+  history: { now_unix_ms: Date.now(), commit_delays: [], checkpoints: [], errors: [], output: [] },
+  chosen: {},
+  trouble: null,
+  killTrouble: null,
+};
+
+function draw() {
+  showNotices(view);
+  document.body.classList.toggle("stale", view.trouble !== null);
+  if (!view.status) return;
+  document.querySelector("main").hidden = false;
+  for (const showPart of [showSummary, showGraph, showChart, showRecoveries, showWorkers, showLogs]) showPart(view);
+}
+
+async function refresh() {
+  try {
+    view.status = await get("status");
+    // Between two leaders the launcher has a status and no history.
+    view.history = await get("history").catch(() => view.history);
+    view.trouble = null;
+  } catch (error) {
+    view.trouble = error;
+  }
+  draw();
+}
+
+/** Kills the chosen worker, or else any that runs a task. */
+async function kill() {
+  const runners = view.status.workers.filter((worker) => worker.tasks.some((task) => task.role === "primary"));
+  const name = view.chosen.worker ?? runners[Math.floor(Math.random() * runners.length)].name;
+  byId("kill").disabled = true;
+  try {
+    await post(`workers/${encodeURIComponent(name)}/kill`);
+    [view.killTrouble, view.chosen.recovery] = [null, undefined];
+  } catch (error) {
+    view.killTrouble = `Cannot kill ${name}: ${error.message}.`;
+  }
+}
+
+function choose(event) {
+  const target = event.target.closest("[data-vertex], [data-worker], [data-recovery]");
+  if (!target) return;
+  const [[kind, value]] = Object.entries(target.dataset);
+  view.chosen[kind] = view.chosen[kind] === value ? undefined : value;
+  draw();
+}
+
+function switchTheme() {
+  const root = document.documentElement;
+  const isDark = root.dataset.theme ? root.dataset.theme === "dark" : matchMedia("(prefers-color-scheme: dark)").matches;
+  root.dataset.theme = isDark ? "light" : "dark";
+  localStorage.setItem(THEME_KEY, root.dataset.theme);
+}
+
+document.documentElement.dataset.theme = localStorage.getItem(THEME_KEY) ?? "";
+byId("theme").addEventListener("click", switchTheme);
+byId("kill").addEventListener("click", kill);
+addEventListener("click", choose);
+addEventListener("resize", draw);
+
+for (;;) {
+  if (!document.hidden) await refresh().catch(reportError);
+  const intervalMs = Math.max(INTERVAL_MS, INTERVAL_MS_PER_WORKER * (view.status?.workers.length ?? 0));
+  await new Promise((resolve) => setTimeout(resolve, intervalMs));
+}

@@ -1,0 +1,82 @@
+// The top of the page: the job's condition, whatever needs attention, and five figures.
+
+import { Refusal } from "./api.js";
+import { bar, byId, html, show } from "./dom.js";
+import { bytes, counted, duration, short, sum, whole } from "./format.js";
+
+const TONES = { running: "good", failed: "bad" };
+/** A commit delay older than this is no longer the present one. */
+const FRESH_MS = 5000;
+
+export function showSummary({ status, history, chosen }) {
+  const state = status.state.replace("-", " ");
+  document.title = `${status.job || "Tarn"}: ${state}`;
+  const pill = html("span.pill", { is: TONES[status.state] ?? "warn" }, state);
+  show(byId("condition"), html("h1", html("span", "Tarn"), status.job), pill, protection(status));
+  show(byId("figures"), input(status), delay(history), workers(status), checkpoint(status, history), recoveries(status));
+
+  const textContent = `Kill ${chosen.worker ?? "a worker"}`;
+  Object.assign(byId("kill"), { hidden: !status.kill_button, disabled: !status.protected, textContent });
+}
+
+function protection({ protected: isProtected, tolerate, job }) {
+  if (job && tolerate === 0) return html("span.pill", { title: "Any failure means a rollback" }, "no standbys");
+  if (!isProtected) return html("span.pill.warn", { title: "Some task lacks a standby that is ready" }, "not protected");
+  return html("span.pill.good", `protected against the loss of ${counted(tolerate, "host")}`);
+}
+
+const figure = (name, value, note) => html("div.figure", html("h2", name), html("b", value), html("small", note));
+
+function input({ vertices }) {
+  const rate = sum(vertices.filter((vertex) => vertex.source), (vertex) => vertex.load.records_per_second);
+  return figure("Input", `${short(rate)}/s`, `records, into ${counted(sum(vertices, (it) => it.parallelism), "task")}`);
+}
+
+function delay({ commit_delays, now_unix_ms }) {
+  const last = commit_delays.at(-1);
+  if (!last || now_unix_ms - last.at_unix_ms > FRESH_MS) return figure("Commit delay", "–", "nothing is being committed");
+  return figure("Commit delay", duration(last.p99_ms), `at p99; the median is ${duration(last.p50_ms)}`);
+}
+
+function workers({ workers }) {
+  const busiest = Math.max(0, ...workers.map((worker) => worker.busy_percent));
+  const hosts = new Set(workers.map((worker) => worker.host)).size;
+  return figure("Workers", whole(workers.length), `on ${counted(hosts, "host")}, at most ${busiest}% busy`);
+}
+
+function checkpoint({ last_checkpoint: last, checkpoints }, { now_unix_ms }) {
+  if (!last) return figure("Last checkpoint", "–", checkpoints ? "none under this leader" : "none yet");
+  const age = duration(Math.max(1000, Math.round((now_unix_ms - last.at_unix_ms) / 1000) * 1000));
+  return figure("Last checkpoint", `${age} ago`, `${bytes(last.size_bytes)} in ${duration(last.duration_ms)}`);
+}
+
+function recoveries({ takeovers, rollbacks, handovers }) {
+  return figure("Takeovers", whole(takeovers), `${counted(rollbacks, "rollback")}, ${counted(handovers, "handover")}`);
+}
+
+export function showNotices({ status, trouble, killTrouble }) {
+  show(
+    byId("notices"),
+    trouble && html("p.notice.warn", explain(trouble)),
+    killTrouble && html("p.notice.warn", killTrouble),
+    status?.error && html("p.notice.bad", html("b", "The job has stopped: "), status.error),
+    status?.warnings?.map((warning) => html("p.notice.warn", warning)),
+    status?.progress.map(progress),
+  );
+}
+
+function explain(error) {
+  if (!(error instanceof Refusal)) return "The job does not answer. Trying again.";
+  if (!error.leader) return `The job says: ${error.message}.`;
+  const link = html("a", { href: `${location.protocol}//${error.leader}/` }, error.leader);
+  return ["This coordinator is a spare. The leader is at ", link, "."];
+}
+
+function progress({ work, tasks, done, total }) {
+  const [what, amount] = {
+    restore: [`Restoring ${counted(tasks, "task")}`, `${bytes(done)} of ${bytes(total)}`],
+    replay: [`Replaying ${counted(tasks, "task")}`, `${whole(done)} of ${counted(total, "step")}`],
+    copy: [`Copying state to ${counted(tasks, "new standby")}`, `${bytes(done)} of ${bytes(total)}`],
+  }[work];
+  return html("p.notice.progress", html("b", what), bar(total && (100 * done) / total), total > 0 && amount);
+}

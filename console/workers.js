@@ -1,0 +1,48 @@
+// The workers. A few get a row each. Many get a square each, and rows for the chosen one and the busiest.
+
+import { aside, byId, html, meter, show, table } from "./dom.js";
+import { bytes, whole } from "./format.js";
+
+const ROWS_MAX = 12;
+const ROWS_BESIDE_SQUARES = 5;
+
+const countOf = (worker, role) => worker.tasks.filter((task) => task.role === role).length;
+
+export function showWorkers({ status: { workers, coordinators }, chosen }) {
+  const roles = coordinators.map(({ name, leader }) => `${name} ${leader ? "leads" : "is a spare"}`);
+  show(byId("coordinators"), roles.join(", "));
+  if (workers.length === 0) return show(byId("workers"), aside("None has joined yet."));
+  if (workers.length <= ROWS_MAX) return show(byId("workers"), rows(workers, chosen));
+
+  const rank = (worker) => (worker.name === chosen.worker ? 101 : worker.busy_percent);
+  const foremost = workers.toSorted((a, b) => rank(b) - rank(a)).slice(0, ROWS_BESIDE_SQUARES);
+  show(
+    byId("workers"),
+    html("div.squares", workers.map((worker) => square(worker, chosen))),
+    aside(`A square for each of ${whole(workers.length)} workers, the stronger the busier. Amber ones are copying state.`),
+    rows(foremost, chosen),
+  );
+}
+
+function square(worker, chosen) {
+  return html("span", {
+    "data-worker": worker.name,
+    is: worker.name === chosen.worker ? "chosen" : countOf(worker, "joining") > 0 && "joining",
+    title: `${worker.name} on ${worker.host}: ${worker.busy_percent}% busy`,
+    style: `--busy: ${10 + 0.9 * worker.busy_percent}%`,
+  });
+}
+
+function rows(workers, chosen) {
+  const columns = {
+    Worker: ({ name, host, pid }) => html("button.plain", { title: `process ${pid} on ${host}` }, name),
+    Busy: (worker) => meter(worker.busy_percent),
+    "#Primaries": (worker) => countOf(worker, "primary"),
+    "#Standbys": (worker) => [joining(countOf(worker, "joining")), countOf(worker, "standby")],
+    "#State in memory": ({ counters }) => bytes(counters.state_memory_bytes ?? 0),
+    "#On disk": ({ counters }) => bytes(counters.state_disk_bytes ?? 0),
+  };
+  return table(columns, workers, ({ name }) => ({ "data-worker": name, is: name === chosen.worker && "chosen" }));
+}
+
+const joining = (count) => count > 0 && html("span.tag.takeover", `${count} joining`);

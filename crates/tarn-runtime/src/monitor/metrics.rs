@@ -1,0 +1,195 @@
+//! `GET /metrics`: the status again, in Prometheus's text format.
+
+use crate::status::{Delays, JobState, Status, TaskRole, TaskStatus};
+use crate::worker::counters::{GAUGES, TOTALS};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::fmt::{Display, Write};
+
+/// The whole job's metrics, from its leader's status.
+pub fn of_job(status: &Status) -> Response {
+    let mut page = Page::default();
+    page.gauge(
+        "leader",
+        "Whether a leading coordinator gave these figures.",
+        status.coordinators.iter().any(|it| it.leader) as u8,
+    );
+    page.job(status);
+    page.recoveries(status);
+    page.checkpoints(status);
+    page.commit_delays(&status.commit_delays);
+    page.tasks(status);
+    page.workers(status);
+    page.into_response()
+}
+
+/// What a spare coordinator has to say.
+pub(crate) fn of_spare() -> Response {
+    let mut page = Page::default();
+    page.gauge("leader", "Whether a leading coordinator gave these figures.", 0);
+    page.into_response()
+}
+
+/// One worker's counters, under the names that the leader gives them.
+pub(crate) fn of_worker(name: &str, counters: &BTreeMap<String, u64>) -> Response {
+    let mut page = Page::default();
+    page.counters(&[(name, counters)]);
+    page.into_response()
+}
+
+#[derive(Default)]
+struct Page {
+    text: String,
+    /// The name of the family that samples are being added to.
+    family: String,
+}
+
+impl Page {
+    fn job(&mut self, status: &Status) {
+        use JobState::*;
+        self.begin("job_info", "gauge", "The job's name.");
+        self.sample(&[("name", &status.job)], 1);
+        self.begin("job_state", "gauge", "1 for the state that the job is in.");
+        let usual = [Starting, Running, Recovering, RollingBack, Failed].into_iter().filter(|it| *it != status.state);
+        for state in usual.chain([status.state]) {
+            self.sample(&[("state", &word_for(state))], u8::from(state == status.state));
+        }
+        self.gauge("job_protected", "Whether every task has all its standbys.", u8::from(status.protected));
+        self.gauge("job_epoch", "The assignment's epoch.", status.epoch);
+        self.gauge("workers", "The workers that are members of the job.", status.workers.len());
+    }
+
+    fn recoveries(&mut self, status: &Status) {
+        self.begin("recoveries_total", "counter", "How often tasks have got new primaries.");
+        for (kind, count) in
+            [("takeover", status.takeovers), ("rollback", status.rollbacks), ("handover", status.handovers)]
+        {
+            self.sample(&[("kind", kind)], count);
+        }
+        self.begin("last_recovery_seconds", "gauge", "How long the last takeover or rollback took to each milestone.");
+        if let Some(recovery) = status.recoveries.iter().rfind(|recovery| recovery.kind != "handover") {
+            for milestone in &recovery.timeline {
+                self.sample(&[("milestone", &milestone.event)], milestone.ms as f64 / 1e3);
+            }
+        }
+        self.begin(
+            "work_done_ratio",
+            "gauge",
+            "How far the restores, replays and copies that are under way have come.",
+        );
+        for progress in &status.progress {
+            self.sample(&[("work", &word_for(progress.work))], progress.done as f64 / progress.total.max(1) as f64);
+        }
+    }
+
+    fn checkpoints(&mut self, status: &Status) {
+        self.begin("checkpoints_total", "counter", "Checkpoints that have completed.");
+        self.sample(&[], status.checkpoints);
+        let Some(last) = &status.last_checkpoint else { return };
+        let duration_seconds = last.duration_ms.unwrap_or_default() as f64 / 1e3;
+        self.gauge("last_checkpoint_timestamp_seconds", "When the last complete one began.", last.at_unix_ms / 1000);
+        self.gauge("last_checkpoint_duration_seconds", "How long the last complete one took.", duration_seconds);
+        self.gauge("last_checkpoint_size_bytes", "The size of the last complete one.", last.size_bytes);
+    }
+
+    fn commit_delays(&mut self, delays: &Delays) {
+        self.begin("commit_delay_seconds", "histogram", "The time from a sink's step until its output is committed.");
+        let bounds = Delays::BOUNDS_MS.map(|bound_ms| (bound_ms as f64 / 1e3).to_string());
+        let mut count = 0u64;
+        for (bound, more) in bounds.iter().map(String::as_str).chain(["+Inf"]).zip(delays.counts) {
+            count = count.saturating_add(more);
+            self.line("_bucket", &[("le", bound)], count);
+        }
+        self.line("_sum", &[], delays.sum_us as f64 / 1e6);
+        self.line("_count", &[], count);
+    }
+
+    /// A vertex goes by its first stage. No label names the worker, so that a series outlives a takeover.
+    fn tasks(&mut self, status: &Status) {
+        let tasks = status.workers.iter().flat_map(|worker| &worker.tasks);
+        let primaries: Vec<_> = tasks.filter_map(|task| Some((task, task.index.to_string(), task.load?))).collect();
+        fn labels<'a>(task: &'a TaskStatus, index: &'a str) -> [(&'static str, &'a str); 2] {
+            [("vertex", task.stages.first().map_or("", String::as_str)), ("index", index)]
+        }
+        self.begin("task_records_total", "counter", "Records that the task's present primary has taken in.");
+        primaries.iter().for_each(|(task, index, _)| self.sample(&labels(task, index), task.records));
+        self.begin("task_busy_ratio", "gauge", "The share of the last second that went to the task's steps.");
+        primaries.iter().for_each(|(task, index, load)| self.sample(&labels(task, index), ratio(load.busy_percent)));
+        self.begin("task_pushed_back_ratio", "gauge", "The share of the last second in which it could take no step.");
+        primaries
+            .iter()
+            .for_each(|(task, index, load)| self.sample(&labels(task, index), ratio(load.pushed_back_percent)));
+        self.begin("bottleneck", "gauge", "1 for the vertex that limits the job, if any does.");
+        for (id, vertex) in status.vertices.iter().enumerate() {
+            let limits = status.bottleneck.as_ref().is_some_and(|bottleneck| bottleneck.vertex == id);
+            self.sample(&[("vertex", vertex.stages.first().map_or("", String::as_str))], u8::from(limits));
+        }
+    }
+
+    fn workers(&mut self, status: &Status) {
+        // A worker that has restarted may for a moment be listed beside its old self, and a series may not come twice.
+        let workers: BTreeMap<&str, _> = status.workers.iter().map(|worker| (&worker.name[..], worker)).collect();
+        self.begin("worker_busy_ratio", "gauge", "The share of the last second that the worker did not spend idle.");
+        workers.iter().for_each(|(name, worker)| self.sample(&[("worker", name)], ratio(worker.busy_percent)));
+        self.begin("worker_roles", "gauge", "How many tasks the worker has each role in.");
+        for role in [TaskRole::Primary, TaskRole::Standby, TaskRole::Joining] {
+            let word = word_for(role);
+            for (name, worker) in &workers {
+                self.sample(
+                    &[("worker", name), ("role", &word)],
+                    worker.tasks.iter().filter(|it| it.role == role).count(),
+                );
+            }
+        }
+        self.counters(&workers.iter().map(|(name, worker)| (*name, &worker.counters)).collect::<Vec<_>>());
+    }
+
+    fn counters(&mut self, workers: &[(&str, &BTreeMap<String, u64>)]) {
+        for (counters, kind, suffix) in [(TOTALS, "counter", "_total"), (GAUGES, "gauge", "")] {
+            for (counter, meaning) in counters {
+                let meaning = if meaning.is_empty() { &counter.replace('_', " ") } else { meaning.trim() };
+                self.begin(&format!("worker_{counter}{suffix}"), kind, meaning);
+                let values = workers.iter().filter_map(|(name, values)| Some((name, values.get(*counter)?)));
+                values.for_each(|(name, value)| self.sample(&[("worker", name)], value));
+            }
+        }
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
+        self.begin(name, "gauge", help);
+        self.sample(&[], value);
+    }
+
+    fn begin(&mut self, name: &str, kind: &str, help: &str) {
+        self.family = format!("tarn_{name}");
+        let _ = writeln!(self.text, "# HELP {0} {help}\n# TYPE {0} {kind}", self.family);
+    }
+
+    fn sample(&mut self, labels: &[(&str, &str)], value: impl Display) {
+        self.line("", labels, value);
+    }
+
+    fn line(&mut self, suffix: &str, labels: &[(&str, &str)], value: impl Display) {
+        let escape = |text: &str| text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        let labels: Vec<_> = labels.iter().map(|(name, text)| format!("{name}=\"{}\"", escape(text))).collect();
+        let labels = if labels.is_empty() { String::new() } else { format!("{{{}}}", labels.join(",")) };
+        let _ = writeln!(self.text, "{}{suffix}{labels} {value}", self.family);
+    }
+}
+
+impl IntoResponse for Page {
+    fn into_response(self) -> Response {
+        ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], self.text).into_response()
+    }
+}
+
+fn ratio(percent: u8) -> f64 {
+    f64::from(percent) / 100.0
+}
+
+/// The word that the status uses.
+fn word_for(variant: impl Serialize) -> String {
+    serde_json::to_value(variant).ok().and_then(|word| word.as_str().map(str::to_owned)).unwrap_or_default()
+}

@@ -1,0 +1,165 @@
+//! Names what limits a job.
+//!
+//! A full queue pushes back on everything upstream of it, so the cause is at the downstream end of the pushback: a
+//! task that waits for something other than its consumers, or else the consumer that they wait for.
+
+use super::{Load, Status, TaskStatus, WorkerStatus};
+use serde::{Deserialize, Serialize};
+use tarn_protocol::worker::Pushback;
+
+/// Less than these is a burst, and no limit.
+const PUSHED_BACK_PERCENT_MIN: u8 = 30;
+const BUSY_PERCENT_MIN: u8 = 90;
+/// A task with this many times its vertex's average rate probably has a hot key.
+const SKEW_MIN: f64 = 1.8;
+
+/// What limits a job.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bottleneck {
+    /// Where it is, as a place in [`Status::vertices`].
+    pub vertex: usize,
+    /// What it is, and what would help.
+    pub words: String,
+}
+
+#[derive(Clone, Copy)]
+struct Primary<'a> {
+    worker: &'a WorkerStatus,
+    task: &'a TaskStatus,
+    load: Load,
+}
+
+impl Bottleneck {
+    pub(crate) fn of(status: &Status) -> Option<Bottleneck> {
+        let primaries = || {
+            let tasks = status.workers.iter().flat_map(|worker| worker.tasks.iter().map(move |task| (worker, task)));
+            tasks.filter_map(|(worker, task)| Some(Primary { worker, task, load: task.load? }))
+        };
+        let is_overworked = |primary: &Primary| primary.worker.busy_percent >= BUSY_PERCENT_MIN;
+        let effort = |primary: &Primary| (is_overworked(primary), primary.load.busy_percent);
+        let pushed_back = primaries().filter(|primary| primary.load.pushed_back_percent >= PUSHED_BACK_PERCENT_MIN);
+        let Some(last) = pushed_back.max_by_key(Primary::nearness_to_cause) else {
+            return primaries().filter(is_overworked).max_by_key(effort).map(|primary| primary.overworked(status));
+        };
+        if let Some(waiting) = last.waiting() {
+            return Some(waiting);
+        }
+        let consumes = |primary: &Primary| status.vertices[primary.task.vertex].upstreams.contains(&last.task.vertex);
+        let consumer = primaries().filter(consumes).max_by_key(effort)?;
+        Some(if is_overworked(&consumer) { consumer.overworked(status) } else { consumer.starved(last) })
+    }
+}
+
+impl Primary<'_> {
+    fn nearness_to_cause(&self) -> impl Ord + use<> {
+        (self.load.pushed_back_by != Some(Pushback::Consumers), self.task.vertex, self.load.pushed_back_percent)
+    }
+
+    fn name(&self) -> String {
+        format!("“{}”", self.task.stages.join(" → "))
+    }
+
+    fn blame(&self, rest: String) -> Bottleneck {
+        Bottleneck { vertex: self.task.vertex, words: format!("{} {rest}", self.name()) }
+    }
+
+    fn waiting(&self) -> Option<Bottleneck> {
+        let (what, remedy) = match self.load.pushed_back_by? {
+            Pushback::Consumers => return None,
+            Pushback::Commits => ("its output to be committed", "Look at the output store"),
+            Pushback::Ledger => ("the ledger", "Look at the store that keeps it"),
+            Pushback::Standbys => ("its standbys", "Look at their workers, and at the network"),
+            Pushback::Lookups => ("answers to its lookups", "Speed up the service, or raise the lookup's concurrency"),
+            Pushback::Disk => ("the disk", "Give the worker more memory, a faster disk or a larger sent-log-quota"),
+        };
+        let (percent, worker) = (self.load.pushed_back_percent, &self.worker.name);
+        Some(self.blame(format!("waits for {what} {percent}% of the time, on {worker}. {remedy}.")))
+    }
+
+    fn overworked(&self, status: &Status) -> Bottleneck {
+        let (vertex, WorkerStatus { name, busy_percent, .. }) = (&status.vertices[self.task.vertex], self.worker);
+        let average = vertex.load.records_per_second as f64 / f64::from(vertex.parallelism);
+        let remedy = match self.load.records_per_second as f64 / average {
+            skew if skew >= SKEW_MIN => {
+                format!("Its task {} gets {skew:.1} times its share of records, so look for a hot key", self.task.index)
+            }
+            _ => "Add workers or cores".to_owned(),
+        };
+        self.blame(format!("is the largest load on {name}, which is {busy_percent}% busy. {remedy}."))
+    }
+
+    fn starved(&self, producer: Primary) -> Bottleneck {
+        let producer = producer.name();
+        self.blame(format!("holds up {producer}, though it has time to spare. Look at the network and the ledger."))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::{TaskRole, VertexStatus};
+
+    /// A chain of three vertices. Each of two workers has one task of each, which is given its rate, its busy
+    /// percentage and what it always waits for.
+    fn words(workers: [[(u64, u8, Option<Pushback>); 3]; 2]) -> Option<String> {
+        let vertex = |id: usize| VertexStatus {
+            parallelism: 2,
+            upstreams: id.checked_sub(1).into_iter().collect(),
+            ..VertexStatus::default()
+        };
+        let mut status = Status { vertices: (0..3).map(vertex).collect(), ..Status::default() };
+        for (index, loads) in (0..).zip(workers) {
+            let mut worker = WorkerStatus { name: format!("worker-{index}"), ..WorkerStatus::default() };
+            for (vertex, (records_per_second, busy_percent, pushed_back_by)) in loads.into_iter().enumerate() {
+                let pushed_back_percent = pushed_back_by.map_or(0, |_| 80);
+                let load = Load { records_per_second, busy_percent, pushed_back_percent, pushed_back_by };
+                let (stages, role) = (vec![["read", "ask", "write"][vertex].to_owned()], TaskRole::Primary);
+                status.vertices[vertex].load.include(load);
+                worker.busy_percent += busy_percent;
+                worker.tasks.push(TaskStatus {
+                    stages,
+                    vertex,
+                    index,
+                    role,
+                    incarnation: 1,
+                    records: 0,
+                    load: Some(load),
+                });
+            }
+            status.workers.push(worker);
+        }
+        Bottleneck::of(&status).map(|bottleneck| bottleneck.words)
+    }
+
+    const CALM: (u64, u8, Option<Pushback>) = (100, 5, None);
+    const HELD_UP: (u64, u8, Option<Pushback>) = (100, 5, Some(Pushback::Consumers));
+
+    #[test]
+    fn a_job_that_keeps_up_has_none() {
+        assert_eq!(words([[CALM; 3]; 2]), None);
+    }
+
+    #[test]
+    fn a_slow_service_is_blamed_and_not_the_source_that_it_holds_up() {
+        let words = words([[HELD_UP, (100, 5, Some(Pushback::Lookups)), CALM], [HELD_UP, CALM, CALM]]).unwrap();
+        assert!(words.starts_with("“ask” waits for answers to its lookups 80% of the time, on worker-0"), "{words}");
+    }
+
+    #[test]
+    fn pushback_is_followed_to_the_task_with_the_hot_key() {
+        let words = words([[HELD_UP, HELD_UP, (10, 1, None)], [HELD_UP, HELD_UP, (190, 85, None)]]).unwrap();
+        assert!(words.starts_with("“write” is the largest load on worker-1") && words.contains("1.9 times"), "{words}");
+    }
+
+    #[test]
+    fn a_source_that_uses_up_its_worker_is_blamed_though_nothing_is_pushed_back() {
+        let words = words([[(100, 85, None), CALM, CALM], [CALM; 3]]).unwrap();
+        assert_eq!(words, "“read” is the largest load on worker-0, which is 95% busy. Add workers or cores.");
+    }
+
+    #[test]
+    fn an_idle_consumer_that_holds_up_its_producer_points_to_the_network() {
+        let words = words([[HELD_UP, CALM, CALM]; 2]).unwrap();
+        assert!(words.starts_with("“ask” holds up “read”"), "{words}");
+    }
+}
