@@ -29,10 +29,10 @@ pub struct RiskService {
 }
 
 impl RiskService {
-    /// Starts one on a free port of `host`, with its log in `folder`.
-    pub fn start(host: Ipv4Addr, folder: &Path) -> Result<RiskService> {
+    /// Starts one on a free port of `host`, with its log in `folder`. `program` is `tarn-bench`, if this one is not.
+    pub fn start(program: Option<&Path>, host: Ipv4Addr, folder: &Path) -> Result<RiskService> {
         // Unlike the program's path, this still works after a rebuild has replaced the file.
-        let mut command = Command::new("/proc/self/exe");
+        let mut command = Command::new(program.unwrap_or(Path::new("/proc/self/exe")));
         command.args(["risk", "--listen", &format!("{host}:0"), "--moods-from-stdin"]);
         let (group, address) = start(&mut command, &folder.join("risk.log"))?;
         Ok(RiskService { address, group })

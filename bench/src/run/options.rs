@@ -44,6 +44,9 @@ pub struct Options {
     /// How often to print the live rate and waits; 0s is silence
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     pub progress: Duration,
+    /// Where `tarn-bench` is, for a run that a test conducts.
+    #[arg(skip)]
+    pub program: Option<PathBuf>,
     /// The engine.
     #[command(flatten, next_help_heading = "Engine")]
     pub engine: EngineOptions,

@@ -59,8 +59,11 @@ impl Run {
         let (workers, parallelism) = (engine_options.workers(), engine_options.parallelism());
         narrator.say(format_args!("starting Kestrel on {workers} workers, at parallelism {parallelism}"));
 
-        let risk =
-            RiskService::start(if options.engine.is_cluster { sandbox::CLIENTS } else { Ipv4Addr::LOCALHOST }, folder)?;
+        let risk = RiskService::start(
+            options.program.as_deref(),
+            if options.engine.is_cluster { sandbox::CLIENTS } else { Ipv4Addr::LOCALHOST },
+            folder,
+        )?;
         let topics = options.kafka.as_ref().map(|lent| Topics::create(lent.as_deref(), parallelism, folder));
         let topics = topics.transpose()?;
         engine_options.extra_flags.extend(topics.iter().map(|topics| format!("--kafka={}", topics.brokers)));

@@ -1,0 +1,128 @@
+//! The console, in Chromium. Each test leaves pictures in `target/tmp`; `docs/console.png` is one of them.
+
+use crate::browser::Browser;
+use crate::{agent, with_job};
+use anyhow::{Result, ensure};
+use tarn_bench::risk::Mood;
+use tarn_bench::run::Run;
+
+fn visit(run: &Run, preparation: &str) -> Result<Browser> {
+    let browser = Browser::start()?;
+    browser.prepare(preparation)?;
+    browser.open(&run.engine.url)?;
+    Ok(browser)
+}
+
+fn ensure_sound(browser: &Browser) -> Result<()> {
+    let complaints = browser.complaints()?;
+    ensure!(complaints.is_empty(), "Chromium complained: {complaints:?}");
+    let overflow = browser.evaluate("document.documentElement.scrollWidth - document.documentElement.clientWidth")?;
+    ensure!(overflow == 0, "the page is {overflow} pixels wider than its window");
+    Ok(())
+}
+
+#[test]
+fn it_shows_a_running_job_and_the_recovery_that_its_button_causes() {
+    with_job("--rate=2000 -- --kill-button", |run| {
+        let browser = visit(run, "")?;
+        browser.await_text("#condition", "protected against the loss of 1 host")?;
+        browser.await_text("#vertices", "velocity")?;
+        browser.await_text("#figures", "k/s")?;
+        browser.await_text("#output", "verdicts")?;
+        browser.await_text("#checkpoints", "iB")?;
+        ensure!(browser.count("#workers tbody tr")? == 4 && browser.count("#edges g")? == 5);
+        ensure!(browser.count("#chart .p99")? > 0, "the chart has no line");
+
+        run.hold(run.options.engine.checkpoint_interval * 2)?;
+        browser.click("[data-worker='worker-2']")?;
+        run.strike("the console's button", |run| {
+            browser.click("#kill")?;
+            run.engine.await_status("a takeover", |status| status.takeovers > 0)
+        })?;
+        browser.click("[data-worker='worker-2']")?;
+        browser.await_text("#recoveries", "worker-2")?;
+        browser.await_text(".timeline", "protected again")?;
+        run.engine.await_well()?;
+        run.hold(run.options.engine.checkpoint_interval * 2)?;
+        ensure!(browser.count("#chart .mark.takeover")? > 0, "the chart does not mark the takeover");
+        browser.photograph("light")?;
+
+        browser.click("#theme")?;
+        browser.click("[data-vertex='0']")?;
+        ensure!(browser.count("#tasks tbody tr")? == 4);
+        browser.photograph("dark")?;
+        ensure_sound(&browser)?;
+        browser.resize(420, 900)?;
+        browser.photograph("narrow")?;
+        ensure_sound(&browser)
+    });
+}
+
+#[test]
+fn it_names_a_service_that_does_not_answer_as_the_bottleneck() {
+    with_job("--rate=8000 --parallelism=1 --sample-permille=1000 --lookup-timeout=60s", |run| {
+        let browser = visit(run, "")?;
+        browser.await_text("#vertices", "lookup")?;
+        run.disturb(|run| {
+            run.risk.set_mood(Mood::Away)?;
+            let named = browser.await_text("#bottleneck", "waits for answers to its lookups");
+            browser.photograph("bottleneck")?;
+            let is_marked = browser.text(".vertex.limiting")?.contains("lookup");
+            run.risk.set_mood(Mood::Normal)?;
+            named?;
+            ensure!(is_marked, "the vertex with the lookup is not marked");
+            run.catch_up()
+        })?;
+        ensure_sound(&browser)
+    });
+}
+
+#[test]
+fn six_hundred_workers_fit_on_a_page_and_their_words_are_never_markup() {
+    with_job("--rate=2000", |run| {
+        let browser = visit(run, include_str!("enlarge.js"))?;
+        browser.await_text("#workers tbody tr", "worker-412")?;
+        browser.await_text("#notices", "Copying state to 7 new standbys")?;
+        browser.await_text("#errors", "<img id=injected")?;
+        browser.click("[data-worker='worker-77']")?;
+        browser.await_text("#workers tbody tr", "worker-77")?;
+        browser.click("[data-vertex='2']")?;
+        browser.await_text("#tasks", "12 of 600")?;
+        browser.photograph("large")?;
+        ensure!(browser.count(".squares span")? == 600 && browser.count("#injected")? == 0);
+        let height = browser.evaluate("document.body.offsetHeight")?;
+        ensure!(height.as_u64() < Some(2400), "the page is {height} pixels high");
+        ensure_sound(&browser)
+    });
+}
+
+#[test]
+fn no_worker_can_be_killed_without_the_flag() {
+    with_job("--rate=200", |run| {
+        let browser = visit(run, "")?;
+        browser.await_text("#workers", "worker-1")?;
+        ensure!(browser.text("#kill")?.is_empty(), "there is a button");
+        let answer = agent().post(format!("{}/workers/worker-1/kill", run.engine.url)).send_empty()?;
+        ensure!(answer.status() == 404, "the launcher answered {}", answer.status());
+        Ok(())
+    });
+}
+
+#[test]
+fn it_asks_for_a_token_until_it_is_given_the_right_one() {
+    const GUARD: &str = r#"
+        const realFetch = fetch;
+        fetch = async (path, options) => options.headers.Authorization === "Bearer sesame"
+            ? realFetch(path, options)
+            : Response.json({ error: "that is not this job's token" }, { status: 401 });"#;
+    with_job("--rate=200", |run| {
+        let browser = visit(run, GUARD)?;
+        browser.await_text("#token", "wants a token")?;
+        browser.type_in("#token input", "barley\n")?;
+        browser.await_text("#token", "not this job's token")?;
+        browser.photograph("token")?;
+        browser.type_in("#token input", "sesame\n")?;
+        browser.await_text("#workers", "worker-1")?;
+        ensure_sound(&browser)
+    });
+}
