@@ -1,7 +1,7 @@
 // The job graph, with a box for each vertex however many tasks it has, and the tasks of the chosen one.
 
 import { aside, byId, html, meter, show, svg, table } from "./dom.js";
-import { short, whole } from "./format.js";
+import { counted, short, whole } from "./format.js";
 
 const TASKS_SHOWN = 12;
 /** Less pushback than this is not worth a colour. */
@@ -36,12 +36,12 @@ function columnsOf(vertices) {
 
 function box({ stages, parallelism, source, sink, load }, id, bottleneck, chosen) {
   const isHeld = load.pushed_back_percent >= NOTABLE_PERCENT;
-  const ends = [source && `reads ${source}`, sink && "commits"].filter(Boolean).join(", ");
+  const facts = [counted(parallelism, "task"), source && `reads ${source}`, sink && "sink"].filter(Boolean).join(" · ");
   return html(
     "button.vertex",
     { "data-vertex": id, "aria-pressed": chosen.vertex === String(id), is: bottleneck?.vertex === id && "limiting" },
-    html("small", html("span", { title: ends }, ends), `×${whole(parallelism)}`),
     html("span.stages", stages.map((stage) => html("span", stage))),
+    html("small.facts", { title: facts }, facts),
     html("b", short(load.records_per_second), html("small", " records/s")),
     html("span.gauge", "busy", meter(load.busy_percent)),
     html("span.gauge", "pushed back", meter(load.pushed_back_percent, "warn")),
