@@ -92,7 +92,7 @@ fn a_bad_read_is_explained() {
     }
     assert_problem(launcher.request("GET /streams/out/messages", &[ACCEPT_PACKED], b""), 400, "add partition=P");
     assert_problem(launcher.request("GET /streams/%ff/messages", &[], b""), 400, "UTF-8");
-    assert_problem(launcher.request("GET /", &[], b""), 404, "GET /status");
+    assert_problem(launcher.request("GET /stats", &[], b""), 404, "GET /status");
     assert_problem(launcher.request("DELETE /streams", &[], b""), 405, "DELETE is not allowed");
 }
 

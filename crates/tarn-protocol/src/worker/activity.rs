@@ -18,7 +18,7 @@ pub enum Activity {
     Live(Option<Pushback>),
 }
 
-/// What a live task is waiting for when it may take no step. Only its driver knows of the last two.
+/// What a live task is waiting for when it may take no step. Only its driver knows of the last three.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Pushback {
@@ -34,4 +34,6 @@ pub enum Pushback {
     Lookups,
     /// Its worker's disk, to take its state or its sent log.
     Disk,
+    /// A cut, to clear the changes that have piled up on its worker.
+    Cuts,
 }

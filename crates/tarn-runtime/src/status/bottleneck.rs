@@ -70,6 +70,7 @@ impl Primary<'_> {
             Pushback::Ledger => ("the ledger", "Look at the store that keeps it"),
             Pushback::Standbys => ("its standbys", "Look at their workers, and at the network"),
             Pushback::Lookups => ("answers to its lookups", "Speed up the service, or raise the lookup's concurrency"),
+            Pushback::Cuts => ("a cut", "Look at the control store, or shorten cut-interval"),
             Pushback::Disk => ("the disk", "Give the worker more memory, a faster disk or a larger sent-log-quota"),
         };
         let (percent, worker) = (self.load.pushed_back_percent, &self.worker.name);

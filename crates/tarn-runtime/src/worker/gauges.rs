@@ -84,7 +84,14 @@ impl Gauges {
     }
 
     /// Now and then, notes which primaries are pushed back, and takes them to have been so since the last time.
-    pub fn sample(&mut self, now: Instant, worker: &Worker, holdings: &BTreeMap<Role, Holding>, archive_is_full: bool) {
+    /// `of_all` is what holds up the whole worker.
+    pub fn sample(
+        &mut self,
+        now: Instant,
+        worker: &Worker,
+        holdings: &BTreeMap<Role, Holding>,
+        of_all: Option<Pushback>,
+    ) {
         let period = now.saturating_duration_since(self.sampled_at);
         if period < SAMPLE_INTERVAL {
             return;
@@ -92,8 +99,7 @@ impl Gauges {
         self.sampled_at = now;
         for (role, activity) in worker.activities() {
             let Activity::Live(by_protocol) = activity else { continue };
-            let by_driver = || if archive_is_full { Some(Pushback::Disk) } else { holdings.get(&role)?.pushback() };
-            if let Some(cause) = by_protocol.or_else(by_driver) {
+            if let Some(cause) = by_protocol.or(of_all).or_else(|| holdings.get(&role)?.pushback()) {
                 *self.tasks.entry(role).or_default().waited.entry(cause).or_default() += period;
             }
         }

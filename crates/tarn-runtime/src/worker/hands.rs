@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::Position;
 use tarn_protocol::message::{Body, Letter, Message, Piece, ToStandby};
-use tarn_protocol::worker::{Changed, Driver, Made};
+use tarn_protocol::worker::{Changed, Driver, Made, Pushback};
 use tarn_protocol::{Mark, Role, TaskId, Tick, Watermark, WorkerId};
 use tarn_state::State;
 
@@ -84,7 +84,12 @@ impl Hands {
 
     /// Only a cut makes this room, so a replay, which takes none, does not wait for it.
     fn may_step_live(&mut self, role: Role) -> bool {
-        self.may_step(role) && !self.archive.is_full() && !self.needs_cut
+        self.may_step(role) && self.pushback().is_none()
+    }
+
+    /// What keeps all of this worker's primaries from taking live steps.
+    pub fn pushback(&self) -> Option<Pushback> {
+        if self.archive.is_full() { Some(Pushback::Disk) } else { self.needs_cut.then_some(Pushback::Cuts) }
     }
 
     fn call_sink(&mut self, role: Role, call: Call) {

@@ -178,7 +178,8 @@ impl Rounds {
         let uncut_bytes = hands.holdings.values().filter_map(|holding| Some(holding.state.as_ref()?.uncut_bytes()));
         hands.needs_cut = uncut_bytes.sum::<usize>() >= process.job.uncut_bytes_max();
         caught_up.into_iter().for_each(|role| worker.on_event(process.clock.now(), hands, Event::CaughtUp(role)));
-        hands.gauges.sample(started, worker, &hands.holdings, hands.archive.is_full());
+        let pushback = hands.pushback();
+        hands.gauges.sample(started, worker, &hands.holdings, pushback);
         if self.meter.elapsed() >= process.job.settings.silence / 2 {
             self.take_readings();
             self.review_leftovers();
