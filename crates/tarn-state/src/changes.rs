@@ -135,7 +135,9 @@ impl Changes {
         self.open_patches = 0;
         if !chunk.is_empty() {
             chunk.extend(tarn_protocol::wire::checksum(&chunk).to_le_bytes());
-            chunk.shrink_to_fit();
+            if chunk.len() < CHUNK_BYTES {
+                chunk.shrink_to_fit();
+            }
             self.chunk_bytes += chunk.len();
             self.chunks.push(chunk.into());
         }

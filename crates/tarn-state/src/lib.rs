@@ -56,6 +56,7 @@ mod varint;
 pub use changes::Row;
 pub use checkpoints::{Checkpoints, SpreadCheckpoints};
 pub use error::{Error, Result};
+pub use mask::same_bytes;
 pub use pool::{Pool, give_way};
 pub use snapshot::{PendingSnapshot, Snapshot};
 pub use spool::Spool;

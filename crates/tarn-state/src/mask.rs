@@ -16,6 +16,15 @@ pub(crate) fn block_shift(body_bytes: usize) -> u32 {
     (body_bytes.saturating_sub(1) | 511).ilog2() - 5
 }
 
+/// `a == b`, without a call where the first words settle it. They mostly do: keys are short, and values start with counts.
+#[inline]
+pub fn same_bytes(a: &[u8], b: &[u8]) -> bool {
+    match (a.split_first_chunk::<WORD_BYTES>(), b.split_first_chunk::<WORD_BYTES>()) {
+        (Some((a, a_rest)), Some((b, b_rest))) => a == b && (a_rest.len() + b_rest.len() == 0 || a_rest == b_rest),
+        _ => a == b,
+    }
+}
+
 impl Mask {
     pub const NONE: Mask = Mask(0);
     pub const ALL: Mask = Mask(u64::MAX);

@@ -91,7 +91,16 @@ pub(crate) fn take_number(bytes: &mut &[u8]) -> Option<u64> {
 #[inline]
 pub(crate) fn put_field(field: &[u8], bytes: &mut Vec<u8>) {
     put_number(field.len() as u64, bytes);
-    bytes.extend_from_slice(field);
+    append(field, bytes);
+}
+
+/// Many keys are one word, and copying a length that is known here needs no call.
+#[inline]
+pub(crate) fn append(field: &[u8], bytes: &mut Vec<u8>) {
+    match <&[u8; 8]>::try_from(field) {
+        Ok(word) => bytes.extend_from_slice(word),
+        Err(_) => bytes.extend_from_slice(field),
+    }
 }
 
 #[inline]

@@ -70,7 +70,7 @@ impl Keys {
     #[inline]
     pub fn add(&mut self, key: &[u8]) -> KeyId {
         let start = self.bytes.len();
-        self.bytes.extend_from_slice(key);
+        crate::encoding::append(key, &mut self.bytes);
         self.spans.push(start..self.bytes.len());
         KeyId(self.spans.len() as u32 - 1)
     }

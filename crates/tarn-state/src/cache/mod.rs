@@ -51,7 +51,7 @@ impl Cache {
 
     #[inline]
     pub fn find(&self, hash: Hash, key: &[u8]) -> Option<Address> {
-        self.index.find(hash, |address| self.arena.row(address).key() == key)
+        self.index.find(hash, |address| crate::same_bytes(self.arena.row(address).key(), key))
     }
 
     /// Adds a row for a key that has none.

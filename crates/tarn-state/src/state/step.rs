@@ -73,7 +73,7 @@ impl State {
     }
 
     /// The value in one slot of a row.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, row: Row, slot: u8) -> Option<&[u8]> {
         let body = self.cache.arena.row(self.changes.get(row).address).body();
         slots::find(body, slot).map(|span| &body[span.value])

@@ -132,6 +132,8 @@ pub(crate) struct Entry {
     inlets: Vec<Box<dyn Inlet>>,
     /// For each upstream vertex, the inlets of its edges.
     edges: BTreeMap<VertexId, Vec<usize>>,
+    /// How many records the last step had.
+    last_count: usize,
     gets_lineage: bool,
 }
 
@@ -144,7 +146,8 @@ struct Packed<'a> {
 
 impl Entry {
     pub fn new(wiring: &mut Wiring<'_>) -> Entry {
-        let mut entry = Entry { inlets: Vec::new(), edges: BTreeMap::new(), gets_lineage: wiring.keeps_lineage() };
+        let mut entry =
+            Entry { last_count: 0, inlets: Vec::new(), edges: BTreeMap::new(), gets_lineage: wiring.keeps_lineage() };
         for edge in &wiring.graph.vertices[wiring.setting.vertex.0].edges_in {
             entry.edges.entry(edge.from).or_default().push(entry.inlets.len());
             entry.inlets.push((edge.inlet)(wiring));
@@ -183,7 +186,8 @@ impl Entry {
 
 impl Operator for Entry {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let mut arrivals = vec![Vec::new(); self.inlets.len()];
+        let expected = 2 * self.last_count;
+        let mut arrivals: Vec<_> = self.inlets.iter().map(|_| Vec::with_capacity(expected)).collect();
         let mut count = 0;
         for &(from, frame) in step.input.frames {
             let unpacked = self.unpack(from, frame, |inlet, Packed { key, record, lineage }| {
@@ -192,7 +196,7 @@ impl Operator for Entry {
             });
             unpacked.ok_or_else(|| Fault::new("it got a frame that it cannot read; run one binary on every worker"))?;
         }
-        step.output.records = count;
+        (step.output.records, self.last_count) = (count, count as usize);
         self.inlets.iter().zip(&arrivals).try_for_each(|(inlet, arrivals)| inlet.fill(arrivals))
     }
 }

@@ -8,7 +8,7 @@ use crate::encoding::{Data, decode_over, encode};
 use crate::fault::Result;
 use crate::rows::Rows;
 use crate::step::{Resolved, Step};
-use tarn_state::Row;
+use tarn_state::{Row, same_bytes};
 
 #[derive(Default)]
 pub(super) struct Values<S> {
@@ -88,10 +88,10 @@ impl Slot {
     fn store<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<()> {
         self.buffer.clear();
         encode(value, &mut self.buffer)?;
-        if self.buffer == rows.get(row, self.number).unwrap_or(&self.default) {
+        if same_bytes(&self.buffer, rows.get(row, self.number).unwrap_or(&self.default)) {
             return Ok(());
         }
-        rows.put(row, self.number, (self.buffer != self.default).then_some(&self.buffer));
+        rows.put(row, self.number, (!same_bytes(&self.buffer, &self.default)).then_some(&self.buffer));
         Ok(())
     }
 }
