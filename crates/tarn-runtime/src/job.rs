@@ -11,6 +11,8 @@ use tarn_state::SpreadCheckpoints;
 
 /// The share of a frame's payload that the decisions on it may add (see `journal/carry-budget.md`).
 const CARRY_PERCENT: u32 = 10;
+/// For the program itself, its threads and connections, and what the allocators keep (see `journal/large-state.md`).
+const RESERVED_BYTES: u64 = 128 << 20;
 
 /// A job as one process knows it.
 pub(crate) struct Job {
@@ -89,9 +91,14 @@ impl Job {
         }
     }
 
-    /// Two thirds of a worker's memory is for state. Its primaries share a quarter for their queues.
+    /// What a worker has to share out: two thirds for state, a quarter for its primaries' queues, and the rest for
+    /// whatever is on its way to a disk or a store.
+    pub fn usable_memory_bytes(&self) -> u64 {
+        self.settings.memory_bytes - RESERVED_BYTES.min(self.settings.memory_bytes / 2)
+    }
+
     pub fn state_memory_bytes(&self) -> usize {
-        self.settings.memory_bytes as usize / 3 * 2
+        self.usable_memory_bytes() as usize / 3 * 2
     }
 
     /// Changes pile up only while cuts are far apart, so this is a last resort, and no part of the budget.
@@ -101,7 +108,7 @@ impl Job {
 
     fn limits(&self) -> Limits {
         let primaries = self.topology.task_count().div_ceil(self.settings.workers as usize);
-        let (share, most) = (self.settings.memory_bytes as usize / 4 / primaries, Limits::default());
+        let (share, most) = (self.usable_memory_bytes() as usize / 4 / primaries, Limits::default());
         let within = |bytes: usize, most: usize| bytes.clamp(256 << 10, most);
         Limits {
             unsent_bytes: within(share / 8, most.unsent_bytes),

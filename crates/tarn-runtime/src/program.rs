@@ -15,6 +15,9 @@ pub trait Program: Send + Sync {
     /// The job's shape when its vertices have `parallelism` tasks unless they ask for another number.
     fn plan(&self, parallelism: u32) -> Plan;
 
+    /// Has the binary's allocator give freed memory back at once, if it can be told to.
+    fn be_frugal(&self);
+
     /// Called once when a worker starts, inside the Tokio runtime, so that service clients can connect early.
     fn warm_up(&self);
 

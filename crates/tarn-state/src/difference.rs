@@ -60,10 +60,11 @@ fn digest(rows: &[u8], seed: u64) -> [u8; 16] {
 }
 
 impl Snapshot {
-    /// Answers [`State::mend`] at the other end of `stream`. Blocks.
+    /// Answers [`State::mend`] at the other end of `stream`. Blocks. Every few megabytes it tells `pace` about how
+    /// much it has read, and both ends wait for that.
     ///
     /// It fails with [`Error::Transfer`] if the state fits in memory, since its dumps are in no order.
-    pub fn send_difference(&self, pool: &Pool, stream: &mut (impl Read + Write)) -> Result<()> {
+    pub fn send_difference(&self, pool: &Pool, stream: &mut (impl Read + Write), pace: impl Fn(usize)) -> Result<()> {
         let rocks = store::open_to_read(pool, self)?;
         let mut scan = rocks.scan();
         loop {
@@ -72,6 +73,7 @@ impl Snapshot {
             if question.is_last() {
                 return Ok(());
             }
+            pace(QUESTION_ROW_BYTES);
         }
     }
 }

@@ -167,6 +167,11 @@ impl Program for Graph {
         Plan { name: self.name.clone(), vertices, outputs: self.outputs.clone() }
     }
 
+    fn be_frugal(&self) {
+        #[cfg(feature = "mimalloc")]
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    }
+
     fn warm_up(&self) {
         self.warm_ups.iter().for_each(|warm_up| warm_up());
     }

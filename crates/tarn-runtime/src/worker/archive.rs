@@ -36,6 +36,7 @@ pub(super) struct Archive {
     requests: mpsc::Sender<Request>,
     pub sizes: Arc<Sizes>,
     quota_bytes: u64,
+    queued_bytes_max: u64,
 }
 
 #[derive(Default)]
@@ -49,13 +50,14 @@ impl Archive {
     pub fn start(process: Arc<super::Process>) -> Result<Archive> {
         let ((requests, receiver), sizes) = (mpsc::channel(), Arc::<Sizes>::default());
         let (shared, quota_bytes) = (sizes.clone(), process.job.settings.sent_log_quota_bytes);
+        let queued_bytes_max = (process.job.usable_memory_bytes() / 32).clamp(BLOCK_BYTES as u64, QUEUED_BYTES_MAX);
         let serve = move || {
             let mut files = Files::new(process.dir.clone(), quota_bytes, shared);
             let served = receiver.into_iter().try_for_each(|request| files.serve(request, &process.inbox));
             served.context("the sent log's disk failed; free or replace it").unwrap_or_else(|error| die(error));
         };
         std::thread::Builder::new().name("archive".into()).spawn(serve).context("cannot start a thread")?;
-        Ok(Archive { requests, sizes, quota_bytes })
+        Ok(Archive { requests, sizes, quota_bytes, queued_bytes_max })
     }
 
     pub fn request(&self, request: Request) {
@@ -68,7 +70,7 @@ impl Archive {
     /// Whether live steps must wait, for the disk or for the next cut to make room.
     pub fn is_full(&self) -> bool {
         let queued_bytes = self.sizes.queued_bytes.load(Relaxed);
-        queued_bytes >= QUEUED_BYTES_MAX || queued_bytes + self.sizes.disk_bytes.load(Relaxed) >= self.quota_bytes
+        queued_bytes >= self.queued_bytes_max || queued_bytes + self.sizes.disk_bytes.load(Relaxed) >= self.quota_bytes
     }
 }
 

@@ -41,7 +41,7 @@ pub(super) fn state_dir(process: &Process, role: Role) -> PathBuf {
 
 impl Holding {
     pub fn new(process: &Process, role: Role, errand: Errand, is_joining: bool) -> Holding {
-        let memory_bytes = (process.job.settings.memory_bytes / 64).min(BACKLOG_MEMORY_BYTES_MAX);
+        let memory_bytes = (process.job.usable_memory_bytes() / 128).min(BACKLOG_MEMORY_BYTES_MAX);
         Holding {
             state: None,
             backlog: Backlog::new(state_dir(process, role), memory_bytes as usize),

@@ -40,6 +40,10 @@ use tarn_protocol::{Member, WorkerId};
 use tarn_state::Pool;
 use tokio::runtime::Handle;
 
+/// Huge pages that are partly used, and freed pages that the allocator keeps, cost over a hundred megabytes. A smaller
+/// budget cannot spare that, and pays in page faults instead.
+const FRUGAL_BELOW_BYTES: u64 = 1 << 30;
+
 /// What all of a worker's threads share.
 struct Process {
     job: Job,
@@ -63,6 +67,11 @@ struct Process {
 
 /// Runs a worker until it fails.
 pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
+    if settings.memory_bytes < FRUGAL_BELOW_BYTES {
+        program.be_frugal();
+        // If it is refused, the worker only takes more memory.
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
     let (dir, leftovers, _lock) = folder::claim(&settings.dir)?;
     let (stores, lookups, bulk) = (threads::runtime("stores")?, threads::runtime("lookups")?, threads::bulk_runtime()?);
     let _inside = stores.enter();

@@ -22,6 +22,8 @@ use tarn_protocol::{Role, TaskId, Tick, WorkerId};
 use tarn_state::{Error, PendingSnapshot, Snapshot, State};
 
 const BUFFER_BYTES: usize = 256 << 10;
+/// Rows that are only compared cost no writes and no network, so they are read at this many times the rebuild rate.
+const READS_PER_COPY: usize = 2;
 /// A copy that stands still for this long starts again.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -59,8 +61,12 @@ impl Snapshots {
         self.kept.lock().retain(|kept, _| *kept != (task, cut.unwrap_or(kept.1)));
     }
 
-    fn pay(&self, bytes: usize) {
+    fn pay_for_copy(&self, bytes: usize) {
         self.copied_bytes.fetch_add(bytes as u64, Relaxed);
+        self.pay(bytes);
+    }
+
+    fn pay(&self, bytes: usize) {
         let (now, mut paid_at) = (Instant::now(), self.paid_at.lock());
         let start = now.max(*paid_at);
         *paid_at = start + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
@@ -73,14 +79,14 @@ struct Paced<'a>(&'a Snapshots, TcpStream);
 
 impl Read for Paced<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.1.read(buffer).inspect(|count| self.0.pay(*count))
+        self.1.read(buffer).inspect(|count| self.0.pay_for_copy(*count))
     }
 }
 
 impl Write for Paced<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let count = self.1.write(&bytes[..bytes.len().min(BUFFER_BYTES)])?;
-        self.0.pay(count);
+        self.0.pay_for_copy(count);
         Ok(count)
     }
 
@@ -103,7 +109,8 @@ pub(super) async fn serve(
     let send = move || {
         let mut stream = Paced(&process.snapshots, stream);
         unless_disk(match has_leftover {
-            true => snapshot.send_difference(&process.pool, &mut stream),
+            true => snapshot
+                .send_difference(&process.pool, &mut stream, |read| process.snapshots.pay(read / READS_PER_COPY)),
             false => snapshot.send(&mut BufWriter::with_capacity(BUFFER_BYTES, stream)),
         })
     };

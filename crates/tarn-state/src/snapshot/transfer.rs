@@ -8,6 +8,9 @@ use std::fs::File;
 use std::io::{Read, Write};
 use std::path::Path;
 
+/// More than this is not left waiting in the page cache, where it would crowd out the rows that tasks read.
+const UNSYNCED_BYTES_MAX: usize = 16 << 20;
+
 impl Snapshot {
     /// Writes the snapshot to a stream, to seed a new standby. Blocks.
     pub fn send(&self, to: &mut impl Write) -> Result<()> {
@@ -38,8 +41,15 @@ impl Snapshot {
         for listed in &files {
             let path = dir.join(&listed.name);
             let mut to = File::create(&path).at(&path)?;
-            let store = |piece: &[u8]| to.write_all(piece).at(&path).inspect(|()| transfer.advance(piece.len()));
-            let checksum = pump(from, listed.size_bytes, Error::transfer, store)?;
+            let mut unsynced_bytes = 0;
+            let checksum = pump(from, listed.size_bytes, Error::transfer, |piece| {
+                unsynced_bytes += piece.len();
+                if unsynced_bytes > UNSYNCED_BYTES_MAX {
+                    unsynced_bytes = 0;
+                    to.sync_data().at(&path)?;
+                }
+                to.write_all(piece).at(&path).inspect(|()| transfer.advance(piece.len()))
+            })?;
             if checksum != listed.checksum {
                 return Err(Error::transfer(format!("file {} does not match its checksum", listed.name)));
             }

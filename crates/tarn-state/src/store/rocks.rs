@@ -188,6 +188,10 @@ fn options(pool: &Pool) -> Options {
     options.set_level_zero_stop_writes_trigger(i32::MAX / 2);
     options.set_compression_type(DBCompressionType::None);
     options.set_max_background_jobs(4);
+    // Pages that wait to be written cannot be reclaimed, and the loop's reads would queue behind a burst of them.
+    options.set_bytes_per_sync(1 << 20);
+    options.set_writable_file_max_buffer_size(256 << 10);
+    options.set_compaction_readahead_size(256 << 10);
     options.set_max_file_opening_threads(2);
     options.set_max_manifest_file_size(256 << 10);
     options.set_manifest_preallocation_size(0);

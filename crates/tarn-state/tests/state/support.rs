@@ -58,7 +58,7 @@ impl Worker {
     pub fn mend(&self, snapshot: &Snapshot) -> Result<(State, usize)> {
         let (near, mut far) = UnixStream::pair().unwrap();
         std::thread::scope(|scope| {
-            scope.spawn(move || snapshot.send_difference(&Pool::new(ROOMY).unwrap(), &mut far));
+            scope.spawn(move || snapshot.send_difference(&Pool::new(ROOMY).unwrap(), &mut far, drop));
             let mut near = Counted(near, 0);
             Ok((State::mend(&self.pool, self.dir(), &mut near)?, near.1))
         })
