@@ -6,6 +6,7 @@ use super::launcher::Launcher;
 use super::options::{EngineOptions, Job};
 use super::place::read_log;
 use super::process::{Signal, send_signal};
+use super::quarters::Quarters;
 use super::status::{Coordinator, Status, Worker};
 use super::usage::{self, Cpu};
 use super::wait_for;
@@ -57,10 +58,11 @@ impl Engine {
             None => Box::new(Launcher::new(options, job, folder)?),
         };
         let url = processes.urls().swap_remove(0);
-        let watcher = Watcher::start(match options.flink {
+        let watcher = match options.flink {
             Some(_) => Watcher::of_flink(&url, Interpreter::new(&Launcher::data_folder(options, folder))),
             None => Watcher::new(&processes.urls()),
-        });
+        };
+        let watcher = watcher.confining_to(options.worker_limit_bytes.map(Quarters::new).transpose()?).start();
         let mut engine = Engine { url, options: options.clone(), processes, cluster, watcher };
         engine.launch()?;
         engine.await_well()?;

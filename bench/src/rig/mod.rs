@@ -9,6 +9,7 @@ mod launcher;
 mod options;
 mod place;
 mod process;
+mod quarters;
 pub mod sandbox;
 mod servers;
 mod status;

@@ -36,6 +36,9 @@ pub struct EngineOptions {
     /// More variables for every process.
     #[arg(skip)]
     pub variables: Vec<(&'static str, String)>,
+    /// A limit on each worker's memory, page cache included.
+    #[arg(skip)]
+    pub worker_limit_bytes: Option<u64>,
     /// Where `tarn run` makes its folder, if not in the run's.
     #[arg(skip)]
     pub data_parent: Option<PathBuf>,

@@ -1,8 +1,9 @@
 //! Looks at the engine a few times a second, for what would otherwise be lost with a process or between two questions.
 
 use super::flink::{Interpreter, JOBS_PATH};
+use super::quarters::Quarters;
 use super::status::Status;
-use super::usage::resident_bytes;
+use super::usage::{has_ended, resident_bytes};
 use crate::clock::now_us;
 use crate::transport::agent;
 use anyhow::{Context, Result, ensure};
@@ -85,18 +86,31 @@ pub struct Watcher {
     agent: ureq::Agent,
     /// Only for an engine that is not Tarn.
     interpreter: Option<Interpreter>,
+    /// Where each new worker process is put, if anywhere.
+    quarters: Option<Quarters>,
 }
 
 impl Watcher {
     /// One that asks only when told to.
     pub fn new(urls: &[String]) -> Watcher {
         let (urls, agent) = (urls.iter().map(|url| format!("{url}/status")).collect(), agent(Some(REQUEST_TIMEOUT)));
-        Watcher { watch: Mutex::default(), urls, favourite: AtomicUsize::new(0), agent, interpreter: None }
+        Watcher {
+            watch: Mutex::default(),
+            urls,
+            favourite: AtomicUsize::new(0),
+            agent,
+            interpreter: None,
+            quarters: None,
+        }
     }
 
     /// One for the Flink whose JobManager is at `url`.
     pub(super) fn of_flink(url: &str, interpreter: Interpreter) -> Watcher {
         Watcher { urls: vec![format!("{url}{JOBS_PATH}")], interpreter: Some(interpreter), ..Watcher::new(&[]) }
+    }
+
+    pub(super) fn confining_to(self, quarters: Option<Quarters>) -> Watcher {
+        Watcher { quarters, ..self }
     }
 
     /// Has it ask a few times a second, until the last reference is dropped.
@@ -134,6 +148,11 @@ impl Watcher {
         let status = status.with_context(|| format!("{url} gave {body}"))?;
         let mut watch = self.watch.lock();
         ensure!(self.urls.len() == 1 || !watch.is_stale(&status), "{url} has yet to learn that it no longer leads");
+        for worker in status.workers.iter().filter(|worker| !watch.counters_by_pid.contains_key(&worker.pid)) {
+            if let Some(quarters) = self.quarters.as_ref().filter(|_| !has_ended(worker.pid)) {
+                quarters.admit(worker)?;
+            }
+        }
         watch.note(&status);
         Ok(status)
     }

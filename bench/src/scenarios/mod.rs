@@ -2,7 +2,9 @@
 //! [series](series) makes many such runs, to compare them.
 
 mod campaign;
+mod cramped;
 mod demo;
+mod large_state;
 mod long_log;
 mod peak;
 mod peers;
@@ -46,12 +48,16 @@ pub enum Scenario {
     Rolling(Setup),
     /// A primary and its standby lost with their disks
     Rollback(Setup),
+    /// Ten or more SIGKILLs, with three times more state than memory
+    LargeState(large_state::Flags),
     /// A kill with 75 million records in the sent logs on disk
     LongLog(long_log::Flags),
     /// Worst wait as the checkpoint interval and the state grow, for several engines
     Sweep(sweep::Flags),
     /// Tarn and Flink in turn, on the same cores, broker and load
     Peers(peers::Flags),
+    /// Tarn and Flink in turn, with ten times more state than the memory that both are allowed
+    Cramped(cramped::Flags),
     /// The peak rate with 0, 1 and 2 standbys
     Standbys(Setup),
     /// The peak rate on 2, 4, 8 and 16 cores
@@ -80,9 +86,11 @@ impl Scenario {
             Scenario::Neighbours(setup) => setup.at_full_size().tolerating(2).perform(recovery::neighbours),
             Scenario::Rolling(setup) => setup.at_full_size().perform(recovery::rolling),
             Scenario::Rollback(setup) => setup.at_full_size().perform(recovery::rollback),
+            Scenario::LargeState(flags) => large_state::run(flags),
             Scenario::LongLog(flags) => long_log::run(flags),
             Scenario::Sweep(flags) => sweep::run(flags),
             Scenario::Peers(flags) => peers::run(flags),
+            Scenario::Cramped(flags) => cramped::run(flags),
             Scenario::Standbys(setup) => scaling::standbys(setup),
             Scenario::Cores(flags) => scaling::cores(flags),
             Scenario::Wide(flags) => wide::run(flags),
