@@ -22,6 +22,8 @@ const STEP_BYTES_MIN: usize = 256;
 /// tasks downstream drain faster than it fills them.
 const STEP_BYTES_MAX: usize = 192 << 10;
 const SOURCE_STEP_BYTES_MAX: usize = 80 << 10;
+/// This many rows take hardly longer to read than one, so a slow disk is no reason for a step to read fewer.
+const OVERLAPPED_READS: u64 = 48;
 /// The clock of a task that has moved may stand still this long to avoid going back.
 const CLOCK_HOLD_US: u64 = 1_000_000;
 
@@ -181,6 +183,7 @@ impl Running {
             shares: timing.shares.as_deref(),
             watermark: timing.watermark,
         };
+        let reads_before = state.reads();
         self.stages.run(input, state, &mut self.output).map_err(stop_job)?;
         state.end_step();
         let sizes =
@@ -188,14 +191,15 @@ impl Running {
         let taken_bytes = sizes.sum();
         self.source.iter_mut().for_each(|source| source.advance(&reads));
         (self.clock_us, self.was_full) = (clock_us, taken_bytes >= self.budget_bytes / 4 * 3);
-        self.adjust_budget(taken_bytes, started.elapsed());
+        let (took, (reads, read_time)) = (started.elapsed(), state.reads());
+        (self.stepping, self.replaying) = (self.stepping + took, self.replaying + took);
+        let is_few = reads - reads_before.0 <= OVERLAPPED_READS;
+        self.adjust_budget(taken_bytes, if is_few { took - (read_time - reads_before.1) } else { took });
         Ok(self.take_output())
     }
 
     /// A step's cost for each byte depends on the job, and a thousandfold on whether its state is in memory.
     fn adjust_budget(&mut self, taken_bytes: usize, took: Duration) {
-        self.stepping += took;
-        self.replaying += took;
         let most = if self.source.is_some() { SOURCE_STEP_BYTES_MAX } else { STEP_BYTES_MAX };
         let job = &self.process.job;
         let primaries = (job.topology.task_count() as u32 / job.settings.workers).max(PRIMARIES_AT_FULL_STEP);

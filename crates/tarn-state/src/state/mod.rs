@@ -14,6 +14,7 @@ use crate::store::Store;
 use crate::sweep::{Kind, Sweeps};
 use bytes::Bytes;
 use std::path::PathBuf;
+use std::time::Duration;
 
 /// What one more dump costs a checkpoint and a rollback, beyond its length.
 const DUMP_OVERHEAD_BYTES: u64 = 16 << 10;
@@ -58,6 +59,8 @@ pub struct Stats {
     pub stored_bytes: u64,
     /// Rows that have been looked for in the store.
     pub store_reads: u64,
+    /// How long that took.
+    pub store_read_time: Duration,
     /// Rows that have been evicted.
     pub evictions: u64,
     /// The length of all the chunks that cuts have given.
@@ -143,6 +146,11 @@ impl State {
             stored_bytes: self.store.written().stored_bytes,
             ..self.counts
         }
+    }
+
+    /// Two of its [`stats`](State::stats), cheaply enough for every step: `store_reads` and `store_read_time`.
+    pub fn reads(&self) -> (u64, Duration) {
+        (self.counts.store_reads, self.counts.store_read_time)
     }
 
     fn cached_bytes(&self) -> usize {

@@ -7,6 +7,7 @@ use crate::error::Result;
 use crate::mask::{Mask, block_shift};
 use crate::slots::{self, Label};
 use std::ops::Range;
+use std::time::Instant;
 
 /// The room that a new row has before it first moves.
 const NEW_ROOM_BYTES: usize = 64;
@@ -59,7 +60,8 @@ impl State {
     /// Fills new, empty rows with whatever the store has for them.
     fn load(&mut self, rows: Vec<Row>) -> Result<()> {
         let keys: Vec<_> = rows.iter().map(|&row| self.cache.arena.row(self.changes.get(row).address).key()).collect();
-        let bodies = self.store.rocks().read(&keys)?;
+        let (started, bodies) = (Instant::now(), self.store.rocks().read(&keys)?);
+        self.counts.store_read_time += started.elapsed();
         self.counts.store_reads += rows.len() as u64;
         for (row, body) in rows.into_iter().zip(bodies) {
             let Some(body) = body else { continue };

@@ -14,6 +14,7 @@ use rocksdb::{
     IngestExternalFileOptions, LogLevel, Options, ReadOptions, SstFileWriter, UniversalCompactOptions, properties,
 };
 use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -24,6 +25,8 @@ const RUNS_BEFORE_COMPACTION: i32 = 16;
 const YOUNG_TABLES_MAX: u64 = 96;
 /// Reads that hit the page cache are over before another thread could wake, so help is called only after this long.
 const READ_ALONE_FOR: Duration = Duration::from_micros(150);
+/// After one slow read, help is called at once, until this many in a row have been quick.
+const WARY_READS: u32 = 16;
 
 type Body = Option<Vec<u8>>;
 
@@ -31,23 +34,29 @@ pub(crate) struct Rocks {
     db: DB,
     options: Options,
     pool: Pool,
+    wary_reads: AtomicU32,
 }
 
 impl Rocks {
     pub(super) fn create(pool: &Pool, dir: &Path) -> Result<Rocks> {
         let mut options = options(pool);
         options.create_if_missing(true);
-        Ok(Rocks { db: DB::open(&options, dir).at(dir)?, options, pool: pool.clone() })
+        Ok(Rocks { db: DB::open(&options, dir).at(dir)?, options, pool: pool.clone(), wary_reads: 0.into() })
     }
 
     pub(super) fn open(pool: &Pool, dir: &Path) -> Result<Rocks> {
         let options = options(pool);
-        Ok(Rocks { db: DB::open(&options, dir).at(dir)?, options, pool: pool.clone() })
+        Ok(Rocks { db: DB::open(&options, dir).at(dir)?, options, pool: pool.clone(), wary_reads: 0.into() })
     }
 
     pub(super) fn open_to_read(pool: &Pool, dir: &Path) -> Result<Rocks> {
         let options = options(pool);
-        Ok(Rocks { db: DB::open_for_read_only(&options, dir, false).at(dir)?, options, pool: pool.clone() })
+        Ok(Rocks {
+            db: DB::open_for_read_only(&options, dir, false).at(dir)?,
+            options,
+            pool: pool.clone(),
+            wary_reads: 0.into(),
+        })
     }
 
     /// Adds a batch of whole records, unless `check` fails while it waits for its turn.
@@ -102,7 +111,7 @@ impl Rocks {
         self.pool.count_reads(keys.len());
         let (started, mut bodies) = (Instant::now(), Vec::with_capacity(keys.len()));
         for (done, key) in keys.iter().enumerate() {
-            if keys.len() - done > 1 && started.elapsed() > READ_ALONE_FOR {
+            if keys.len() - done > 1 && (self.wary_reads.load(Relaxed) > 0 || started.elapsed() > READ_ALONE_FOR) {
                 bodies.extend(self.read_in_parallel(&keys[done..])?);
                 break;
             }
@@ -129,7 +138,10 @@ impl Rocks {
     }
 
     fn read_one(&self, key: &[u8]) -> Result<Body> {
-        self.db.get(key).at(self.db.path())
+        let (started, body) = (Instant::now(), self.db.get(key));
+        let left = self.wary_reads.load(Relaxed).saturating_sub(1);
+        self.wary_reads.store(if started.elapsed() > READ_ALONE_FOR { WARY_READS } else { left }, Relaxed);
+        body.at(self.db.path())
     }
 
     /// Every row as of now, in order of key.
