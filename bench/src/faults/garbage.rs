@@ -73,7 +73,7 @@ fn good_payment() -> Vec<u8> {
 }
 
 fn request(line: &str, headers: &str, promised_bytes: usize, body: &[u8]) -> Vec<u8> {
-    let headers = format!("Host: x\r\nConnection: close\r\n{headers}Content-Length: {promised_bytes}\r\n");
+    let headers = format!("Host: localhost\r\nConnection: close\r\n{headers}Content-Length: {promised_bytes}\r\n");
     [format!("{line} HTTP/1.1\r\n{headers}\r\n").as_bytes(), body].concat()
 }
 

@@ -5,6 +5,7 @@ mod cluster;
 mod garbage;
 mod hidden_clock;
 mod outages;
+mod tls;
 mod workers;
 
 use crate::rig::sandbox;
@@ -52,6 +53,7 @@ const CASES: &[Case] = &[
     short("tolerate-2", workers::tolerate_2, "two workers die together, with no rollback"),
     short("tolerate-3", workers::tolerate_3, "three workers die together, with no rollback"),
     short("garbage", garbage::run, "bad frames and requests are turned away, and nothing dies or is lost"),
+    short("tls", tls::run, "under TLS, takeovers and copies work, and strangers learn and change nothing"),
     short("hidden-clock", hidden_clock::run, "a stage that reads the clock itself is named, and nothing wrong commits"),
     long("kill-during-recovery", workers::kill_during_recovery, "a second death, at any point, gives no wrong answer"),
     long("risk-outage", outages::risk_service, "lookups time out only after the whole timeout, and then resume"),

@@ -78,6 +78,7 @@ impl Machine {
             format!("--risk={}:{}", plan.risk[place % plan.risk.len()], plan.port(Port::Risk)),
             format!("--prefix={}", plan.prefix),
             role.to_owned(),
+            "--insecure".to_owned(),
             format!("--name={name}"),
             format!("--host={}", self.host),
             format!("--dir={}", self.dir.join(name).display()),

@@ -2,12 +2,14 @@
 
 use crate::http::Problem;
 use axum::body::Body;
-use axum::http::{Request, StatusCode, Uri};
+use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderValue, Request, StatusCode, Uri};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
 use serde::de::DeserializeOwned;
 use std::fmt;
 use std::time::Duration;
+use tarn_runtime::settings::Secret;
 
 /// How long a server may take to start its answer.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -19,6 +21,9 @@ pub struct Target {
     /// Where the job serves HTTP
     #[arg(long, env = "TARN_URL", value_parser = base_url, default_value = "http://127.0.0.1:7070")]
     pub url: String,
+    /// The job's read or admin token, if it has any; the variable keeps it from the machine's other users
+    #[arg(long, env = "TARN_TOKEN", hide_env_values = true)]
+    pub token: Option<Secret>,
 }
 
 fn base_url(text: &str) -> Result<String, &'static str> {
@@ -58,19 +63,25 @@ impl fmt::Display for Failure {
 impl std::error::Error for Failure {}
 
 /// Keeps its connections open between requests.
-pub struct Client(legacy::Client<HttpConnector, Body>);
+pub struct Client {
+    pool: legacy::Client<HttpConnector, Body>,
+    authorization: Option<HeaderValue>,
+}
 
 impl Client {
-    pub fn new() -> Client {
+    pub fn new(token: Option<&Secret>) -> Client {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
-        Client(legacy::Client::builder(TokioExecutor::new()).build(connector))
+        // A token that no header can hold is wrong, and the server will say so.
+        let authorization = token.and_then(|token| format!("Bearer {}", token.reveal()).try_into().ok());
+        Client { pool: legacy::Client::builder(TokioExecutor::new()).build(connector), authorization }
     }
 
     /// The body of a successful answer.
-    pub async fn send(&self, request: Request<Body>) -> Result<Body, Failure> {
+    pub async fn send(&self, mut request: Request<Body>) -> Result<Body, Failure> {
+        request.headers_mut().extend(self.authorization.clone().map(|value| (AUTHORIZATION, value)));
         let server = request.uri().authority().map(ToString::to_string).unwrap_or_default();
-        let response = match tokio::time::timeout(PATIENCE, self.0.request(request)).await {
+        let response = match tokio::time::timeout(PATIENCE, self.pool.request(request)).await {
             Ok(Ok(response)) => response.map(Body::new),
             Ok(Err(error)) if error.is_connect() => return Err(Failure::Absent(server)),
             Ok(Err(error)) => return Err(Failure::Unanswered(format!("lost the connection to {server}: {error}"))),

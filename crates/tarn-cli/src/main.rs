@@ -27,6 +27,8 @@ enum Command {
     Send(commands::send::Options),
     /// Print a stream's committed messages as JSON lines
     Tail(commands::tail::Options),
+    /// Make certificates and tokens for trying a job on several machines
+    Certs(commands::certs::Options),
 }
 
 fn main() -> ExitCode {
@@ -46,6 +48,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
             Command::Status(options) => commands::status::run(options).await,
             Command::Send(options) => commands::send::run(options).await,
             Command::Tail(options) => commands::tail::run(options).await,
+            Command::Certs(options) => commands::certs::run(options),
         }
     })
 }

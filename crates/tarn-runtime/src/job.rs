@@ -5,6 +5,7 @@ use crate::settings::{self, Settings, When};
 use crate::stores::{self, Stores};
 use anyhow::{Context, Result, bail};
 use std::sync::Arc;
+use tarn_connectors::transport::Transport;
 use tarn_connectors::{ControlStore, Error, JobIdentity};
 use tarn_protocol::{Assignment, Carry, Config, Limits, Record, Topology, wire};
 use tarn_state::SpreadCheckpoints;
@@ -23,6 +24,7 @@ pub(crate) struct Job {
     pub description: String,
     pub fingerprint: u64,
     pub control: Arc<dyn ControlStore>,
+    pub transport: Transport,
     checkpoints_url: String,
 }
 
@@ -44,6 +46,7 @@ impl Job {
         )?;
         let job = Job {
             control: stores::control_store(&settings, &plan.name)?,
+            transport: settings.security.transport()?,
             topology: plan.topology(),
             fingerprint: xxhash_rust::xxh3::xxh3_64(description.as_bytes()),
             settings,

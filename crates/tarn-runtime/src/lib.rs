@@ -4,6 +4,7 @@ mod amendment;
 mod clock;
 mod command;
 mod coordinator;
+mod guard;
 mod job;
 mod logs;
 pub mod monitor;
@@ -17,4 +18,5 @@ mod threads;
 mod worker;
 
 pub use command::{Command, exit_code, run, set_up_process};
+pub use guard::guarded;
 pub use settings::Settings;

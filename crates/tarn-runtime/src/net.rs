@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
+use tarn_connectors::transport::Socket;
 use tarn_protocol::message::{Effort, Order, Report};
 use tarn_protocol::{CoordinatorId, Epoch, Member, TaskId, Tick, WorkerId, wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -93,7 +94,12 @@ pub(crate) enum Phase {
 }
 
 pub(crate) async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> Result<()> {
-    Ok(stream.write_all(&wire::encode(value)).await?)
+    send(stream, &wire::encode(value)).await
+}
+
+pub(crate) async fn send(stream: &mut (impl AsyncWrite + Unpin), packets: &[u8]) -> Result<()> {
+    stream.write_all(packets).await?;
+    Ok(stream.flush().await?)
 }
 
 /// Reads one packet, and not a byte more. Memory grows with what arrives, not with what the header claims.
@@ -132,6 +138,9 @@ pub(crate) enum DialError {
     /// The other end is of another version or another job, so trying again will not help.
     #[error("{0}")]
     Incompatible(String),
+    /// TLS failed, which a person may have to put right.
+    #[error("{0:#}")]
+    Untrusted(anyhow::Error),
     #[error(transparent)]
     Other(#[from] anyhow::Error),
 }
@@ -145,16 +154,20 @@ enum Welcome {
     ComeIn,
 }
 
-pub(crate) async fn dial(job: &Job, address: &str, purpose: Purpose) -> Result<TcpStream, DialError> {
+pub(crate) async fn dial(job: &Job, address: &str, purpose: Purpose) -> Result<Socket, DialError> {
     let greet = async {
-        let mut stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        stream.set_nodelay(true)?;
+        let tcp = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        let mut stream = job.transport.as_client(tcp).await?;
         let rest = wire::encode(&(&job.plan.name, job.fingerprint, purpose));
         write(&mut stream, &Greeting { version: wire::VERSION, rest }).await?;
         let welcome = tokio::time::timeout(GREETING_TIMEOUT, read(&mut stream, GREETING_BYTES_MAX)).await??;
         anyhow::Ok((stream, welcome))
     };
-    match greet.await.with_context(|| format!("cannot reach {address}"))? {
+    let is_untrusted = |error: &std::io::Error| error.kind() == std::io::ErrorKind::InvalidData;
+    let greeted = greet.await.with_context(|| format!("cannot reach {address}")).map_err(|error| {
+        if error.downcast_ref().is_some_and(is_untrusted) { DialError::Untrusted(error) } else { error.into() }
+    });
+    match greeted? {
         (stream, Welcome::ComeIn) => Ok(stream),
         (_, Welcome::NotMe) => Err(anyhow!("another process now listens at {address}").into()),
         (_, Welcome::Incompatible(why)) => {
@@ -166,32 +179,33 @@ pub(crate) async fn dial(job: &Job, address: &str, purpose: Purpose) -> Result<T
 /// Reads a greeting, and lets the caller in if it is of this job and `is_for_me`.
 pub(crate) async fn welcome(
     job: &Job,
-    stream: &mut TcpStream,
+    tcp: TcpStream,
     is_for_me: impl Fn(&Purpose) -> bool,
-) -> Result<Purpose> {
-    stream.set_nodelay(true)?;
-    let greeting = tokio::time::timeout(GREETING_TIMEOUT, read(stream, GREETING_BYTES_MAX)).await;
-    let Greeting { version, rest } = greeting.context("it sent no greeting")?.context("its greeting is not Tarn's")?;
+) -> Result<(Socket, Purpose)> {
+    let mut stream = job.transport.as_server(tcp).await?;
+    let greeting = tokio::time::timeout(GREETING_TIMEOUT, read(&mut stream, GREETING_BYTES_MAX)).await;
+    let Greeting { version, rest } =
+        greeting.context("it sent no greeting")?.context("its greeting is not Tarn's, or only one end has --tls")?;
     let why = if version == wire::VERSION {
         let (name, fingerprint, purpose): (String, u64, Purpose) = wire::decode(&rest)?;
         if name != job.plan.name || !is_for_me(&purpose) {
-            write(stream, &Welcome::NotMe).await?;
+            write(&mut stream, &Welcome::NotMe).await?;
             bail!("it meant to reach another process");
         }
         if fingerprint == job.fingerprint {
-            write(stream, &Welcome::ComeIn).await?;
-            return Ok(purpose);
+            write(&mut stream, &Welcome::ComeIn).await?;
+            return Ok((stream, purpose));
         }
         format!("the job there is {}; start the same code with the same --parallelism", outline(&job.plan))
     } else {
         format!("protocol version {version} cannot join version {}; use one build of Tarn throughout", wire::VERSION)
     };
-    write(stream, &Welcome::Incompatible(why.clone())).await?;
+    write(&mut stream, &Welcome::Incompatible(why.clone())).await?;
     bail!(why)
 }
 
 /// Makes a connection fail once its data has gone unacknowledged for `timeout`. Otherwise the kernel's retries grow so
 /// far apart during a partition that a healed one goes unnoticed for as long again.
-pub(crate) fn give_up_after(stream: &TcpStream, timeout: Duration) -> std::io::Result<()> {
-    socket2::SockRef::from(stream).set_tcp_user_timeout(Some(timeout))
+pub(crate) fn give_up_after(stream: &Socket, timeout: Duration) -> std::io::Result<()> {
+    socket2::SockRef::from(stream.tcp()).set_tcp_user_timeout(Some(timeout))
 }

@@ -44,11 +44,11 @@ fn kafka_stores(settings: &Settings, brokers: &str, job: JobIdentity) -> Result<
 
 fn local_control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn ControlStore>> {
     let address = settings.local.context("there is no control store; give --etcd, or start the job with `tarn run`")?;
-    Ok(Arc::new(local::ControlClient::new(address, job_name)))
+    Ok(Arc::new(local::ControlClient::new(address, settings.security.transport()?, job_name)))
 }
 
 fn local_stores(settings: &Settings, job: JobIdentity) -> Result<Stores> {
     let address = settings.local.context("there are no streams; give --kafka, or start the job with `tarn run`")?;
-    let client = Arc::new(local::Client::new(address, job));
+    let client = Arc::new(local::Client::new(address, settings.security.transport()?, job));
     Ok(Stores { input: client.clone(), output: client.clone(), ledger: client })
 }

@@ -45,7 +45,7 @@ pub fn strangers(name: &str, options: Options) -> Result<Report> {
         let stranger = |arguments: &[&str]| {
             let mut command = machine.command("timeout");
             command.arg("10").arg(run.options.engine.binary("kestrel")?).arg("worker").args(arguments);
-            command.args(["--name=stranger", &format!("--listen={}:0", machine.address), "--dir"]);
+            command.args(["--name=stranger", "--insecure", &format!("--listen={}:0", machine.address), "--dir"]);
             command.arg(machine.disk.path().join("stranger")).args(&run.options.engine.extra_flags);
             command.arg(format!("--kafka={}", site.stores.kafka.endpoints)).envs(run.options.engine.variables.clone());
             anyhow::Ok(String::from_utf8_lossy(&command.output()?.stderr).into_owned())

@@ -69,7 +69,7 @@ impl Machine {
             command.env("FAKETIME_CACHE_DURATION", "1").env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
         }
         command.env("TARN_CONFIG", super::settings_file(folder)).envs(options.variables.clone());
-        command.env("TARN_NAME", &self.name).env("TARN_HOST", &self.name);
+        command.env("TARN_INSECURE", "true").env("TARN_NAME", &self.name).env("TARN_HOST", &self.name);
         command.args(options.invocation(job.binary)?).args(&job.arguments);
         if self.is_worker() {
             command.arg("worker");

@@ -1,5 +1,6 @@
-//! The commands that talk to a running job.
+//! The commands other than `tarn run`.
 
+pub mod certs;
 pub mod send;
 pub mod status;
 pub mod tail;

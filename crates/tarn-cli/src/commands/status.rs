@@ -20,7 +20,7 @@ pub struct Options {
 
 pub async fn run(options: Options) -> Result<()> {
     let url = format!("{}/status", options.target.url);
-    let json: serde_json::Value = document(Client::new().get(&url).await?).await?;
+    let json: serde_json::Value = document(Client::new(options.target.token.as_ref()).get(&url).await?).await?;
     if options.json {
         return Ok(writeln!(io::stdout(), "{json}")?);
     }

@@ -20,6 +20,7 @@ use std::sync::Arc;
 use tarn_connectors::Error;
 use tarn_connectors::local::{Store, Stream};
 use tarn_runtime::program::Plan;
+use tarn_runtime::settings::Security;
 use tarn_runtime::status::Status;
 use tokio::net::TcpListener;
 
@@ -38,7 +39,7 @@ pub struct Api {
 }
 
 /// Serves until it is dropped.
-pub async fn serve(listener: TcpListener, api: Api) -> std::io::Result<()> {
+pub async fn serve(listener: TcpListener, api: Api, security: Security) -> std::io::Result<()> {
     let router = Router::new()
         .route("/status", get(status))
         .route("/streams", get(streams))
@@ -49,6 +50,7 @@ pub async fn serve(listener: TcpListener, api: Api) -> std::io::Result<()> {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("{method} is not allowed here; {ROUTES}"))
         })
         .with_state(Arc::new(api));
+    let router = tarn_runtime::guarded(router, &security);
     // Otherwise a followed stream's small chunks would wait for acknowledgements. Failing that is only slower.
     axum::serve(listener.tap_io(|socket| drop(socket.set_nodelay(true))), router).await
 }

@@ -21,8 +21,8 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(roster: Roster) -> Leader {
-        Leader { roster, client: Client::new(), latest: Mutex::default() }
+    pub fn new(roster: Roster, client: Client) -> Leader {
+        Leader { roster, client, latest: Mutex::default() }
     }
 
     /// The status as it is now. It comes at once unless the leader is stuck, and within [`PATIENCE`] even then.

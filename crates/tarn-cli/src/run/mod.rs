@@ -9,6 +9,7 @@ mod supervisor;
 
 pub use leader::Leader;
 
+use crate::client::Client;
 use crate::commands::counted;
 use crate::http::{self, Api};
 use anyhow::{Context, Result};
@@ -46,6 +47,7 @@ pub async fn run(options: Options) -> Result<()> {
     tarn_runtime::set_up_process(&settings);
 
     // Whatever can be refused without touching the folder comes first.
+    let (security, transport) = (settings.security.clone(), settings.security.transport()?);
     let job = Job::new(options.job)?;
     let plan = job.describe(&given).await?;
     let folder = Folder::lock(&settings.dir)?;
@@ -65,10 +67,10 @@ pub async fn run(options: Options) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     introduce(&plan.name, &settings, is_resumed, &url);
     let supervisor = Supervisor::start(job, &given, folder.path(), settings.workers);
-    let leader = Arc::new(Leader::new(supervisor.roster()));
-    tokio::spawn(local::serve(store_listener, store.clone()));
+    let leader = Arc::new(Leader::new(supervisor.roster(), Client::new(security.admin_token.as_ref())));
+    tokio::spawn(local::serve(store_listener, transport, store.clone()));
     let api = Api { plan, store, leader: leader.clone(), kafka: settings.kafka, kill_button: options.kill_button };
-    tokio::spawn(http::serve(http_listener, api));
+    tokio::spawn(http::serve(http_listener, api, security));
     tokio::select! {
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
@@ -93,7 +95,7 @@ fn introduce(job_name: &str, settings: &Settings, is_resumed: bool, url: &str) {
     let (verb, workers) = (if is_resumed { "resuming" } else { "starting" }, counted(*workers, "worker"));
     say(format_args!("{verb} {job_name} on {workers}, with parallelism {parallelism} and tolerate {tolerate}"));
     say(format_args!("data and logs are in {}; the console is at {url}; Ctrl-C stops", dir.display()));
-    if settings.http.is_some_and(|address| !address.ip().is_loopback()) {
+    if settings.security.admin_token.is_none() && settings.http.is_some_and(|address| !address.ip().is_loopback()) {
         say(format_args!("warning: anyone who can reach {url} can read and write the job's streams"));
     }
 }

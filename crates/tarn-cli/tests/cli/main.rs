@@ -6,6 +6,8 @@ mod http;
 mod launcher;
 mod measure;
 mod people;
+mod security;
+mod transport;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;

@@ -3,6 +3,7 @@
 use super::connection::Connection;
 use super::wire::{LONG_POLL, Reply, Request};
 use super::{Run, packed};
+use crate::transport::Transport;
 use crate::{Batch, ControlStore, Error, Input, JobIdentity, Ledger, LedgerMark, Output, Position};
 use crate::{Reader, Result, Stored, Writer};
 use async_trait::async_trait;
@@ -44,8 +45,8 @@ pub struct Client {
 
 impl Client {
     /// A client of the store at `address`. It connects when it is first used.
-    pub fn new(address: SocketAddr, job: JobIdentity) -> Client {
-        let connection = || Connection::new(address);
+    pub fn new(address: SocketAddr, transport: Transport, job: JobIdentity) -> Client {
+        let connection = || Connection::new(address, transport.clone());
         Client { job, input: connection().into(), output: connection().into(), ledger: connection() }
     }
 }
@@ -195,8 +196,8 @@ pub struct ControlClient {
 
 impl ControlClient {
     /// A client of the store at `address`. It connects when it is first used.
-    pub fn new(address: SocketAddr, job_name: &str) -> ControlClient {
-        ControlClient { job: job_name.into(), connection: Connection::new(address) }
+    pub fn new(address: SocketAddr, transport: Transport, job_name: &str) -> ControlClient {
+        ControlClient { job: job_name.into(), connection: Connection::new(address, transport) }
     }
 }
 

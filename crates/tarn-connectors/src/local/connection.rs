@@ -1,6 +1,7 @@
 //! A client's connection to the store, made at the first call and made again after any failure.
 
 use super::wire::{self, Frame, Reply, Request};
+use crate::transport::{Socket, Transport};
 use crate::{Error, Result};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -8,9 +9,8 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
-use tokio::io::{AsyncWriteExt, BufReader, BufWriter};
+use tokio::io::{AsyncWriteExt, BufReader, BufWriter, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 
@@ -18,6 +18,7 @@ const CALLS_QUEUED_MAX: usize = 256;
 
 pub struct Connection {
     address: SocketAddr,
+    transport: Transport,
     next_call: AtomicU64,
     link: Mutex<Option<Link>>,
 }
@@ -39,8 +40,8 @@ type Caller = oneshot::Sender<Result<Reply>>;
 type Waiting = Mutex<BTreeMap<u64, Caller>>;
 
 impl Connection {
-    pub fn new(address: SocketAddr) -> Connection {
-        Connection { address, next_call: AtomicU64::new(0), link: Mutex::new(None) }
+    pub fn new(address: SocketAddr, transport: Transport) -> Connection {
+        Connection { address, transport, next_call: AtomicU64::new(0), link: Mutex::new(None) }
     }
 
     /// Sends the request at most once, and waits for its answer for at most `patience`.
@@ -71,7 +72,7 @@ impl Connection {
         link.take_if(|link| link.calls.is_closed());
         let connect = || {
             let (calls, queued) = mpsc::channel(CALLS_QUEUED_MAX);
-            Link { calls, task: tokio::spawn(run_link(self.address, queued)).abort_handle() }
+            Link { calls, task: tokio::spawn(run_link(self.address, self.transport.clone(), queued)).abort_handle() }
         };
         link.get_or_insert_with(connect).calls.clone()
     }
@@ -84,9 +85,9 @@ impl Drop for Link {
 }
 
 /// Carries calls until the connection fails, and then tells their callers why.
-async fn run_link(address: SocketAddr, mut queued: mpsc::Receiver<Call>) {
+async fn run_link(address: SocketAddr, transport: Transport, mut queued: mpsc::Receiver<Call>) {
     let waiting = Waiting::default();
-    let Err(error) = converse(address, &mut queued, &waiting).await else { return };
+    let Err(error) = converse(address, &transport, &mut queued, &waiting).await else { return };
     if error.kind() == ErrorKind::InvalidData {
         tracing::error!("closed the connection to the launcher's store at {address}: {error}");
     }
@@ -97,17 +98,21 @@ async fn run_link(address: SocketAddr, mut queued: mpsc::Receiver<Call>) {
     }
 }
 
-async fn converse(address: SocketAddr, queued: &mut mpsc::Receiver<Call>, waiting: &Waiting) -> io::Result<()> {
-    let socket = TcpStream::connect(address).await?;
-    socket.set_nodelay(true)?;
-    let (incoming, outgoing) = socket.into_split();
+async fn converse(
+    address: SocketAddr,
+    transport: &Transport,
+    queued: &mut mpsc::Receiver<Call>,
+    waiting: &Waiting,
+) -> io::Result<()> {
+    let socket = transport.as_client(TcpStream::connect(address).await?).await?;
+    let (incoming, outgoing) = tokio::io::split(socket);
     tokio::select! {
         ended = send_calls(outgoing, queued, waiting) => ended,
         ended = receive_answers(incoming, waiting) => ended,
     }
 }
 
-async fn send_calls(socket: OwnedWriteHalf, queued: &mut mpsc::Receiver<Call>, waiting: &Waiting) -> io::Result<()> {
+async fn send_calls(socket: WriteHalf<Socket>, queued: &mut mpsc::Receiver<Call>, waiting: &Waiting) -> io::Result<()> {
     let mut socket = BufWriter::new(socket);
     while let Some(call) = queued.recv().await {
         waiting.lock().insert(call.number, call.caller);
@@ -119,7 +124,7 @@ async fn send_calls(socket: OwnedWriteHalf, queued: &mut mpsc::Receiver<Call>, w
     Ok(())
 }
 
-async fn receive_answers(socket: OwnedReadHalf, waiting: &Waiting) -> io::Result<()> {
+async fn receive_answers(socket: ReadHalf<Socket>, waiting: &Waiting) -> io::Result<()> {
     let mut socket = BufReader::with_capacity(64 << 10, socket);
     loop {
         let Frame { call, content, .. } = wire::read(&mut socket).await?;

@@ -3,12 +3,12 @@
 use super::wire::{self, Frame, LONG_POLL, Reply, Request};
 use super::{Run, Store};
 use crate::Result;
+use crate::transport::{Socket, Transport};
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::{AsyncWriteExt, BufReader, BufWriter};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::io::{AsyncWriteExt, BufReader, BufWriter, ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
@@ -23,14 +23,14 @@ const REPLIES_QUEUED_MAX: usize = 64;
 type Answer = (io::Result<Vec<u8>>, OwnedSemaphorePermit);
 
 /// Answers every client of `listener`. Dropping the future closes their connections.
-pub async fn serve(listener: TcpListener, store: Store) -> Infallible {
+pub async fn serve(listener: TcpListener, transport: Transport, store: Store) -> Infallible {
     let mut connections = JoinSet::new();
     loop {
         match listener.accept().await {
             Ok((socket, peer)) => {
-                let store = store.clone();
+                let (transport, store) = (transport.clone(), store.clone());
                 connections.spawn(async move {
-                    let Err(error) = converse(socket, store).await;
+                    let Err(error) = converse(socket, transport, store).await;
                     if error.kind() == ErrorKind::InvalidData {
                         tracing::error!("closed the connection from {peer} to the store: {error}");
                     }
@@ -45,9 +45,8 @@ pub async fn serve(listener: TcpListener, store: Store) -> Infallible {
     }
 }
 
-async fn converse(socket: TcpStream, store: Store) -> io::Result<Infallible> {
-    socket.set_nodelay(true)?;
-    let (incoming, outgoing) = socket.into_split();
+async fn converse(socket: TcpStream, transport: Transport, store: Store) -> io::Result<Infallible> {
+    let (incoming, outgoing) = tokio::io::split(transport.as_server(socket).await?);
     let (answers, queued) = mpsc::channel(REPLIES_QUEUED_MAX);
     tokio::select! {
         ended = start_calls(incoming, store, answers) => ended,
@@ -55,7 +54,7 @@ async fn converse(socket: TcpStream, store: Store) -> io::Result<Infallible> {
     }
 }
 
-async fn start_calls(socket: OwnedReadHalf, store: Store, answers: mpsc::Sender<Answer>) -> io::Result<Infallible> {
+async fn start_calls(socket: ReadHalf<Socket>, store: Store, answers: mpsc::Sender<Answer>) -> io::Result<Infallible> {
     let mut socket = BufReader::new(socket);
     let room = Arc::new(Semaphore::new(UNANSWERED_BYTES_MAX));
     let mut calls = JoinSet::new();
@@ -73,7 +72,7 @@ async fn start_calls(socket: OwnedReadHalf, store: Store, answers: mpsc::Sender<
     }
 }
 
-async fn send_replies(socket: OwnedWriteHalf, mut queued: mpsc::Receiver<Answer>) -> io::Result<Infallible> {
+async fn send_replies(socket: WriteHalf<Socket>, mut queued: mpsc::Receiver<Answer>) -> io::Result<Infallible> {
     let mut socket = BufWriter::with_capacity(64 << 10, socket);
     loop {
         let (frame, _weight) = queued.recv().await.ok_or(ErrorKind::BrokenPipe)?;

@@ -4,6 +4,7 @@ use crate::conformance::streams::{commit, reader_of, role};
 use crate::conformance::{Controls, Streams};
 use crate::{LIMITS, Served};
 use tarn_connectors::local::ControlClient;
+use tarn_connectors::transport::Transport;
 use tarn_connectors::{ControlStore, Error};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -56,7 +57,7 @@ async fn a_reader_keeps_its_place_while_the_store_is_away() {
 #[tokio::test]
 async fn a_call_to_a_store_that_never_answers_ends() {
     let deaf = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let outcome = ControlClient::new(deaf.local_addr().unwrap(), "job").read().await;
+    let outcome = ControlClient::new(deaf.local_addr().unwrap(), Transport::PLAIN, "job").read().await;
     assert!(matches!(outcome, Err(Error::Unavailable(reason)) if reason.contains("no answer")));
 }
 

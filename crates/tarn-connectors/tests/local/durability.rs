@@ -6,6 +6,7 @@ use crate::{LIMITS, Served};
 use std::fs;
 use std::path::{Path, PathBuf};
 use tarn_connectors::local::{ControlClient, Limits, Store, packed, serve};
+use tarn_connectors::transport::Transport;
 use tarn_connectors::{ControlStore, Error, Result};
 use tarn_protocol::TaskId;
 use tempfile::TempDir;
@@ -115,10 +116,10 @@ async fn read_everything(dir: &Path) -> Result<bool> {
     let values = packed::messages(&run.packed).map(|message| message.value);
 
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let control = ControlClient::new(listener.local_addr().unwrap(), "job");
+    let control = ControlClient::new(listener.local_addr().unwrap(), Transport::PLAIN, "job");
     let stored = tokio::select! {
         stored = control.read() => stored?,
-        never = serve(listener, store) => match never {},
+        never = serve(listener, Transport::PLAIN, store) => match never {},
     };
     Ok(values.eq((0..20).map(|value| [value; 2000])) && stored.version == 20)
 }

@@ -12,6 +12,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::local::{self, Admission, Appended, Client, ControlClient, Limits, Receipt, Refusal, Store};
+use tarn_connectors::transport::Transport;
 use tarn_connectors::{ControlStore, JobIdentity, Message};
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpSocket};
@@ -81,7 +82,8 @@ impl Served {
 impl Place {
     async fn serve(self, limits: Limits) -> Served {
         let store = Store::open(self.dir.path(), limits).unwrap();
-        let server = tokio::spawn(local::serve(TcpListener::bind(self.address).await.unwrap(), store.clone()));
+        let server =
+            tokio::spawn(local::serve(TcpListener::bind(self.address).await.unwrap(), Transport::PLAIN, store.clone()));
         Served { store, server, place: self }
     }
 }
@@ -92,13 +94,13 @@ impl Streams for Served {
     }
 
     fn connect(&self, job: JobIdentity) -> Clients {
-        let client = Arc::new(Client::new(self.place.address, job));
+        let client = Arc::new(Client::new(self.place.address, Transport::PLAIN, job));
         Clients { input: client.clone(), output: client.clone(), ledger: client }
     }
 }
 
 impl Controls for Served {
     fn connect(&self) -> Arc<dyn ControlStore> {
-        Arc::new(ControlClient::new(self.place.address, "job"))
+        Arc::new(ControlClient::new(self.place.address, Transport::PLAIN, "job"))
     }
 }

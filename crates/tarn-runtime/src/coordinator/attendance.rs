@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::message::Order;
 use tarn_protocol::{Assignment, Epoch, Member, wire};
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -64,12 +64,12 @@ pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
     }
 }
 
-async fn attend(process: &Process, number: u64, mut stream: TcpStream) -> Result<()> {
+async fn attend(process: &Process, number: u64, tcp: TcpStream) -> Result<()> {
     let is_for_me = |purpose: &Purpose| matches!(purpose, Purpose::Control { to, .. } if *to == process.me.id);
-    let Purpose::Control { from: member, .. } = net::welcome(&process.job, &mut stream, is_for_me).await? else {
+    let (stream, Purpose::Control { from: member, .. }) = net::welcome(&process.job, tcp, is_for_me).await? else {
         return Ok(());
     };
-    let ((reader, mut writer), welcomed_at) = (stream.into_split(), Instant::now());
+    let ((reader, mut writer), welcomed_at) = (tokio::io::split(stream), Instant::now());
     let mut reader = BufReader::new(reader);
     let FromWorker::Clock(reading) = timeout(ABANDON_AFTER, net::read(&mut reader, net::GREETING_BYTES_MAX)).await??
     else {
@@ -90,7 +90,7 @@ async fn attend(process: &Process, number: u64, mut stream: TcpStream) -> Result
     };
     let speak = async {
         while let Some(packet) = unsent.recv().await {
-            writer.write_all(&packet).await?;
+            net::send(&mut writer, &packet).await?;
         }
         Ok(())
     };

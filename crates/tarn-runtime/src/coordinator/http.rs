@@ -37,7 +37,8 @@ pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
         .route("/healthz", get(healthz))
         .route("/readyz", get(readyz))
         .merge(console::routes())
-        .with_state(process);
+        .with_state(process.clone());
+    let routes = crate::guarded(routes, &process.job.settings.security);
     axum::serve(listener, routes).await.unwrap_or_else(|error| die(error));
 }
 

@@ -133,7 +133,7 @@ fn parse(values: &BTreeMap<String, OsString>) -> Result<Settings> {
 fn read_file(path: &Path) -> Result<BTreeMap<String, OsString>> {
     let settings = settings();
     let mut values = BTreeMap::new();
-    for (name, value) in std::fs::read_to_string(path)?.parse::<toml::Table>()? {
+    for (name, value) in parse_toml(&std::fs::read_to_string(path)?)? {
         let Some(setting) = settings.iter().find(|setting| name_of(setting) == name) else {
             let nearest = settings.iter().map(name_of).min_by_key(|known| strsim::osa_distance(known, &name));
             bail!("there is no setting called {name:?}; the nearest is {:?}", nearest.unwrap_or_default());
@@ -142,6 +142,14 @@ fn read_file(path: &Path) -> Result<BTreeMap<String, OsString>> {
     }
     parse(&values)?;
     Ok(values)
+}
+
+/// The parser's own error quotes the line, which may hold a password.
+fn parse_toml(text: &str) -> Result<toml::Table> {
+    text.parse().map_err(|error: toml::de::Error| {
+        let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+        anyhow!("line {}: {}", before.filter(|byte| *byte == b'\n').count() + 1, error.message())
+    })
 }
 
 /// A TOML value as it would be written after a flag. A table stands for a list of `KEY=VALUE`.

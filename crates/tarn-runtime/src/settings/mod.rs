@@ -5,9 +5,11 @@
 //! parsers below, so they accept the same values and give the same errors.
 
 mod given;
+mod security;
 mod values;
 
 pub use given::Given;
+pub use security::{Secret, Security};
 pub use values::{Advertised, KafkaOption};
 
 use anyhow::{Result, ensure};
@@ -143,6 +145,10 @@ pub struct Settings {
     #[arg(long, value_name = "ADDR", value_parser = values::address)]
     pub local: Option<SocketAddr>,
 
+    /// Who may connect
+    #[command(flatten)]
+    pub security: Security,
+
     /// Exit when standard input closes, as it does when the launcher dies
     #[arg(long, hide = true, action = clap::ArgAction::Set, default_value = "false")]
     pub exit_with_stdin: bool,
@@ -219,9 +225,29 @@ impl Settings {
             self.kafka_options.is_empty() || self.kafka.is_some(),
             "kafka-option is set but kafka is not; name the brokers with --kafka"
         );
+        self.check_security()?;
         // A checkpoint is a cut too.
         self.cut_interval = self.cut_interval.min(self.checkpoint_interval);
         Ok(self)
+    }
+
+    fn check_security(&self) -> Result<()> {
+        self.security.check_meeting_place("listen", self.listen)?;
+        self.local.map_or(Ok(()), |local| self.security.check_meeting_place("local", local))?;
+        self.security.check_http(self.http)?;
+        for (setting, addresses, remedy) in [
+            ("etcd", Some(self.etcd.join(",")), "docs/etcd.md says how to log in"),
+            ("kafka", self.kafka.clone(), "give it as --kafka-option sasl.password=.."),
+            ("checkpoints", self.checkpoints.clone(), "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"),
+        ] {
+            let mut addresses = addresses.iter().flat_map(|addresses| addresses.split(','));
+            addresses.try_for_each(|address| security::check_no_password(setting, address, remedy))?;
+        }
+        ensure!(
+            self.kafka_options.iter().all(|option| !option.key.is_empty()),
+            "a kafka-option has no name; write KEY=VALUE, such as security.protocol=SSL"
+        );
+        Ok(())
     }
 }
 

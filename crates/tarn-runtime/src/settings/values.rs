@@ -67,14 +67,13 @@ pub struct KafkaOption {
     pub value: String,
 }
 
+/// It never fails, since that error would quote the text. An option with no `=` gets no key, and is refused later.
 impl FromStr for KafkaOption {
-    type Err = &'static str;
+    type Err = std::convert::Infallible;
 
     fn from_str(text: &str) -> Result<KafkaOption, Self::Err> {
-        match text.split_once('=') {
-            Some((key, value)) if !key.is_empty() => Ok(KafkaOption { key: key.into(), value: value.into() }),
-            _ => Err("write KEY=VALUE, such as security.protocol=SSL"),
-        }
+        let (key, value) = text.split_once('=').unwrap_or(("", text));
+        Ok(KafkaOption { key: key.into(), value: value.into() })
     }
 }
 

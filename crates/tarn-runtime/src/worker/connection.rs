@@ -1,7 +1,7 @@
 //! One socket of a link, read without blocking.
 
-use mio::net::TcpStream;
-use std::io::{ErrorKind, Read};
+use std::io::{ErrorKind, Read, Write};
+use tarn_connectors::transport::HandedOver;
 use tarn_protocol::message::Message;
 use tarn_protocol::wire::{self, Malformed};
 
@@ -9,7 +9,7 @@ use tarn_protocol::wire::{self, Malformed};
 const PACKET_BYTES_MAX: usize = 1 << 30;
 
 pub(super) struct Connection {
-    pub stream: TcpStream,
+    pub stream: HandedOver,
     /// The start of a packet whose end has not arrived.
     partial: Vec<u8>,
 }
@@ -26,12 +26,12 @@ pub(super) enum Ended {
 }
 
 impl Connection {
-    pub fn new(stream: TcpStream) -> Connection {
+    pub fn new(stream: HandedOver) -> Connection {
         Connection { stream, partial: Vec::new() }
     }
 
-    /// Delivers every whole message that has arrived. Unless the peer is `closing`, a short read shows that the socket
-    /// is empty, which saves a system call.
+    /// Delivers every whole message that has arrived. Unless the peer is `closing`, a short read of a plain socket
+    /// shows that it is empty, which saves a system call.
     pub fn read(&mut self, scratch: &mut [u8], closing: bool, deliver: &mut impl FnMut(Message)) -> Result<(), Ended> {
         loop {
             let count = match self.stream.read(scratch) {
@@ -42,9 +42,17 @@ impl Connection {
                 Err(error) => return Err(error.into()),
             };
             self.take_in(&scratch[..count], deliver)?;
-            if count < scratch.len() && !closing {
+            if count < scratch.len() && !closing && !self.stream.has_buffers() {
                 return Ok(());
             }
+        }
+    }
+
+    /// Writes what TLS had taken but the socket had not.
+    pub fn write_held_back(&mut self) -> Result<(), Ended> {
+        match self.stream.flush() {
+            Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error.into()),
+            _ => Ok(()),
         }
     }
 
@@ -88,7 +96,7 @@ mod tests {
 
     fn connection() -> Connection {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        Connection::new(TcpStream::connect(listener.local_addr().unwrap()).unwrap())
+        Connection::new(std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap().into())
     }
 
     #[test]

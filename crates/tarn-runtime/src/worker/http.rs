@@ -41,7 +41,8 @@ pub(super) fn start(process: Arc<Process>, address: SocketAddr) -> Result<Errand
         .route("/healthz", get(healthz))
         .route("/readyz", get(readyz))
         .route("/metrics", get(own_metrics))
-        .with_state(process);
+        .with_state(process.clone());
+    let routes = crate::guarded(routes, &process.job.settings.security);
     Ok(Errand::start(&runtime, async { axum::serve(listener, routes).await.unwrap_or_else(|error| die(error)) }))
 }
 

@@ -1,9 +1,9 @@
 //! How other threads reach the one that runs the rounds.
 
 use std::io;
-use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
+use tarn_connectors::transport::HandedOver;
 use tarn_protocol::message::Order;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{CoordinatorId, Role, WorkerId};
@@ -21,7 +21,7 @@ pub(super) enum Note {
     /// A link's connection has been made and greeted, by this worker or by its peer.
     Connected {
         peer: WorkerId,
-        stream: TcpStream,
+        stream: HandedOver,
         dialed: bool,
     },
     /// A role's state has been restored or copied.

@@ -10,11 +10,10 @@ use anyhow::Result;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tarn_connectors::transport::Socket;
 use tarn_protocol::message::{Order, Report};
 use tarn_protocol::{CoordinatorId, Record, Time, Worker, wire};
-use tokio::io::{AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::io::{BufReader, ReadHalf, WriteHalf};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, broadcast, watch};
 use tokio::time::{sleep, timeout};
@@ -99,6 +98,7 @@ async fn attend(process: Arc<Process>, outbox: Outbox, coordinator: Notice, lost
                 pause = NOTICES_INTERVALS[0];
             }
             Err(DialError::Incompatible(why)) => die(why),
+            Err(DialError::Untrusted(error)) => tracing::warn!("cannot join coordinator {name}: {error:#}"),
             Err(error) => tracing::debug!("coordinator {name} does not answer: {error:#}"),
         }
         sleep(pause).await;
@@ -108,10 +108,10 @@ async fn attend(process: Arc<Process>, outbox: Outbox, coordinator: Notice, lost
 
 enum Never {}
 
-async fn converse(process: &Process, outbox: &Outbox, coordinator: CoordinatorId, stream: TcpStream) -> Result<Never> {
+async fn converse(process: &Process, outbox: &Outbox, coordinator: CoordinatorId, stream: Socket) -> Result<Never> {
     let patience = process.job.settings.silence * GIVE_UP_SILENCES;
     net::give_up_after(&stream, patience)?;
-    let (reader, mut writer) = stream.into_split();
+    let (reader, mut writer) = tokio::io::split(stream);
     let (mut reader, asked_at) = (BufReader::new(reader), Instant::now());
     net::write(&mut writer, &FromWorker::Clock(process.clock.reading())).await?;
     let reading = timeout(patience, net::read(&mut reader, net::GREETING_BYTES_MAX)).await??;
@@ -122,7 +122,7 @@ async fn converse(process: &Process, outbox: &Outbox, coordinator: CoordinatorId
     }
 }
 
-async fn take_orders(process: &Process, mut reader: BufReader<OwnedReadHalf>) -> Result<Never> {
+async fn take_orders(process: &Process, mut reader: BufReader<ReadHalf<Socket>>) -> Result<Never> {
     let mut last = Record::default();
     loop {
         let order = match net::read(&mut reader, net::CONTROL_BYTES_MAX).await? {
@@ -141,7 +141,7 @@ async fn send_reports(
     process: &Process,
     outbox: &Outbox,
     to: CoordinatorId,
-    mut writer: OwnedWriteHalf,
+    mut writer: WriteHalf<Socket>,
 ) -> Result<Never> {
     let (mut reports, mut news) = (outbox.report.subscribe(), outbox.news.subscribe());
     let heartbeat = process.job.config().heartbeat_interval();
@@ -157,7 +157,7 @@ async fn send_reports(
         for said in [Some(FromWorker::Report(report)), counters, mentioned.take()].iter().flatten() {
             packets.extend_from_slice(&wire::encode(said));
         }
-        writer.write_all(&packets).await?;
+        net::send(&mut writer, &packets).await?;
         packets.clear();
         let is_urgent = |(report, leader): &(Report, CoordinatorId)| *leader == to || report.orphaned != was_orphaned;
         let change = async { while reports.changed().await.is_ok() && !is_urgent(&reports.borrow()) {} };

@@ -10,11 +10,14 @@ use super::inbox::Note;
 use crate::net::{self, Purpose};
 use crate::retry::Backoff;
 use crate::threads::Errand;
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use std::collections::{BTreeSet, HashMap};
 use std::io::{ErrorKind, Write};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::message::{Body, Letter, Message};
 use tarn_protocol::wire::OpenPacket;
 use tarn_protocol::{Assignment, WorkerId};
@@ -149,15 +152,17 @@ impl Links {
         }
     }
 
-    pub fn on_connected(&mut self, peer: WorkerId, stream: std::net::TcpStream, dialed: bool) {
-        let (mut stream, token) = (mio::net::TcpStream::from_std(stream), Token(self.next_token));
+    pub fn on_connected(&mut self, peer: WorkerId, stream: HandedOver, dialed: bool) {
+        let (socket, token) = (stream.tcp().as_raw_fd(), Token(self.next_token));
         self.next_token += 1;
         let link = self.links.entry(peer).or_default();
         link.dialing = None;
         if let Some(replaced) = if dialed { link.dialed } else { link.accepted } {
             self.close(replaced, Ended::Closed);
         }
-        if let Err(error) = self.registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE) {
+        if let Err(error) =
+            self.registry.register(&mut SourceFd(&socket), token, Interest::READABLE | Interest::WRITABLE)
+        {
             return tracing::warn!("cannot watch a link: {error}");
         }
         self.connections.insert(token, (peer, Connection::new(stream)));
@@ -171,12 +176,16 @@ impl Links {
     pub fn on_ready(&mut self, event: &mio::event::Event, messages: &mut Vec<(WorkerId, Message)>) {
         let Some((peer, connection)) = self.connections.get_mut(&event.token()) else { return };
         let (peer, closing) = (*peer, event.is_read_closed() || event.is_error());
-        if (event.is_readable() || closing)
+        // TLS may have read ahead during the greeting, and then a new connection's first event is the only sign.
+        if (event.is_readable() || closing || connection.stream.has_buffers())
             && let Err(why) = connection.read(&mut self.scratch, closing, &mut |message| messages.push((peer, message)))
         {
             return self.close(event.token(), why);
         }
         if event.is_writable() {
+            if let Err(why) = connection.write_held_back() {
+                return self.close(event.token(), why);
+            }
             self.mark_dirty(peer);
         }
     }
@@ -262,13 +271,8 @@ async fn dial(process: Arc<Process>, peer: WorkerId, address: String, is_second:
 }
 
 /// Gives a connection that has been greeted to the thread that runs the rounds.
-pub(super) fn hand_over(
-    process: &Process,
-    peer: WorkerId,
-    stream: tokio::net::TcpStream,
-    dialed: bool,
-) -> anyhow::Result<()> {
+pub(super) fn hand_over(process: &Process, peer: WorkerId, stream: Socket, dialed: bool) -> anyhow::Result<()> {
     net::give_up_after(&stream, process.job.settings.silence * GIVE_UP_SILENCES)?;
-    process.inbox.post(Note::Connected { peer, stream: stream.into_std()?, dialed });
+    process.inbox.post(Note::Connected { peer, stream: stream.hand_over()?, dialed });
     Ok(())
 }

@@ -18,12 +18,13 @@ pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
     }
 }
 
-async fn receive(process: Arc<Process>, mut stream: TcpStream) -> Result<()> {
+async fn receive(process: Arc<Process>, tcp: TcpStream) -> Result<()> {
     let is_for_me = |purpose: &Purpose| match purpose {
         Purpose::Link { to, .. } | Purpose::Snapshot { to, .. } => *to == process.me.id,
         Purpose::Control { .. } => false,
     };
-    match net::welcome(&process.job, &mut stream, is_for_me).await? {
+    let (stream, purpose) = net::welcome(&process.job, tcp, is_for_me).await?;
+    match purpose {
         Purpose::Link { from, .. } => links::hand_over(&process, from, stream, false),
         Purpose::Snapshot { task, cut, has_leftover, .. } => {
             seeding::serve(process, stream, task, cut, has_leftover).await

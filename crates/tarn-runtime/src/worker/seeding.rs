@@ -18,6 +18,7 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::{Role, TaskId, Tick, WorkerId};
 use tarn_state::{Error, PendingSnapshot, Snapshot, State};
 
@@ -75,7 +76,7 @@ impl Snapshots {
     }
 }
 
-struct Paced<'a>(&'a Snapshots, TcpStream);
+struct Paced<'a>(&'a Snapshots, HandedOver);
 
 impl Read for Paced<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -98,7 +99,7 @@ impl Write for Paced<'_> {
 /// The primary's side.
 pub(super) async fn serve(
     process: Arc<Process>,
-    stream: tokio::net::TcpStream,
+    stream: Socket,
     task: TaskId,
     cut: Tick,
     has_leftover: bool,
@@ -139,7 +140,7 @@ async fn copy_once(
 ) -> Result<State> {
     let mut stream = blocking(net::dial(&process.job, address, purpose).await?)?;
     // Blocking work cannot be aborted, but it ends soon once its socket is shut.
-    let _shut_on_drop = ShutOnDrop(stream.try_clone()?);
+    let _shut_on_drop = ShutOnDrop(stream.tcp().try_clone()?);
     let (pool, dir) = (process.pool.clone(), super::holding::state_dir(process, standby));
     let transfer = process.tray.lock().begin(Work::Copy);
     let receive = move || {
@@ -162,12 +163,11 @@ impl Drop for ShutOnDrop {
     }
 }
 
-fn blocking(stream: tokio::net::TcpStream) -> io::Result<TcpStream> {
-    let stream = stream.into_std()?;
-    stream.set_nonblocking(false)?;
-    stream.set_nodelay(true)?;
-    stream.set_read_timeout(Some(STALL_TIMEOUT))?;
-    stream.set_write_timeout(Some(STALL_TIMEOUT))?;
+fn blocking(stream: Socket) -> io::Result<HandedOver> {
+    let stream = stream.hand_over()?;
+    stream.tcp().set_nonblocking(false)?;
+    stream.tcp().set_read_timeout(Some(STALL_TIMEOUT))?;
+    stream.tcp().set_write_timeout(Some(STALL_TIMEOUT))?;
     Ok(stream)
 }
 

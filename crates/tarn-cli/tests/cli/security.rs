@@ -1,0 +1,100 @@
+//! Who may use the HTTP API, and what is refused off loopback.
+
+use super::*;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+
+const ADMIN: &str = "hunter2-admin-hunter2";
+const READ: &str = "hunter2-read-hunter2";
+const LINES: &str = "Content-Type: application/x-ndjson";
+
+fn input_of(launcher: &Launcher, headers: &[&str]) -> (String, u64) {
+    let streams: Value = serde_json::from_slice(&launcher.request("GET /streams", headers, b"").1).unwrap();
+    let count = streams[0]["ends"].as_array().unwrap().iter().map(|end| end.as_u64().unwrap()).sum();
+    (streams[0]["name"].as_str().unwrap().into(), count)
+}
+
+#[test]
+fn another_address_is_refused_with_the_remedy_until_it_has_a_token_or_is_called_insecure() {
+    let dir = TempDir::new().unwrap();
+    assert_refused(&mut tarn_run(dir.path(), "--http 0.0.0.0:0"), "set TARN_ADMIN_TOKEN");
+    assert_refused(&mut tarn_run(dir.path(), "--http 0.0.0.0:0 --insecure=false"), "give --insecure");
+    assert_refused(&mut tarn_run(dir.path(), "--tls /nowhere"), "`tarn certs`");
+    Launcher::start(&dir, &format!("--http 0.0.0.0:0 --admin-token {ADMIN}"));
+    Launcher::start(&TempDir::new().unwrap(), "--http 0.0.0.0:0 --insecure").status();
+}
+
+#[test]
+fn the_read_token_only_reads_and_the_admin_token_does_everything() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start(&dir, &format!("--admin-token {ADMIN} --read-token {READ}"));
+    let as_browser = format!("Authorization: Basic {}", BASE64_STANDARD.encode(format!("anyone:{READ}")));
+    let (input, _) = input_of(&launcher, &[&as_browser]);
+    for command in ["status".to_owned(), format!("tail {input}"), format!("status --token {}", &ADMIN[1..])] {
+        assert_refused(&mut launcher.tarn(&command), "needs a valid token");
+    }
+    assert_eq!(launcher.request("GET /nowhere", &[], b"").0, 401);
+    assert_ne!(launcher.request("GET /healthz", &[], b"").0, 401);
+
+    let send = |token| outcome(launcher.tarn(&format!("send {input}")).env("TARN_TOKEN", token), "{\"a\": 1}\n");
+    assert!(send(READ).unwrap_err().contains("use the admin token"));
+    send(ADMIN).unwrap();
+    assert_eq!(input_of(&launcher, &[&as_browser]).1, 1);
+    outcome(&mut launcher.tarn(&format!("status --token {READ}")), "").unwrap();
+}
+
+#[test]
+fn a_page_from_another_origin_can_neither_post_nor_read_by_rebinding_its_name() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start(&dir, "");
+    let post = format!("POST /streams/{}/messages", input_of(&launcher, &[]).0);
+    let status_of = |line, host: &str, origin: &str| {
+        let headers = [LINES, &format!("Host: {host}"), &format!("Origin: {origin}")];
+        launcher.request(line, &headers, b"{\"value\": 1}\n").0
+    };
+    for origin in ["https://evil.example", "null", "http://localhost:3000", "http://localhost:7070.evil.example"] {
+        assert_eq!(status_of(&post, "localhost:7070", origin), 403, "{origin}");
+    }
+    for rebound in ["evil.example:7070", "localhost.evil.example", "127.0.0.1.evil.example"] {
+        assert_eq!(status_of(&post, rebound, &format!("http://{rebound}")), 403, "{rebound}");
+        assert_eq!(launcher.request("GET /status", &[&format!("Host: {rebound}")], b"").0, 403, "{rebound}");
+    }
+    assert_eq!(input_of(&launcher, &[]).1, 0);
+    for own in ["localhost:7070", "127.0.0.1:7070", "[::1]:7070"] {
+        assert_eq!(status_of(&post, own, &format!("http://{own}")), 200, "{own}");
+    }
+}
+
+#[test]
+fn no_complaint_about_a_setting_quotes_a_secret() {
+    let dir = TempDir::new().unwrap();
+    let broken_file = dir.path().join("tarn.toml");
+    std::fs::write(&broken_file, "workers = 2\nadmin-token = \"hunter2\n").unwrap();
+    for (flags, remedy) in [
+        ("--admin-token hunter2", "at least 16"),
+        (&format!("--read-token {READ}"), "admin-token must be set"),
+        (&format!("--read-token {READ} --admin-token {READ}"), "something else"),
+        (&format!("--config {}", broken_file.display()), "line 2"),
+        ("--kafka k:1 --kafka-option sasl.password:hunter2", "KEY=VALUE"),
+        ("--kafka me:hunter2@k:1", "must not hold a password"),
+        ("--etcd e:1,http://me:hunter2@e:2", "must not hold a password"),
+        ("--checkpoints s3://me:hunter2@bucket/x", "must not hold a password"),
+    ] {
+        let complaint = outcome(&mut tarn_run(dir.path(), flags), "").unwrap_err();
+        assert!(complaint.contains(remedy) && !complaint.contains("hunter2"), "{flags}: {complaint}");
+    }
+    for command in ["run --help", "status --help"] {
+        let help = outcome(tarn(command).envs([("TARN_TOKEN", ADMIN), ("TARN_ADMIN_TOKEN", ADMIN)]), "").unwrap();
+        assert!(!help.contains("hunter2"), "{help}");
+    }
+}
+
+#[test]
+fn certs_are_private_and_never_overwritten() {
+    let dir = TempDir::new().unwrap();
+    let command = format!("certs {}/certs", dir.path().display());
+    outcome(&mut tarn(&command), "").unwrap();
+    let key = std::fs::metadata(dir.path().join("certs/tls.key")).unwrap();
+    assert_eq!(std::os::unix::fs::MetadataExt::mode(&key) & 0o077, 0);
+    assert_refused(&mut tarn(&command), "name a new folder");
+}

@@ -1,0 +1,106 @@
+//! What every HTTP request must pass before it reaches a route, as `docs/security.md` describes it.
+//!
+//! It goes by the method and not the path, so a new route is protected without anyone remembering to.
+
+use crate::settings::{Secret, Security};
+use axum::extract::{Request, State};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use std::net::IpAddr;
+use std::sync::Arc;
+use subtle::ConstantTimeEq;
+
+/// They say only yes or no, and what calls them often cannot send a token.
+const PROBES: [&str; 2] = ["/healthz", "/readyz"];
+
+/// Puts every route of `routes`, and its fallbacks, behind the guard.
+pub fn guarded(routes: Router, security: &Security) -> Router {
+    routes.layer(middleware::from_fn_with_state(Arc::new(security.clone()), guard))
+}
+
+async fn guard(State(security): State<Arc<Security>>, request: Request, next: Next) -> Response {
+    let is_probe = request.method().is_safe() && PROBES.contains(&request.uri().path());
+    let mut response = match admit(&security, request.method(), request.headers()) {
+        Err(refusal) if !is_probe => refusal.into_response(),
+        _ => next.run(request).await,
+    };
+    // A page that framed the console could have its buttons pressed.
+    response.headers_mut().insert(header::X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
+    response
+}
+
+/// Why a request is turned away.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Refusal {
+    #[error("a web page from another origin may not use this API")]
+    Origin,
+    #[error("without a token, Tarn answers only to localhost or an IP address; use one, or give it --admin-token")]
+    Host,
+    #[error("this needs a valid token; give --token, set TARN_TOKEN, or send `Authorization: Bearer TOKEN`")]
+    Token,
+    #[error("the read token cannot change anything; use the admin token")]
+    ReadOnly,
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let body = Json(serde_json::json!({ "error": self.to_string() }));
+        match self {
+            // This makes a browser ask for a password, so the console needs no form of its own.
+            Refusal::Token => {
+                (StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Basic realm=\"Tarn\"")], body).into_response()
+            }
+            _ => (StatusCode::FORBIDDEN, body).into_response(),
+        }
+    }
+}
+
+pub(crate) fn admit(security: &Security, method: &Method, headers: &HeaderMap) -> Result<(), Refusal> {
+    let text = |name| headers.get(name).map(|value: &HeaderValue| value.to_str().unwrap_or_default());
+    let host = text(header::HOST);
+    // A browser names the page behind every request that could change something.
+    if text(header::ORIGIN).is_some_and(|origin| !is_same_origin(origin, host)) {
+        return Err(Refusal::Origin);
+    }
+    if security.admin_token.is_none() {
+        // A page whose own name has been pointed at this address has the same origin, but still bears that name.
+        let is_rebound = !security.insecure && host.is_some_and(|host| !cannot_be_rebound(host));
+        return if is_rebound { Err(Refusal::Host) } else { Ok(()) };
+    }
+    let shown = text(header::AUTHORIZATION).and_then(token_in).ok_or(Refusal::Token)?;
+    let is =
+        |token: &Option<Secret>| token.as_ref().is_some_and(|token| token.reveal().as_bytes().ct_eq(&shown).into());
+    match (is(&security.admin_token), is(&security.read_token)) {
+        (true, _) => Ok(()),
+        (_, true) if method.is_safe() => Ok(()),
+        (_, true) => Err(Refusal::ReadOnly),
+        _ => Err(Refusal::Token),
+    }
+}
+
+/// The scheme is not compared, since a proxy in front may add TLS.
+fn is_same_origin(origin: &str, host: Option<&str>) -> bool {
+    origin.split_once("://").zip(host).is_some_and(|((_, origin), host)| origin.eq_ignore_ascii_case(host))
+}
+
+fn cannot_be_rebound(host: &str) -> bool {
+    host.parse::<Authority>().is_ok_and(|authority| {
+        let name = authority.host();
+        name.eq_ignore_ascii_case("localhost") || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+    })
+}
+
+/// A bearer token, or the password of basic authentication, whoever the user is.
+fn token_in(authorization: &str) -> Option<Vec<u8>> {
+    let (scheme, credentials) = authorization.split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("bearer") {
+        return Some(credentials.trim().into());
+    }
+    let pair = BASE64_STANDARD.decode(credentials.trim()).ok().filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
+    pair.splitn(2, |byte| *byte == b':').nth(1).map(<[u8]>::to_vec)
+}

@@ -1,0 +1,114 @@
+//! The settings that keep strangers out, and the rule that they must be given off loopback.
+
+use anyhow::{Result, ensure};
+use std::convert::Infallible;
+use std::fmt;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::str::FromStr;
+use tarn_connectors::transport::Transport;
+
+const TOKEN_CHARACTERS_MIN: usize = 16;
+const OR_INSECURE: &str = "or, if everyone on that network is trusted, give --insecure";
+
+/// Who may connect.
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+pub struct Security {
+    /// A folder with ca.crt, tls.crt and tls.key, for mutual TLS between the job's processes; see `tarn certs`
+    #[arg(long, value_name = "DIR")]
+    pub tls: Option<PathBuf>,
+
+    /// The token that allows any HTTP request; once it is set, all but the health probes need a token
+    #[arg(long, value_name = "TOKEN", hide_env_values = true)]
+    pub admin_token: Option<Secret>,
+
+    /// A token that allows only HTTP requests that change nothing
+    #[arg(long, value_name = "TOKEN", hide_env_values = true)]
+    pub read_token: Option<Secret>,
+
+    /// Allow addresses other than loopback without TLS or tokens
+    #[arg(long, value_name = "BOOL", action = clap::ArgAction::Set, default_value = "false")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true", hide_default_value = true)]
+    #[arg(value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
+    pub insecure: bool,
+}
+
+impl Security {
+    /// How to connect to the job's other processes. It reads the certificates, if there are any.
+    pub fn transport(&self) -> Result<Transport> {
+        Ok(self.tls.as_deref().map_or(Ok(Transport::PLAIN), Transport::mutual_tls)?)
+    }
+
+    /// Checks a setting that names where the job's processes meet.
+    pub(super) fn check_meeting_place(&self, setting: &str, address: SocketAddr) -> Result<()> {
+        ensure!(
+            is_loopback(address) || self.tls.is_some() || self.insecure,
+            "{setting} = {address} is not loopback, so anyone who can reach it could read and change the job's data; \
+             make certificates with `tarn certs DIR` and give every process --tls DIR, {OR_INSECURE}"
+        );
+        Ok(())
+    }
+
+    pub(super) fn check_http(&self, http: Option<SocketAddr>) -> Result<()> {
+        for (setting, token) in [("admin-token", &self.admin_token), ("read-token", &self.read_token)] {
+            let is_fit =
+                |token: &str| token.len() >= TOKEN_CHARACTERS_MIN && token.bytes().all(|b| b.is_ascii_graphic());
+            ensure!(
+                token.as_ref().is_none_or(|token| is_fit(token.reveal())),
+                "{setting} must be at least {TOKEN_CHARACTERS_MIN} ASCII characters, with no spaces; `tarn certs DIR` \
+                 writes random ones"
+            );
+        }
+        if let Some(read) = &self.read_token {
+            let is_apart = self.admin_token.as_ref().is_some_and(|admin| admin.reveal() != read.reveal());
+            ensure!(is_apart, "read-token is set, so admin-token must be set too, to something else");
+        }
+        if let Some(address) = http.filter(|address| !is_loopback(*address)) {
+            ensure!(
+                self.admin_token.is_some() || self.insecure,
+                "http = {address} is not loopback, so anyone who can reach it could read and stop the job; set \
+                 TARN_ADMIN_TOKEN, and TARN_READ_TOKEN for those who only watch (`tarn certs DIR` writes both), \
+                 {OR_INSECURE}"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn is_loopback(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
+}
+
+/// Refuses a password in an address, since addresses appear in logs and errors.
+pub(super) fn check_no_password(setting: &str, address: &str, remedy: &str) -> Result<()> {
+    let after_scheme = address.split_once("://").map_or(address, |(_, rest)| rest);
+    let authority = after_scheme.split('/').next().unwrap_or_default();
+    ensure!(!(authority.contains('@') && authority.contains(':')), "{setting} must not hold a password; {remedy}");
+    Ok(())
+}
+
+/// Text that must never be shown. It has no `Display`, and parsing never fails, since that error would quote it.
+#[derive(Clone)]
+pub struct Secret(String);
+
+impl Secret {
+    /// The text itself.
+    pub fn reveal(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for Secret {
+    type Err = Infallible;
+
+    fn from_str(text: &str) -> Result<Secret, Infallible> {
+        Ok(Secret(text.trim().into()))
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("..")
+    }
+}
