@@ -1,7 +1,7 @@
 //! The judge is not told of faults. It finds them in the status and in the waits.
 
 use super::plan::{Plan, Port};
-use crate::clock::{SECOND_US, Span, millis, now_us};
+use crate::clock::{SECOND_US, Span, micros, millis, now_us};
 use crate::rig::{Status, Watcher};
 use crate::waits::Timeline;
 use parking_lot::Mutex;
@@ -13,8 +13,6 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(25);
 /// A large job's status is costly, so a coordinator is left alone for this many times as long as it took to answer.
 const REST_FACTOR: u32 = 10;
 const SLOT_US: u64 = 100_000;
-/// A wait as long as this is an incident, whatever the status says.
-const LONG_WAIT_US: u64 = 500_000;
 /// Signs of trouble that are closer together than this are one incident.
 const CALM_US: u64 = 2 * SECOND_US;
 
@@ -89,13 +87,13 @@ impl Lookout {
     }
 
     /// The stretches of `run` in which the job was unwell or some payment was long delayed. They do not overlap.
-    pub fn disturbances(&self, timeline: &Timeline, run: Span) -> Vec<Span> {
+    pub fn disturbances(&self, plan: &Plan, timeline: &Timeline, run: Span) -> Vec<Span> {
         let mut spans = Vec::new();
         for from_us in (run.from_us / SLOT_US..run.until_us / SLOT_US).map(|slot| slot * SLOT_US) {
             let slot = Span { from_us, until_us: from_us + SLOT_US };
             let worst_us = timeline.during(slot).worst_us();
             let has_changed = self.changes.iter().any(|(at_us, _)| slot.contains(*at_us));
-            if worst_us >= LONG_WAIT_US || has_changed || !self.health_at(from_us).is_well {
+            if worst_us >= micros(plan.long_wait) || has_changed || !self.health_at(from_us).is_well {
                 let mut span = Span { from_us: from_us.saturating_sub(worst_us), ..slot };
                 while let Some(last) = spans.pop_if(|last: &mut Span| span.from_us < last.until_us + CALM_US) {
                     span.from_us = span.from_us.min(last.from_us);

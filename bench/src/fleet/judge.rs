@@ -139,7 +139,7 @@ impl Judge {
         let (timeline, run) = (&desk.timeline, Span::since(timetable.load.from_us));
         let step = |(rate, span)| StepReport::new(Pace::new(timeline, rate, span), self.readings.usage(plan, span));
         let steps: Vec<_> = timetable.steps(plan).into_iter().map(step).collect();
-        let disturbances = lookout.disturbances(timeline, run).into_iter();
+        let disturbances = lookout.disturbances(plan, timeline, run).into_iter();
         let mut report = Report {
             sample_one_in: plan.terms().sample_one_in,
             reread: !plan.no_reread,
@@ -178,7 +178,7 @@ impl Judge {
         })?;
 
         let mut desk = self.desk.lock();
-        let disturbances = self.lookout.lock().disturbances(&desk.timeline, run);
+        let disturbances = self.lookout.lock().disturbances(&self.plan, &desk.timeline, run);
         let (summary, workload) = (std::mem::take(&mut desk.summary), timetable.workload(&self.plan)?);
         let judgement = summary.judge(&self.plan.terms(), &workload, &desk.owed(), &disturbances);
         eprint!("{}", judgement.findings);

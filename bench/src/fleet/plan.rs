@@ -54,6 +54,9 @@ pub struct Plan {
     /// Skip the rest of the steps once this much of the load is unanswered
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     pub backlog_limit: Duration,
+    /// A wait as long as this is an incident, whatever the status says
+    #[arg(long, default_value = "500ms", value_parser = humantime::parse_duration)]
+    pub long_wait: Duration,
     /// Tasks for each run of fused stages [default: one for each worker]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     parallelism: Option<u32>,

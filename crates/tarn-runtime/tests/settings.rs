@@ -52,8 +52,8 @@ fn cuts_are_never_rarer_than_checkpoints() {
 fn the_advertised_port_defaults_to_the_bound_one() {
     let advertised = |flags| resolve(flags, "").unwrap().advertised("127.0.0.1:9".parse().unwrap());
     assert_eq!(advertised(""), "127.0.0.1:9");
-    assert_eq!(advertised("--advertise node7"), "node7:9");
-    assert_eq!(advertised("--advertise node7:80"), "node7:80");
+    assert_eq!(advertised("--advertise rack-7"), "rack-7:9");
+    assert_eq!(advertised("--advertise rack-7:80"), "rack-7:80");
     assert_eq!(advertised("--advertise [fd00::7]"), "[fd00::7]:9");
 }
 
@@ -70,7 +70,7 @@ fn every_bad_setting_is_refused_with_a_remedy() {
         ("--silence 10ms", "", "three times"),
         ("--listen 0.0.0.0:1", "", "--advertise"),
         ("--listen 7070", "", "such as 127.0.0.1:7070"),
-        ("--advertise a:b", "", "such as node7"),
+        ("--advertise a:b", "", "such as rack-7"),
         ("--kafka-option a=b", "", "--kafka"),
         ("--kafka k:1 --kafka-option a", "", "KEY=VALUE"),
         ("", "tolerat = 1", "the nearest is \"tolerate\""),

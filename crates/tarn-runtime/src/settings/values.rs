@@ -48,7 +48,7 @@ impl FromStr for Advertised {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Advertised, Self::Err> {
-        const FORM: &str = "write a host, or a host and a port, such as node7, 10.0.0.7:7100 or [fd00::7]";
+        const FORM: &str = "write a host, or a host and a port, such as rack-7, 10.0.0.7:7100 or [fd00::7]";
         let (host, port) = match text.rsplit_once(':') {
             Some((host, port)) if !text.ends_with(']') => (host, Some(port.parse().map_err(|_| FORM)?)),
             _ => (text, None),
