@@ -4,6 +4,7 @@
 mod cluster;
 mod garbage;
 mod hidden_clock;
+mod operations;
 mod outages;
 mod tls;
 mod workers;
@@ -46,6 +47,9 @@ const CASES: &[Case] = &[
     short("kill-each-role", workers::kill_each_role, "a standby takes over, and no other task is restarted"),
     short("pause-each-worker", workers::pause_each, "a worker that wakes after its takeover is fenced"),
     short("lose-both-copies", workers::lose_both_copies, "the job rolls back, and what readers saw still stands"),
+    short("rescale", operations::rescale, "a stopped job goes on at another parallelism, whatever dies meanwhile"),
+    short("rolling-restart", operations::rolling_restart, "SIGTERM to each process in turn never leaves a task unprotected"),
+    short("drain-and-scale", operations::drain_and_scale, "added workers take load, and a drain outlasts any failure"),
     short("kill-everything", outages::kill_everything, "the job resumes from its folder, with every acknowledged input"),
     short("kill-leader", outages::kill_leader, "a spare coordinator leads, and can arrange a takeover"),
     short("pause-leader", outages::pause_leader, "a leader that wakes after it was replaced does no harm"),
@@ -57,6 +61,7 @@ const CASES: &[Case] = &[
     short("hidden-clock", hidden_clock::run, "a stage that reads the clock itself is named, and nothing wrong commits"),
     long("kill-during-recovery", workers::kill_during_recovery, "a second death, at any point, gives no wrong answer"),
     long("risk-outage", outages::risk_service, "lookups time out only after the whole timeout, and then resume"),
+    long("rescale-through-kafka", operations::rescale_through_kafka, "the same as rescale, with a single broker"),
     long("kill-through-kafka", workers::kill_through_kafka, "takeovers and fencing hold with a single broker"),
 ];
 

@@ -15,6 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,10 @@ pub(super) trait Processes: Send + Sync {
     fn start(&mut self) -> Result<()>;
     /// Leaves no time for any process to react to another's death.
     fn kill_all(&mut self) -> Result<()>;
+    /// For the next start.
+    fn set_parallelism(&mut self, _parallelism: u32) -> Result<()> {
+        bail!("only a job under `tarn run` can be given another parallelism")
+    }
     fn worker_folder(&self, name: &str) -> Result<PathBuf>;
     fn launcher_pid(&self) -> Option<u32>;
     fn pids(&self) -> Result<Vec<u32>>;
@@ -79,6 +84,33 @@ impl Engine {
         self.processes.start()?;
         self.watcher.watch.lock().launcher_pid = self.processes.launcher_pid();
         Ok(())
+    }
+
+    /// Waits for the launcher to exit, if it has not, and starts it again at this parallelism.
+    pub fn relaunch(&mut self, parallelism: u32) -> Result<()> {
+        wait_for("`tarn run` to exit", || Ok(self.processes.ensure_supervised().err().map(drop)))?;
+        self.processes.set_parallelism(parallelism)?;
+        self.launch()
+    }
+
+    /// Starts a `tarn` command that talks to the job.
+    pub fn begin_command(&self, words: &str) -> Result<Child> {
+        let mut command = Command::new(self.options.binary("tarn")?);
+        command.args(words.split(' ')).args(["--url", &self.url]);
+        Ok(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?)
+    }
+
+    /// Waits for such a command to succeed.
+    pub fn finish_command(&self, mut command: Child) -> Result<()> {
+        wait_for("a command to end", || Ok(command.try_wait()?)).inspect_err(|_| _ = command.kill())?;
+        let output = command.wait_with_output()?;
+        ensure!(output.status.success(), "a command failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
+    /// Runs such a command.
+    pub fn command(&self, words: &str) -> Result<()> {
+        self.finish_command(self.begin_command(words)?)
     }
 
     /// Kills every process at one moment. On a cluster this is a power cut.

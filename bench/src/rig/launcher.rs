@@ -13,7 +13,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 pub struct Launcher {
-    command: Command,
+    words: Vec<OsString>,
+    variables: Vec<(&'static str, String)>,
     group: Option<Group>,
     data: PathBuf,
     log: PathBuf,
@@ -31,10 +32,15 @@ impl Launcher {
             Some(state) => state.invocation(options, job, &data, ports.first)?,
             None => tarn_run(options, job, &data, ports.first)?,
         };
-        let mut command = Command::new(&words[0]);
-        command.args(&words[1..]);
-        command.envs(options.variables.clone()).stdin(Stdio::null()).stdout(log_file(&log)?).stderr(log_file(&log)?);
-        Ok(Launcher { command, group: None, data, log, earlier_cpu: Cpu::default(), ports })
+        Ok(Launcher {
+            words,
+            variables: options.variables.clone(),
+            group: None,
+            data,
+            log,
+            earlier_cpu: Cpu::default(),
+            ports,
+        })
     }
 
     pub fn data_folder(options: &EngineOptions, folder: &Path) -> PathBuf {
@@ -67,7 +73,10 @@ impl Processes for Launcher {
     }
 
     fn start(&mut self) -> Result<()> {
-        self.group = Some(Group::spawn(&mut self.command)?);
+        let mut command = Command::new(&self.words[0]);
+        command.args(&self.words[1..]).envs(self.variables.clone());
+        command.stdin(Stdio::null()).stdout(log_file(&self.log)?).stderr(log_file(&self.log)?);
+        self.group = Some(Group::spawn(&mut command)?);
         Ok(())
     }
 
@@ -79,6 +88,12 @@ impl Processes for Launcher {
         }
         self.group = None;
         wait_for("the engine's processes to end", || Ok(pids.iter().all(|&pid| usage::has_ended(pid)).then_some(())))
+    }
+
+    fn set_parallelism(&mut self, parallelism: u32) -> Result<()> {
+        let flag = self.words.iter_mut().find(|word| word.to_string_lossy().starts_with("--parallelism="));
+        *flag.context("this engine is not Tarn")? = format!("--parallelism={parallelism}").into();
+        Ok(())
     }
 
     fn worker_folder(&self, name: &str) -> Result<PathBuf> {

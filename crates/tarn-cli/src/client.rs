@@ -3,7 +3,7 @@
 use crate::http::Problem;
 use axum::body::Body;
 use axum::http::header::AUTHORIZATION;
-use axum::http::{HeaderValue, Request, StatusCode, Uri};
+use axum::http::{HeaderValue, Method, Request, StatusCode, Uri};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
 use serde::de::DeserializeOwned;
@@ -36,8 +36,13 @@ fn base_url(text: &str) -> Result<String, &'static str> {
 
 /// The URL of a stream's messages.
 pub fn messages_url(target: &Target, stream: &str) -> String {
+    format!("{}/streams/{}/messages", target.url, escape(stream))
+}
+
+/// A name as one segment of a path.
+pub fn escape(name: &str) -> String {
     let escape = |byte: u8| if byte.is_ascii_alphanumeric() { char::from(byte).into() } else { format!("%{byte:02X}") };
-    format!("{}/streams/{}/messages", target.url, stream.bytes().map(escape).collect::<String>())
+    name.bytes().map(escape).collect()
 }
 
 /// Why a request failed.
@@ -49,6 +54,8 @@ pub enum Failure {
     Unanswered(String),
     /// The server said no.
     Refused(StatusCode, String),
+    /// The server is a coordinator that does not lead.
+    Spare(Problem),
 }
 
 impl fmt::Display for Failure {
@@ -56,6 +63,10 @@ impl fmt::Display for Failure {
         match self {
             Failure::Absent(server) => write!(f, "nothing answers at {server}; start `tarn run`, or give its --url"),
             Failure::Unanswered(reason) | Failure::Refused(_, reason) => f.write_str(reason),
+            Failure::Spare(problem) => {
+                f.write_str("no coordinator is known to lead")?;
+                problem.warnings.iter().flatten().try_for_each(|warning| write!(f, "; the one asked {warning}"))
+            }
         }
     }
 }
@@ -88,17 +99,34 @@ impl Client {
             Err(_) => return Err(Failure::Unanswered(format!("{server} did not answer within {PATIENCE:?}"))),
         };
         match response.status() {
-            StatusCode::OK => Ok(response.into_body()),
-            status => {
-                let explained = document::<Problem>(response.into_body()).await.map(|problem| problem.error);
-                Err(Failure::Refused(status, explained.unwrap_or_else(|_| format!("{server} answered {status}"))))
-            }
+            StatusCode::OK | StatusCode::ACCEPTED => Ok(response.into_body()),
+            status => Err(match document::<Problem>(response.into_body()).await {
+                Ok(problem) if problem.warnings.is_some() => Failure::Spare(problem),
+                Ok(problem) => Failure::Refused(status, problem.error),
+                Err(_) => Failure::Refused(status, format!("{server} answered {status}")),
+            }),
         }
     }
 
     /// The body at `url`.
     pub async fn get(&self, url: &str) -> Result<Body, Failure> {
-        let request = Request::get(url).body(Body::empty());
+        self.call(Method::GET, url).await
+    }
+
+    /// The leader's answer at `path`. The server at `base` is asked first, and if it is a spare, whom it names.
+    pub async fn ask_leader<T: DeserializeOwned>(&self, method: Method, base: &str, path: &str) -> Result<T, Failure> {
+        let body = match self.call(method.clone(), &format!("{base}{path}")).await {
+            Err(Failure::Spare(Problem { leader: Some(leader), .. })) => {
+                self.call(method, &format!("http://{leader}{path}")).await
+            }
+            answer => answer,
+        };
+        document(body?).await
+    }
+
+    /// The body of the answer to a request that has none.
+    pub async fn call(&self, method: Method, url: &str) -> Result<Body, Failure> {
+        let request = Request::builder().method(method).uri(url).body(Body::empty());
         self.send(request.map_err(|error| Failure::Unanswered(format!("cannot ask for {url}: {error}")))?).await
     }
 }

@@ -19,6 +19,8 @@ const THREADS_MAX: usize = 2;
 #[derive(Parser)]
 #[command(name = "tarn", version)]
 enum Command {
+    /// Make a small project to start a job from
+    New(commands::new::Options),
     /// Run a job on this machine until Ctrl-C, restarting any process that dies
     Run(run::Options),
     /// Show a running job's state, workers and recoveries
@@ -29,6 +31,8 @@ enum Command {
     Tail(commands::tail::Options),
     /// Make certificates and tokens for trying a job on several machines
     Certs(commands::certs::Options),
+    #[command(flatten)]
+    Admin(commands::admin::Command),
 }
 
 fn main() -> ExitCode {
@@ -44,6 +48,8 @@ fn execute(command: Command) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS_MAX).enable_all().build()?;
     runtime.block_on(async {
         match command {
+            Command::New(options) => commands::new::run(options),
+            Command::Admin(command) => commands::admin::run(command).await,
             Command::Run(options) => run::run(options).await,
             Command::Status(options) => commands::status::run(options).await,
             Command::Send(options) => commands::send::run(options).await,

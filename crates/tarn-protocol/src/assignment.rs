@@ -1,7 +1,8 @@
 //! The record in the control store: who runs what, and how far the job has come.
 
-use crate::{CoordinatorId, Epoch, Grid, Role, TaskId, Tick, WorkerId};
+use crate::{CoordinatorId, Course, Epoch, Grid, Role, TaskId, Tick, WorkerId};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// One version of the control store's record. The default is the empty store.
@@ -26,8 +27,14 @@ pub struct Assignment {
     pub instance: u64,
     /// Describes the job's shape. A process with another description may not join.
     pub job: String,
+    /// The epoch in which that description replaced another, or 0. Channels and sinks count afresh from then on.
+    pub reshaped: Epoch,
+    /// The description of the job that had stopped then.
+    pub former_job: String,
     /// The workers that may hold roles, in order of id.
     pub members: Vec<Member>,
+    /// Those that have asked to be relieved of their roles.
+    pub leaving: Vec<WorkerId>,
     /// How their messages travel.
     pub grid: Grid,
     /// Each task's copies. Empty until the job first starts.
@@ -107,6 +114,17 @@ pub struct Progress {
     pub started: bool,
     /// Why the job has stopped, if it has (rule 12).
     pub halt: Option<String>,
+    /// Whether it runs, or is on its way to a stopping point or from one.
+    pub course: Course,
+    /// Whether it was ended on request, with no stopping point.
+    pub cancelled: bool,
+}
+
+impl Progress {
+    /// Whether the job has failed, stopped or been cancelled. It starts again once all its workers have been replaced.
+    pub fn has_ended(&self) -> bool {
+        self.halt.is_some() || self.cancelled || self.course == Course::Stopped
+    }
 }
 
 impl Assignment {
@@ -123,6 +141,17 @@ impl Assignment {
     /// Whether `role` is a task's present primary.
     pub fn is_primary(&self, role: Role) -> bool {
         self.tasks.get(role.task.index()).is_some_and(|placement| placement.incarnation == role.since)
+    }
+
+    /// Whether there are hosts enough for every task to have all its copies, and one more, without `worker`.
+    pub fn has_room_without(&self, worker: WorkerId, tolerate: usize) -> bool {
+        self.hosts_besides(worker) > tolerate
+    }
+
+    /// How many other hosts than that of `worker` have a member that is not leaving.
+    pub(crate) fn hosts_besides(&self, worker: WorkerId) -> usize {
+        let stays = |member: &&Member| !self.leaving.contains(&member.id) && !self.share_host(member.id, worker);
+        self.members.iter().filter(stays).map(|member| &member.host).collect::<BTreeSet<_>>().len()
     }
 
     pub(crate) fn share_host(&self, a: WorkerId, b: WorkerId) -> bool {

@@ -79,6 +79,8 @@ pub enum Safeguard {
     OwnerCheck,
     /// Rule 5: a cut records the output that is not known to be consumed.
     InFlightTail,
+    /// A job stops only at a cut at which nothing is in flight.
+    RestBeforeStop,
     /// Rule 10: a new incarnation ends the log that it inherited with a seal.
     Seal,
     /// A watermark is reported only once its step is final and the frames before it are consumed.

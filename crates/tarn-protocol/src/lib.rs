@@ -22,6 +22,7 @@
 mod assignment;
 mod config;
 pub mod coordinator;
+mod course;
 mod cut;
 mod flow;
 mod grid;
@@ -39,6 +40,7 @@ pub mod worker;
 pub use assignment::{Assignment, Member, Move, Placement, Progress, Record, Seat};
 pub use config::{Carry, Config, Limits, Safeguard};
 pub use coordinator::Coordinator;
+pub use course::{Course, memo_at_rest};
 pub use grid::Grid;
 pub use mark::Mark;
 pub use topology::{Topology, Vertex, VertexId};

@@ -167,6 +167,8 @@ pub struct Report {
     pub unreachable: Vec<WorkerId>,
     /// It hears no leader. Spare coordinators act on this.
     pub orphaned: bool,
+    /// It asks to be relieved of its roles, and to be given no others.
+    pub leaving: bool,
 }
 
 /// What holds for every one of some primaries. The default vouches for nothing.
@@ -178,6 +180,8 @@ pub struct Standing {
     pub cut_held: Tick,
     /// The latest checkpoint whose parts they have uploaded.
     pub uploaded: Tick,
+    /// The latest cut at which they were stopping, and had nothing in flight.
+    pub rested: Tick,
     /// Their watermarks. Unless `tick` is of the present epoch, some may be missing.
     pub watermarks: Watermarks,
 }
@@ -199,6 +203,7 @@ impl Standing {
             tick: pick(self.tick, other.tick),
             cut_held: pick(self.cut_held, other.cut_held),
             uploaded: pick(self.uploaded, other.uploaded),
+            rested: pick(self.rested, other.rested),
             watermarks: self.watermarks,
         }
     }

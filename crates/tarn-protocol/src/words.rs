@@ -70,6 +70,13 @@ impl Tick {
         Tick { epoch, span: 0, beat: 0 }
     }
 
+    /// Reads a tick as it is displayed.
+    pub fn parse(text: &str) -> Option<Tick> {
+        let numbers: Vec<u32> = text.split('.').map(|number| number.parse().ok()).collect::<Option<_>>()?;
+        let [epoch, span, beat] = numbers.try_into().ok()?;
+        Some(Tick { epoch: Epoch(epoch), span, beat })
+    }
+
     /// The tick just below this one. There is none below the start of an epoch, or below a cut.
     pub fn before(self) -> Option<Tick> {
         Some(Tick { beat: self.beat.checked_sub(1)?, ..self })

@@ -1,5 +1,6 @@
 //! The commands that every job's binary has.
 
+use crate::job::Job;
 use crate::program::Program;
 use crate::settings::{Given, Settings};
 use crate::{coordinator, logs, threads, worker};
@@ -7,7 +8,17 @@ use anyhow::{Context, Result};
 use std::io::{self, Write};
 use std::process::ExitCode;
 use std::sync::Arc;
-use tarn_state::Checkpoints;
+use std::time::Duration;
+use tarn_state::SpreadCheckpoints;
+
+/// The exit code of a process that would fail again in the same way, so that restarting it is no use.
+pub const REFUSED_EXIT_CODE: u8 = 78;
+const CHECK_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Why this job may not use the stores that it was given.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Refusal(pub String);
 
 /// What a job's binary is asked to be.
 #[derive(Clone, Debug, clap::Subcommand)]
@@ -18,6 +29,8 @@ pub enum Command {
     Coordinator(Given),
     /// Print the job's plan as JSON
     Describe(Given),
+    /// Say whether the job could go on from what its control store holds, and change nothing
+    Check(Given),
 }
 
 /// Carries out `command` for `program`. A failure is explained on standard error.
@@ -26,6 +39,7 @@ pub fn run(command: Command, program: Arc<dyn Program>) -> ExitCode {
         Command::Worker(given) => prepare(&given).and_then(|settings| worker::run(settings, program)),
         Command::Coordinator(given) => prepare(&given).and_then(|settings| coordinator::run(settings, program)),
         Command::Describe(given) => describe(&given, program.as_ref()),
+        Command::Check(given) => given.resolve().and_then(|settings| check(settings, program)),
     };
     exit_code(outcome)
 }
@@ -35,7 +49,7 @@ pub fn exit_code(outcome: Result<()>) -> ExitCode {
     let Err(error) = outcome else { return ExitCode::SUCCESS };
     // If standard error is closed, there is nobody left to tell.
     let _ = writeln!(io::stderr(), "error: {error:#}");
-    ExitCode::FAILURE
+    if error.is::<Refusal>() { ExitCode::from(REFUSED_EXIT_CODE) } else { ExitCode::FAILURE }
 }
 
 /// Sends logs to standard error, as filtered by `TARN_LOG`, and lets the process open as many files as it may.
@@ -53,9 +67,18 @@ fn describe(given: &Given, program: &dyn Program) -> Result<()> {
     let plan = program.plan(settings.parallelism);
     // The launcher asks this first. It would restart for ever the processes that refuse the same URL later.
     if let Some(url) = &settings.checkpoints {
-        Checkpoints::new(url, &plan.name, 0)?;
+        SpreadCheckpoints::new(url, &plan.name, 0)?;
     }
     Ok(writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&plan)?)?)
+}
+
+fn check(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let job = Job::new(settings, program).map_err(|error| Refusal(format!("{error:#}")))?;
+        let record = tokio::time::timeout(CHECK_PATIENCE, job.read_record()).await;
+        job.check_against(&record.context("the control store does not answer")??)?;
+        Ok(writeln!(io::stdout(), "job \"{}\" may start", job.plan.name)?)
+    })
 }
 
 fn prepare(given: &Given) -> Result<Settings> {

@@ -1,13 +1,14 @@
 //! What workers and coordinators both derive from the program and the settings.
 
+use crate::command::Refusal;
 use crate::program::{Plan, Program};
 use crate::settings::{self, Settings, When};
 use crate::stores::{self, Stores};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use std::sync::Arc;
 use tarn_connectors::transport::Transport;
 use tarn_connectors::{ControlStore, Error, JobIdentity};
-use tarn_protocol::{Assignment, Carry, Config, Limits, Record, Topology, wire};
+use tarn_protocol::{Carry, Config, Course, Limits, Record, Topology, wire};
 use tarn_state::SpreadCheckpoints;
 
 /// The share of a frame's payload that the decisions on it may add (see `journal/carry-budget.md`).
@@ -18,6 +19,7 @@ const RESERVED_BYTES: u64 = 128 << 20;
 /// A job as one process knows it.
 pub(crate) struct Job {
     pub settings: Settings,
+    pub program: Arc<dyn Program>,
     pub plan: Arc<Plan>,
     pub topology: Topology,
     /// The plan as the control store keeps it, and a hash of that for greetings.
@@ -38,7 +40,7 @@ pub(crate) struct Instance {
 
 impl Job {
     /// Call it inside the Tokio runtime that the control store should use.
-    pub fn new(settings: Settings, program: &dyn Program) -> Result<Job> {
+    pub fn new(settings: Settings, program: Arc<dyn Program>) -> Result<Job> {
         let plan = Arc::new(program.plan(settings.parallelism));
         let description = serde_json::to_string(&plan)?;
         let checkpoints_url = settings.checkpoints.clone().context(
@@ -50,6 +52,7 @@ impl Job {
             topology: plan.topology(),
             fingerprint: xxhash_rust::xxh3::xxh3_64(description.as_bytes()),
             settings,
+            program,
             plan,
             description,
             checkpoints_url,
@@ -133,22 +136,32 @@ impl Job {
         Ok(Record { version: stored.version, assignment, progress: wire::decode(&stored.progress).map_err(damaged)? })
     }
 
-    /// Refuses to go on with saved state that was made by a job of another shape.
-    pub fn check_against(&self, assignment: &Assignment) -> Result<()> {
-        if assignment.job == self.description {
+    /// Refuses a record that this job can neither join nor go on from.
+    pub fn check_against(&self, Record { version, assignment, progress }: &Record) -> Result<(), Refusal> {
+        if *version == 0 || assignment.job == self.description {
             return Ok(());
         }
-        let saved = serde_json::from_str(&assignment.job).map_or("of an unknown shape".to_owned(), |p| outline(&p));
-        bail!(
-            "the saved job is {saved}, but this one is {}; start the same code with the same --parallelism, or give \
-             this job another name or folder",
-            outline(&self.plan)
-        )
+        let read = |description| {
+            let unknown = |_| Refusal("the saved job is of another release of Tarn; build this one with that".into());
+            serde_json::from_str::<Plan>(description).map_err(unknown)
+        };
+        let this = outline(&self.plan);
+        if !progress.course.is_at_stopping_point() {
+            let saved = outline(&read(&assignment.job)?);
+            return Err(Refusal(format!(
+                "the saved job is {saved}, but this one is {this}. Only a job that was stopped can change: start the \
+                 same code with the same --parallelism, run `tarn stop`, and then start this one. To start afresh \
+                 instead, give this job another name or folder"
+            )));
+        }
+        let former = read(if progress.course == Course::Stopped { &assignment.job } else { &assignment.former_job })?;
+        let refuse = |why| Refusal(format!("{this} cannot go on from the stopped job, which is as it was: {why}"));
+        self.program.heirs(&former).map(drop).map_err(refuse)
     }
 }
 
 /// A plan in one line, for errors.
 pub(crate) fn outline(plan: &Plan) -> String {
     let vertices = plan.vertices.iter().map(|v| format!("{} x{}", v.stages.join("+"), v.shape.parallelism));
-    format!("\"{}\" ({})", plan.name, vertices.collect::<Vec<_>>().join(", "))
+    format!("\"{}\" version {} ({})", plan.name, plan.version, vertices.collect::<Vec<_>>().join(", "))
 }

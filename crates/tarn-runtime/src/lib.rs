@@ -17,6 +17,6 @@ pub mod stores;
 mod threads;
 mod worker;
 
-pub use command::{Command, exit_code, run, set_up_process};
+pub use command::{Command, REFUSED_EXIT_CODE, exit_code, run, set_up_process};
 pub use guard::guarded;
 pub use settings::Settings;

@@ -56,16 +56,21 @@ pub(crate) enum ToWorker {
     Order(Order),
     /// A new record, as its difference from the last one on this connection.
     Amend(Amendment),
+    /// An operator wants this worker drained.
+    Leave,
 }
 
 /// From a worker to a coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all of them are reports")]
 pub(crate) enum FromWorker {
     Clock(Reading),
     Report(Report),
     Effort(Effort),
     Counters(BTreeMap<String, u64>),
     Readings(Box<Readings>),
+    /// All that it has been retrying for a while.
+    Warnings(Vec<String>),
     /// A primary of this incarnation has come this far.
     Reached(Epoch, Phase),
 }

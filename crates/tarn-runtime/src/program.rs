@@ -4,6 +4,7 @@
 //! same call serves a live step and its replay, and the stages cannot tell which it is.
 
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::Message;
@@ -18,6 +19,9 @@ pub trait Program: Send + Sync {
     /// Has the binary's allocator give freed memory back at once, if it can be told to.
     fn be_frugal(&self);
 
+    /// The stages whose state it would take on from a job that has stopped, or why it cannot go on from that job.
+    fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String>;
+
     /// Called once when a worker starts, inside the Tokio runtime, so that service clients can connect early.
     fn warm_up(&self);
 
@@ -30,6 +34,12 @@ pub trait Program: Send + Sync {
 pub struct Plan {
     /// The job's name.
     pub name: String,
+    /// The version of its code, as the job declares it.
+    #[serde(default)]
+    pub version: u32,
+    /// What each stage that has state keeps, in words. State is fit only for a stage of the same name and words.
+    #[serde(default)]
+    pub state: BTreeMap<String, String>,
     /// Its runs of fused stages, each after its upstreams.
     pub vertices: Vec<PlannedVertex>,
     /// The streams that its sinks write, numbered by this list.
@@ -84,6 +94,13 @@ pub trait Stages {
     /// Picks up from a cut: `memo` is what [`cut`](Stages::cut) gave, or empty when the job is new.
     fn restore(&mut self, memo: &[u8], state: &mut State) -> Result<(), Failure>;
 
+    /// Adds to `state` its share of what one task of a stopped job left. The runtime calls it off the worker's loop, on
+    /// stages that it has restored from nothing, and keeps of those only what their next cut gives.
+    fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure>;
+
+    /// Whether any record waits for the answer to a lookup.
+    fn awaits_answers(&self) -> bool;
+
     /// Whether it, or any task after it, goes by event time. The answer never changes.
     fn event_time(&self) -> Option<EventTime>;
 
@@ -111,6 +128,18 @@ pub trait Stages {
     /// Rule 5: puts into `state` whatever belongs there and is not yet, and returns the rest of what it would need in
     /// order to go on from here. That memo is sent whole at every cut, so it should hold only what is in flight.
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>, Failure>;
+}
+
+/// One task of a stopped job, as it was at the stopping point.
+pub struct Legacy<'a> {
+    /// That job's version.
+    pub version: u32,
+    /// What [`Program::heirs`] gave.
+    pub heirs: &'a BTreeSet<String>,
+    /// What the task's last [`cut`](Stages::cut) gave.
+    pub memo: &'a [u8],
+    /// Its rows.
+    pub state: &'a mut State,
 }
 
 /// What a task that goes by event time asks of the runtime, beside watermarks and [`Share`]s.

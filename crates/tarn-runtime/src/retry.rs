@@ -1,24 +1,41 @@
 //! Trying a store again until it answers.
 
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tarn_connectors::{Error, Result};
+
+/// What this process has been retrying for a while. Each lasts as long as the [`Backoff`] that it belongs to keeps it.
+static TROUBLES: Mutex<Vec<Weak<str>>> = Mutex::new(Vec::new());
+const WARNINGS_MAX: usize = 4;
+
+/// A few of those troubles, for the status.
+pub(crate) fn warnings() -> Vec<String> {
+    let distinct: BTreeSet<Arc<str>> = TROUBLES.lock().iter().filter_map(Weak::upgrade).collect();
+    distinct.iter().take(WARNINGS_MAX).map(ToString::to_string).collect()
+}
 
 /// Waits that start short, since a takeover may be waiting, and stay short, so that a healed store is noticed.
 pub(crate) struct Backoff {
     what: &'static str,
     delay: Duration,
     logged_at: Option<Instant>,
+    failing_since: Option<Instant>,
+    trouble: Option<Arc<str>>,
 }
 
 impl Backoff {
     const FIRST: Duration = Duration::from_millis(2);
     const LONGEST: Duration = Duration::from_millis(200);
     const LOG_INTERVAL: Duration = Duration::from_secs(5);
+    /// Anything shorter is what every recovery meets.
+    const WARN_AFTER: Duration = Duration::from_secs(2);
 
     /// `what` completes "cannot ...".
     pub fn new(what: &'static str) -> Backoff {
-        Backoff { what, delay: Backoff::FIRST, logged_at: None }
+        Backoff { what, delay: Backoff::FIRST, logged_at: None, failing_since: None, trouble: None }
     }
 
     pub fn wait(&mut self, error: impl Display) -> tokio::time::Sleep {
@@ -26,13 +43,21 @@ impl Backoff {
             self.logged_at = Some(Instant::now());
             tracing::warn!("cannot {}, and will try again: {error:#}", self.what);
         }
+        if self.trouble.is_none()
+            && self.failing_since.get_or_insert_with(Instant::now).elapsed() >= Backoff::WARN_AFTER
+        {
+            let trouble = self.trouble.insert(format!("cannot {}: {error:#}", self.what).into());
+            let mut troubles = TROUBLES.lock();
+            troubles.retain(|earlier| earlier.strong_count() > 0);
+            troubles.push(Arc::downgrade(trouble));
+        }
         let delay = self.delay;
         self.delay = (delay * 2).min(Backoff::LONGEST);
         tokio::time::sleep(delay)
     }
 
     pub fn reset(&mut self) {
-        self.delay = Backoff::FIRST;
+        (self.delay, self.failing_since, self.trouble) = (Backoff::FIRST, None, None);
     }
 }
 

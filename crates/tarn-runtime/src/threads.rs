@@ -49,3 +49,9 @@ pub(crate) fn die(reason: impl Display) -> ! {
     let _ = kill_process(getpid(), Signal::KILL);
     std::process::abort()
 }
+
+/// Ends the process at once and in success, also without running any destructor.
+pub(crate) fn exit(reason: &str) -> ! {
+    tracing::info!("exiting: {reason}");
+    signal_hook::low_level::exit(0)
+}

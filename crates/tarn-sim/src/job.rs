@@ -8,7 +8,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, BTreeSet};
-use tarn_protocol::worker::{Changed, Made};
+use tarn_protocol::worker::{Changed, Made, Offer};
 use tarn_protocol::{TaskId, Time, Topology};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -98,10 +98,11 @@ impl Stages {
     }
 
     /// Makes a live step's decisions, given how long the task's partition is now.
-    pub fn choose(&self, now: Time, rng: &mut Rng, input_end: u32, frames_offered: bool) -> Option<Bytes> {
+    pub fn choose(&self, now: Time, rng: &mut Rng, input_end: u32, offer: Offer) -> Option<Bytes> {
         let (clock_millis, inputs) = (now.as_millis() as u32, (input_end - self.offset).min(INPUTS_PER_STEP_MAX));
         let timer_is_due = self.rows.values().flat_map(|row| &row.timers).any(|(due, _)| *due <= clock_millis);
-        (frames_offered || inputs > 0 || timer_is_due)
+        let (inputs, timer_is_due) = if offer.is_stopping { (0, false) } else { (inputs, timer_is_due) };
+        (offer.has_frames || inputs > 0 || timer_is_due)
             .then(|| encode(&Choices { clock_millis, seed: rng.u32(..), inputs }))
     }
 

@@ -12,6 +12,7 @@ mod job;
 mod moment;
 mod nemesis;
 mod nodes;
+mod operator;
 mod rest;
 mod script;
 mod setup;
@@ -20,7 +21,7 @@ mod trial;
 mod world;
 
 pub use failure::{Failure, FailureKind};
-pub use moment::Moment;
+pub use moment::{Moment, Operation};
 pub use setup::{Fencing, Setup};
 pub use sim::Sim;
 pub use trial::{Outcome, SAFEGUARDS, Summary, Trial};

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::process::ExitCode;
 use strum::VariantArray;
 use tarn_protocol::Safeguard;
-use tarn_sim::{Failure, FailureKind, Moment, SAFEGUARDS, Trial};
+use tarn_sim::{Failure, FailureKind, Moment, Operation, SAFEGUARDS, Trial};
 
 const FAILURES_SHOWN: usize = 8;
 
@@ -19,9 +19,8 @@ enum Command {
     Run {
         #[command(flatten)]
         seeds: Seeds,
-        /// Has the job go by event time.
-        #[arg(long)]
-        event_time: bool,
+        #[command(flatten)]
+        flavour: Flavour,
     },
     /// Tells the story of one seed.
     Trace {
@@ -29,9 +28,8 @@ enum Command {
         /// Takes this safeguard away.
         #[arg(long, value_parser = parse_safeguard)]
         without: Option<Safeguard>,
-        /// Has the job go by event time.
-        #[arg(long)]
-        event_time: bool,
+        #[command(flatten)]
+        flavour: Flavour,
         /// Once adds marks and commits; twice adds every packet.
         #[arg(short, long, action = clap::ArgAction::Count)]
         verbose: u8,
@@ -43,6 +41,16 @@ enum Command {
         #[command(flatten)]
         seeds: Seeds,
     },
+}
+
+#[derive(Args)]
+struct Flavour {
+    /// Has the job go by event time.
+    #[arg(long)]
+    event_time: bool,
+    /// Has an operator drain workers, and stop, cancel and upgrade the job.
+    #[arg(long)]
+    operated: bool,
 }
 
 #[derive(Args)]
@@ -68,9 +76,10 @@ fn main() -> ExitCode {
         std::panic::set_hook(Box::new(|_| {}));
     }
     let passed = match command {
-        Command::Run { seeds, event_time } => run(&seeds, event_time),
-        Command::Trace { seed, without, event_time, verbose } => {
-            let failure = Trial { without, event_time, verbosity: verbose.saturating_add(1) }.run(seed).failure;
+        Command::Run { seeds, flavour } => run(&seeds, flavour),
+        Command::Trace { seed, without, flavour: Flavour { event_time, operated }, verbose } => {
+            let failure =
+                Trial { without, event_time, operated, verbosity: verbose.saturating_add(1) }.run(seed).failure;
             // A long story is often piped to something that stops reading.
             _ = writeln!(
                 std::io::stdout(),
@@ -86,12 +95,13 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(seeds: &Seeds, event_time: bool) -> bool {
-    let summary = Trial { event_time, ..Trial::default() }.run_all(seeds.range());
-    for moment in Moment::all() {
+fn run(seeds: &Seeds, Flavour { event_time, operated }: Flavour) -> bool {
+    let summary = Trial { event_time, operated, ..Trial::default() }.run_all(seeds.range());
+    for moment in Moment::all().chain(Operation::all().filter(|_| operated)) {
         println!("{moment:24}{:>12}", summary.counts.get(&moment).unwrap_or(&0));
     }
-    show(&summary.failures, if event_time { " --event-time" } else { "" });
+    let flags = [(event_time, " --event-time"), (operated, " --operated")];
+    show(&summary.failures, &flags.map(|(is_set, flag)| if is_set { flag } else { "" }).concat());
     println!("{} of {} seeds failed", summary.failures.len(), seeds.seeds);
     summary.failures.is_empty()
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use strum::IntoEnumIterator;
-use tarn_protocol::{Mark, Record, TaskId};
+use tarn_protocol::{Course, Mark, Record, TaskId};
 
 /// Something that has just happened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumIter)]
@@ -10,6 +10,9 @@ pub enum Moment {
     /// A worker marked it.
     #[strum(disabled)]
     Worker(Mark),
+    /// It came of an operator's request.
+    #[strum(disabled)]
+    Operator(Operation),
     /// A member was dropped.
     Alarm,
     /// A standby was named in place of a primary that failed.
@@ -64,6 +67,57 @@ pub enum Moment {
     Tolerated,
 }
 
+/// The moments of what an operator asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Operation {
+    /// A worker that was leaving was let go, with no roles left.
+    Drained,
+    /// The job began to stop.
+    Stopping,
+    /// It came to rest.
+    AtRest,
+    /// A rollback undid that.
+    RestUndone,
+    /// It reached a stopping point.
+    Stopped,
+    /// Other code took over from one.
+    Reshaping,
+    /// The same, before the code that had last done so had a checkpoint.
+    ReshapingAgain,
+    /// That code completed its first checkpoint.
+    Reshaped,
+    /// The job was cancelled.
+    Cancelled,
+}
+
+pub(crate) const OPERATIONS: [Operation; 9] = {
+    use Operation::*;
+    [Drained, Stopping, AtRest, RestUndone, Stopped, Reshaping, ReshapingAgain, Reshaped, Cancelled]
+};
+
+impl Operation {
+    /// Every kind.
+    pub fn all() -> impl Iterator<Item = Moment> {
+        OPERATIONS.into_iter().map(Moment::Operator)
+    }
+
+    fn is_in_swap(self, old: &Record, new: &Record) -> bool {
+        let (before, after, courses) = (&old.assignment, &new.assignment, (old.progress.course, new.progress.course));
+        let is_idle = |id| !before.tasks.iter().any(|task| task.primary == id);
+        match self {
+            Operation::Drained => before.leaving.iter().any(|id| after.member(*id).is_none() && is_idle(*id)),
+            Operation::Stopping => courses == (Course::Running, Course::Stopping),
+            Operation::AtRest => matches!(courses, (Course::Stopping, Course::AtRest(_))),
+            Operation::RestUndone => matches!(courses, (Course::AtRest(_), Course::Stopping)),
+            Operation::Stopped => matches!(courses, (Course::AtRest(_), Course::Stopped)),
+            Operation::Reshaping => after.reshaped != before.reshaped,
+            Operation::ReshapingAgain => after.reshaped != before.reshaped && courses.0 == Course::Reshaping,
+            Operation::Reshaped => courses == (Course::Reshaping, Course::Running),
+            Operation::Cancelled => new.progress.cancelled && !old.progress.cancelled,
+        }
+    }
+}
+
 const MARKS: [Mark; 23] = [
     Mark::Promoted,
     Mark::Settled,
@@ -91,7 +145,7 @@ const MARKS: [Mark; 23] = [
 ];
 
 impl Moment {
-    /// Every kind of moment.
+    /// Every kind of moment that needs no operator.
     pub fn all() -> impl Iterator<Item = Moment> {
         MARKS.into_iter().map(Moment::Worker).chain(Moment::iter())
     }
@@ -112,11 +166,15 @@ impl Moment {
             (Moment::Halt, old.progress.halt.is_none() && new.progress.halt.is_some()),
         ];
         let mut moments: Vec<_> = of_job.into_iter().filter_map(|(moment, is)| is.then_some((moment, None))).collect();
+        let operations = OPERATIONS.into_iter().filter(|operation| operation.is_in_swap(old, new));
+        moments.extend(operations.map(|operation| (Moment::Operator(operation), None)));
         if after.epoch == before.epoch || after.rollback != before.rollback {
             return moments;
         }
         for ((task, is), was) in after.placements().zip(&before.tasks) {
-            let (replaced, failed) = (is.incarnation != was.incarnation, after.member(was.primary).is_none());
+            // A worker that is leaving is let go in the epoch of its last handover.
+            let failed = after.member(was.primary).is_none() && after.takeovers > before.takeovers;
+            let replaced = is.incarnation != was.incarnation;
             let of_task = [
                 (Moment::Takeover, failed),
                 (Moment::TakeoverOfNewPrimary, failed && old.progress.cut.epoch < was.incarnation),
@@ -141,6 +199,7 @@ impl fmt::Display for Moment {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Moment::Worker(mark) => f.pad(&format!("{mark:?}")),
+            Moment::Operator(operation) => f.pad(&format!("{operation:?}")),
             other => f.pad(&format!("{other:?}")),
         }
     }

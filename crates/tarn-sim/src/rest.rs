@@ -4,7 +4,7 @@ use crate::nodes::{Life, node_of};
 use crate::world::{Node, Weather};
 use crate::{Failure, FailureKind, Setup, Sim};
 use tarn_protocol::worker::Backlog;
-use tarn_protocol::{Placement, TaskId, Time, VertexId};
+use tarn_protocol::{Course, Placement, TaskId, Time, VertexId};
 
 /// In silences. The longest that the coordinator waits on purpose is 128, before it lets an evicted worker back.
 const DEADLINE: u32 = 400;
@@ -43,6 +43,7 @@ impl Sim {
         let enough = silence * if self.world.setup.costs_permille.is_empty() { QUIET } else { QUIET_IF_MEASURED };
         let (mut epoch, mut epoch_began_at) = (self.record().assignment.epoch, self.world.now);
         loop {
+            self.tend();
             // A sink can only find out that the store has lost something when it has more to commit.
             self.is_fed = self.world.output.has_unseen_loss();
             // Cuts never stop, and the one moment at which none is on its way is just as one completes.
@@ -73,6 +74,8 @@ impl Sim {
         }
         let standbys = setup.config.tolerate.min(setup.host_count() - 1);
         let is_still = |task: &Placement| task.moving.is_none() && task.standbys.len() == standbys;
+        require(record.progress.course == Course::Running && !record.progress.cancelled, "it never runs on")?;
+        require(record.assignment.leaving.is_empty(), "a worker never leaves")?;
         require(self.watermarks_have_arrived(), "a watermark never arrives")?;
         require(self.members_are_sound(), "a dead worker is still a member")?;
         require(record.assignment.members.len() == setup.hosts.len(), "a worker has not been let in")?;

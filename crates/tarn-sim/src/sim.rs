@@ -153,6 +153,9 @@ impl Sim {
             Due::Turn(Node::Worker(index)) => {
                 let living = self.coordinators.iter().enumerate().filter(|(_, node)| node.process.life != Life::Dead);
                 self.workers[index].take_turn(world, &self.worker_ids, living.map(|(i, _)| Node::Coordinator(i)));
+                if self.workers[index].exits(world) {
+                    self.replace(Node::Worker(index));
+                }
             }
             Due::Turn(Node::Coordinator(index)) => self.coordinators[index].take_turn(world),
             Due::Turn(Node::Store(_)) => unreachable!("a store takes no turns"),
@@ -175,6 +178,9 @@ impl Sim {
     fn deliver(&mut self, packet: Packet) {
         self.world.trace(3, format_args!("{packet:?}"));
         let Packet { from, to, cargo } = packet;
+        if !from.is_store() && !to.is_store() && self.process(from).version != self.process(to).version {
+            return;
+        }
         match (to, cargo) {
             (Node::Worker(index), cargo) => self.workers[index].receive(&mut self.world, from, cargo),
             (Node::Coordinator(index), cargo) => {

@@ -11,7 +11,7 @@ use tarn_protocol::Safeguard;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Every safeguard that can be taken away.
-pub const SAFEGUARDS: [Safeguard; 8] = [
+pub const SAFEGUARDS: [Safeguard; 9] = [
     Safeguard::LedgerGate,
     Safeguard::CarryOrWait,
     Safeguard::OrphanCheck,
@@ -20,6 +20,7 @@ pub const SAFEGUARDS: [Safeguard; 8] = [
     Safeguard::InFlightTail,
     Safeguard::Seal,
     Safeguard::WatermarkWait,
+    Safeguard::RestBeforeStop,
 ];
 
 /// How to run seeds.
@@ -29,6 +30,8 @@ pub struct Trial {
     pub without: Option<Safeguard>,
     /// Whether the job goes by event time. It does anyway if the safeguard of that is taken away.
     pub event_time: bool,
+    /// Whether an operator is at work. One is anyway if the safeguard of that is taken away.
+    pub operated: bool,
     /// How much to print; see [`Sim::trace`].
     pub verbosity: u8,
 }
@@ -58,7 +61,10 @@ impl Trial {
     pub fn run(self, seed: u64) -> Outcome {
         let mut rng = Rng::with_seed(xxh3_64_with_seed(b"tarn", seed));
         let mut setup = Setup::draw(&mut rng);
-        let regime = Regime::draw(&mut rng, &mut setup);
+        let regime = match self.operated || self.without == Some(Safeguard::RestBeforeStop) {
+            true => Regime::draw_operated(&mut rng),
+            false => Regime::draw(&mut rng, &mut setup),
+        };
         setup.config.without = self.without;
         setup.event_time = self.event_time || self.without == Some(Safeguard::WatermarkWait);
         let mut sim = Sim::new(setup);

@@ -1,7 +1,7 @@
 //! A few thousand seeds, and the evidence that they would notice a bug.
 
 use tarn_protocol::{Safeguard, TaskId};
-use tarn_sim::{Moment, SAFEGUARDS, Setup, Sim, Trial};
+use tarn_sim::{Moment, Operation, SAFEGUARDS, Setup, Sim, Trial};
 
 #[test]
 fn seeds_keep_every_promise_and_reach_every_rare_path() {
@@ -18,6 +18,14 @@ fn watermarks_arrive_and_never_overtake_a_record() {
 }
 
 #[test]
+fn an_operator_can_drain_stop_cancel_and_upgrade_whatever_fails_meanwhile() {
+    let summary = Trial { operated: true, ..Trial::default() }.run_all(0..1500);
+    assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED --operated`");
+    let unreached: Vec<Moment> = Operation::all().filter(|moment| !summary.counts.contains_key(moment)).collect();
+    assert_eq!(unreached, []);
+}
+
+#[test]
 fn a_seed_repeats_its_run_exactly() {
     for seed in 0..50 {
         assert_eq!(Trial::default().run(seed), Trial::default().run(seed));
@@ -30,7 +38,8 @@ fn taking_away_any_safeguard_makes_some_seed_fail() {
     for safeguard in SAFEGUARDS {
         let trial = Trial { without: Some(safeguard), ..Trial::default() };
         let (seed, _) = trial.first_failure(0..20_000).unwrap_or_else(|| panic!("no seed needs {safeguard:?}"));
-        let kept = Trial { event_time: safeguard == Safeguard::WatermarkWait, ..Trial::default() };
+        let (event_time, operated) = (safeguard == Safeguard::WatermarkWait, safeguard == Safeguard::RestBeforeStop);
+        let kept = Trial { event_time, operated, ..Trial::default() };
         assert_eq!(kept.run(seed).failure, None, "seed {seed} fails even with {safeguard:?}");
     }
 }

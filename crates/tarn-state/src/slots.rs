@@ -24,6 +24,14 @@ pub(crate) fn find(body: &[u8], slot: u8) -> Option<Span> {
     }
 }
 
+/// Each slot that has a value, with that value.
+pub(crate) fn all(mut body: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
+    std::iter::from_fn(move || {
+        let (slot, value_bytes) = (*body.split_off_first()?, varint::take(&mut body)?);
+        Some((slot, body.split_off(..value_bytes)?))
+    })
+}
+
 /// The bytes that go before a value.
 pub(crate) struct Label {
     bytes: [u8; 1 + varint::BYTES_MAX],

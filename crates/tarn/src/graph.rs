@@ -4,10 +4,11 @@ use crate::encoding::Data;
 use crate::operators::Operator;
 use crate::operators::shuffle::Inlet;
 use crate::pipe::{AnyPipe, Pipe, Reader};
+use crate::succession::Succession;
 use crate::task::Task;
 use crate::time::Watermarks;
 use std::any::Any;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::rc::Rc;
 use tarn_connectors::StreamId;
@@ -23,6 +24,7 @@ pub(crate) struct Graph {
     /// Each after its upstreams.
     pub vertices: Vec<Vertex>,
     pub outputs: Vec<String>,
+    pub succession: Succession,
     pub dead_letters: Option<StreamId>,
     /// What was wrong with the description. Kept for later, so that describing a job needs no `?` after each stage.
     pub mistakes: Vec<String>,
@@ -131,6 +133,11 @@ impl Graph {
         })
     }
 
+    /// Notes what a stage keeps. Change these words, and no job can go on from one that had the old ones.
+    pub fn note_state(&mut self, stage: &str, words: impl Into<String>) {
+        self.succession.state.insert(stage.to_owned(), words.into());
+    }
+
     pub fn output_id(&mut self, stream: &str) -> StreamId {
         let index = self.outputs.iter().position(|output| output == stream).unwrap_or_else(|| {
             self.outputs.push(stream.to_owned());
@@ -164,7 +171,12 @@ impl Program for Graph {
     fn plan(&self, parallelism: u32) -> Plan {
         let vertices =
             self.vertices.iter().map(|vertex| vertex.plan(parallelism, self.dead_letters.is_some())).collect();
-        Plan { name: self.name.clone(), vertices, outputs: self.outputs.clone() }
+        let (version, state) = (self.succession.version, self.succession.state.clone());
+        Plan { name: self.name.clone(), version, state, vertices, outputs: self.outputs.clone() }
+    }
+
+    fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
+        self.succession.heirs(former)
     }
 
     fn be_frugal(&self) {

@@ -122,6 +122,7 @@ impl Job {
         let (watermarks, watermark_of) = timing.unzip();
         let vertex = graph.add_vertex(Vertex { source: Some(stream.to_owned()), watermarks, ..Vertex::default() });
         let (records, rejects) = (graph.add_port(vertex), graph.add_port(vertex));
+        graph.note_state(name, format!("its place in stream {stream}"));
         let (stream, format) = (stream.to_owned(), Arc::new(format));
         graph.add_node(vertex, Label::Stage(name.to_owned()), move |wiring| Source {
             stream: stream.clone(),
@@ -143,6 +144,7 @@ impl Job {
     pub fn build(self) -> Result<Arc<dyn Program>, PlanError> {
         let mut graph = self.graph.take();
         let mut mistakes = std::mem::take(&mut graph.mistakes);
+        mistakes.extend(graph.succession.mistakes());
         check_stages(&graph, &mut mistakes);
         check_streams(&graph, &mut mistakes);
         if mistakes.is_empty() { Ok(Arc::new(graph)) } else { Err(PlanError { job: graph.name, mistakes }) }

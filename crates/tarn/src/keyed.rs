@@ -8,6 +8,7 @@ use crate::operators::reorder::Reorder;
 use crate::operators::stateful::Stateful;
 use crate::service::{Lookup, Outcome, Service};
 use crate::stream::Stream;
+use crate::succession::KEYED_VALUES;
 use std::sync::Arc;
 
 impl<T: Data, K: Data> Stream<T, K> {
@@ -99,6 +100,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         on_record: impl Fn(T, &mut S, &mut TimerContext<K>) -> Result<I> + Send + Sync + 'static,
         on_timer: impl Fn(&mut S, &mut TimerContext<K>) -> J + Send + Sync + 'static,
     ) -> Stream<U, K> {
+        self.graph.borrow_mut().note_state(name, KEYED_VALUES);
         let functions = Arc::new((on_record, on_timer));
         self.add_stage(name, move |input, output, wiring| {
             Stateful::new(input, output, functions.clone(), wiring.keeps_lineage())
@@ -176,6 +178,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     /// # Ok::<(), tarn::Error>(())
     /// ```
     pub fn reorder(self, name: &str, first: u64, number_of: impl Fn(&T) -> u64 + Send + Sync + 'static) -> Self {
+        self.graph.borrow_mut().note_state(name, "records that wait their turn");
         let number_of = Arc::new(number_of);
         self.add_stage(name, move |input, output, _| Reorder::new(input, output, first, number_of.clone()))
     }

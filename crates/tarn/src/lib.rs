@@ -61,6 +61,7 @@ mod rows;
 mod service;
 mod step;
 mod stream;
+mod succession;
 mod task;
 pub mod testing;
 mod time;

@@ -130,6 +130,8 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         windows: Windows,
         fold: impl Fn(&mut A, &T) + Send + Sync + 'static,
     ) -> WithLate<Window<K, A>, T, K> {
+        let Windows { length_us, step_us } = windows;
+        self.graph.borrow_mut().note_state(name, format!("windows of {length_us} us, every {step_us} us"));
         let fold = Arc::new(fold);
         self.add_timed_stage(name, windows.mistake(), move |pipes| FixedWindows::new(pipes, windows, fold.clone()))
     }
@@ -146,6 +148,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         fold: impl Fn(&mut A, &T) + Send + Sync + 'static,
         merge: impl Fn(&mut A, A) + Send + Sync + 'static,
     ) -> WithLate<Window<K, A>, T, K> {
+        self.graph.borrow_mut().note_state(name, "sessions");
         let (gap_us, functions) = (micros(gap), Arc::new((fold, merge)));
         let mistake = (gap_us == 0).then(|| "the sessions' gap is 0, so raise it".to_owned());
         self.add_timed_stage(name, mistake, move |pipes| Sessions::new(pipes, gap_us, functions.clone()))
@@ -166,6 +169,8 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         before: Duration,
         after: Duration,
     ) -> WithLate<Joined<T, R>, Either<T, R>, K> {
+        let kept = format!("records to join, from {} us before to {} us after", micros(before), micros(after));
+        self.graph.borrow_mut().note_state(name, kept);
         self.merge(other)
             .add_timed_stage(name, None, move |pipes| IntervalJoin::new(pipes, micros(before), micros(after)))
     }

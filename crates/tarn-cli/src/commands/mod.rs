@@ -1,6 +1,8 @@
-//! The commands other than `tarn run`.
+//! Every command but `tarn run`.
 
+pub mod admin;
 pub mod certs;
+pub mod new;
 pub mod send;
 pub mod status;
 pub mod tail;

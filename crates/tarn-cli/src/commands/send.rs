@@ -145,6 +145,7 @@ impl Sender {
 fn may_pass(failure: &Failure) -> bool {
     match failure {
         Failure::Absent(_) | Failure::Unanswered(_) => true,
+        Failure::Spare(_) => false,
         Failure::Refused(status, _) => {
             [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE, StatusCode::REQUEST_TIMEOUT]
                 .contains(status)

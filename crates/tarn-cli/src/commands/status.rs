@@ -1,8 +1,9 @@
 //! `tarn status`.
 
 use super::counted;
-use crate::client::{Client, Target, document};
+use crate::client::{Client, Target};
 use anyhow::{Context, Result};
+use axum::http::Method;
 use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
 use tarn_runtime::status::{Recovery, Status, TaskRole, WorkerStatus};
@@ -19,12 +20,13 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<()> {
-    let url = format!("{}/status", options.target.url);
-    let json: serde_json::Value = document(Client::new(options.target.token.as_ref()).get(&url).await?).await?;
+    let url = &options.target.url;
+    let json: serde_json::Value =
+        Client::new(options.target.token.as_ref()).ask_leader(Method::GET, url, "/status").await?;
     if options.json {
         return Ok(writeln!(io::stdout(), "{json}")?);
     }
-    let status = serde_json::from_value(json).with_context(|| format!("{url} is not the status of a job"))?;
+    let status = serde_json::from_value(json).with_context(|| format!("{url}/status is not the status of a job"))?;
     Ok(print(&mut io::stdout().lock(), &status)?)
 }
 
@@ -37,6 +39,7 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
     if let Some(bottleneck) = &status.bottleneck {
         writeln!(out, "bottleneck: {}", bottleneck.words)?;
     }
+    status.warnings.iter().try_for_each(|warning| writeln!(out, "warning: {warning}"))?;
     let (takeovers, rollbacks) = (counted(status.takeovers, "takeover"), counted(status.rollbacks, "rollback"));
     writeln!(out, "{takeovers}, {rollbacks}, {}, epoch {}\n", counted(status.checkpoints, "checkpoint"), status.epoch)?;
 
@@ -50,10 +53,11 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
         let [primary, standby, joining] = [TaskRole::Primary, TaskRole::Standby, TaskRole::Joining]
             .map(|role| worker.tasks.iter().filter(|task| task.role == role).count());
         let joining = if joining > 0 { format!(", {joining} joining") } else { String::new() };
+        let leaving = if worker.leaving { ", leaving" } else { "" };
         let WorkerStatus { name, pid, busy_percent, .. } = worker;
         writeln!(
             out,
-            "{name:width$}  pid {pid:<7}  {busy_percent:>3}% busy  {primary} primary, {standby} standby{joining}"
+            "{name:width$}  pid {pid:<7}  {busy_percent:>3}% busy  {primary} primary, {standby} standby{joining}{leaving}"
         )?;
     }
     for recovery in &status.recoveries[status.recoveries.len().saturating_sub(RECOVERIES_SHOWN)..] {

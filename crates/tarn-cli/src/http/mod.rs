@@ -1,5 +1,6 @@
 //! The launcher's HTTP API, as `docs/http.md` describes it.
 
+mod admin;
 mod append;
 mod read;
 mod watch;
@@ -24,14 +25,16 @@ use tarn_runtime::settings::Security;
 use tarn_runtime::status::Status;
 use tokio::net::TcpListener;
 
-const ROUTES: &str =
-    "there are the console at /, GET /status, /metrics and /streams, and GET and POST /streams/NAME/messages";
+const ROUTES: &str = "there are the console at /, GET /status, /metrics and /streams, GET and POST /streams/NAME/messages, and POST /admin/...";
 
 /// What the API serves.
 pub struct Api {
     pub plan: Plan,
     pub store: Store,
     pub leader: Arc<Leader>,
+    /// How many workers the supervisor is to keep.
+    pub workers: tokio::sync::watch::Sender<u32>,
+    pub tolerate: u32,
     /// The brokers that have the streams, if the store does not.
     pub kafka: Option<String>,
     /// Whether it kills a worker when asked to.
@@ -45,6 +48,7 @@ pub async fn serve(listener: TcpListener, api: Api, security: Security) -> std::
         .route("/streams", get(streams))
         .route("/streams/{name}/messages", get(read::messages).post(append::messages))
         .merge(watch::routes(api.kill_button))
+        .nest("/admin", admin::routes())
         .fallback(async |uri: Uri| Problem::new(StatusCode::NOT_FOUND, format!("nothing is at {uri}; {ROUTES}")))
         .method_not_allowed_fallback(async |method: Method| {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("{method} is not allowed here; {ROUTES}"))
@@ -109,17 +113,23 @@ impl Api {
 }
 
 /// The answer to a request that failed.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Problem {
     #[serde(skip)]
     status: StatusCode,
     /// What went wrong, and the remedy.
     pub error: String,
+    /// From a spare coordinator: where the leader serves HTTP, if it knows.
+    #[serde(default, skip_serializing)]
+    pub leader: Option<String>,
+    /// From a spare coordinator, and from nothing else: what it keeps retrying.
+    #[serde(default, skip_serializing)]
+    pub warnings: Option<Vec<String>>,
 }
 
 impl Problem {
     fn new(status: StatusCode, error: impl ToString) -> Problem {
-        Problem { status, error: error.to_string() }
+        Problem { status, error: error.to_string(), leader: None, warnings: None }
     }
 
     fn bad_request(error: impl ToString) -> Problem {

@@ -12,7 +12,7 @@ const JOB_FILE: &str = "job.json";
 /// Tells scripts where the launcher serves HTTP, which matters when it was left to pick a port.
 const URL_FILE: &str = "url";
 
-/// What a folder's first run fixed.
+/// Whose folder it is, and the parallelism that it last ran at.
 #[derive(Serialize, Deserialize)]
 pub struct Remembered {
     pub job: String,
@@ -69,12 +69,6 @@ impl Folder {
         let Some(earlier) = recall(&self.path)? else { return Ok(false) };
         let dir = settings.dir.display();
         ensure!(earlier.job == job, "{dir} belongs to job {:?}, not {job:?}; choose another --dir", earlier.job);
-        ensure!(
-            earlier.parallelism == settings.parallelism,
-            "the job in {dir} has parallelism {}, not {}; leave --parallelism out, or start afresh in another --dir",
-            earlier.parallelism,
-            settings.parallelism
-        );
         let needs_store = settings.kafka.is_none() || settings.etcd.is_empty();
         ensure!(
             !needs_store || self.store().read_dir().is_ok_and(|mut entries| entries.next().is_some()),
@@ -85,9 +79,12 @@ impl Folder {
     }
 
     /// Call it once the store exists, since from then on its absence is an error.
-    pub fn remember(&self, job: &str, settings: &Settings, url: &str) -> Result<()> {
+    pub fn remember(&self, job: &str, settings: &Settings) -> Result<()> {
         let remembered = Remembered { job: job.into(), parallelism: settings.parallelism };
-        self.replace(JOB_FILE, &serde_json::to_string(&remembered)?)?;
+        self.replace(JOB_FILE, &serde_json::to_string(&remembered)?)
+    }
+
+    pub fn announce(&self, url: &str) -> Result<()> {
         self.replace(URL_FILE, url)
     }
 

@@ -1,10 +1,11 @@
 //! The job's binary.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
+use tarn_runtime::REFUSED_EXIT_CODE;
 use tarn_runtime::program::Plan;
 use tarn_runtime::settings::Given;
 use tokio::process::Command;
@@ -31,6 +32,19 @@ impl Job {
         command.env_remove("TARN_CONFIG").envs(given.variables());
         command.args(&self.arguments).arg(subcommand).kill_on_drop(true);
         command
+    }
+
+    /// Asks the binary whether it may go on from what the control store holds. Gives false if it could not find out.
+    pub async fn check(&self, given: &Given) -> Result<bool> {
+        let mut command = self.command("check", given);
+        let Ok(Ok(output)) = tokio::time::timeout(DESCRIBE_PATIENCE, command.stdin(Stdio::null()).output()).await
+        else {
+            return Ok(false);
+        };
+        if output.status.code() == Some(REFUSED_EXIT_CODE.into()) {
+            bail!("{}", String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("error: "));
+        }
+        Ok(output.status.success())
     }
 
     /// Asks the binary for its plan, which also shows whether it accepts its arguments.

@@ -1,12 +1,13 @@
 //! Gets the job's status from whichever coordinator leads, or from what is known while none does.
 
 use super::supervisor::{Kind, Member, Roster};
-use crate::client::{Client, document};
+use crate::client::{Client, Failure, document};
 use axum::body::Body;
+use axum::http::Method;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use std::time::Duration;
-use tarn_runtime::status::{CoordinatorStatus, JobState, Status, WorkerStatus};
+use tarn_runtime::status::{Answer, CoordinatorStatus, JobState, Status, WorkerStatus};
 
 /// How long a silent coordinator is waited for while no other answers as the leader.
 const PATIENCE: Duration = Duration::from_millis(750);
@@ -18,11 +19,13 @@ pub struct Leader {
     client: Client,
     /// The last answer, and the process id of the coordinator that gave it.
     latest: Mutex<(u32, Status)>,
+    /// What the last spare to answer keeps retrying, which may be why nobody leads.
+    spare_warnings: Mutex<Vec<String>>,
 }
 
 impl Leader {
     pub fn new(roster: Roster, client: Client) -> Leader {
-        Leader { roster, client, latest: Mutex::default() }
+        Leader { roster, client, latest: Mutex::default(), spare_warnings: Mutex::default() }
     }
 
     /// The status as it is now. It comes at once unless the leader is stuck, and within [`PATIENCE`] even then.
@@ -49,6 +52,23 @@ impl Leader {
         self.members(Kind::Worker).into_iter().find(|member| member.name == name).map(|member| member.pid)
     }
 
+    /// Whether any coordinator has answered as the leader since the launcher started.
+    pub fn has_ever_led(&self) -> bool {
+        self.latest.lock().0 != 0
+    }
+
+    pub fn workers_up(&self) -> usize {
+        self.members(Kind::Worker).len()
+    }
+
+    /// Posts to `path` at the leader.
+    pub async fn administer(&self, path: &str) -> Result<Answer, Failure> {
+        let leader = tokio::time::timeout(PATIENCE, self.ask_all()).await.ok().flatten().map(|(pid, _)| pid);
+        let address = self.members(Kind::Coordinator).iter().find(|it| Some(it.pid) == leader).and_then(|it| it.http);
+        let address = address.ok_or_else(|| Failure::Unanswered("no coordinator leads".into()))?;
+        document(self.client.call(Method::POST, &format!("http://{address}{path}")).await?).await
+    }
+
     /// The leader's process id and its answer, or nothing once every coordinator has declined.
     async fn ask_all(&self) -> Option<(u32, Status)> {
         let ask = async |member: Member, delay: Duration| {
@@ -73,8 +93,12 @@ impl Leader {
     }
 
     async fn ask(&self, coordinator: &Member) -> Option<Status> {
-        let body = self.client.get(&format!("http://{}/status", coordinator.http?)).await.ok()?;
-        let status: Status = document(body).await.ok()?;
+        let answer = self.client.get(&format!("http://{}/status", coordinator.http?)).await;
+        if let Err(Failure::Spare(problem)) = &answer {
+            let warnings = problem.warnings.iter().flatten();
+            *self.spare_warnings.lock() = warnings.map(|warning| format!("a coordinator {warning}")).collect();
+        }
+        let status: Status = document(answer.ok()?).await.ok()?;
         let mut latest = self.latest.lock();
         // A leader that wakes from a pause may answer once more before it learns that it was replaced.
         let (last_leader, last_status) = &*latest;
@@ -96,7 +120,7 @@ impl Leader {
             None => WorkerStatus { host: name.clone(), name, pid, ..WorkerStatus::default() },
         };
         let workers = self.members(Kind::Worker).into_iter().map(describe).collect();
-        Status { state, protected: false, workers, ..latest }
+        Status { state, protected: false, workers, warnings: self.spare_warnings.lock().clone(), ..latest }
     }
 
     fn members(&self, kind: Kind) -> Vec<Member> {

@@ -12,21 +12,28 @@ pub use leader::Leader;
 use crate::client::Client;
 use crate::commands::counted;
 use crate::http::{self, Api};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use folder::Folder;
 use job::Job;
 use narrator::say;
 use std::ffi::OsString;
 use std::sync::Arc;
+use std::time::Duration;
 use supervisor::Supervisor;
 use tarn_connectors::local::{self, Limits, Store};
 use tarn_runtime::Settings;
 use tarn_runtime::settings::Given;
+use tarn_runtime::status::JobState;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// How much input may be on its way to the disk: four of the largest requests.
 const QUEUE_BYTES: usize = 64 << 20;
+/// Whoever stopped or cancelled the job gets this long to hear that it is done.
+const LINGER: Duration = Duration::from_secs(1);
+
+const RESUMABLE: &str = "ended; the same command resumes the job";
+const CHANGEABLE: &str = "ended at a stopping point; the job may go on with new code or another --parallelism";
 
 #[derive(clap::Args)]
 #[command(mut_args(defaults::hide_if_ours))]
@@ -59,26 +66,47 @@ pub async fn run(options: Options) -> Result<()> {
 
     let is_resumed = folder.check(&plan.name, &settings)?;
     let store = Store::open(&folder.store(), limits(&settings))?;
-    folder.remember(&plan.name, &settings, &url)?;
     let store_listener = TcpListener::bind("127.0.0.1:0").await.context("cannot listen on the loopback address")?;
     given.set("local", store_listener.local_addr()?.to_string());
     given.set_default("checkpoints", folder.checkpoints());
+    tokio::spawn(local::serve(store_listener, transport, store.clone()));
+    // The folder remembers no parallelism that the job would refuse.
+    if job.check(&given).await? || !is_resumed {
+        folder.remember(&plan.name, &settings)?;
+    }
+    folder.announce(&url)?;
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     introduce(&plan.name, &settings, is_resumed, &url);
-    let supervisor = Supervisor::start(job, &given, folder.path(), settings.workers);
+    let mut supervisor = Supervisor::start(job, &given, folder.path(), settings.workers);
     let leader = Arc::new(Leader::new(supervisor.roster(), Client::new(security.admin_token.as_ref())));
-    tokio::spawn(local::serve(store_listener, transport, store.clone()));
-    let api = Api { plan, store, leader: leader.clone(), kafka: settings.kafka, kill_button: options.kill_button };
+    let (workers, Settings { tolerate, kafka, .. }) = (supervisor.wanted_workers(), settings);
+    let api = Api { plan, store, leader: leader.clone(), workers, tolerate, kafka, kill_button: options.kill_button };
     tokio::spawn(http::serve(http_listener, api, security));
-    tokio::select! {
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
-        never = narrator::follow(&leader) => match never {},
-    }
+    let farewell = tokio::select! {
+        _ = interrupt.recv() => Ok(RESUMABLE),
+        _ = terminate.recv() => Ok(RESUMABLE),
+        farewell = see_to_the_end(&leader) => Ok(farewell),
+        refusal = refusal_at_start(&mut supervisor, &leader) => Err(anyhow!(refusal)),
+    };
     supervisor.stop().await;
-    say("stopped; the same command resumes the job");
-    Ok(())
+    farewell.map(say)
+}
+
+async fn see_to_the_end(leader: &Leader) -> &'static str {
+    let state = narrator::follow(leader).await;
+    tokio::time::sleep(LINGER).await;
+    if state == JobState::Stopped { CHANGEABLE } else { RESUMABLE }
+}
+
+/// Once the job runs, a process that is refused, perhaps because its binary was replaced, is no reason to end the rest.
+async fn refusal_at_start(supervisor: &mut Supervisor, leader: &Leader) -> String {
+    loop {
+        let refusal = supervisor.next_refusal().await;
+        if !leader.has_ever_led() {
+            return refusal;
+        }
+    }
 }
 
 fn limits(settings: &Settings) -> Limits {

@@ -2,7 +2,6 @@
 
 use super::Leader;
 use crate::commands::status::headline;
-use std::convert::Infallible;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::time::{Duration, Instant, SystemTime};
@@ -19,8 +18,8 @@ pub fn say(news: impl Display) {
     let _ = writeln!(io::stdout(), "{time_of_day}  {news}");
 }
 
-/// Says what changes in the job's status.
-pub async fn follow(leader: &Leader) -> Infallible {
+/// Says what changes in the job's status, until the job has been stopped or cancelled.
+pub async fn follow(leader: &Leader) -> JobState {
     let (mut before, mut quiet_since) = (Status::default(), Instant::now());
     loop {
         tokio::time::sleep(LOOK_INTERVAL).await;
@@ -31,6 +30,9 @@ pub async fn follow(leader: &Leader) -> Infallible {
         } else if quiet_since.elapsed() >= PROGRESS_INTERVAL {
             now.progress.iter().for_each(say);
             quiet_since = Instant::now();
+        }
+        if matches!(now.state, JobState::Stopped | JobState::Cancelled) {
+            return now.state;
         }
         before = now;
     }
@@ -45,6 +47,11 @@ fn news(before: &Status, now: &Status) -> Vec<String> {
     }
     let told_until_ms = before.recoveries.last().map_or(0, |recovery| recovery.at_unix_ms);
     news.extend(now.recoveries.iter().filter(|recovery| recovery.at_unix_ms > told_until_ms).map(headline));
+    let is_new = |warning: &&String| !before.warnings.contains(warning);
+    news.extend(now.warnings.iter().filter(is_new).map(|warning| format!("warning: {warning}")));
+    if now.warnings.is_empty() && !before.warnings.is_empty() {
+        news.push("the warnings are over".into());
+    }
     if condition(now) != condition(before) {
         news.push(condition(now));
     }

@@ -4,6 +4,7 @@ use super::job::Job;
 use super::narrator::say;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Seek, SeekFrom};
@@ -12,10 +13,11 @@ use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tarn_runtime::REFUSED_EXIT_CODE;
 use tarn_runtime::settings::Given;
 use tokio::process::Child;
-use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::sync::{mpsc, watch};
+use tokio::task::{JoinHandle, JoinSet};
 
 const COORDINATORS: u32 = 2;
 const RESTART_DELAY_MIN: Duration = Duration::from_millis(200);
@@ -56,40 +58,69 @@ pub struct Supervisor {
     roster: Roster,
     coordinators: Crew,
     workers: Crew,
+    /// The last words of processes that would only fail again.
+    refusals: mpsc::Receiver<String>,
 }
 
-/// The keepers of the processes of one kind. They stop when `running` is dropped.
+/// The keepers of the processes of one kind.
 struct Crew {
-    running: watch::Sender<()>,
-    keepers: JoinSet<()>,
+    /// Those with a higher number are asked to leave, except that at 0 all are killed.
+    wanted: watch::Sender<u32>,
+    keeping: JoinHandle<()>,
 }
 
 impl Supervisor {
     pub fn start(job: Job, given: &Given, dir: &Path, workers: u32) -> Supervisor {
-        let roster = Roster::default();
+        let (roster, (refuser, refusals)) = (Roster::default(), mpsc::channel(1));
         let crew = |kind: Kind, count: u32| {
-            let running = watch::Sender::new(());
-            let keeper = |number| {
+            let (job, given, dir, roster, refuser) =
+                (job.clone(), given.clone(), dir.to_owned(), roster.clone(), refuser.clone());
+            Crew::start(count, move |number| {
                 let name = format!("{}-{number}", kind.subcommand());
                 let (dir, log) = (dir.join(&name), dir.join(format!("{name}.log")));
-                let keeper = Keeper { job: job.clone(), given: given.clone(), kind, number, name, dir, log };
-                keeper.keep(roster.clone(), running.subscribe())
-            };
-            Crew { keepers: (1..=count).map(keeper).collect(), running }
+                let (job, given, roster, refusals) = (job.clone(), given.clone(), roster.clone(), refuser.clone());
+                Keeper { job, given, kind, number, name, dir, log, roster, refusals }
+            })
         };
-        Supervisor { coordinators: crew(Kind::Coordinator, COORDINATORS), workers: crew(Kind::Worker, workers), roster }
+        let (coordinators, workers) = (crew(Kind::Coordinator, COORDINATORS), crew(Kind::Worker, workers));
+        Supervisor { roster, coordinators, workers, refusals }
     }
 
     pub fn roster(&self) -> Roster {
         self.roster.clone()
     }
 
+    /// How many workers it keeps. Others may change that, unless it is 0.
+    pub fn wanted_workers(&self) -> watch::Sender<u32> {
+        self.workers.wanted.clone()
+    }
+
+    /// Waits until a process exits for a reason that no restart will mend, and gives that.
+    pub async fn next_refusal(&mut self) -> String {
+        self.refusals.recv().await.expect("the crews last as long as their supervisor")
+    }
+
     /// Kills every process, which loses nothing. Coordinators go first, so that they take no worker's end for a failure.
     pub async fn stop(self) {
-        for Crew { running, keepers } in [self.coordinators, self.workers] {
-            drop(running);
-            keepers.join_all().await;
+        for Crew { wanted, keeping } in [self.coordinators, self.workers] {
+            wanted.send_replace(0);
+            keeping.await.expect("a keeper does not panic");
         }
+    }
+}
+
+impl Crew {
+    fn start(count: u32, keeper: impl Fn(u32) -> Keeper + Send + 'static) -> Crew {
+        let (wanted, mut watching) = watch::channel(count);
+        let keeping = tokio::spawn(async move {
+            let (mut keepers, mut made) = (JoinSet::new(), 0);
+            while watching.wait_for(|count| *count == 0 || *count > made).await.is_ok_and(|count| *count > 0) {
+                made += 1;
+                keepers.spawn(keeper(made).keep(watching.clone()));
+            }
+            keepers.join_all().await;
+        });
+        Crew { wanted, keeping }
     }
 }
 
@@ -103,40 +134,51 @@ struct Keeper {
     dir: PathBuf,
     /// Outside `dir`, so that it outlives the loss of that folder.
     log: PathBuf,
+    roster: Roster,
+    refusals: mpsc::Sender<String>,
 }
 
 impl Keeper {
-    async fn keep(self, roster: Roster, mut running: watch::Receiver<()>) {
+    async fn keep(self, mut wanted: watch::Receiver<u32>) {
         let mut delay = Duration::ZERO;
-        loop {
+        while wanted.wait_for(|count| *count == 0 || *count >= self.number).await.is_ok_and(|count| *count > 0) {
             let started = Instant::now();
-            let ending = match self.live_once(&roster, &mut running).await {
+            let ending = match self.live_once(&mut wanted).await {
                 Ok(None) => return,
                 Ok(Some(ending)) => ending,
                 Err(error) => format!("cannot start: {error:#}"),
             };
+            if *wanted.borrow() < self.number {
+                say(format_args!("{} {ending}", self.name));
+                continue;
+            }
             let earlier = if started.elapsed() < HEALTHY_AGE { delay } else { Duration::ZERO };
             delay = (2 * earlier).clamp(RESTART_DELAY_MIN, RESTART_DELAY_MAX);
             say(format_args!("{} {ending}; starting it again in {delay:?}", self.name));
-            if tokio::time::timeout(delay, running.changed()).await.is_ok() {
-                return;
-            }
+            let _ = tokio::time::timeout(delay, wanted.wait_for(|count| *count == 0)).await;
         }
     }
 
-    /// Runs the process, and tells how it ended unless the supervisor stopped it.
-    async fn live_once(&self, roster: &Roster, running: &mut watch::Receiver<()>) -> Result<Option<String>> {
+    /// Runs the process, and tells how it ended unless the supervisor killed it.
+    async fn live_once(&self, wanted: &mut watch::Receiver<u32>) -> Result<Option<String>> {
         let http = (self.kind == Kind::Coordinator).then(free_address).transpose()?;
         let mut child = self.spawn(http)?;
         // The process exits when this closes, and waiting for it would close it.
         let _lifeline = child.stdin.take();
         let pid = child.id().context("it has no process id")?;
-        roster.lock().insert((self.kind, self.number), Member { name: self.name.clone(), pid, http });
+        self.roster.lock().insert((self.kind, self.number), Member { name: self.name.clone(), pid, http });
+        let dismiss = async {
+            if wanted.wait_for(|count| *count < self.number).await.is_ok_and(|count| *count > 0) {
+                // It has not been waited for, so the id is still its own.
+                let _ = Pid::from_raw(pid as i32).map(|pid| kill_process(pid, Signal::TERM));
+                let _ = wanted.wait_for(|count| *count == 0).await;
+            }
+        };
         let ended = tokio::select! {
             status = child.wait() => status.map(|status| Some(format!("(pid {pid}) {}", self.explain(status)))),
-            _ = running.changed() => child.kill().await.map(|()| None),
+            () = dismiss => child.kill().await.map(|()| None),
         };
-        roster.lock().remove(&(self.kind, self.number));
+        self.roster.lock().remove(&(self.kind, self.number));
         Ok(ended?)
     }
 
@@ -165,7 +207,12 @@ impl Keeper {
     }
 
     fn explain(&self, status: ExitStatus) -> String {
-        match status.code().and_then(|_| last_words(&self.log)) {
+        let words = status.code().and_then(|_| last_words(&self.log));
+        if let Some(words) = words.as_ref().filter(|_| status.code() == Some(REFUSED_EXIT_CODE.into())) {
+            let _ = self.refusals.try_send(words.trim_start_matches("error: ").to_owned());
+        }
+        match words {
+            _ if status.success() => "has left, as it was asked to".to_owned(),
             Some(words) => format!("exited, saying \"{words}\" (see {})", self.log.display()),
             None => format!("died ({status})"),
         }

@@ -7,10 +7,6 @@ fn is_alive(pid: u32) -> bool {
     fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
 }
 
-fn wait_for_text(path: &Path, text: &str) {
-    eventually(&format!("{path:?} has {text:?}"), || fs::read_to_string(path).ok().filter(|all| all.contains(text)));
-}
-
 #[test]
 fn each_worker_is_its_own_host_and_gets_the_settings() {
     let (dir, config) = (TempDir::new().unwrap(), tempfile::NamedTempFile::new().unwrap());
@@ -59,13 +55,12 @@ fn no_process_outlives_the_launcher_not_even_a_paused_one() {
 }
 
 #[test]
-fn a_folder_serves_one_launcher_and_one_job_at_one_parallelism() {
+fn a_folder_serves_one_launcher_and_one_job_and_remembers_its_parallelism() {
     let dir = TempDir::new().unwrap();
     let first = Launcher::start(&dir, "--parallelism 5");
     assert_refused(&mut tarn_run(dir.path(), ""), "another `tarn run` is using");
     drop(first);
 
-    assert_refused(&mut tarn_run(dir.path(), "--parallelism 6"), "has parallelism 5, not 6");
     assert_refused(tarn_run(dir.path(), "").env("IDLE_JOB_NAME", "other"), "belongs to job \"idle\"");
     let second = Launcher::start(&dir, "");
     wait_for_text(&dir.path().join("said"), "resuming idle on 2 workers, with parallelism 5");

@@ -1,10 +1,11 @@
 //! The `tarn` binary, as a user or a script meets it.
 //!
-//! The job is `idle-job`, which has a plan and processes but does nothing, since these tests are about the launcher.
+//! Mostly the job is `idle-job`, which has a plan and processes but does nothing, since the launcher is what is tested.
 
 mod http;
 mod launcher;
 mod measure;
+mod operations;
 mod people;
 mod security;
 mod transport;
@@ -27,9 +28,14 @@ fn tarn(words: &str) -> Command {
 }
 
 fn tarn_run(dir: &Path, flags: &str) -> Command {
+    tarn_run_job(dir, flags, Path::new(JOB), "")
+}
+
+fn tarn_run_job(dir: &Path, flags: &str, job: &Path, arguments: &str) -> Command {
     let mut command = tarn("run");
     command.envs([("TARN_HTTP", "127.0.0.1:0"), ("TARN_WORKERS", "2"), ("TARN_DISK_RESERVE", "1MiB")]);
-    command.arg("--dir").arg(dir).args(flags.split_whitespace()).args(["--", JOB]);
+    command.arg("--dir").arg(dir).args(flags.split_whitespace()).arg("--").arg(job);
+    command.args(arguments.split_whitespace());
     command
 }
 
@@ -65,6 +71,12 @@ fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
     }
 }
 
+fn wait_for_text(path: &Path, text: &str) {
+    eventually(&format!("{path:?} has {text:?}"), || {
+        std::fs::read_to_string(path).ok().filter(|all| all.contains(text))
+    });
+}
+
 fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
@@ -77,9 +89,13 @@ struct Launcher {
 
 impl Launcher {
     fn start(dir: &TempDir, flags: &str) -> Launcher {
+        Launcher::start_as(dir, &mut tarn_run(dir.path(), flags))
+    }
+
+    fn start_as(dir: &TempDir, command: &mut Command) -> Launcher {
         let (url_file, said) = (dir.path().join("url"), std::fs::File::create(dir.path().join("said")).unwrap());
         let _ = std::fs::remove_file(&url_file);
-        let child = tarn_run(dir.path(), flags).stdout(said).spawn().unwrap();
+        let child = command.stdout(said).spawn().unwrap();
         let mut launcher = Launcher { child, url: String::new() };
         launcher.url = eventually("it serves", || std::fs::read_to_string(&url_file).ok()).trim().into();
         launcher

@@ -21,7 +21,8 @@ pub(super) fn plan(
     steady: bool,
 ) -> bool {
     let mut load = Load::of(next, efforts);
-    if next.tasks.iter().any(|placement| placement.moving.is_some()) || load.host_count() < tolerate + 2 {
+    let is_moving = !next.leaving.is_empty() || next.tasks.iter().any(|placement| placement.moving.is_some());
+    if is_moving || load.host_count() < tolerate + 2 {
         return false;
     }
     plan_primaries(next, topology, &mut load)

@@ -129,7 +129,7 @@ impl Contacts {
 
     /// The workers that could be given roles, in order of id.
     pub fn available(&self, now: Time) -> impl Iterator<Item = &Member> {
-        let heard = self.heard(now).map(|(contact, _)| contact);
+        let heard = self.heard(now).filter(|(_, report)| !report.leaving).map(|(contact, _)| contact);
         heard
             .filter(move |contact| now >= contact.barred_until && !self.is_deaf(now, contact, 1))
             .map(|contact| &contact.member)

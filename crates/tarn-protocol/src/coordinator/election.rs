@@ -17,7 +17,7 @@ impl Coordinator {
     /// A leader that is in no position to lead lets its record lapse.
     pub(super) fn should_renew(&self, now: Time) -> bool {
         let silence = self.config.silence;
-        let is_fencing = matches!(self.fencing, Some((_, None))) && self.record.progress.halt.is_none();
+        let is_fencing = matches!(self.fencing, Some((_, None))) && !self.record.progress.has_ended();
         now >= self.record_seen_at + silence * RENEW_SILENCES
             && self.contacts.heard(now).next().is_some()
             && !(is_fencing && now >= self.epoch_seen_at + silence * FENCING_SILENCES)

@@ -32,8 +32,8 @@ impl Coordinator {
     pub(super) fn judge_failures(&mut self, now: Time) -> Verdict {
         let assignment = self.record.assignment.clone();
         let failed = self.contacts.failed(now, &assignment, 1);
-        let rollback_cause = if self.record.progress.halt.is_some() {
-            // A job that has stopped is tried again only once someone has restarted all its workers.
+        let rollback_cause = if self.record.progress.has_ended() {
+            // A job that has ended is started again only once someone has restarted all its workers.
             (failed.len() == assignment.members.len()).then(|| "the job was restarted".to_owned())
         } else if assignment.tasks.is_empty() {
             Some("the job is starting".to_owned())
@@ -47,7 +47,7 @@ impl Coordinator {
         let Some(cause) = rollback_cause else {
             self.troubles.needs_rollback = None;
             return match () {
-                () if self.record.progress.halt.is_some() => Verdict::Waiting,
+                () if self.record.progress.has_ended() => Verdict::Waiting,
                 () if !failed.is_empty() && self.may_be_cut_off(now) => Verdict::Waiting,
                 () if !failed.is_empty() => Verdict::Act(self.take_over(&failed, self.describe(&failed))),
                 () => self.judge_links(now),

@@ -17,6 +17,7 @@ pub(super) struct Load<'a> {
     workers: Vec<WorkerId>,
     /// Members on one host have the same number here.
     hosts: Vec<usize>,
+    is_leaving: Vec<bool>,
     pub primaries: Vec<usize>,
     pub standbys: Vec<usize>,
     /// How many standbys the second member holds for the first.
@@ -33,6 +34,7 @@ impl Load<'_> {
             heavy: HEAVY_WORK,
             workers: members.iter().map(|member| member.id).collect(),
             hosts: members.iter().enumerate().map(|(i, member)| *numbers.entry(&member.host).or_insert(i)).collect(),
+            is_leaving: members.iter().map(|member| assignment.leaving.contains(&member.id)).collect(),
             primaries: vec![0; members.len()],
             standbys: vec![0; members.len()],
             pairs: BTreeMap::new(),
@@ -104,7 +106,7 @@ impl Load<'_> {
         self.pairs.range((primary, 0)..(primary + 1, 0)).for_each(|((_, standby), count)| shared[*standby] = *count);
         let free =
             (1..self.len()).map(|step| (primary + step) % self.len()).filter(|i| !taken.contains(&self.hosts[*i]));
-        free.min_by_key(|i| (!self.could_promote(task, *i), self.standbys[*i] + 2 * shared[*i], shared[*i]))
-            .map(|i| self.workers[i])
+        let crowding = |i: usize| (self.standbys[i] + 2 * shared[i], shared[i]);
+        free.min_by_key(|i| (self.is_leaving[*i], !self.could_promote(task, *i), crowding(*i))).map(|i| self.workers[i])
     }
 }

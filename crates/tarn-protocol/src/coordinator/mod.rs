@@ -9,6 +9,7 @@
 
 mod balance;
 mod contacts;
+mod drain;
 mod effort;
 mod election;
 mod failures;
@@ -17,6 +18,10 @@ mod pulse;
 mod relief;
 mod roles;
 mod standbys;
+mod stopping;
+
+pub(crate) use roles::survives;
+pub use stopping::Ending;
 
 use crate::message::{Beat, Effort, Order, Report};
 use crate::{Assignment, Config, CoordinatorId, Epoch, Member, Progress, Record, Role, Tick, Time, Topology, WorkerId};
@@ -82,6 +87,10 @@ pub struct Coordinator {
     troubles: Troubles,
     /// The highest frontier that any sink committed, for the rollback that has been asked about.
     fencing: Option<(Epoch, Option<Tick>)>,
+    /// What an operator has asked of this leader.
+    ending: Option<Ending>,
+    /// Whether it has seen its job reshaped into another.
+    is_superseded: bool,
     /// Whether the control store has yet to answer, and whether it ever has.
     store_is_busy: bool,
     has_read: bool,
@@ -118,6 +127,8 @@ impl Coordinator {
             pulse: Pulse::default(),
             troubles: Troubles::default(),
             fencing: None,
+            ending: None,
+            is_superseded: false,
             store_is_busy: false,
             has_read: false,
             store_asked_at: None,
@@ -226,7 +237,7 @@ impl Coordinator {
     /// Asks for the job to be stopped, because the sinks of this rollback can never be fenced.
     pub fn halt(&mut self, now: Time, rollback: Epoch, reason: String) {
         let Record { assignment, progress, .. } = &self.record;
-        if self.is_leader() && !self.store_is_busy && assignment.rollback == rollback && progress.halt.is_none() {
+        if self.is_leader() && !self.store_is_busy && assignment.rollback == rollback && !progress.has_ended() {
             let progress = Progress { halt: Some(reason), ..progress.clone() };
             self.propose(now, Change { assignment: None, progress, cause: None });
         }
@@ -246,6 +257,10 @@ impl Coordinator {
         }
         if self.is_leader() {
             self.lead(now);
+        } else if self.is_stranger() {
+            if !self.store_is_busy && !self.is_shut_out() {
+                self.propose(now, self.reshape());
+            }
         } else if self.has_read && !self.store_is_busy && self.should_bid(now) {
             let progress = self.record.progress.clone();
             self.propose(now, Change { assignment: Some(self.next_assignment().into()), progress, cause: None });
@@ -287,12 +302,18 @@ impl Coordinator {
             verdict => matches!(verdict, Verdict::Healthy),
         };
         let mut progress = self.record.progress.clone();
-        progress.halt = progress.halt.or_else(|| self.reports().find_map(|(_, report)| report.halt.clone()));
-        if progress.target.is_none() && progress.halt.is_none() && !self.record.assignment.tasks.is_empty() {
+        if !progress.has_ended() {
+            progress.halt = self.reports().find_map(|(_, report)| report.halt.clone());
+        }
+        if progress.target.is_none() && !progress.has_ended() && !self.record.assignment.tasks.is_empty() {
             progress.target = self.fence_sinks();
             progress.started |= progress.target.is_some();
         }
-        self.pulse.note_completions(&mut progress);
+        if !progress.has_ended() {
+            self.pulse.note_completions(&mut progress);
+            self.steer(&mut progress);
+        }
+        let is_healthy = is_healthy && !progress.has_ended();
         let cut_completes = progress.cut != self.record.progress.cut;
         let is_idle = self.pulse.is_settled() && progress.cut.epoch == self.record.assignment.epoch;
         let may_plan = cut_completes || is_idle && now >= self.planned_at + self.config.sweep_interval();
@@ -326,6 +347,8 @@ impl Coordinator {
         changed |= cut_completes && balance::finish(&mut next, tolerate, cut);
         changed |= standbys::list(&mut next, &self.contacts, epoch, quiet >= silence);
         changed |= standbys::reuse_leftovers(&mut next, &self.contacts, tolerate);
+        changed |= drain::note(&mut next, &self.contacts, epoch);
+        changed |= drain::advance(&mut next, &self.efforts, tolerate, cut);
         let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
         if !changed && is_protected && self.record.is_protected(tolerate) && quiet >= silence * 2 {
             changed =
@@ -357,7 +380,8 @@ impl Coordinator {
     }
 
     fn propose(&mut self, now: Time, Change { mut assignment, progress, cause }: Change) {
-        if let Some(Assignment { members, grid, .. }) = assignment.as_mut().map(Arc::make_mut) {
+        if let Some(Assignment { members, leaving, grid, .. }) = assignment.as_mut().map(Arc::make_mut) {
+            leaving.retain(|id| members.iter().any(|member| member.id == *id));
             // Losing a few members is no reason to remake every link.
             let reaches = |from: usize, was_on: bool| members.len() >= if was_on { from - from / 4 } else { from };
             grid.follow(
@@ -381,6 +405,10 @@ impl Coordinator {
         self.record_seen_at = now;
         if assignment.leader != old.assignment.leader {
             (self.leader_seen_at, self.troubles, self.fencing) = (now, Troubles::default(), None);
+        }
+        self.is_superseded |= old.assignment.job == self.job && assignment.job != self.job;
+        if assignment.leader != self.me || progress.has_ended() {
+            self.ending = None;
         }
         if assignment.epoch != old.assignment.epoch {
             self.epoch_seen_at = now;

@@ -5,7 +5,7 @@
 
 use super::contacts::Contacts;
 use crate::message::Standing;
-use crate::{Assignment, Config, Progress, Record, Tick, Time, Watermarks, WorkerId};
+use crate::{Assignment, Config, Course, Progress, Record, Tick, Time, Watermarks, WorkerId};
 use std::collections::{BTreeMap, VecDeque};
 
 /// How many times in a checkpoint interval the ledger's end is noted. A rollback reads this fraction more than it must.
@@ -33,6 +33,8 @@ pub(super) struct Pulse {
     /// When the last checkpoint to complete began, and when the last one to begin did.
     checkpoint_began_at: Time,
     checkpoint_opened_at: Time,
+    /// An operator waits for a checkpoint that is later than this.
+    pub checkpoint_wanted_after: Option<Tick>,
     /// Ends of the ledger, each with a tick that is above everything before that end.
     marks: VecDeque<(Tick, Vec<u64>)>,
     marked_at: Time,
@@ -100,10 +102,14 @@ impl Pulse {
         }
         self.next_beat_at = (self.next_beat_at + config.tick_interval).max(now + config.tick_interval / 2);
         self.tick.beat += 1;
-        let checkpoint_due = self.uploading.is_none() && now >= self.checkpoint_began_at + config.checkpoint_interval;
+        let is_awaited =
+            progress.course.awaits_checkpoint() || self.checkpoint_wanted_after >= Some(progress.checkpoint);
+        let checkpoint_due =
+            self.uploading.is_none() && (is_awaited || now >= self.checkpoint_began_at + config.checkpoint_interval);
         // Each epoch gets a cut at once: new standbys start from one, and become promotable by another.
         let is_stale = self.has_changes && now >= self.cut_opened_at + config.cut_interval;
-        let cut_due = is_stale || progress.cut.epoch < self.tick.epoch;
+        let seeks_rest = progress.course == Course::Stopping && now >= self.cut_opened_at + config.sweep_interval();
+        let cut_due = is_stale || seeks_rest || progress.cut.epoch < self.tick.epoch;
         if may_open && self.is_settled() && (cut_due || checkpoint_due) {
             self.tick = self.tick.next_span(checkpoint_due);
             (self.open_cut, self.cut_opened_at) = (self.tick.cut(), now);
@@ -140,6 +146,11 @@ impl Pulse {
         if let Some(checkpoint) = self.uploading.filter(|cut| *cut <= self.standing.uploaded) {
             (progress.checkpoint, progress.checkpoints) = (checkpoint, progress.checkpoints + 1);
         }
+    }
+
+    /// The latest cut at which every task is known to have been at rest.
+    pub fn rested(&self) -> Tick {
+        self.standing.rested
     }
 
     /// Whether every task has been live since it was appointed.

@@ -2,10 +2,11 @@
 
 use super::effort::Efforts;
 use super::load::Load;
-use crate::{Assignment, Epoch, Member, Placement, Progress, Record, TaskId, Tick, Topology, WorkerId};
+use super::stopping::course_after_rollback;
+use crate::{Assignment, Course, Epoch, Member, Placement, Progress, Record, TaskId, Tick, Topology, WorkerId};
 
 /// Whether every task would still have a primary or a promotable standby.
-pub(super) fn survives(record: &Record, failed: &[WorkerId]) -> bool {
+pub(crate) fn survives(record: &Record, failed: &[WorkerId]) -> bool {
     let stays = |worker: &WorkerId| !failed.contains(worker);
     let has_copy =
         |task: &Placement| stays(&task.primary) || task.promotable(record.progress.cut).any(|seat| stays(&seat.worker));
@@ -58,6 +59,7 @@ fn appoint(placement: &mut Placement, worker: WorkerId, epoch: Epoch) {
 
 /// Gives every task a new incarnation among `members`, and voids every standby and cut.
 pub(super) fn roll_back(next: &mut Assignment, progress: &mut Progress, topology: &Topology, members: Vec<Member>) {
+    let is_first = next.tasks.is_empty();
     let mut by_name: Vec<&Member> = members.iter().collect();
     by_name.sort_by_key(|member| (member.name.len(), &member.name));
     // Tasks are numbered vertex by vertex, so dealing them out in turn spreads each vertex evenly.
@@ -67,6 +69,9 @@ pub(super) fn roll_back(next: &mut Assignment, progress: &mut Progress, topology
         appoint(placement, member.id, next.epoch);
     }
     (next.members, next.rollback) = (members, next.epoch);
-    next.rollbacks += u64::from(progress.started);
+    // To go on from a stopping point undoes nothing.
+    let is_resumed = progress.course == Course::Stopped || is_first;
+    next.rollbacks += u64::from(progress.started && !is_resumed);
+    (progress.course, progress.cancelled) = (course_after_rollback(progress), false);
     (progress.cut, progress.target, progress.halt) = (progress.checkpoint, None, None);
 }

@@ -33,7 +33,8 @@ pub(super) fn fill(next: &mut Assignment, efforts: &Efforts, tolerate: usize) ->
 pub(super) fn reuse_leftovers(next: &mut Assignment, contacts: &Contacts, tolerate: usize) -> bool {
     let report = |worker| contacts.get(worker).and_then(|contact| contact.report.as_ref());
     let leftovers = |worker| report(worker).map_or(&[][..], |report| &report.leftovers);
-    let offers = next.members.iter().flat_map(|member| leftovers(member.id).iter().map(|task| (member.id, *task)));
+    let staying = next.members.iter().filter(|member| !next.leaving.contains(&member.id));
+    let offers = staying.flat_map(|member| leftovers(member.id).iter().map(|task| (member.id, *task)));
     let mut seated = false;
     for (worker, task) in offers.collect::<Vec<_>>() {
         let Some(mut placement) = next.tasks.get(task.index()).filter(|it| it.moving.is_none()).cloned() else {

@@ -4,7 +4,7 @@ use super::replicas::Replicas;
 use super::{Phase, Primary};
 use crate::cut::{Cut, Piece, Tail};
 use crate::worker::Cx;
-use crate::{Mark, Safeguard, Tick, wire};
+use crate::{Course, Mark, Safeguard, Tick, wire};
 use bytes::Bytes;
 use std::collections::VecDeque;
 
@@ -18,6 +18,8 @@ pub(super) struct Cuts {
     snapshots: Vec<Tick>,
     /// The latest checkpoint whose part is in the object store.
     pub uploaded: Tick,
+    /// The latest cut at which the job was stopping, and the task had nothing in flight.
+    pub rested: Tick,
 }
 
 /// What can go once a cut is complete, and how to tell that the standbys hold it.
@@ -69,6 +71,9 @@ impl Primary {
             self.cuts.sent_ends.clear();
         }
         let cut = self.describe(cx, tick, changed.memo, &self.cuts.sent_ends);
+        if cx.progress().course == Course::Stopping && self.is_at_rest(cx, &cut) {
+            self.cuts.rested = tick;
+        }
         if seeds || tick.is_checkpoint() {
             cx.driver.keep_snapshot(self.role, tick);
             self.cuts.snapshots.push(tick);
@@ -90,6 +95,12 @@ impl Primary {
         let pieces_end = self.replicas.pieces_end();
         self.cuts.recorded.push_back(Recorded { tick, offset: self.offset, tail_firsts, pieces_end });
         Ok(())
+    }
+
+    /// If this holds for every task at one cut, no frame or answer is left to cause another step.
+    fn is_at_rest(&self, cx: &mut Cx, cut: &Cut) -> bool {
+        let is_passed_on = cut.tails.iter().all(|tail| tail.first == tail.end);
+        is_passed_on && !cx.driver.awaits_answers(self.role) || !cx.config().keeps(Safeguard::RestBeforeStop)
     }
 
     /// The task as it is now, for a reader that has each tail up to its number in `known_ends`.

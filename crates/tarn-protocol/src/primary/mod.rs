@@ -101,6 +101,15 @@ impl Primary {
         Ok(primary)
     }
 
+    /// Starts from another job's stopping point, with no log and every count at zero. The ledger may still have that
+    /// job's steps under this task's number, and the seal hides them as it would a zombie's (rule 10).
+    pub fn inherit(cx: &mut Cx, role: Role, memo: Bytes) -> Primary {
+        let mut primary = Primary::new(cx, role, Cut { memo, ..Cut::default() });
+        primary.settle(cx, Fragments::default(), Tick::ZERO, Vec::new());
+        primary.follow_assignment(cx);
+        primary
+    }
+
     /// Rule 12: whoever ran this task at the target had its seal in the ledger. If that is gone, the steps that it hid
     /// are back, and they could replay without a fault into a history that is not the committed one.
     fn check_seal(&self, cx: &Cx, target: Tick, inherited_end: u64) -> Result<(), String> {

@@ -10,7 +10,8 @@ impl Primary {
         let tick = self.reportable_tick(config).unwrap_or_default();
         let mut watermarks = Watermarks::default();
         self.promises.iter().for_each(|promises| watermarks.add(topology, self.role.task, promises.reported));
-        Standing { tick, cut_held: self.cuts.held_by(&self.replicas), uploaded: self.cuts.uploaded, watermarks }
+        let (cut_held, uploaded, rested) = (self.cuts.held_by(&self.replicas), self.cuts.uploaded, self.cuts.rested);
+        Standing { tick, cut_held, uploaded, rested, watermarks }
     }
 
     pub fn has_lost_decisions(&self) -> bool {

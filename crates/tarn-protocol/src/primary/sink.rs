@@ -71,15 +71,18 @@ impl Sink {
 
     pub fn on_event(&mut self, cx: &mut Cx, event: Event) {
         self.phase = match (self.phase, event) {
-            (Phase::Fencing, Event::SinkOpened(_, count)) if cx.config().keeps(Safeguard::OwnerCheck) => {
-                cx.driver.read_owner(self.role);
-                Phase::Checking(count)
+            (Phase::Fencing, Event::SinkOpened(_, count, frontier)) => {
+                // What a task of this number committed before the job was reshaped is no frame of this one's.
+                let count = if frontier.epoch < cx.assignment().reshaped { 0 } else { count };
+                if cx.config().keeps(Safeguard::OwnerCheck) {
+                    cx.driver.read_owner(self.role);
+                    Phase::Checking(count)
+                } else {
+                    self.find(count)
+                }
             }
             // The worker has followed the record that was read, so this role outlived it.
-            (Phase::Checking(count), Event::OwnerRead(..)) | (Phase::Fencing, Event::SinkOpened(_, count)) => {
-                self.found.get_or_insert(count);
-                Phase::Idle(count)
-            }
+            (Phase::Checking(count), Event::OwnerRead(..)) => self.find(count),
             (Phase::Committing(count), Event::Committed(_)) => {
                 take_before(&mut self.made_at, count).for_each(|at| cx.driver.note_commit_delay(cx.now - at));
                 if !std::mem::replace(&mut self.has_committed, true) {
@@ -98,6 +101,11 @@ impl Sink {
             }
             (phase, _) => phase,
         };
+    }
+
+    fn find(&mut self, count: u64) -> Phase {
+        self.found.get_or_insert(count);
+        Phase::Idle(count)
     }
 
     /// Starts a transaction if none is open and something is final.

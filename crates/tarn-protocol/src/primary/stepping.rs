@@ -1,9 +1,9 @@
 //! Taking steps. A live step and its replay run the same code, and differ only in where the decisions come from.
 
 use super::{Phase, Primary};
-use crate::Limits;
 use crate::log::Step;
-use crate::worker::{Activity, Cx, Made, Pushback, Shared};
+use crate::worker::{Activity, Cx, Made, Offer, Pushback, Shared};
+use crate::{Course, Limits};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A replay yields to the worker's other tasks after this many steps, or this many messages' worth of output.
@@ -17,7 +17,8 @@ impl Primary {
     pub(super) fn work(&mut self, cx: &mut Cx) -> Result<bool, String> {
         // Even a task that is idle or pushed back follows the ticks, so that the frontier never waits for it.
         self.advance(cx, cx.shared.heard)?;
-        if self.pushback(cx.shared).is_some() {
+        let course = cx.progress().course;
+        if !course.allows_steps() || self.pushback(cx.shared).is_some() {
             return Ok(false);
         }
         let room_bytes = cx.driver.room_bytes(self.role);
@@ -25,7 +26,8 @@ impl Primary {
         // Rule 1: a step's tick is at least that of each frame that it consumes.
         self.advance(cx, frames_tick)?;
         let watermark = cx.shared.watermarks.before(&cx.shared.topology, self.role.task);
-        let Some(choices) = cx.driver.choose(self.role, !inputs.is_empty(), watermark) else { return Ok(false) };
+        let offer = Offer { has_frames: !inputs.is_empty(), watermark, is_stopping: course == Course::Stopping };
+        let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
         let mut made = cx.driver.run(self.role, &choices, &self.inlets.take(&inputs))?;
         let (checksum, witnesses) = (checksum(&made), std::mem::take(&mut made.witnesses));
         let step = Step { by: self.role.since, tick: self.clock, inputs, choices, checksum, witnesses };

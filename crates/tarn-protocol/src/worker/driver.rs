@@ -26,6 +26,10 @@ pub trait Driver {
     /// [`Tick::ZERO`] is the empty checkpoint.
     fn restore(&mut self, primary: Role, checkpoint: Tick);
 
+    /// Makes a primary's state out of its share of a stopping point, which the job described as `former_job` left.
+    /// Ends in [`Event::Inherited`].
+    fn inherit(&mut self, primary: Role, former_job: &str, checkpoint: Tick);
+
     /// Rule 7: a standby's state now belongs to a primary, and the standby's role has ended.
     fn promote(&mut self, standby: Role, primary: Role);
 
@@ -47,9 +51,10 @@ pub trait Driver {
 
     /// Makes a live step's decisions, which must not be empty. Gives `None` if no frames are offered and there is
     /// nothing else to do. Otherwise [`run`](Driver::run) follows at once.
-    ///
-    /// The task has consumed every frame that came before `watermark`. To act on it is a decision like any other.
-    fn choose(&mut self, primary: Role, frames_offered: bool, watermark: Option<Watermark>) -> Option<Bytes>;
+    fn choose(&mut self, primary: Role, offer: Offer) -> Option<Bytes>;
+
+    /// Whether any of a started task's records wait for the answer to a lookup.
+    fn awaits_answers(&mut self, primary: Role) -> bool;
 
     /// Runs a step, live or replayed, on frames that are each named by their producer. An error stops the job.
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String>;
@@ -114,6 +119,17 @@ pub trait Driver {
     fn commit(&mut self, primary: Role, frames: Vec<Bytes>, count: u64, frontier: Tick);
 }
 
+/// What a live step is chosen from, beside what the driver knows.
+#[derive(Clone, Copy, Debug)]
+pub struct Offer {
+    /// Whether it will be given frames.
+    pub has_frames: bool,
+    /// The task has consumed every frame that came before this. To act on it is a decision like any other.
+    pub watermark: Option<Watermark>,
+    /// If so it may read no input, and only frames and answers are a reason for it. Timers and watermarks are not.
+    pub is_stopping: bool,
+}
+
 /// A step's output.
 #[derive(Debug, Default)]
 pub struct Made {
@@ -146,6 +162,8 @@ pub enum Event {
         /// The task's ledger entries, in any order.
         ledger: Vec<Bytes>,
     },
+    /// The state is made, and this is the memo that goes with it.
+    Inherited(Role, Bytes),
     /// A checkpoint's part is in the object store.
     Uploaded(Role, Tick),
     /// A new standby is ready to be listed.
@@ -165,8 +183,8 @@ pub enum Event {
     },
     /// The ledger has confirmed the write with this number.
     InLedger(u64),
-    /// A sink is open, and has this many frames committed.
-    SinkOpened(Role, u64),
+    /// A sink is open. Its last transaction recorded this count and this frontier.
+    SinkOpened(Role, u64, Tick),
     /// What the control store held at some moment after the sink asked.
     OwnerRead(Role, Record),
     /// The sink's transaction is committed.

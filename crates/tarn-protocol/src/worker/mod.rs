@@ -7,6 +7,7 @@
 mod activity;
 mod backlog;
 mod cx;
+mod departure;
 mod driver;
 mod gate;
 mod ledger;
@@ -17,12 +18,13 @@ mod tree;
 pub use activity::{Activity, Pushback};
 pub use backlog::Backlog;
 pub(crate) use cx::{Cx, Shared};
-pub use driver::{Changed, Driver, Event, Made};
+pub use driver::{Changed, Driver, Event, Made, Offer};
 
 use crate::message::{Beat, Body, Letter, Message, Order, Report, Standing};
 use crate::primary::Primary;
 use crate::{Config, CoordinatorId, Mark, Record, Role, Safeguard, TaskId, Tick, Time, Topology, Watermarks, WorkerId};
 use cx::Post;
+use departure::Departure;
 use gate::Gate;
 use ledger::LedgerWriter;
 use roles::{Duty, Roles};
@@ -40,6 +42,7 @@ pub struct Worker {
     /// When the leader last spoke. `None` if it never has, or its connection has been reset since.
     led_at: Option<Time>,
     swept_at: Time,
+    departure: Option<Departure>,
 }
 
 impl Worker {
@@ -56,6 +59,7 @@ impl Worker {
             leftovers: Vec::new(),
             led_at: None,
             swept_at: Time::ZERO,
+            departure: None,
         }
     }
 
@@ -141,18 +145,19 @@ impl Worker {
                 }
             }
             Event::Restored { primary, part, ledger } => {
-                let duty = roles.0.get_mut(&primary.task);
-                let Some(duty) = duty.filter(|duty| matches!(duty, Duty::Restoring(role) if *role == primary)) else {
-                    return;
-                };
+                let Some(duty) = roles.restoring(primary) else { return };
                 match Primary::roll_back(cx, primary, part, ledger) {
                     Ok(primary) => *duty = Duty::Primary(Box::new(primary)),
                     Err(reason) => *duty = Duty::Halted(primary, reason),
                 }
             }
+            Event::Inherited(primary, memo) => {
+                let Some(duty) = roles.restoring(primary) else { return };
+                *duty = Duty::Primary(Box::new(Primary::inherit(cx, primary, memo)));
+            }
             Event::Uploaded(role, _)
             | Event::Unarchived { primary: role, .. }
-            | Event::SinkOpened(role, _)
+            | Event::SinkOpened(role, ..)
             | Event::OwnerRead(role, _)
             | Event::Committed(role)
             | Event::CommitFailed(role) => {
@@ -203,6 +208,7 @@ impl Worker {
             unreachable: self.post.links.unreachable(now, config.silence),
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
             leftovers: self.leftovers.clone(),
+            leaving: self.departure.is_some(),
             ..Report::default()
         };
         for (task, duty) in &self.roles.0 {
@@ -243,9 +249,10 @@ impl Worker {
             Duty::Standby(_) => None,
             _ => Some(Standing::default()),
         };
-        let unhindered = Standing { tick: *heard, cut_held: Tick::MAX, uploaded: Tick::MAX, ..Standing::default() };
+        let (cut_held, uploaded, rested) = (Tick::MAX, Tick::MAX, Tick::MAX);
+        let unhindered = Standing { tick: *heard, cut_held, uploaded, rested, ..Standing::default() };
         let standing = self.roles.0.values().filter_map(of).fold(unhindered, Standing::lower);
-        if record.progress.halt.is_some() { Standing::default() } else { standing }
+        if record.progress.has_ended() { Standing::default() } else { standing }
     }
 
     fn on_beat(&mut self, now: Time, driver: &mut dyn Driver, beat: Beat) {
@@ -278,9 +285,9 @@ impl Worker {
         if assignment.leader != old.leader {
             self.led_at = Some(now);
         }
-        let (halted, new_epoch) = (progress.halt.is_some(), assignment.epoch != old.epoch);
+        let (has_ended, new_epoch) = (progress.has_ended(), assignment.epoch != old.epoch);
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
-        if halted {
+        if has_ended {
             return self.roles.retire_all(cx);
         }
         if new_epoch {

@@ -3,7 +3,7 @@
 use super::Cx;
 use crate::primary::Primary;
 use crate::standby::Standby;
-use crate::{Mark, Role, TaskId};
+use crate::{Course, Mark, Role, TaskId};
 use std::collections::BTreeMap;
 
 /// What a worker is to one task.
@@ -40,6 +40,10 @@ impl Roles {
             Some(Duty::Primary(primary)) if primary.role == role => Some(primary),
             _ => None,
         }
+    }
+
+    pub fn restoring(&mut self, role: Role) -> Option<&mut Duty> {
+        self.0.get_mut(&role.task).filter(|duty| matches!(duty, Duty::Restoring(own) if *own == role))
     }
 
     pub fn primaries_mut(&mut self) -> impl Iterator<Item = &mut Primary> {
@@ -80,7 +84,12 @@ impl Roles {
         for duty in self.0.values_mut() {
             match duty {
                 Duty::Appointed(role) if cx.progress().target.is_some() => {
-                    cx.driver.restore(*role, cx.progress().checkpoint);
+                    match cx.progress().course {
+                        Course::Reshaping => {
+                            cx.driver.inherit(*role, &cx.assignment().former_job, cx.progress().checkpoint)
+                        }
+                        _ => cx.driver.restore(*role, cx.progress().checkpoint),
+                    }
                     *duty = Duty::Restoring(*role);
                 }
                 Duty::Primary(primary) => primary.follow_progress(cx),

@@ -27,6 +27,9 @@ pub(super) struct Line {
     pub number: u64,
     pub member: Member,
     pub measures: Measures,
+    pub warnings: Vec<String>,
+    /// As its last report said.
+    pub is_leaving: bool,
     orders: mpsc::Sender<Bytes>,
     /// The epoch of the last assignment sent on it.
     told: Option<Epoch>,
@@ -37,6 +40,13 @@ pub(super) struct Line {
 pub(super) struct Measures {
     pub counters: Arc<BTreeMap<String, u64>>,
     pub readings: Arc<Readings>,
+}
+
+impl Line {
+    /// It may be lost, like any order.
+    pub fn ask_to_leave(&self) {
+        let _ = self.orders.try_send(wire::encode(&ToWorker::Leave));
+    }
 }
 
 /// Sends an order, encoding it once for all. A line that has the `previous` assignment gets only what has changed.
@@ -80,8 +90,9 @@ async fn attend(process: &Process, number: u64, tcp: TcpStream) -> Result<()> {
 
     let (worker, name, (orders, mut unsent)) = (member.id, member.name.clone(), mpsc::channel(UNSENT_ORDERS_MAX));
     tracing::debug!("{name} has connected");
-    let measures = Measures::default();
-    process.notes.send(Note::Joined(Line { number, member, measures, orders, told: None })).await?;
+    let (measures, warnings) = Default::default();
+    let line = Line { number, member, measures, warnings, is_leaving: false, orders, told: None };
+    process.notes.send(Note::Joined(line)).await?;
     let listen = async {
         while let Ok(said) = timeout(ABANDON_AFTER, net::read(&mut reader, net::CONTROL_BYTES_MAX)).await {
             process.notes.send(Note::Said(worker, number, said?)).await?;

@@ -1,7 +1,8 @@
 //! A coordinator's dealings with the stores.
 
 use super::{Note, Process};
-use crate::job::Instance;
+use crate::command::Refusal;
+use crate::job::{Instance, Job};
 use crate::net::Notice;
 use crate::retry::{Backoff, persist};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,6 +13,13 @@ use tarn_protocol::{Epoch, Record, Role, Tick, wire};
 
 const NOTICES_INTERVAL: Duration = Duration::from_millis(250);
 const FENCES_AT_ONCE: usize = 64;
+
+/// Waits until the control store shows that this job may use it. Until then this coordinator keeps out of sight, since
+/// a worker that met it would exit.
+pub(super) async fn check_in(job: &Job) -> anyhow::Result<()> {
+    let record = persist("reach the control store", || job.read_record()).await.map_err(Refusal)?;
+    Ok(job.check_against(&record)?)
+}
 
 /// Keeps this coordinator's notice on the board, and a copy of the others'.
 pub(super) async fn announce(process: Arc<Process>) {
@@ -26,7 +34,10 @@ pub(super) async fn announce(process: Arc<Process>) {
     };
     loop {
         match refresh().await {
-            Ok(()) => tokio::time::sleep(NOTICES_INTERVAL).await,
+            Ok(()) => {
+                backoff.reset();
+                tokio::time::sleep(NOTICES_INTERVAL).await
+            }
             Err(error) => backoff.wait(error).await,
         }
     }
@@ -67,13 +78,13 @@ pub(super) async fn mark(process: Arc<Process>, instance: Instance) {
 }
 
 /// Rule 6: what a complete checkpoint has made needless.
-pub(super) async fn tidy(instance: Instance, checkpoint: Tick, mark: Option<Vec<u64>>) {
+pub(super) async fn tidy(instance: Instance, checkpoint: Tick, mark: Option<Vec<u64>>, tasks: u32) {
     if let Some(mark) = mark
         && let Err(error) = instance.stores.ledger.trim(&LedgerMark(mark)).await
     {
         tracing::warn!("cannot trim the ledger until the next checkpoint: {error}");
     }
-    if let Err(error) = instance.checkpoints.prune(checkpoint).await {
+    if let Err(error) = instance.checkpoints.prune(checkpoint, tasks).await {
         tracing::warn!("cannot remove old checkpoints until the next one: {error}");
     }
 }

@@ -1,20 +1,24 @@
 //! A coordinator's HTTP, on a thread of its own.
 
-use super::{Note, Process};
+use super::admin::Request;
+use super::{Note, Process, Reply};
 use crate::monitor::{self, console, metrics};
+use crate::retry;
 use crate::settings::Settings;
 use crate::status::{History, Status};
 use crate::threads::die;
-use axum::extract::State;
+use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::json;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_protocol::CoordinatorId;
+use tarn_protocol::Tick;
+use tarn_protocol::coordinator::Ending;
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -36,6 +40,7 @@ pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
         .route("/metrics", get(job_metrics))
         .route("/healthz", get(healthz))
         .route("/readyz", get(readyz))
+        .nest("/admin", admin_routes())
         .merge(console::routes())
         .with_state(process.clone());
     let routes = crate::guarded(routes, &process.job.settings.security);
@@ -50,12 +55,13 @@ struct Spare {
 
 impl IntoResponse for Spare {
     fn into_response(self) -> Response {
-        let body = json!({ "error": "this coordinator is a spare; ask the leader", "leader": self.leader });
+        let error = "this coordinator is a spare; ask the leader";
+        let body = json!({ "error": error, "leader": self.leader, "warnings": retry::warnings() });
         (StatusCode::SERVICE_UNAVAILABLE, Json(body)).into_response()
     }
 }
 
-async fn ask<T>(process: &Process, note: fn(oneshot::Sender<Result<T, CoordinatorId>>) -> Note) -> Result<T, Spare> {
+async fn ask<T>(process: &Process, note: impl FnOnce(Reply<T>) -> Note) -> Result<T, Spare> {
     let (reply, answer) = oneshot::channel();
     let _ = process.notes.send(note(reply)).await;
     answer.await.unwrap_or(Err(CoordinatorId::default())).map_err(|leader| Spare {
@@ -86,4 +92,38 @@ async fn readyz(State(process): State<Arc<Process>>) -> Response {
     let answer = timeout(PROBE_PATIENCE, ask(&process, Note::History)).await;
     let is_ready = matches!(answer, Ok(Ok(_) | Err(Spare { knows_job: true, .. })));
     monitor::probe(is_ready, "this coordinator has yet to read the job's record from the control store")
+}
+
+/// Every route that changes anything.
+fn admin_routes() -> Router<Arc<Process>> {
+    let drain = async |State(process), Path(name)| administer(process, Request::Drain(name)).await;
+    let end = |ending| post(async move |State(process)| administer(process, Request::End(ending)).await);
+    Router::new()
+        .route("/checkpoint", post(checkpoint))
+        .route("/stop", end(Ending::Stop))
+        .route("/cancel", end(Ending::Cancel))
+        .route("/drain/{worker}", post(drain))
+}
+
+async fn checkpoint(State(process): State<Arc<Process>>, RawQuery(query): RawQuery) -> Response {
+    match query.map(|query| query.strip_prefix("after=").and_then(Tick::parse).ok_or(query)).transpose() {
+        Ok(after) => administer(process, Request::Checkpoint(after)).await,
+        Err(query) => {
+            problem(StatusCode::BAD_REQUEST, format!("{query:?} is not from an earlier answer; leave it out"))
+        }
+    }
+}
+
+async fn administer(process: Arc<Process>, request: Request) -> Response {
+    match ask(&process, |reply| Note::Admin(request, reply)).await {
+        Ok(Ok(answer)) => {
+            (if answer.done { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(answer)).into_response()
+        }
+        Ok(Err((code, error))) => problem(code, error),
+        Err(spare) => spare.into_response(),
+    }
+}
+
+fn problem(code: StatusCode, error: String) -> Response {
+    (code, Json(json!({ "error": error }))).into_response()
 }

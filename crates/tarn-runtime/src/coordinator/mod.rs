@@ -1,5 +1,6 @@
 //! The coordinator process. One thread runs all but its HTTP: it carries no data, and its work for each tick is small.
 
+mod admin;
 mod attendance;
 mod chores;
 mod chronicle;
@@ -8,6 +9,7 @@ mod timeline;
 mod view;
 
 use crate::clock::Clock;
+use crate::command::Refusal;
 use crate::job::{Instance, Job};
 use crate::net::{self, FromWorker, Notice};
 use crate::program::Program;
@@ -24,6 +26,7 @@ use tarn_protocol::message::Order;
 use tarn_protocol::{Assignment, Coordinator, CoordinatorId, Epoch, Record, Tick, WorkerId};
 use timeline::Timeline;
 use tokio::runtime::Handle;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot, watch};
 use view::View;
 
@@ -54,10 +57,13 @@ enum Note {
     Store(tarn_connectors::Result<Record>),
     SinksFenced(Epoch, Result<Tick, String>),
     LedgerMarked(Vec<u64>),
-    /// These two get an answer if this is the leader, and otherwise who is, as far as it knows.
-    View(oneshot::Sender<Result<View, CoordinatorId>>),
-    History(oneshot::Sender<Result<History, CoordinatorId>>),
+    View(Reply<View>),
+    History(Reply<History>),
+    Admin(admin::Request, Reply<admin::Outcome>),
 }
+
+/// Gets the answer if this is the leader, and otherwise who is, as far as it knows.
+type Reply<T> = oneshot::Sender<Result<T, CoordinatorId>>;
 
 struct Desk {
     process: Arc<Process>,
@@ -79,9 +85,16 @@ struct Desk {
     halt: Option<(Epoch, String)>,
 }
 
-/// Runs a coordinator until it fails.
+/// Runs a coordinator until it fails or is sent SIGTERM. It has nothing to hand over: the workers see their connections
+/// close and tell the spares, one of which takes the lead at once.
 pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(settings, program))
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            ended = serve(settings, program) => ended,
+            _ = terminate.recv() => threads::exit("it was asked to"),
+        }
+    })
 }
 
 async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
@@ -100,13 +113,17 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         pid: std::process::id(),
     };
     tracing::info!("coordinator {} is listening at {}", me.name, me.address);
-    let (job, (notes, mut inbox)) = (Job::new(settings, program.as_ref())?, mpsc::channel(NOTES_MAX));
+    let (job, (notes, mut inbox)) = (Job::new(settings, program)?, mpsc::channel(NOTES_MAX));
     let coordinator = Coordinator::new(me.id, job.description.clone(), job.config(), job.topology.clone());
     let process = Arc::new(Process { job, me, clock: Clock::start(), notes, notices: watch::Sender::default() });
     let here = Handle::current();
     let _attending = Errand::start(&here, attendance::serve(process.clone(), listener));
-    let _announcing = Errand::start(&here, chores::announce(process.clone()));
     let _serving = web.map(|web| Errand::start(&answering, http::serve(process.clone(), web)));
+    tokio::select! {
+        checked = chores::check_in(&process.job) => checked?,
+        () = turn_away(&mut inbox) => {}
+    }
+    let _announcing = Errand::start(&here, chores::announce(process.clone()));
     let mut desk = Desk {
         process,
         coordinator,
@@ -143,6 +160,11 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     }
 }
 
+/// Drops every note, so that whoever asks for the status is told that this is no leader.
+async fn turn_away(inbox: &mut mpsc::Receiver<Note>) {
+    while inbox.recv().await.is_some() {}
+}
+
 impl Desk {
     /// Returns whether the note should be acted on before the next tick.
     fn take(&mut self, note: Note) -> Result<bool> {
@@ -154,7 +176,11 @@ impl Desk {
                     return Ok(false);
                 };
                 match said {
-                    FromWorker::Report(report) => self.coordinator.on_report(now, &line.member, report),
+                    FromWorker::Report(report) => {
+                        line.is_leaving = report.leaving;
+                        self.coordinator.on_report(now, &line.member, report)
+                    }
+                    FromWorker::Warnings(warnings) => line.warnings = warnings,
                     FromWorker::Effort(effort) => self.coordinator.on_effort(now, worker, effort),
                     FromWorker::Counters(counters) => line.measures.counters = Arc::new(counters),
                     FromWorker::Readings(mut readings) => {
@@ -185,6 +211,7 @@ impl Desk {
             Note::LedgerMarked(mark) => self.coordinator.on_ledger_marked(mark),
             Note::View(reply) => drop(reply.send(self.as_leader(|| self.view()))),
             Note::History(reply) => drop(reply.send(self.as_leader(|| self.chronicle.history(&self.process.clock)))),
+            Note::Admin(request, reply) => drop(reply.send(self.as_leader(|| ()).map(|()| self.administer(request)))),
         }
         Ok(false)
     }
@@ -202,11 +229,12 @@ impl Desk {
             old.version,
             record.version
         );
+        job.check_against(&record)?;
         if record.version > 0 && self.instance.is_none() {
-            job.check_against(&record.assignment)?;
             self.instance = Some(job.instance(record.assignment.instance)?);
         }
         self.coordinator.on_store(clock.now(), Some(record));
+        ensure!(!self.coordinator.is_shut_out(), Refusal("another version of the job has taken over".into()));
         if self.coordinator.is_leader() {
             self.timeline.stored(clock, &old, self.coordinator.record());
         } else {
@@ -252,7 +280,8 @@ impl Desk {
                 self.marking = Some(Errand::start(&here, chores::mark(process, instance())));
             }
             Action::Tidy { checkpoint, mark } if is_idle(&self.tidying) => {
-                self.tidying = Some(Errand::start(&self.bulk, chores::tidy(instance(), checkpoint, mark)));
+                let tidy = chores::tidy(instance(), checkpoint, mark, process.job.topology.task_count() as u32);
+                self.tidying = Some(Errand::start(&self.bulk, tidy));
             }
             // The next one does this one's work too.
             Action::MarkLedger | Action::Tidy { .. } => {}

@@ -33,11 +33,15 @@ impl Timeline {
         if let Some(reason) = new.progress.halt.as_ref().filter(|_| old.progress.halt.is_none()) {
             tracing::error!("the job has stopped: {reason}");
         }
+        if new.progress.course != old.progress.course {
+            tracing::info!("the job's course is now {:?}", new.progress.course);
+        }
         let (old, new) = (&old.assignment, &new.assignment);
         let (kind, otherwise) = match () {
             () if new.leader != old.leader => return tracing::info!("leading from epoch {}", new.epoch),
             () if new.rollbacks > old.rollbacks => ("rollback", "a failure"),
             () if new.takeovers > old.takeovers => ("takeover", "a failure"),
+            () if new.handovers > old.handovers && !old.leaving.is_empty() => ("handover", "a worker is leaving"),
             () if new.handovers > old.handovers => ("handover", "the load was uneven"),
             () => return,
         };

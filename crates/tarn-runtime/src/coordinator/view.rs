@@ -3,11 +3,14 @@
 use super::attendance::Measures;
 use super::{Desk, Process};
 use crate::program::PlannedVertex;
+use crate::retry;
 use crate::status::{
     Bottleneck, CoordinatorStatus, JobState, Load, Progress, Status, TaskRole, TaskStatus, VertexStatus, WorkerStatus,
 };
-use std::collections::BTreeMap;
-use tarn_protocol::{Epoch, Member, Record, TaskId, WorkerId};
+use std::collections::{BTreeMap, BTreeSet};
+use tarn_protocol::{Course, Epoch, Member, Record, TaskId, WorkerId};
+
+const WARNINGS_MAX: usize = 16;
 
 pub(super) struct View {
     /// The parts of the status that do not grow with the job.
@@ -22,6 +25,7 @@ impl Desk {
         let outline = Status {
             state: self.state(record),
             error: progress.halt.clone(),
+            warnings: self.warnings(),
             takeovers: assignment.takeovers,
             rollbacks: assignment.rollbacks,
             handovers: assignment.handovers,
@@ -36,9 +40,28 @@ impl Desk {
         View { outline, record: record.clone(), measures }
     }
 
-    fn state(&self, record: &Record) -> JobState {
+    /// Each trouble once, however many processes have it.
+    fn warnings(&self) -> Vec<String> {
+        let (own, mut sufferers) = (retry::warnings(), BTreeMap::<&str, BTreeSet<&str>>::new());
+        let of_workers = self.lines.values().map(|line| (&line.member.name, &line.warnings));
+        for (name, warnings) in of_workers.chain([(&self.process.me.name, &own)]) {
+            warnings.iter().for_each(|warning| _ = sufferers.entry(warning).or_default().insert(name));
+        }
+        let describe = |(warning, names): (&str, BTreeSet<&str>)| match (names.first(), names.len()) {
+            (Some(name), 1) => format!("{name} {warning}"),
+            _ => format!("several processes {warning}"),
+        };
+        sufferers.into_iter().take(WARNINGS_MAX).map(describe).collect()
+    }
+
+    pub(super) fn state(&self, record: &Record) -> JobState {
         match () {
             () if record.progress.halt.is_some() => JobState::Failed,
+            () if self.coordinator.is_restarting(self.process.clock.now()) => JobState::Starting,
+            () if record.progress.course == Course::Stopped => JobState::Stopped,
+            () if record.progress.cancelled => JobState::Cancelled,
+            () if record.progress.course == Course::Reshaping => JobState::Reshaping,
+            () if record.progress.course != Course::Running => JobState::Stopping,
             () if self.coordinator.all_are_live() => JobState::Running,
             () if record.has_cut() && !record.assignment.tasks.is_empty() => JobState::Recovering,
             () if record.assignment.rollbacks == 0 => JobState::Starting,
@@ -71,8 +94,9 @@ impl View {
         let describe = |member: &Member| {
             let Measures { counters, readings } = self.measures.get(&member.id).cloned().unwrap_or_default();
             let (counters, busy_percent) = (BTreeMap::clone(&counters), readings.busy_percent);
+            let leaving = assignment.leaving.contains(&member.id);
             let Member { name, host, pid, .. } = member.clone();
-            (member.id, WorkerStatus { name, host, pid, busy_percent, tasks: Vec::new(), counters })
+            (member.id, WorkerStatus { name, host, pid, busy_percent, leaving, tasks: Vec::new(), counters })
         };
         let mut workers: BTreeMap<WorkerId, WorkerStatus> = assignment.members.iter().map(describe).collect();
         for (task, placement) in assignment.placements() {

@@ -26,6 +26,8 @@ pub struct Status {
     pub state: JobState,
     /// Why it failed, if it has.
     pub error: Option<String>,
+    /// What its processes have been retrying for a while, such as a store that is away.
+    pub warnings: Vec<String>,
     /// Whether every task has all its standbys, ready to take over.
     pub protected: bool,
     /// How many standbys that is.
@@ -77,6 +79,14 @@ pub enum JobState {
     Recovering,
     /// Every task is restoring the last checkpoint and replaying the ledger.
     RollingBack,
+    /// Sources read no more, and what is in flight is being finished and saved.
+    Stopping,
+    /// At a stopping point, from which other code or another parallelism may go on.
+    Stopped,
+    /// Taking its state from the stopping point of another version or parallelism.
+    Reshaping,
+    /// Ended on request, with no stopping point.
+    Cancelled,
     /// Stopped for the reason in [`Status::error`].
     Failed,
 }
@@ -93,6 +103,9 @@ pub struct WorkerStatus {
     /// The share of the last second that its rounds did not spend waiting for work.
     #[serde(default)]
     pub busy_percent: u8,
+    /// Whether its tasks are being moved away, at its own request or an operator's.
+    #[serde(default)]
+    pub leaving: bool,
     /// Its primaries and standbys.
     pub tasks: Vec<TaskStatus>,
     /// Totals and gauges, by name.
@@ -168,6 +181,18 @@ pub struct Milestone {
     pub ms: u64,
 }
 
+/// The answer to a `POST` under `/admin`. Each such request may be repeated, and is until it is done.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    /// Whether what was asked for has happened.
+    pub done: bool,
+    /// How far it has come, in words.
+    pub message: String,
+    /// The path to repeat the request at, if that is not the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub again: Option<String>,
+}
+
 impl fmt::Display for JobState {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
@@ -175,6 +200,10 @@ impl fmt::Display for JobState {
             JobState::Running => "running",
             JobState::Recovering => "recovering",
             JobState::RollingBack => "rolling back",
+            JobState::Stopping => "stopping",
+            JobState::Stopped => "stopped",
+            JobState::Reshaping => "reshaping",
+            JobState::Cancelled => "cancelled",
             JobState::Failed => "failed",
         })
     }

@@ -9,6 +9,7 @@ use crate::retry::persist;
 use crate::status::Work;
 use crate::threads::die;
 use bytes::Bytes;
+use std::path::PathBuf;
 use std::sync::Arc;
 use tarn_connectors::Error;
 use tarn_protocol::worker::Event;
@@ -19,7 +20,16 @@ use tarn_state::{State, Transfer};
 pub(super) async fn restore(process: Arc<Process>, instance: Instance, primary: Role, checkpoint: Tick) {
     let transfer = process.tray.lock().begin(Work::Restore);
     let ledger = persist("read the ledger", || instance.stores.ledger.read(primary.task));
-    match tokio::try_join!(load(&process, &instance, primary, checkpoint, &transfer), ledger) {
+    let dir = state_dir(&process, primary);
+    let loaded = async {
+        if checkpoint == Tick::ZERO {
+            return Ok((State::create(&process.pool, dir), None));
+        }
+        load(&process, &instance, primary.task, checkpoint, dir, &transfer)
+            .await
+            .map(|(state, part)| (state, Some(part)))
+    };
+    match tokio::try_join!(loaded, ledger) {
         Ok(((state, part), ledger)) => {
             process.inbox.post(Note::Loaded(primary, Box::new(state)));
             process.inbox.done(Event::Restored { primary, part, ledger });
@@ -28,22 +38,21 @@ pub(super) async fn restore(process: Arc<Process>, instance: Instance, primary: 
     }
 }
 
-async fn load(
+/// A task's state as of a checkpoint, and the part that was uploaded beside it.
+pub(super) async fn load(
     process: &Process,
     instance: &Instance,
-    primary: Role,
+    task: TaskId,
     checkpoint: Tick,
+    dir: PathBuf,
     transfer: &Transfer,
-) -> Result<(State, Option<Bytes>), String> {
-    let (pool, dir) = (process.pool.clone(), state_dir(process, primary));
-    if checkpoint == Tick::ZERO {
-        return Ok((State::create(&pool, dir), None));
-    }
-    let store = instance.checkpoints.of(primary.task);
-    let download = || async { sort(store.download_watched(primary.task, checkpoint, &dir, transfer).await) };
+) -> Result<(State, Bytes), String> {
+    let pool = process.pool.clone();
+    let download =
+        || async { sort(instance.checkpoints.of(task).download_watched(task, checkpoint, &dir, transfer).await) };
     let part = persist("download a checkpoint", download).await?;
     let opened = tokio::task::spawn_blocking(move || State::open(&pool, dir)).await;
-    Ok((opened.unwrap_or_else(|panic| die(panic)).unwrap_or_else(|error| die(error)), Some(part)))
+    Ok((opened.unwrap_or_else(|panic| die(panic)).unwrap_or_else(|error| die(error)), part))
 }
 
 pub(super) async fn upload(

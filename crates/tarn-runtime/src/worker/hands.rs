@@ -8,10 +8,9 @@ use super::liaison::Liaison;
 use super::links::Links;
 use super::running::Running;
 use super::sink::{Call, Sink};
-use super::{Process, errands, seeding};
+use super::{Process, errands, inheritance, seeding};
 use crate::job::Instance;
 use crate::net::{FromWorker, Phase};
-use crate::program::Program;
 use crate::threads::{Errand, die};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -19,13 +18,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::Position;
 use tarn_protocol::message::{Body, Letter, Message, Piece, ToStandby};
-use tarn_protocol::worker::{Changed, Driver, Made, Pushback};
+use tarn_protocol::worker::{Changed, Driver, Made, Offer, Pushback};
 use tarn_protocol::{Mark, Role, TaskId, Tick, Watermark, WorkerId};
 use tarn_state::State;
 
 pub(super) struct Hands {
     pub process: Arc<Process>,
-    pub program: Arc<dyn Program>,
     /// Known from the first assignment on, and so before any role.
     pub instance: Option<Instance>,
     pub holdings: BTreeMap<Role, Holding>,
@@ -73,10 +71,10 @@ impl Hands {
         holding.apply_until(Instant::now() + RECOVERY_TIME);
         let is_up_to_date = holding.is_up_to_date();
         let Some(memo) = holding.memo.take_if(|_| is_up_to_date) else { return };
-        let (process, program, instance) = (self.process.clone(), self.program.clone(), self.instance());
+        let (process, instance) = (self.process.clone(), self.instance());
         let holding = self.holding(primary);
         let state = holding.state.as_mut().expect("a primary starts once its state is here");
-        match Running::start(&process, program.as_ref(), &instance, primary, &memo, state) {
+        match Running::start(&process, &instance, primary, &memo, state) {
             Ok(running) => holding.running = Some(running),
             Err(reason) => drop(process.inbox.offer(Note::Halt(primary, reason))),
         }
@@ -162,6 +160,12 @@ impl Driver for Hands {
         self.holdings.insert(primary, Holding::new(&self.process, primary, errand, false));
     }
 
+    fn inherit(&mut self, primary: Role, former_job: &str, checkpoint: Tick) {
+        let work = inheritance::inherit(self.process.clone(), self.instance(), primary, former_job.into(), checkpoint);
+        let errand = Errand::start(&self.process.bulk, work);
+        self.holdings.insert(primary, Holding::new(&self.process, primary, errand, false));
+    }
+
     fn promote(&mut self, standby: Role, primary: Role) {
         let holding = self.holdings.remove(&standby).expect("a promotable standby has its state");
         self.holdings.insert(primary, holding);
@@ -197,11 +201,15 @@ impl Driver for Hands {
         self.at_work(primary).filter(|_| may_step).map_or(0, |(running, _)| running.room_bytes())
     }
 
-    fn choose(&mut self, primary: Role, frames_offered: bool, watermark: Option<Watermark>) -> Option<Bytes> {
-        if !frames_offered && !self.may_step_live(primary) {
+    fn choose(&mut self, primary: Role, offer: Offer) -> Option<Bytes> {
+        if !offer.has_frames && !self.may_step_live(primary) {
             return None;
         }
-        self.at_work(primary)?.0.choose(frames_offered, watermark)
+        self.at_work(primary)?.0.choose(offer)
+    }
+
+    fn awaits_answers(&mut self, primary: Role) -> bool {
+        self.at_work(primary).is_none_or(|(running, _)| running.awaits_answers())
     }
 
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {

@@ -29,6 +29,10 @@ pub(super) enum Note {
     Done(Event),
     /// This primary cannot go on, and no other could.
     Halt(Role, String),
+    /// Its roles are to go to other workers.
+    Leave {
+        then_exit: bool,
+    },
 }
 
 pub(super) struct Inbox {

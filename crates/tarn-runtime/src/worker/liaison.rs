@@ -4,7 +4,7 @@ use super::Process;
 use super::inbox::Note;
 use super::links::GIVE_UP_SILENCES;
 use crate::net::{self, DialError, FromWorker, Notice, Purpose, ToWorker};
-use crate::retry::Backoff;
+use crate::retry::{self, Backoff};
 use crate::threads::{self, Errand, die};
 use anyhow::Result;
 use std::collections::HashMap;
@@ -70,6 +70,7 @@ async fn find_coordinators(process: Arc<Process>, outbox: Outbox) {
                 continue;
             }
         };
+        backoff.reset();
         // A store that has lost its notices is no reason to leave a coordinator that answers.
         if !notices.is_empty() {
             known.retain(|id, _| notices.iter().any(|notice| notice.id == *id));
@@ -128,6 +129,10 @@ async fn take_orders(process: &Process, mut reader: BufReader<ReadHalf<Socket>>)
         let order = match net::read(&mut reader, net::CONTROL_BYTES_MAX).await? {
             ToWorker::Order(order) => order,
             ToWorker::Amend(amendment) => Order::Assign(amendment.apply(&last.assignment)?),
+            ToWorker::Leave => {
+                process.inbox.offer(Note::Leave { then_exit: false });
+                continue;
+            }
         };
         if let Order::Assign(record) = &order {
             last = record.clone();
@@ -152,10 +157,12 @@ async fn send_reports(
         let was_orphaned = report.orphaned;
         let counters = (leader == to && counted_at.elapsed() >= COUNTERS_INTERVAL).then(|| {
             counted_at = Instant::now();
-            FromWorker::Counters(process.counters.by_name())
+            [FromWorker::Counters(process.counters.by_name()), FromWorker::Warnings(retry::warnings())]
         });
-        for said in [Some(FromWorker::Report(report)), counters, mentioned.take()].iter().flatten() {
-            packets.extend_from_slice(&wire::encode(said));
+        for said in
+            [FromWorker::Report(report)].into_iter().chain(counters.into_iter().flatten()).chain(mentioned.take())
+        {
+            packets.extend_from_slice(&wire::encode(&said));
         }
         net::send(&mut writer, &packets).await?;
         packets.clear();

@@ -17,6 +17,7 @@ mod hands;
 mod holding;
 mod http;
 mod inbox;
+mod inheritance;
 mod leftovers;
 mod liaison;
 mod links;
@@ -39,6 +40,7 @@ use std::sync::Arc;
 use tarn_protocol::{Member, WorkerId};
 use tarn_state::Pool;
 use tokio::runtime::Handle;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// Huge pages that are partly used, and freed pages that the allocator keeps, cost over a hundred megabytes. A smaller
 /// budget cannot spare that, and pays in page faults instead.
@@ -65,7 +67,7 @@ struct Process {
     bulk: Handle,
 }
 
-/// Runs a worker until it fails.
+/// Runs a worker until it fails, or has been sent SIGTERM and has handed over its tasks.
 pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     if settings.memory_bytes < FRUGAL_BELOW_BYTES {
         program.be_frugal();
@@ -84,7 +86,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         pid: std::process::id(),
     };
     tracing::info!("worker {} on host {} is listening at {}", me.name, me.host, me.address);
-    let job = Job::new(settings, program.as_ref())?;
+    let job = Job::new(settings, program.clone())?;
     let poll = mio::Poll::new()?;
     let (inbox, notes) = inbox::Inbox::new(&poll)?;
     let process = Arc::new(Process {
@@ -107,5 +109,14 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let _listening = threads::Errand::start(&stores, listener::serve(process.clone(), listener));
     let _serving = process.job.settings.http.map(|address| http::start(process.clone(), address)).transpose()?;
     let liaison = liaison::Liaison::start(process.clone())?;
-    rounds::run(process, program, poll, notes, liaison)
+    let _heeding = threads::Errand::start(&stores, heed(process.clone(), signal(SignalKind::terminate())?));
+    rounds::run(process, poll, notes, liaison)
+}
+
+async fn heed(process: Arc<Process>, mut terminate: Signal) {
+    terminate.recv().await;
+    tracing::info!("handing over its tasks before it exits; another SIGTERM ends it at once");
+    process.inbox.post(inbox::Note::Leave { then_exit: true });
+    terminate.recv().await;
+    threads::exit("it was asked to, twice");
 }

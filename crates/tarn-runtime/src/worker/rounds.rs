@@ -13,8 +13,7 @@ use super::inbox::{Note, WAKER};
 use super::liaison::Liaison;
 use super::links::Links;
 use crate::net::FromWorker;
-use crate::program::Program;
-use crate::threads::die;
+use crate::threads::{die, exit};
 use anyhow::{Result, ensure};
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -41,21 +40,15 @@ struct Rounds {
     meter: Meter,
     /// How many turns of upkeep have been given out.
     turns: usize,
+    is_exiting: bool,
 }
 
-pub(super) fn run(
-    process: Arc<Process>,
-    program: Arc<dyn Program>,
-    mut poll: mio::Poll,
-    notes: Receiver<Note>,
-    liaison: Liaison,
-) -> Result<()> {
+pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<Note>, liaison: Liaison) -> Result<()> {
     let hands = Hands {
         links: Links::new(process.clone(), poll.registry().try_clone()?),
         archive: Archive::start(process.clone())?,
         gauges: Gauges::start(),
         process: process.clone(),
-        program,
         instance: None,
         holdings: Default::default(),
         liaison,
@@ -65,7 +58,7 @@ pub(super) fn run(
         needs_cut: false,
     };
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
-    let mut rounds = Rounds { process, worker, hands, meter: Meter::start(), turns: 0 };
+    let mut rounds = Rounds { process, worker, hands, meter: Meter::start(), turns: 0, is_exiting: false };
     rounds.review_leftovers();
     let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
     loop {
@@ -85,6 +78,9 @@ pub(super) fn run(
                 .for_each(|(peer, message)| rounds.worker.on_message(now, &mut rounds.hands, peer, message));
         }
         wait = rounds.finish(started, now);
+        if rounds.is_exiting && rounds.worker.may_exit(now) {
+            exit("it was asked to");
+        }
     }
 }
 
@@ -106,6 +102,10 @@ impl Rounds {
             }
             Note::Done(event) => worker.on_event(now, hands, event),
             Note::Halt(role, reason) => worker.halt(role, reason),
+            Note::Leave { then_exit } => {
+                worker.leave(now);
+                self.is_exiting |= then_exit;
+            }
         }
         Ok(())
     }
@@ -114,8 +114,8 @@ impl Rounds {
     fn prepare_for(&mut self, record: &Record) -> Result<()> {
         let Process { job, stores, .. } = &*self.process;
         let id = record.assignment.instance;
+        ensure!(record.assignment.job == job.description, "another version of the job has taken over");
         if self.hands.instance.is_none() {
-            job.check_against(&record.assignment)?;
             let output = self.hands.instance.insert(job.instance(id)?).stores.output.clone();
             // If it fails, the first sink here only starts more slowly.
             stores.spawn(async move { output.warm_up().await });

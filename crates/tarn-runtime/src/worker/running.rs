@@ -3,13 +3,13 @@
 use super::Process;
 use super::source::{Positions, Read, Source};
 use crate::job::Instance;
-use crate::program::{EventTime, Failure, PlannedVertex, Program, Share, Stages, StepInput, StepOutput, TaskSetting};
+use crate::program::{EventTime, Failure, PlannedVertex, Share, Stages, StepInput, StepOutput, TaskSetting};
 use crate::threads::die;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tarn_protocol::worker::{Changed, Made};
+use tarn_protocol::worker::{Changed, Made, Offer};
 use tarn_protocol::{Role, TaskId, VertexId, Watermark};
 use tarn_state::State;
 
@@ -45,10 +45,10 @@ struct Timing {
 
 /// What a task needs, beside its keyed state, to go on from a cut.
 #[derive(Default, Serialize, Deserialize)]
-struct Memo {
-    positions: Positions,
-    clock_us: u64,
-    stages: Bytes,
+pub(super) struct Memo {
+    pub positions: Positions,
+    pub clock_us: u64,
+    pub stages: Bytes,
 }
 
 pub(super) struct Running {
@@ -74,21 +74,19 @@ pub(super) struct Running {
 impl Running {
     pub fn start(
         process: &Arc<Process>,
-        program: &dyn Program,
         instance: &Instance,
         role: Role,
         memo: &[u8],
         state: &mut State,
     ) -> Result<Running, String> {
-        let (job, waker) = (&process.job, process.clone());
+        let job = &process.job;
         let memo = if memo.is_empty() { Memo::default() } else { postcard::from_bytes(memo).expect("it was checked") };
         let (vertex, index) = job.topology.locate(role.task);
         let planned = &job.plan.vertices[vertex.0];
         let (input, share) = (instance.stores.input.clone(), (index, planned.shape.parallelism));
         let source =
             planned.source.as_ref().map(|name| Source::open(process, input, name, role, share, memo.positions));
-        let (plan, runtime, wake) = (job.plan.clone(), process.lookups.clone(), Arc::new(move || waker.inbox.wake()));
-        let mut stages = program.instantiate(TaskSetting { plan, instance: instance.id, vertex, index, runtime, wake });
+        let mut stages = job.program.instantiate(setting_of(process, instance, role));
         stages.restore(&memo.stages, state).map_err(stop_job)?;
         state.end_step();
         let channels = vec![Vec::new(); job.topology.consumers(role.task).len()];
@@ -126,8 +124,15 @@ impl Running {
         self.stages.watermark()
     }
 
-    pub fn choose(&mut self, frames_offered: bool, watermark: Option<Watermark>) -> Option<Bytes> {
-        let room_bytes = self.room_bytes();
+    pub fn awaits_answers(&self) -> bool {
+        self.stages.awaits_answers()
+    }
+
+    pub fn choose(&mut self, Offer { has_frames, watermark, is_stopping }: Offer) -> Option<Bytes> {
+        if is_stopping && !has_frames && !self.stages.has_answers() {
+            return None;
+        }
+        let room_bytes = if is_stopping { 0 } else { self.room_bytes() };
         let reads =
             self.source.as_mut().filter(|_| room_bytes > 0).map_or(Vec::new(), |source| source.choose(room_bytes));
         let now_us = self.process.clock.unix_us();
@@ -135,7 +140,7 @@ impl Running {
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
         let timer_due = self.stages.next_timer_us().is_some_and(|due_us| due_us <= clock_us);
         let (timing, is_news) = self.choose_timing(watermark, &reads).unzip();
-        if !frames_offered && is_news != Some(true) && reads.is_empty() && !timer_due && !self.stages.has_answers() {
+        if !has_frames && is_news != Some(true) && reads.is_empty() && !timer_due && !self.stages.has_answers() {
             return None;
         }
         let choices = Choices { clock_us, seed: rand::random(), reads, answers: &self.stages.take_answers() };
@@ -253,6 +258,13 @@ impl Running {
     }
 }
 
+pub(super) fn setting_of(process: &Arc<Process>, instance: &Instance, role: Role) -> TaskSetting {
+    let ((vertex, index), waker) = (process.job.topology.locate(role.task), process.clone());
+    let (plan, runtime, wake) =
+        (process.job.plan.clone(), process.lookups.clone(), Arc::new(move || waker.inbox.wake()));
+    TaskSetting { plan, instance: instance.id, vertex, index, runtime, wake }
+}
+
 fn decode(choices: &[u8]) -> (Choices<'_>, Timing) {
     let decoded = postcard::take_from_bytes(choices).and_then(|(choices, rest)| {
         Ok((choices, if rest.is_empty() { Timing::default() } else { postcard::from_bytes(rest)? }))
@@ -261,7 +273,7 @@ fn decode(choices: &[u8]) -> (Choices<'_>, Timing) {
 }
 
 /// A stage's failure would happen again on a standby. A disk's would not.
-fn stop_job(failure: Failure) -> String {
+pub(super) fn stop_job(failure: Failure) -> String {
     match failure {
         Failure::Stage { .. } => failure.to_string(),
         Failure::State(error) => die(error),

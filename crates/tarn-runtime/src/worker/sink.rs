@@ -81,7 +81,7 @@ impl Caller {
             match self.instance.stores.output.open(self.role).await {
                 Ok((writer, position)) => {
                     self.writer = Some(writer);
-                    return Ok(Event::SinkOpened(self.role, position.count));
+                    return Ok(Event::SinkOpened(self.role, position.count, position.frontier));
                 }
                 Err(Error::Fatal(reason)) => return Err(reason),
                 Err(error) => backoff.wait(error).await,

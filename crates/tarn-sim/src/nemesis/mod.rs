@@ -1,6 +1,7 @@
 //! Decides which faults strike, and when. What a run must show depends on how hard it is hit.
 
 mod faults;
+mod operations;
 mod plots;
 
 use crate::setup::{pick, up_to};
@@ -23,6 +24,10 @@ pub(crate) enum Regime {
     Lasting,
     /// Anything goes, but the job may not stop.
     Chaos,
+    /// Each worker in turn is asked to leave, and nothing else happens.
+    RollingRestart,
+    /// An operator drains, stops, cancels and upgrades, and anything may go wrong meanwhile.
+    Operated,
     /// In the last three, the job may stop, and must rather than commit wrong output.
     NondeterministicStage,
     ForgetfulLedger,
@@ -53,6 +58,10 @@ pub(crate) struct Nemesis<'a> {
 }
 
 impl Regime {
+    pub fn draw_operated(rng: &mut Rng) -> Regime {
+        if rng.u8(..8) == 0 { Regime::RollingRestart } else { Regime::Operated }
+    }
+
     pub fn draw(rng: &mut Rng, setup: &mut Setup) -> Regime {
         let regime = match rng.u8(..100) {
             0..3 => Regime::Calm,
@@ -79,6 +88,8 @@ impl Nemesis<'_> {
             Regime::Calm => nemesis.wait(silence * 10),
             Regime::Tolerable => nemesis.take_tolerable_hosts(),
             Regime::Lasting => nemesis.strike_for_good(),
+            Regime::RollingRestart => nemesis.restart_in_turn(),
+            Regime::Operated => nemesis.operate_under_fire(),
             _ => nemesis.wreak_havoc(regime),
         }
     }

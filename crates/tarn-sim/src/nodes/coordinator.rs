@@ -22,7 +22,7 @@ impl CoordinatorNode {
         let (config, topology) = (world.setup.config.clone(), world.setup.topology.clone());
         let mut coordinator = CoordinatorNode {
             process: Process::start(world, slot),
-            machine: Coordinator::new(CoordinatorId(index as u64), "simulated".to_owned(), config, topology),
+            machine: Coordinator::new(CoordinatorId(index as u64), world.version.to_string(), config, topology),
             node: Node::Coordinator(index),
             connected: BTreeSet::new(),
             turn_at: None,

@@ -8,8 +8,8 @@ use crate::{FailureKind, Moment};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tarn_protocol::message::{Body, Message};
-use tarn_protocol::worker::{Changed, Driver, Event, Made};
-use tarn_protocol::{Mark, Role, TaskId, Tick, Watermark, WorkerId};
+use tarn_protocol::worker::{Changed, Driver, Event, Made, Offer};
+use tarn_protocol::{Mark, Role, TaskId, Tick, Watermark, WorkerId, memo_at_rest};
 
 /// How many bytes of frames a step takes, unless the driver balks.
 pub(super) const ROOM_BYTES: usize = 1000;
@@ -34,12 +34,14 @@ pub(crate) struct Holding {
     pub snapshots: BTreeMap<Tick, Rows>,
     /// By channel and number.
     pub archive: BTreeMap<(usize, u64), Bytes>,
+    is_inheriting: bool,
     uploading: Tick,
     writer: Option<u64>,
 }
 
 pub(super) struct Hands<'a> {
     pub me: Node,
+    pub version: u64,
     pub world: &'a mut World,
     pub holdings: &'a mut Holdings,
     pub leftovers: &'a mut BTreeSet<TaskId>,
@@ -67,6 +69,12 @@ impl Hands<'_> {
                 Ok(Some(Event::Unarchived { primary, channel, first, frames }))
             }
             Cargo::Reply(Reply::Downloaded(primary, None)) => Err((primary, "its checkpoint is gone".to_owned())),
+            Cargo::Reply(Reply::Downloaded(primary, Some((rows, part))))
+                if self.holdings.get(&primary).is_some_and(|holding| holding.is_inheriting) =>
+            {
+                self.holding(primary).rows = Some(rows);
+                Ok(Some(Event::Inherited(primary, memo_at_rest(&part).map_err(|reason| (primary, reason))?)))
+            }
             Cargo::Reply(reply) => Ok(self.take_reply(from, reply)),
             cargo => unreachable!("a worker was sent {cargo:?}"),
         }
@@ -78,9 +86,9 @@ impl Hands<'_> {
                 (self.holdings.get(&primary)?.uploading == checkpoint).then_some(Event::Uploaded(primary, checkpoint))
             }
             Reply::Event(event) => Some(event),
-            Reply::Opened { sink, writer, count } => {
+            Reply::Opened { sink, writer, count, frontier } => {
                 self.holdings.get_mut(&sink)?.writer = Some(writer);
-                Some(Event::SinkOpened(sink, count))
+                Some(Event::SinkOpened(sink, count, frontier))
             }
             Reply::Downloaded(primary, Some((rows, part))) => {
                 self.holdings.get_mut(&primary)?.rows = Some(rows);
@@ -157,6 +165,12 @@ impl Driver for Hands<'_> {
         self.world.call(self.me, call);
     }
 
+    /// Every version of the simulated job has the same tasks, so each inherits from its namesake.
+    fn inherit(&mut self, primary: Role, _: &str, checkpoint: Tick) {
+        self.begin(primary, Holding { is_inheriting: true, ..Holding::default() });
+        self.world.call(self.me, Call::Download(primary, checkpoint));
+    }
+
     fn promote(&mut self, standby: Role, primary: Role) {
         let holding = self.holdings.remove(&standby).expect("only a standby that has state is promoted");
         assert!(holding.held.is_empty(), "what is held has been applied or forgotten by then");
@@ -191,19 +205,28 @@ impl Driver for Hands<'_> {
         if self.world.chance(self.world.setup.balk_permille) { self.world.rng.usize(..2) * 100 } else { ROOM_BYTES }
     }
 
-    fn choose(&mut self, primary: Role, frames_offered: bool, watermark: Option<Watermark>) -> Option<Bytes> {
+    fn choose(&mut self, primary: Role, offer: Offer) -> Option<Bytes> {
         let holding = &self.holdings[&primary];
         let stages = holding.stages.as_ref().filter(|_| holding.is_live).expect("only a live task chooses");
         let input_end = self.world.input_ends[primary.task.index()];
-        let own = stages.choose(self.world.now, &mut self.world.rng, input_end, frames_offered);
+        let own = stages.choose(self.world.now, &mut self.world.rng, input_end, offer);
+        if offer.is_stopping && own.is_none() {
+            return None;
+        }
         match &holding.event_time {
-            Some(event_time) => event_time.choose(own, watermark, self.world.rng.u64(..)),
+            Some(event_time) => event_time.choose(own, offer.watermark, self.world.rng.u64(..)),
             None => own,
         }
     }
 
+    fn awaits_answers(&mut self, _: Role) -> bool {
+        self.world.chance(self.world.setup.balk_permille / 8)
+    }
+
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
         let noise = if self.world.setup.nondeterministic == Some(primary.task) { self.world.rng.u64(..) } else { 0 };
+        // Other code makes other output of the same decisions.
+        let noise = noise ^ self.version;
         let is_source = self.world.setup.topology.input_count(primary.task) == 0;
         // A step that only raised a watermark leaves no trace in any frame, so nothing can show that the ledger lost it.
         let vertex_of = |task| self.world.setup.topology.locate(task).0;

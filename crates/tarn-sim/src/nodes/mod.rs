@@ -16,6 +16,8 @@ pub(crate) struct Process {
     pub slot: usize,
     pub life: Life,
     pub is_starved: bool,
+    /// Of the job's code. Processes of different versions refuse each other.
+    pub version: u64,
     /// What has arrived and not been handed over.
     pub inbox: Vec<(Node, Cargo)>,
     /// Its clock starts when it does.
@@ -31,10 +33,11 @@ pub(crate) enum Life {
 
 impl Process {
     fn start(world: &World, slot: usize) -> Process {
-        Process { slot, life: Life::Running, is_starved: false, inbox: Vec::new(), started_at: world.now }
+        let (version, started_at) = (world.version, world.now);
+        Process { slot, life: Life::Running, is_starved: false, version, inbox: Vec::new(), started_at }
     }
 
-    fn clock(&self, world: &World) -> Time {
+    pub fn clock(&self, world: &World) -> Time {
         world.now - self.started_at
     }
 }

@@ -3,7 +3,7 @@
 use super::driver::{Hands, Holdings, ROOM_BYTES};
 use super::{Life, Process};
 use crate::FailureKind;
-use crate::world::{Cargo, Due, Node, World};
+use crate::world::{Cargo, Due, Node, Reply, World};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tarn_protocol::message::{Effort, Report};
@@ -100,12 +100,21 @@ impl WorkerNode {
             return;
         }
         let (me, now, machine) = (Node::Worker(self.index), self.process.clock(world), &mut self.machine);
-        let mut hands = Hands { me, world, holdings: &mut self.holdings, leftovers: &mut self.leftovers };
+        let mut hands = Hands {
+            me,
+            version: self.process.version,
+            world,
+            holdings: &mut self.holdings,
+            leftovers: &mut self.leftovers,
+        };
         for (from, cargo) in self.process.inbox.drain(..) {
             match (from, cargo) {
                 (Node::Worker(sender), Cargo::Message(message)) => {
                     machine.on_message(now, &mut hands, ids[sender], message);
                 }
+                // A real worker exits when it reads the record of other code.
+                (_, Cargo::Reply(Reply::Event(Event::OwnerRead(_, record))))
+                    if record.assignment.job != hands.version.to_string() => {}
                 (_, Cargo::Order(order)) => machine.on_order(now, &mut hands, order),
                 (Node::Coordinator(index), Cargo::Reset) => machine.on_coordinator_reset(CoordinatorId(index as u64)),
                 (from, cargo) => match hands.carry_on(from, cargo) {
@@ -130,6 +139,11 @@ impl WorkerNode {
         if busy {
             self.wake(world);
         }
+    }
+
+    /// Whether it has been asked to leave, and now would.
+    pub fn exits(&mut self, world: &World) -> bool {
+        self.process.life == Life::Running && self.machine.may_exit(self.process.clock(world))
     }
 
     fn effort(&self, world: &World) -> Effort {

@@ -29,6 +29,8 @@ pub(crate) struct World {
     pub output: output::Output,
     /// How many inputs each task's partition holds.
     pub input_ends: Vec<u32>,
+    /// The version of the job's code that processes are started with.
+    pub version: u64,
     /// The most output that any step has made.
     pub largest_step_bytes: usize,
     pub moments: Vec<(Moment, Option<TaskId>)>,
@@ -67,6 +69,7 @@ impl World {
             stores: stores::Stores::default(),
             output: output::Output::default(),
             input_ends: vec![0; setup.topology.task_count()],
+            version: 0,
             largest_step_bytes: 0,
             moments: Vec::new(),
             failure: None,

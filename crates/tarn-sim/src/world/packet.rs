@@ -95,6 +95,7 @@ pub(crate) enum Reply {
     /// One that a worker's driver only passes on.
     Event(Event),
     Opened {
+        frontier: Tick,
         sink: Role,
         writer: u64,
         count: u64,

@@ -94,7 +94,9 @@ impl World {
                 }
                 None
             }
-            Call::Open(sink) => self.open_output(sink).map(|(writer, count, _)| Reply::Opened { sink, writer, count }),
+            Call::Open(sink) => {
+                self.open_output(sink).map(|(writer, count, frontier)| Reply::Opened { sink, writer, count, frontier })
+            }
             Call::Fence { rollback, mut sinks, highest } => {
                 let Some(sink) = sinks.pop() else { return Some(Reply::Fenced(rollback, highest)) };
                 let (_, _, frontier) = self.open_output(sink)?;
@@ -146,6 +148,7 @@ impl World {
 fn describe(Record { assignment, progress, .. }: &Record, with_assignment: bool) -> String {
     let target = progress.target.map_or("none".to_owned(), |target| target.to_string());
     let mut line = format!("cut {}, checkpoint {}, target {target}", progress.cut, progress.checkpoint);
+    _ = write!(line, ", {:?}{}", progress.course, if progress.cancelled { ", cancelled" } else { "" });
     if with_assignment {
         let members: Vec<u32> = assignment.members.iter().map(|member| member.id.0 as u32).collect();
         let (epoch, rollback, leader) = (assignment.epoch, assignment.rollback, assignment.leader.0);

@@ -16,12 +16,18 @@ impl Checkpoints {
     /// Removes the checkpoints before `keep_from`, which must be, or have been, a complete checkpoint. It is safe
     /// beside any upload and any other pruning, however late it is called.
     pub async fn prune(&self, keep_from: Tick) -> Result<()> {
+        self.prune_to_tasks(keep_from, u32::MAX).await
+    }
+
+    /// The same, given how many `tasks` that checkpoint has. Files of others are from before the job was scaled down.
+    pub async fn prune_to_tasks(&self, keep_from: Tick, tasks: u32) -> Result<()> {
         // Parts go first, so that a part that exists has its files.
         let old_parts = self.list_before(PARTS, keep_from).await?;
         self.delete(old_parts.into_values().flatten().collect()).await?;
 
-        let old_files = self.list_before(FILES, keep_from).await?.into_iter();
-        let checks: Vec<_> = old_files.map(|(task, files)| self.unused(task, keep_from, files)).collect();
+        let mut old_files = self.list_before(FILES, keep_from).await?;
+        self.delete(old_files.split_off(&TaskId(tasks)).into_values().flatten().collect()).await?;
+        let checks: Vec<_> = old_files.into_iter().map(|(task, files)| self.unused(task, keep_from, files)).collect();
         self.delete(stream::iter(checks).buffer_unordered(PART_READS_MAX).try_concat().await?).await?;
 
         let Some(folder) = self.folder.clone() else { return Ok(()) };

@@ -29,8 +29,8 @@ impl SpreadCheckpoints {
         &self.0[task.0 as usize % self.0.len()]
     }
 
-    /// Prunes every store, even if one of them fails. See [`Checkpoints::prune`].
-    pub async fn prune(&self, keep_from: Tick) -> Result<()> {
-        join_all(self.0.iter().map(|store| store.prune(keep_from))).await.into_iter().collect()
+    /// Prunes every store, even if one of them fails. See [`Checkpoints::prune_to_tasks`].
+    pub async fn prune(&self, keep_from: Tick, tasks: u32) -> Result<()> {
+        join_all(self.0.iter().map(|store| store.prune_to_tasks(keep_from, tasks))).await.into_iter().collect()
     }
 }

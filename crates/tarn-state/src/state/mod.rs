@@ -1,6 +1,7 @@
 //! One task's rows. This file has what every role shares; its children have one duty each.
 
 mod open;
+mod scan;
 mod standby;
 mod step;
 mod upkeep;

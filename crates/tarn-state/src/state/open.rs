@@ -52,7 +52,7 @@ impl State {
         dumps.iter().map(|dump| dir.join(&dump.listed.name)).try_for_each(|path| fs::remove_file(&path).at(&path))
     }
 
-    fn make_way(&mut self) -> Result<()> {
+    pub(super) fn make_way(&mut self) -> Result<()> {
         loop {
             while self.maintain()? {}
             if !self.is_congested() {

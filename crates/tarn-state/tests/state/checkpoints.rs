@@ -304,7 +304,7 @@ async fn tasks_that_are_spread_over_two_stores_are_pruned_in_both() {
     for (task, span) in [(0, 1), (1, 1), (0, 2), (1, 2)] {
         spread.of(TaskId(task)).upload(TaskId(task), tick(1, span), &snapshot, META).await.unwrap();
     }
-    spread.prune(tick(1, 2)).await.unwrap();
+    spread.prune(tick(1, 2), u32::MAX).await.unwrap();
     for place in places {
         assert_eq!(place.objects().await.len(), 1);
     }

@@ -5,5 +5,6 @@ mod checkpoints;
 mod corruption;
 mod leftovers;
 mod model;
+mod scan;
 mod spool;
 mod support;

@@ -3,7 +3,7 @@
 //! State cannot list its keys, so the entries are linked to each other, from the least recently written on. That is
 //! also the order in which they expire.
 
-use crate::encoding::put_field;
+use crate::encoding::{put_field, take_field};
 use crate::fault::{Fault, Result};
 use crate::operators::ENGINE_SLOT;
 use crate::rows::Rows;
@@ -13,6 +13,9 @@ use tarn_state::Row;
 
 /// As a time of expiry.
 pub(crate) const NEVER: u64 = u64::MAX;
+
+/// Tells the keys of chains' rows from those of the engine's other rows.
+const MARKER: u8 = 0xfe;
 
 pub(crate) struct Chain<'a> {
     rows: Rows<'a>,
@@ -43,10 +46,21 @@ pub(crate) struct Links {
 
 /// The name of one of the chains that the stage with `slot` has for `key`. No name is the start of another.
 pub(crate) fn chain_name(slot: u8, key: &[u8], parts: &[&[u8]]) -> Vec<u8> {
-    let mut name = vec![0xfe, slot];
+    let mut name = vec![MARKER, slot];
     put_field(key, &mut name);
     put_field(&parts.concat(), &mut name);
     name
+}
+
+/// The slot and the key that a chain belongs to, given its name or the key of any of its rows.
+pub(crate) fn owner_of(name: &[u8]) -> Option<(u8, &[u8])> {
+    let ([MARKER, slot], mut rest) = name.split_first_chunk()? else { return None };
+    Some((*slot, take_field(&mut rest)?))
+}
+
+/// The same name or key, for a stage that now has `slot`.
+pub(crate) fn renamed(name: &[u8], slot: u8) -> Vec<u8> {
+    [&[MARKER, slot], &name[2..]].concat()
 }
 
 impl<'a> Chain<'a> {

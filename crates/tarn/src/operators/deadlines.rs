@@ -2,8 +2,8 @@
 //!
 //! A step's records are judged by the watermark that the stage had before the step, and only then does it move.
 
-use super::Restore;
 use super::timers::{Purpose, STEP_TIMERS_MAX, Timers};
+use super::{Bequest, Restore};
 use crate::fault::Result;
 use crate::step::Step;
 use tarn_protocol::Watermark;
@@ -43,9 +43,20 @@ impl Deadlines {
     /// Also gives the stage's slot.
     pub fn restore(from: Restore<'_>) -> Result<(Deadlines, u8)> {
         let slot = from.slots.claim(from.stage)?;
-        let (watermark_us, memo) =
-            if from.memo.is_empty() { (0, from.memo) } else { postcard::take_from_bytes(from.memo)? };
-        Ok((Deadlines { watermark_us, timers: Timers::restore(slot, Purpose::Stage, memo, from.state)? }, slot))
+        Ok((Deadlines::load(slot, from.memo, from.state)?, slot))
+    }
+
+    fn load(slot: u8, memo: &[u8], state: &mut State) -> Result<Deadlines> {
+        let (watermark_us, memo) = if memo.is_empty() { (0, memo) } else { postcard::take_from_bytes(memo)? };
+        Ok(Deadlines { watermark_us, timers: Timers::restore(slot, Purpose::Stage, memo, state)? })
+    }
+
+    /// Takes the highest of its forebears' watermarks. With any lower, a window that one had closed could open again.
+    pub fn inherit(&mut self, from: Bequest<'_>, adopt: impl Fn(&[u8]) -> Option<Vec<u8>>) -> Result<()> {
+        let former = Deadlines::load(from.former_slot, from.memo, from.state)?;
+        self.watermark_us = self.watermark_us.max(former.watermark_us);
+        self.timers.inherit(former.timers, |_, key| adopt(key));
+        Ok(())
     }
 
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {

@@ -4,7 +4,7 @@
 //! record need look in only two of the other side's, and one timer removes a whole bucket.
 
 use super::deadlines::Deadlines;
-use super::{Operator, Pipes, Restore};
+use super::{Bequest, Operator, Pipes, Restore};
 use crate::collections::chain::{Chain, NEVER, chain_name};
 use crate::encoding::{Data, decode, encode};
 use crate::fault::Result;
@@ -110,6 +110,11 @@ impl<L: Data + Timed, R: Data + Timed> Operator for IntervalJoin<L, R> {
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         (self.buckets.deadlines, self.buckets.slot) = Deadlines::restore(from)?;
         Ok(())
+    }
+
+    fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
+        let (portion, slot) = (from.portion, from.slot);
+        self.buckets.deadlines.inherit(from, |name| portion.chain(name, slot))
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {

@@ -214,6 +214,10 @@ where
         self.caller.dispatch();
     }
 
+    fn awaits_answers(&self) -> bool {
+        self.lanes.waiting_count > 0
+    }
+
     fn has_room(&self) -> bool {
         self.lanes.waiting_count < self.waiting_max
     }

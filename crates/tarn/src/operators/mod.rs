@@ -20,11 +20,13 @@ pub(crate) mod timers;
 mod values;
 pub(crate) mod windows;
 
+use crate::collections::chain;
 use crate::fault::Result;
 use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
 use crate::task::Slots;
 use std::rc::Rc;
+use tarn_connectors::partition_of;
 use tarn_state::State;
 
 /// The slot for the engine's own rows. No stage is given it, so their keys may equal a job's without harm.
@@ -42,6 +44,25 @@ pub(crate) trait Operator {
     /// Gives its part of the memo, which is empty if it has nothing outstanding.
     fn cut(&mut self, _state: &mut State) -> Result<Vec<u8>> {
         Ok(Vec::new())
+    }
+
+    /// Takes its share of what a namesake in a stopped job had beside rows. It has been restored from nothing.
+    fn inherit(&mut self, _from: Bequest<'_>) -> Result<()> {
+        Ok(())
+    }
+
+    /// The key that one of the rows in its slot belongs to.
+    fn key_of_row<'a>(&self, row_key: &'a [u8]) -> &'a [u8] {
+        row_key
+    }
+
+    /// Fails if it could not read this value in its slot.
+    fn check_value(&self, _value: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
+    fn awaits_answers(&self) -> bool {
+        false
     }
 
     fn go_live(&mut self) {}
@@ -76,4 +97,39 @@ pub(crate) struct Restore<'a> {
     pub memo: &'a [u8],
     pub slots: &'a mut Slots,
     pub state: &'a mut State,
+}
+
+/// What a stage had in one task of a stopped job.
+pub(crate) struct Bequest<'a> {
+    /// What its last `cut` gave, which is not empty.
+    pub memo: &'a [u8],
+    pub state: &'a mut State,
+    pub former_slot: u8,
+    /// The heir's.
+    pub slot: u8,
+    pub had_lineage: bool,
+    pub portion: Portion,
+}
+
+/// Which keys and partitions are one task's.
+#[derive(Clone, Copy)]
+pub(crate) struct Portion {
+    pub index: u32,
+    pub parallelism: u32,
+}
+
+impl Portion {
+    pub fn has_key(self, key: &[u8]) -> bool {
+        partition_of(key, self.parallelism) == self.index
+    }
+
+    /// The same bytes, if they are one of its keys.
+    fn key(self, key: &[u8]) -> Option<Vec<u8>> {
+        self.has_key(key).then(|| key.to_vec())
+    }
+
+    /// A chain's name for a stage that now has `slot`, if the chain is of one of its keys.
+    fn chain(self, name: &[u8], slot: u8) -> Option<Vec<u8>> {
+        chain::owner_of(name).filter(|(_, key)| self.has_key(key)).map(|_| chain::renamed(name, slot))
+    }
 }

@@ -55,6 +55,10 @@ impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
         self.lines.end_step(&mut step.rows)
     }
 
+    fn check_value(&self, value: &[u8]) -> Result<()> {
+        self.lines.check(value)
+    }
+
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         self.lines = Values::new(from.slots.claim(from.stage)?)?;
         Ok(())

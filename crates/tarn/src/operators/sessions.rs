@@ -2,7 +2,7 @@
 
 use super::deadlines::Deadlines;
 use super::values::Values;
-use super::{Operator, Pipes, Restore};
+use super::{Bequest, Operator, Pipes, Restore};
 use crate::encoding::{Data, decode_key};
 use crate::fault::Result;
 use crate::lineage::Lineage;
@@ -110,6 +110,15 @@ where
         let (deadlines, slot) = Deadlines::restore(from)?;
         (self.deadlines, self.open) = (deadlines, Values::new(slot)?);
         Ok(())
+    }
+
+    fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
+        let portion = from.portion;
+        self.deadlines.inherit(from, |key| portion.key(key))
+    }
+
+    fn check_value(&self, value: &[u8]) -> Result<()> {
+        self.open.check(value)
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {

@@ -1,6 +1,6 @@
 //! Decodes a source task's messages, and makes its watermark.
 
-use super::{Operator, Restore};
+use super::{Bequest, Operator, Restore};
 use crate::encoding::Data;
 use crate::fault::{Fault, Result};
 use crate::format::{Decode, Message, Rejected};
@@ -66,6 +66,16 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         self.partitions = (!from.memo.is_empty()).then(|| postcard::from_bytes(from.memo)).transpose()?;
+        Ok(())
+    }
+
+    fn inherit(&mut self, Bequest { memo, portion, .. }: Bequest<'_>) -> Result<()> {
+        let former: BTreeMap<u32, Watermark> = postcard::from_bytes(memo)?;
+        for (partition, watermark) in former {
+            if self.watermark_of.is_some() && partition % portion.parallelism == portion.index {
+                self.partitions.get_or_insert_default().insert(partition, watermark);
+            }
+        }
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use super::timers::{Purpose, STEP_TIMERS_MAX, Timers};
 use super::values::Values;
-use super::{Operator, Restore};
+use super::{Bequest, Operator, Restore};
 use crate::collections::Store;
 use crate::collections::chain::Chain;
 use crate::context::{Context, StateContext, TimerContext};
@@ -132,6 +132,26 @@ where
         memory.timers = Timers::restore(slot, Purpose::Stage, timers, from.state)?;
         memory.sweeps = Timers::restore(slot, Purpose::Sweeps, sweeps, from.state)?;
         Ok(())
+    }
+
+    fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
+        let Bequest { memo, state, former_slot, slot, had_lineage, portion } = from;
+        let ((timers, sweeps), memory, mut count) = (postcard::from_bytes(memo)?, &mut self.memory, 0);
+        memory.timers.inherit(Timers::restore(former_slot, Purpose::Stage, timers, state)?, |due_us, timer| {
+            count += 1;
+            let split = timer.split_first_chunk().filter(|_| had_lineage).map(|(lineage, key)| (*lineage, key));
+            let (lineage, key) =
+                split.unwrap_or_else(|| (Lineage::of_window(timer, due_us).timer(count).0.to_le_bytes(), timer));
+            let lineage = if memory.keeps_lineage { &lineage[..] } else { &[] };
+            portion.has_key(key).then(|| [lineage, key].concat())
+        });
+        let sweeps = Timers::restore(former_slot, Purpose::Sweeps, sweeps, state)?;
+        memory.sweeps.inherit(sweeps, |_, name| portion.chain(name, slot));
+        Ok(())
+    }
+
+    fn check_value(&self, value: &[u8]) -> Result<()> {
+        self.memory.values.check(value)
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {

@@ -119,6 +119,14 @@ impl Timers {
         }
     }
 
+    /// Sets each of `former` again, in order, under the key that `adopt` gives it, if that gives one.
+    pub fn inherit(&mut self, mut former: Timers, mut adopt: impl FnMut(u64, &[u8]) -> Option<Vec<u8>>) {
+        while let Some(due_us) = former.next_us() {
+            former
+                .fire(due_us, usize::MAX, |key| adopt(due_us, key).into_iter().for_each(|key| self.set(due_us, &key)));
+        }
+    }
+
     fn next_turns(&self) -> [Option<Turn>; 3] {
         let stray = self.strays.peek().map(|Reverse((turn, _))| *turn);
         [self.open.peek().map(|(turn, ..)| turn), stray, self.closed.keys().next().copied()]

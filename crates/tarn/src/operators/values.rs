@@ -4,10 +4,11 @@
 //! again stays decoded until the step ends, so a hot key costs one decoding a step however many records it has. No
 //! value is kept from one step to the next: what a stage sees is always what a standby would see.
 
-use crate::encoding::{Data, decode_over, encode};
-use crate::fault::Result;
+use crate::encoding::{Data, decode, decode_over, encode};
+use crate::fault::{Fault, Result};
 use crate::rows::Rows;
 use crate::step::{Resolved, Step};
+use std::any::type_name;
 use tarn_state::{Row, same_bytes};
 
 #[derive(Default)]
@@ -31,6 +32,15 @@ impl<S: Data + Default> Values<S> {
         let mut slot = Slot { number: slot, ..Slot::default() };
         encode(&S::default(), &mut slot.default)?;
         Ok(Values { slot, scratch: None, repeated: Vec::new() })
+    }
+
+    pub fn check(&self, value: &[u8]) -> Result<()> {
+        decode::<S>(value).map(drop).map_err(|_| {
+            Fault::new(format!(
+                "its saved state is not a {}; say how to convert it with Job::migrate",
+                type_name::<S>()
+            ))
+        })
     }
 
     /// Finds the rows of all the keys that the step has mentioned so far.

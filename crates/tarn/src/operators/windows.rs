@@ -2,7 +2,7 @@
 
 use super::deadlines::Deadlines;
 use super::values::Values;
-use super::{Operator, Pipes, Restore};
+use super::{Bequest, Operator, Pipes, Restore};
 use crate::encoding::{Data, decode_key};
 use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
@@ -93,6 +93,19 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T)> Operator fo
         Ok(())
     }
 
+    fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
+        let portion = from.portion;
+        self.deadlines.inherit(from, |row_key| portion.has_key(key_of_row(row_key)).then(|| row_key.to_vec()))
+    }
+
+    fn key_of_row<'a>(&self, row_key: &'a [u8]) -> &'a [u8] {
+        key_of_row(row_key)
+    }
+
+    fn check_value(&self, value: &[u8]) -> Result<()> {
+        self.values.check(value)
+    }
+
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         self.deadlines.cut(state)
     }
@@ -100,4 +113,8 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T)> Operator fo
     fn next_timer_us(&self) -> Option<u64> {
         self.deadlines.next_timer_us()
     }
+}
+
+fn key_of_row(row_key: &[u8]) -> &[u8] {
+    &row_key[..row_key.len().saturating_sub(size_of::<u64>())]
 }

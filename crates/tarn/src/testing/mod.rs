@@ -2,6 +2,7 @@
 
 mod inputs;
 mod replica;
+mod restart;
 
 use crate::format::{Message, RawMessage};
 use crate::{Error, Job};
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::{Written, partition_of};
 use tarn_protocol::{TaskId, Topology, Watermark, Watermarks};
-use tarn_runtime::program::{Plan, Share, TaskSetting};
+use tarn_runtime::program::{Plan, Program, Share, TaskSetting};
 use tarn_state::Pool;
 
 /// The start of 2030.
@@ -48,10 +49,13 @@ pub struct TestRun {
 impl TestRun {
     /// Starts `job` with `parallelism` tasks for each part of it that asks for no other number.
     pub fn new(job: Job, parallelism: u32) -> Result<TestRun, Error> {
+        TestRun::of(job.build()?, parallelism)
+    }
+
+    fn of(program: Arc<dyn Program>, parallelism: u32) -> Result<TestRun, Error> {
         if parallelism == 0 {
             return Err("the parallelism is 0; use 1 or more".into());
         }
-        let program = job.build()?;
         let plan = Arc::new(program.plan(parallelism));
         let topology = plan.topology();
         let (dir, pool) = (tempfile::tempdir()?, Pool::new(STATE_MEMORY_BYTES)?);

@@ -4,11 +4,12 @@ use super::inputs::Inbox;
 use crate::Error;
 use crate::format::Message;
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::{TaskId, Watermark};
-use tarn_runtime::program::{Fetched, Program, Share, Stages, StepInput, StepOutput, TaskSetting};
+use tarn_runtime::program::{Fetched, Legacy, Program, Share, Stages, StepInput, StepOutput, TaskSetting};
 use tarn_state::{Pool, State};
 
 /// What a step made: frames for consumers, and messages for sinks.
@@ -64,6 +65,23 @@ impl Replicated {
         let mut primary = recipe.promote(&[], &[])?;
         primary.stages.go_live();
         Ok(Replicated { recipe, primary, changes: Vec::new(), memo: Vec::new(), log: Vec::new(), has_stepped: false })
+    }
+
+    /// Adds its share of what `former` had at its last cut, and goes on as a new primary would.
+    pub fn inherit(&mut self, former: &mut Replicated, heirs: &BTreeSet<String>) -> Result<(), Error> {
+        let (version, Primary { stages, state, .. }) = (former.recipe.setting.plan.version, &mut self.primary);
+        stages.inherit(Legacy { version, heirs, memo: &former.memo, state: &mut former.primary.state }, state)?;
+        self.cut()?;
+        // Inheriting forgets changes as it goes, so the standby is made afresh of every row.
+        self.recipe.incarnation += 1;
+        let mut copy =
+            State::create(&self.recipe.pool, self.recipe.dir.with_extension(self.recipe.incarnation.to_string()));
+        self.primary.state.scan(|key, slot, value| {
+            let mut rows = Vec::new();
+            copy.resolve(&[key], &mut rows).map(|()| copy.set(rows[0], slot, value))
+        })?;
+        self.changes = copy.cut(true);
+        self.crash()
     }
 
     /// Takes a step, if there is anything to do.

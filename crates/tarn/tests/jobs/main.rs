@@ -7,6 +7,7 @@ mod graphs;
 mod http;
 mod lookups;
 mod mistakes;
+mod restarts;
 mod state;
 mod timers;
 

@@ -1,12 +1,15 @@
 //! One primary's operators, as the runtime sees them.
 
+mod inheritance;
+
 use crate::fault::{Fault, Result, blame};
 use crate::graph::{Label, Wiring};
 use crate::operators::shuffle::Entry;
-use crate::operators::{ENGINE_SLOT, Operator, Restore};
+use crate::operators::{ENGINE_SLOT, Operator, Portion, Restore};
 use crate::pipe::AnyPipe;
 use crate::rows::{Rows, Watch};
 use crate::step::{Keys, Step};
+use crate::succession::Succession;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
@@ -14,7 +17,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use tarn_connectors::StreamId;
 use tarn_protocol::Watermark;
-use tarn_runtime::program::{EventTime, Failure, Stages, StepInput, StepOutput};
+use tarn_runtime::program::{EventTime, Failure, Legacy, Stages, StepInput, StepOutput};
 use tarn_state::State;
 
 pub(crate) struct Task {
@@ -25,6 +28,9 @@ pub(crate) struct Task {
     stage_count: usize,
     /// Keeps the random words of two tasks apart, even if they are given the same seed.
     salt: u64,
+    portion: Portion,
+    succession: Succession,
+    keeps_lineage: bool,
     dead_letters: Option<StreamId>,
     event_time: Option<EventTime>,
     /// That of its output, if a later vertex waits for it.
@@ -44,6 +50,8 @@ struct Member {
 struct Memo {
     slots: Slots,
     parts: BTreeMap<String, bytes::Bytes>,
+    /// Whether its timers have lineages, which depends on the stages after it.
+    keeps_lineage: bool,
 }
 
 /// The stages that have a slot in this task's rows, in the order of their slots. A slot is never given out twice.
@@ -51,6 +59,10 @@ struct Memo {
 pub(crate) struct Slots(Vec<String>);
 
 impl Slots {
+    fn find(&self, stage: &str) -> Option<u8> {
+        self.0.iter().position(|owner| owner == stage).map(|index| ENGINE_SLOT + 1 + index as u8)
+    }
+
     pub fn claim(&mut self, stage: &str) -> Result<u8> {
         let index = self.0.iter().position(|owner| owner == stage).unwrap_or_else(|| {
             self.0.push(stage.to_owned());
@@ -84,6 +96,12 @@ impl Task {
             keys: Keys::default(),
             stage_count: stages.len(),
             salt,
+            portion: Portion {
+                index: wiring.setting.index,
+                parallelism: wiring.setting.plan.vertices[wiring.setting.vertex.0].shape.parallelism,
+            },
+            succession: graph.succession.clone(),
+            keeps_lineage: wiring.keeps_lineage(),
             dead_letters: graph.dead_letters,
             event_time: wiring.follows_event_time().then_some(EventTime { idle_after }),
             watermark: is_awaited.then(Watermark::default),
@@ -114,7 +132,7 @@ impl Member {
 
 impl Stages for Task {
     fn restore(&mut self, memo: &[u8], state: &mut State) -> Result<(), Failure> {
-        let Memo { mut slots, mut parts } = match memo {
+        let Memo { mut slots, mut parts, .. } = match memo {
             [] => Memo::default(),
             _ => blame(self.first_stage(), || Ok(postcard::from_bytes(memo)?))?,
         };
@@ -126,6 +144,14 @@ impl Stages for Task {
         let Some((stage, _)) = parts.pop_first() else { return Ok(()) };
         let reason = "it has timers or lookups outstanding, but is no longer in the job; put it back".to_owned();
         Err(Failure::Stage { stage, reason })
+    }
+
+    fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
+        self.take_share(legacy, state)
+    }
+
+    fn awaits_answers(&self) -> bool {
+        self.operators().any(Operator::awaits_answers)
     }
 
     fn event_time(&self) -> Option<EventTime> {
@@ -182,7 +208,7 @@ impl Stages for Task {
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>, Failure> {
-        let mut memo = Memo { slots: self.slots.clone(), parts: BTreeMap::new() };
+        let mut memo = Memo { slots: self.slots.clone(), parts: BTreeMap::new(), keeps_lineage: self.keeps_lineage };
         for (stage, operator) in Member::stages(&mut self.members) {
             let part = blame(stage, || operator.cut(state))?;
             if !part.is_empty() {

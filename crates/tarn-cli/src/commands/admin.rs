@@ -1,0 +1,86 @@
+//! `tarn checkpoint`, `stop`, `cancel`, `drain` and `scale`. Each repeats one request until it is done, so it outlasts
+//! any failure that the job does.
+
+use crate::client::{Client, Failure, Target, escape};
+use anyhow::Result;
+use axum::http::{Method, StatusCode};
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
+use tarn_runtime::status::Answer;
+
+const ASK_INTERVAL: Duration = Duration::from_millis(100);
+/// The same news is told again this often, to show that the command is alive.
+const REMIND_INTERVAL: Duration = Duration::from_secs(5);
+/// How long there may be no leader to ask.
+const LEADERLESS_PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Take a checkpoint now, and wait until it is complete
+    Checkpoint(Target),
+    /// Finish what is in flight, save the state, and end the job; other code or another parallelism can go on from there
+    Stop(Target),
+    /// End the job at once; only the same code and parallelism can go on from there
+    Cancel(Target),
+    /// Move a worker's tasks to the others, without ever leaving one unprotected
+    Drain {
+        /// Its name, as `tarn status` shows it
+        worker: String,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Have `tarn run` add workers, or drain and end some
+    Scale {
+        /// How many there should be
+        #[arg(long, value_name = "N")]
+        workers: u32,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Checkpoint(target) => see_through(&target, "/admin/checkpoint".into()).await,
+        Command::Stop(target) => see_through(&target, "/admin/stop".into()).await,
+        Command::Cancel(target) => see_through(&target, "/admin/cancel".into()).await,
+        Command::Drain { worker, target } => see_through(&target, format!("/admin/drain/{}", escape(&worker))).await,
+        Command::Scale { workers, target } => see_through(&target, format!("/admin/scale/{workers}")).await,
+    }
+}
+
+async fn see_through(target: &Target, mut path: String) -> Result<()> {
+    let (client, started) = (Client::new(target.token.as_ref()), Instant::now());
+    let (mut answered_at, mut told, mut told_at) = (None, String::new(), started);
+    loop {
+        let news = match client.ask_leader::<Answer>(Method::POST, &target.url, &path).await {
+            Ok(Answer { done: true, message, .. }) => return Ok(writeln!(io::stdout(), "{message}")?),
+            Ok(Answer { message, again, .. }) => {
+                (answered_at, path) = (Some(Instant::now()), again.unwrap_or(path));
+                message
+            }
+            Err(failure) if may_pass(&failure, answered_at.is_some()) => {
+                if answered_at.unwrap_or(started).elapsed() >= LEADERLESS_PATIENCE {
+                    return Err(failure.into());
+                }
+                "waiting for a coordinator to lead".to_owned()
+            }
+            Err(failure) => return Err(failure.into()),
+        };
+        if news != told || told_at.elapsed() >= REMIND_INTERVAL {
+            // Progress is only a courtesy, so the command goes on if nobody can be told.
+            let _ = writeln!(io::stderr(), "{:6.1} s  {news}", started.elapsed().as_secs_f32());
+            (told, told_at) = (news, Instant::now());
+        }
+        tokio::time::sleep(ASK_INTERVAL).await;
+    }
+}
+
+/// If nothing has ever answered, the address is more likely wrong than the job down.
+fn may_pass(failure: &Failure, was_answered: bool) -> bool {
+    match failure {
+        Failure::Absent(_) => was_answered,
+        Failure::Unanswered(_) | Failure::Spare(_) => true,
+        Failure::Refused(status, _) => *status == StatusCode::SERVICE_UNAVAILABLE,
+    }
+}

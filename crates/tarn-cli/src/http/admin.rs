@@ -1,0 +1,53 @@
+//! Every route that changes the job. The launcher decides how many workers there are, and passes on the rest.
+
+use super::{Api, Problem};
+use crate::client::Failure;
+use crate::commands::counted;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{OriginalUri, Path, State};
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
+use std::sync::Arc;
+use tarn_runtime::status::{Answer, JobState};
+
+/// Far more than one machine has a use for.
+const WORKERS_MAX: u32 = 1000;
+
+type Outcome = Result<(StatusCode, Json<Answer>), Problem>;
+
+pub fn routes() -> Router<Arc<Api>> {
+    Router::new()
+        .route("/scale/{workers}", post(scale))
+        .route("/checkpoint", post(pass_on))
+        .route("/stop", post(pass_on))
+        .route("/cancel", post(pass_on))
+        .route("/drain/{worker}", post(pass_on))
+}
+
+async fn pass_on(State(api): State<Arc<Api>>, OriginalUri(uri): OriginalUri) -> Outcome {
+    match api.leader.administer(uri.path_and_query().map_or("", |path| path.as_str())).await {
+        Ok(answer) => respond(answer),
+        Err(Failure::Refused(status, error)) => Err(Problem::new(status, error)),
+        Err(failure) => Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, failure)),
+    }
+}
+
+async fn scale(State(api): State<Arc<Api>>, count: Result<Path<u32>, PathRejection>) -> Outcome {
+    let (Path(count), least) = (count?, api.tolerate + 1);
+    if !(least..=WORKERS_MAX).contains(&count) {
+        let why =
+            format!("with tolerate = {} there must be {least} to {WORKERS_MAX} workers, not {count}", api.tolerate);
+        return Err(Problem::bad_request(why));
+    }
+    api.workers.send_if_modified(|wanted| *wanted > 0 && std::mem::replace(wanted, count) != count);
+    let status = api.leader.status().await;
+    let has_settled = status.state == JobState::Running && !status.workers.iter().any(|worker| worker.leaving);
+    let (members, up) = (status.workers.len(), api.leader.workers_up());
+    let done = has_settled && up == count as usize && members == up;
+    respond(Answer { done, message: format!("the job has {}", counted(members, "worker")), again: None })
+}
+
+fn respond(answer: Answer) -> Outcome {
+    Ok((if answer.done { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(answer)))
+}

@@ -1,0 +1,176 @@
+//! `tarn new`, and stopping and upgrading real jobs. The fault suite does the same to Kestrel, under load.
+
+use crate::*;
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Range;
+use std::path::PathBuf;
+
+const KEYS: u64 = 50;
+
+/// One of this package's examples, which cargo builds along with its tests.
+fn example(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_BIN_EXE_tarn")).with_file_name("examples").join(name)
+}
+
+fn tally(dir: &TempDir, flags: &str, arguments: &str) -> Command {
+    tarn_run_job(dir.path(), flags, &example("tally"), arguments)
+}
+
+impl Launcher {
+    fn await_state(&self, state: &str) -> Value {
+        eventually(&format!("the job is {state}"), || Some(self.status()).filter(|status| status["state"] == state))
+    }
+
+    fn send(&self, messages: Range<u64>) {
+        let line = |number| format!("{{\"key\": \"{0}\", \"value\": [{0}, {number}]}}\n", number % KEYS);
+        outcome(&mut self.tarn("send in"), &messages.map(line).collect::<String>()).unwrap();
+    }
+
+    fn await_output(&self, stream: &str, is_enough: impl Fn(&[Value]) -> bool) -> Vec<Value> {
+        eventually("the output is there", || {
+            let lines = outcome(&mut self.tarn(&format!("tail {stream} --no-follow")), "").unwrap();
+            let value = |line| serde_json::from_str::<Value>(line).unwrap()["value"].take();
+            Some(lines.lines().map(value).collect::<Vec<_>>()).filter(|values| is_enough(values))
+        })
+    }
+
+    /// Each of the first `count` messages has had the right count, and one echo.
+    fn assert_tallied(&self, count: u64) {
+        let (mut counted, mut echoes) = (Vec::new(), BTreeMap::<u64, u64>::new());
+        for value in self.await_output("out", |values| values.len() as u64 >= 2 * count) {
+            match serde_json::from_value::<Vec<u64>>(value).unwrap()[..] {
+                [_, number, count] => counted.push((number, count)),
+                [key] => *echoes.entry(key).or_default() += 1,
+                _ => unreachable!("the job writes nothing else"),
+            }
+        }
+        counted.sort_unstable();
+        assert_eq!(counted, (0..count).map(|number| (number, number / KEYS + 1)).collect::<Vec<_>>());
+        assert_eq!(echoes, (0..KEYS).map(|key| (key, count / KEYS)).collect());
+    }
+
+    fn end(mut self, how: &str) {
+        outcome(&mut self.tarn(how), "").unwrap();
+        assert!(self.child.wait().unwrap().success());
+    }
+}
+
+#[test]
+fn a_stopped_job_goes_on_with_new_code_at_another_parallelism_through_a_rollback() {
+    let dir = TempDir::new().unwrap();
+    let first = Launcher::start_as(&dir, &mut tally(&dir, "--parallelism 2 --partitions 6", ""));
+    first.send(0..1000);
+    // So there are counts to migrate, and most likely timers to move.
+    first.await_output("out", |values| !values.is_empty());
+    first.send(1000..2000);
+    first.end("stop");
+
+    let upgraded = |flags| Launcher::start_as(&dir, &mut tally(&dir, flags, "--release 2"));
+    let second = upgraded("--parallelism 3");
+    second.send(2000..3000);
+    second.await_state("running");
+    second.send(3000..4000);
+    drop(second);
+
+    let third = upgraded("");
+    third.send(4000..5000);
+    assert!(outcome(&mut third.tarn("checkpoint"), "").unwrap().contains("is complete"));
+    third.end("stop");
+    upgraded("").assert_tallied(5000);
+}
+
+#[test]
+fn a_job_that_was_not_stopped_refuses_any_change_and_is_none_the_worse() {
+    let dir = TempDir::new().unwrap();
+    let first = Launcher::start_as(&dir, &mut tally(&dir, "--parallelism 3", ""));
+    first.send(0..500);
+    first.await_state("running");
+    first.end("cancel");
+
+    assert_refused(&mut tally(&dir, "", "--release 2"), "run `tarn stop`, and then start this one");
+    assert_refused(&mut tally(&dir, "--parallelism 4", ""), "the same --parallelism");
+    fs::remove_file(dir.path().join("job.json")).unwrap();
+    assert_refused(&mut tally(&dir, "--parallelism 4", ""), "the same --parallelism");
+    assert!(!dir.path().join("job.json").exists());
+    Launcher::start_as(&dir, &mut tally(&dir, "--parallelism 3", "")).assert_tallied(500);
+}
+
+#[test]
+fn an_upgrade_that_is_refused_or_fails_leaves_the_stopping_point_for_the_old_code() {
+    let dir = TempDir::new().unwrap();
+    let first = Launcher::start_as(&dir, &mut tally(&dir, "", ""));
+    first.send(0..500);
+    first.await_output("out", |values| values.len() >= 500);
+    first.end("stop");
+
+    assert_refused(&mut tally(&dir, "", "--release 2 --stage renamed"), "stage \"count\" kept a value for each key");
+    let careless = Launcher::start_as(&dir, &mut tally(&dir, "--parallelism 5", "--release 2 --careless"));
+    careless.send(500..1000);
+    assert!(careless.await_state("failed")["error"].as_str().unwrap().contains("Job::migrate"));
+    assert_refused(&mut careless.tarn("stop"), "the job's state is failed");
+    drop(careless);
+    Launcher::start_as(&dir, &mut tally(&dir, "--parallelism 2", "")).assert_tallied(1000);
+}
+
+#[test]
+fn a_drain_needs_a_worker_to_spare_and_a_spare_coordinator_names_the_leader() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start_as(&dir, &mut tally(&dir, "", ""));
+    launcher.await_state("running");
+    assert_refused(&mut launcher.tarn("drain worker-9"), "no worker named");
+    assert_refused(&mut launcher.tarn("drain worker-1"), "add one first");
+    assert_refused(&mut launcher.tarn("scale --workers 1"), "there must be 2 to");
+    outcome(&mut launcher.tarn("scale --workers 3"), "").unwrap();
+
+    for coordinator in launcher.status()["coordinators"].as_array().unwrap() {
+        let variables = fs::read_to_string(format!("/proc/{}/environ", coordinator["pid"])).unwrap();
+        let address = variables.split('\0').find_map(|variable| variable.strip_prefix("TARN_HTTP=")).unwrap();
+        assert!(outcome(&mut tarn(&format!("drain worker-1 --url {address}")), "").unwrap().contains("has no tasks"));
+        let status = outcome(&mut tarn(&format!("status --url {address}")), "").unwrap();
+        assert!(status.contains("worker-3") && !status.contains("worker-1"), "{status}");
+    }
+}
+
+#[test]
+fn a_store_that_never_answers_shows_as_a_warning() {
+    for (flags, warning) in
+        [("--etcd 127.0.0.1:1", "cannot reach the control store"), ("--kafka 127.0.0.1:1", "cannot claim")]
+    {
+        let dir = TempDir::new().unwrap();
+        let launcher = Launcher::start_as(&dir, &mut tally(&dir, flags, ""));
+        wait_for_text(&dir.path().join("said"), warning);
+        assert!(launcher.status()["warnings"].to_string().contains(warning));
+    }
+}
+
+fn assert_counts_visits(binary: &Path) {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start_as(&dir, &mut tarn_run_job(dir.path(), "", binary, ""));
+    outcome(&mut launcher.tarn("send visits"), r#"{"page": "home"}"#).unwrap();
+    let counts = launcher.await_output("counts", |values| !values.is_empty());
+    assert_eq!(counts, [serde_json::json!({"page": "home", "visits": 1})]);
+}
+
+#[test]
+fn a_new_project_is_the_template_under_its_own_name_and_the_template_runs() {
+    let parent = TempDir::new().unwrap();
+    outcome(tarn("new clicks").current_dir(&parent), "").unwrap();
+    assert!(fs::read_to_string(parent.path().join("clicks/src/main.rs")).unwrap().contains("Job::new(\"clicks\")"));
+    assert_refused(tarn("new clicks").current_dir(&parent), "does not exist yet");
+    assert_refused(tarn("new 4th").current_dir(&parent), "start with a letter");
+    assert_counts_visits(&example("template"));
+}
+
+#[test]
+#[ignore = "compiles RocksDB once more, which takes minutes"]
+fn a_new_project_builds_passes_its_test_and_runs() {
+    let parent = TempDir::new().unwrap();
+    outcome(tarn("new clicks").current_dir(&parent), "").unwrap();
+    let project = parent.path().join("clicks");
+    for step in ["build", "test"] {
+        let mut cargo = Command::new(env!("CARGO"));
+        assert!(cargo.args([step, "--release"]).current_dir(&project).status().unwrap().success());
+    }
+    assert_counts_visits(&project.join("target/release/clicks"));
+}

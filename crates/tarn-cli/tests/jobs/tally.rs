@@ -1,0 +1,68 @@
+//! A job in several versions, for the tests of upgrades. It numbers each key's messages, and echoes each one later.
+
+use std::process::ExitCode;
+use std::time::Duration;
+use tarn::format::Json;
+use tarn::{Data, Job};
+
+const ECHO_DELAY: Duration = Duration::from_secs(3);
+
+/// Counts messages.
+#[derive(clap::Parser)]
+struct Arguments {
+    /// Version 2 counts in a wider type, and adds a stage.
+    #[arg(long, default_value = "1")]
+    release: u32,
+    /// Leaves out the migration that version 2 needs.
+    #[arg(long)]
+    careless: bool,
+    /// The name of the stage that counts.
+    #[arg(long, default_value = "count")]
+    stage: String,
+}
+
+/// Writes `[key, message, count]` for each `[key, message]`, and later `[key]`.
+fn describe<Count: Data + Default + Copy + Into<u64> + From<u8> + std::ops::AddAssign>(
+    job: &Job,
+    arguments: &Arguments,
+) {
+    let keyed = job.source("read", "in", Json).key_by(|(key, _): &(u64, u64)| *key);
+    // The new stage comes first and has a key_by of its own, so every slot and task is numbered anew.
+    let keyed = match arguments.release {
+        1 => keyed,
+        _ => {
+            let remember = |message: (u64, u64), last: &mut u64, _: &mut tarn::Context<u64>| {
+                *last = message.1;
+                message
+            };
+            keyed.map_with_state("new", remember).key_by(|(key, _)| *key).map_with_state("newer", remember)
+        }
+    };
+    keyed
+        .process_with_timers(
+            &arguments.stage,
+            |(key, message), count: &mut Count, cx| {
+                *count += 1.into();
+                cx.set_timer(ECHO_DELAY);
+                Some(vec![key, message, (*count).into()])
+            },
+            |_, cx| Some(vec![cx.key()]),
+        )
+        .sink("out", Json);
+}
+
+fn main() -> ExitCode {
+    tarn::main(|arguments: Arguments| {
+        let job = Job::new("tally");
+        job.version(arguments.release);
+        if arguments.release == 1 {
+            describe::<u32>(&job, &arguments);
+        } else {
+            describe::<u64>(&job, &arguments);
+            if !arguments.careless {
+                job.migrate(&arguments.stage, 2, |count: u32| u64::from(count));
+            }
+        }
+        job
+    })
+}

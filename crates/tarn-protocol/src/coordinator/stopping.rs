@@ -1,0 +1,80 @@
+//! The leader's part in stopping, cancelling and reshaping a job. `course.rs` has the idea.
+
+use super::{Change, Coordinator};
+use crate::{Assignment, Course, Progress, Tick, Time};
+
+/// How an operator wants the job to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ending {
+    /// At a stopping point.
+    Stop,
+    /// At once.
+    Cancel,
+}
+
+impl Coordinator {
+    /// Asks the leader to end the job. Until the record shows it, the request is lost if the leader is.
+    pub fn end(&mut self, ending: Ending) {
+        if self.is_leader() && !self.record.progress.has_ended() {
+            self.ending = self.ending.max(Some(ending));
+        }
+    }
+
+    /// Asks the leader for a checkpoint later than `after`, by default the present tick. Gives the tick that it took.
+    pub fn want_checkpoint(&mut self, after: Option<Tick>) -> Tick {
+        let after = after.unwrap_or(Tick::MAX).min(self.pulse.tick);
+        self.pulse.checkpoint_wanted_after = self.pulse.checkpoint_wanted_after.max(Some(after));
+        after
+    }
+
+    /// Whether the job has ended, and only new workers are heard, so that it is about to start again.
+    pub fn is_restarting(&self, now: Time) -> bool {
+        let assignment = &self.record.assignment;
+        let mut heard = self.contacts.heard(now).map(|(contact, _)| contact.member.id).peekable();
+        self.record.progress.has_ended() && heard.peek().is_some() && heard.all(|id| assignment.member(id).is_none())
+    }
+
+    /// Whether the record is that of another job, which this one may not go on from. Such a coordinator should exit.
+    pub fn is_shut_out(&self) -> bool {
+        self.is_stranger() && (self.is_superseded || !self.record.progress.course.is_at_stopping_point())
+    }
+
+    /// Moves the course on, given the cut and the checkpoint that `progress` has just had noted as complete.
+    pub(super) fn steer(&self, progress: &mut Progress) {
+        progress.cancelled = self.ending == Some(Ending::Cancel);
+        let cut_completes = progress.cut != self.record.progress.cut;
+        progress.course = match progress.course {
+            Course::Running if self.ending == Some(Ending::Stop) => Course::Stopping,
+            Course::Stopping if cut_completes && self.pulse.rested() >= progress.cut => Course::AtRest(progress.cut),
+            Course::AtRest(cut) if progress.checkpoint >= cut => Course::Stopped,
+            Course::Reshaping if progress.checkpoint.epoch >= self.record.assignment.reshaped => Course::Running,
+            course => course,
+        };
+    }
+
+    /// Whether the record is that of a job with another description. Such a coordinator may lead only by reshaping it.
+    pub(super) fn is_stranger(&self) -> bool {
+        self.record.version > 0 && self.record.assignment.job != self.job
+    }
+
+    /// Takes the lead of a job at a stopping point, which then starts as if it were new, but for its state.
+    pub(super) fn reshape(&self) -> Change {
+        let (old, progress) = (self.next_assignment(), self.record.progress.clone());
+        let former_job = if progress.course == Course::Stopped { old.job.clone() } else { old.former_job.clone() };
+        let (job, reshaped, members, tasks) = (self.job.clone(), old.epoch, Vec::new(), Vec::new());
+        let assignment = Assignment { job, reshaped, former_job, members, tasks, ..old };
+        let progress = Progress { course: Course::Reshaping, halt: None, cancelled: false, ..progress };
+        Change { assignment: Some(assignment.into()), progress, cause: None }
+    }
+}
+
+/// The course on which a rollback starts.
+pub(super) fn course_after_rollback(progress: &Progress) -> Course {
+    match progress.course {
+        Course::Stopped => Course::Running,
+        Course::Stopping | Course::AtRest(_) if progress.cancelled => Course::Running,
+        // The steps that brought it to rest may be undone.
+        Course::AtRest(_) => Course::Stopping,
+        course => course,
+    }
+}

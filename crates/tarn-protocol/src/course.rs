@@ -1,0 +1,57 @@
+//! Stopping a job so that other code, or the same at another parallelism, can go on from there.
+//!
+//! Decisions and frames mean something only to the tasks that made them. So a *stopping point* is a checkpoint that has
+//! neither: no frame is in flight, all output is committed, and no task has taken a step since.
+//!
+//! ```text
+//! Running ─► Stopping ─► AtRest ─► Stopped ─► Reshaping ─► Running
+//!               ▲──rollback──┘        └──── the same job ────▲
+//! ```
+
+use crate::cut::Cut;
+use crate::{Tick, wire};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Where a job is on its way to a stopping point, or from one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Course {
+    /// Neither.
+    #[default]
+    Running,
+    /// Tasks start nothing new: they take steps only for frames and for the answers to lookups.
+    Stopping,
+    /// Nothing was in flight at this complete cut, so nothing has happened since.
+    AtRest(Tick),
+    /// The last checkpoint is a stopping point.
+    Stopped,
+    /// Another job is taking its state from that checkpoint. It takes no step until it has a checkpoint of its own, so
+    /// until then the stopping point stands, and any job may still go on from it.
+    Reshaping,
+}
+
+impl Course {
+    /// Whether a job with another description may go on from here.
+    pub fn is_at_stopping_point(self) -> bool {
+        matches!(self, Course::Stopped | Course::Reshaping)
+    }
+
+    /// Whether tasks may take live steps at all.
+    pub(crate) fn allows_steps(self) -> bool {
+        matches!(self, Course::Running | Course::Stopping)
+    }
+
+    /// Whether a checkpoint is all that it waits for.
+    pub(crate) fn awaits_checkpoint(self) -> bool {
+        matches!(self, Course::AtRest(_) | Course::Reshaping)
+    }
+}
+
+/// The driver's memo, out of the `part` that a task uploaded for a stopping point.
+pub fn memo_at_rest(part: &Bytes) -> Result<Bytes, String> {
+    let cut: Cut = wire::decode(part).map_err(|error| format!("the stopping point is damaged: {error}"))?;
+    match cut.tails.iter().all(|tail| tail.first == tail.end) {
+        true => Ok(cut.memo),
+        false => Err(format!("checkpoint {} has records in flight, so it is no stopping point", cut.tick)),
+    }
+}

@@ -1,0 +1,32 @@
+//! Stopping a test run, and going on with other code or another parallelism.
+
+use super::TestRun;
+use crate::{Error, Job};
+
+impl TestRun {
+    /// Processes all that was sent and stops, as `tarn stop` would, and goes on from there as `job`. The clock, the
+    /// faults and the output that has not been taken carry over. It fails where a real start would be refused.
+    pub fn restart_as(mut self, job: Job, parallelism: u32) -> Result<TestRun, Error> {
+        job.graph.borrow_mut().is_scrutinized = self.has_faults;
+        let program = job.build()?;
+        let heirs = program.heirs(&self.plan)?;
+        self.step_until(|run| {
+            let is_waiting = run.tasks.iter().any(|task| task.stages().awaits_answers());
+            !is_waiting && !run.inboxes.iter().any(|inbox| inbox.has_records())
+        })?;
+        self.cut()?;
+
+        let mut next = TestRun::of(program, parallelism)?;
+        for task in &mut next.tasks {
+            self.tasks.iter_mut().try_for_each(|former| task.inherit(former, &heirs))?;
+        }
+        // Offsets go on rising, so that no two messages look alike.
+        let next_offset = self.partitions.iter().map(|partition| partition.next_offset).max().unwrap_or(0);
+        for partition in &mut next.partitions {
+            (partition.next_offset, partition.written_at_us) = (next_offset, self.clock_us);
+        }
+        (next.clock_us, next.has_faults, next.seeds) = (self.clock_us, self.has_faults, self.seeds.clone());
+        next.outputs.append(&mut self.outputs);
+        Ok(next)
+    }
+}
