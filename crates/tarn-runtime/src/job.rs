@@ -65,7 +65,8 @@ impl Job {
     /// Call it inside the Tokio runtime that the stores should use.
     pub fn instance(&self, id: u64) -> Result<Instance> {
         let (name, outputs) = (self.plan.name.clone(), self.plan.outputs.clone());
-        let checkpoints = SpreadCheckpoints::new(&self.checkpoints_url, &name, id)?;
+        let checkpoints = SpreadCheckpoints::new(&self.checkpoints_url, &name, id)?
+            .with_upload_time(self.settings.checkpoint_interval / 5);
         let checkpoints = checkpoints.with_upload_memory(self.settings.memory_bytes / 16);
         let identity = JobIdentity { name, instance: id, outputs, tasks: self.topology.task_count() as u32 };
         Ok(Instance { id, stores: Stores::new(&self.settings, identity)?, checkpoints })

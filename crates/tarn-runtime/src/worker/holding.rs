@@ -68,6 +68,11 @@ impl Holding {
         self.backlog.complete_bytes() > 0 && self.state.as_ref().is_some_and(|state| !state.is_congested())
     }
 
+    /// Whether steps, or a takeover that may come, are waiting for its upkeep.
+    pub fn is_pressing(&self) -> bool {
+        self.can_apply() && !self.is_joining || self.state.as_ref().is_some_and(State::is_congested)
+    }
+
     pub fn is_up_to_date(&self) -> bool {
         self.state.is_some() && self.backlog.complete_bytes() == 0
     }

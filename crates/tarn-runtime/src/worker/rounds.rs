@@ -139,12 +139,14 @@ impl Rounds {
         let is_paced = !busy && (std::mem::take(&mut hands.stepped) || writes > FREE_WRITES);
         let pace = (settings.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL).max(settings.flush_interval);
         let (next_round, longest_wait) = (started + pace.min(settings.silence / 16), settings.silence / 8);
-        if self.keep_house(started, if busy { started } else { next_round }) || busy {
-            return Duration::ZERO;
-        }
-        if is_paced {
+        let has_chores = self.keep_house(started, if busy { started } else { next_round });
+        // Spare time is not all for upkeep: the worker's other threads, and other workers, may share the core.
+        if is_paced && !self.hands.holdings.values().any(Holding::is_pressing) {
             let pause = next_round.saturating_duration_since(Instant::now());
             self.meter.wait(pause, || std::thread::sleep(pause));
+        }
+        if busy || has_chores {
+            return Duration::ZERO;
         }
         let timers = self.hands.holdings.values().filter_map(|holding| holding.running.as_ref()?.next_timer_us());
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
@@ -152,7 +154,7 @@ impl Rounds {
         until_timer.map_or(Duration::MAX, Duration::from_micros).clamp(Duration::from_millis(1), longest_wait)
     }
 
-    /// The work that no record waits for. It has until `spare_until`, and a share of the round even in a backlog.
+    /// The work that no record waits for. It gets a share of the round, which is larger if that fits by `spare_until`.
     /// Returns whether there is more.
     fn keep_house(&mut self, started: Instant, spare_until: Instant) -> bool {
         let Rounds { process, worker, hands, turns, .. } = self;
@@ -160,7 +162,8 @@ impl Rounds {
         // A standby that is waited for must keep up whatever that costs. One that is joining has time.
         let deadline = Instant::now() + worked.max(APPLY_TIME);
         holdings.iter_mut().filter(|(_, it)| !it.is_joining).for_each(|(_, it)| it.apply_until(deadline));
-        let (deadline, mut settled) = (spare_until.max(Instant::now() + worked / UPKEEP_DIVISOR), 0);
+        let (now, mut settled) = (Instant::now(), 0);
+        let deadline = spare_until.clamp(now + worked / UPKEEP_DIVISOR, now + worked / 3);
         while settled < holdings.len() {
             *turns += 1;
             let (count, slice) = (holdings.len(), Instant::now() + APPLY_TIME / 4);

@@ -50,6 +50,8 @@ pub struct Checkpoints {
     downloads: Arc<Semaphore>,
     /// One permit for each byte of the pieces that uploads hold.
     upload_memory: Arc<Semaphore>,
+    /// How long a large upload should take, at the least.
+    upload_time: Duration,
 }
 
 impl Checkpoints {
@@ -103,6 +105,7 @@ impl Checkpoints {
             folder,
             uploads: limit(),
             downloads: limit(),
+            upload_time: Duration::ZERO,
             upload_memory: upload_memory(PIECE_BYTES * TRANSFERS_MAX as u64),
         }
     }

@@ -4,6 +4,7 @@ use super::{Checkpoints, upload_memory};
 use crate::error::Result;
 use futures::future::join_all;
 use std::sync::Arc;
+use std::time::Duration;
 use tarn_protocol::{TaskId, Tick};
 
 /// One job's checkpoints, in one store or several. A task's parts are all in the same store, so each store can be
@@ -22,6 +23,12 @@ impl SpreadCheckpoints {
         let shared = upload_memory(size_bytes);
         let limit = |store: &Checkpoints| Checkpoints { upload_memory: shared.clone(), ..store.clone() };
         SpreadCheckpoints(self.0.iter().map(limit).collect())
+    }
+
+    /// Spreads each large upload over this long. Every task uploads at the same moment, and all at once they would take
+    /// the disks and the network from the records.
+    pub fn with_upload_time(self, upload_time: Duration) -> SpreadCheckpoints {
+        SpreadCheckpoints(self.0.iter().map(|store| Checkpoints { upload_time, ..store.clone() }).collect())
     }
 
     /// The store of a task's parts.

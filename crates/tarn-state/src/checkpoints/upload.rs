@@ -14,8 +14,11 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 use tarn_protocol::{Epoch, TaskId, Tick};
 use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
 
 /// Files up to this size go in the part itself, so that a small task's checkpoint is one request.
 const INLINE_BYTES_MAX: u64 = 16 << 10;
@@ -55,8 +58,9 @@ impl Checkpoints {
     ///
     /// Within an epoch, all of a task's snapshots must come from one state, with later snapshots at later ticks.
     pub async fn upload(&self, task: TaskId, tick: Tick, snapshot: &Snapshot, meta: Bytes) -> Result<()> {
-        let files = snapshot.files().iter();
-        let uploads: Vec<_> = files.map(|file| self.upload_file(task, tick, file, snapshot.path_of(file))).collect();
+        let (files, pace) = (snapshot.files().iter(), &Pace::new(snapshot.size_bytes(), self.upload_time));
+        let uploads: Vec<_> =
+            files.map(|file| self.upload_file(task, tick, file, snapshot.path_of(file), pace)).collect();
         let files = stream::iter(uploads).buffer_unordered(TRANSFERS_MAX).try_collect().await?;
         let part = seal(&Part { task, tick, meta, files });
         self.store.put(&self.part_path(task, tick), part.into()).await.map_err(unavailable)?;
@@ -69,6 +73,7 @@ impl Checkpoints {
         tick: Tick,
         file: &SnapshotFile,
         path: PathBuf,
+        pace: &Pace,
     ) -> Result<(Listed, Contents)> {
         let listed = file.listed.clone();
         if listed.size_bytes <= INLINE_BYTES_MAX {
@@ -79,6 +84,7 @@ impl Checkpoints {
         if let Some((_, name)) = known.shared.iter().find(|(other, _)| *other == series) {
             return Ok((listed, Contents::Object(name.clone())));
         }
+        pace.wait_to_send(listed.size_bytes).await;
         let _turn = self.uploads.acquire().await;
         let name = fresh_file_name(task, tick);
         let object = self.file_path(&name);
@@ -120,6 +126,28 @@ impl Checkpoints {
         upload.get().complete().await.map_err(unavailable)?;
         upload.0 = None;
         Ok(())
+    }
+}
+
+/// The rate of one upload.
+struct Pace {
+    began: Instant,
+    seconds_per_byte: f64,
+    sent_bytes: AtomicU64,
+}
+
+impl Pace {
+    /// Anything this slow disturbs nobody, so a small upload is not drawn out.
+    const BYTES_PER_SECOND_MIN: f64 = 8e6;
+
+    fn new(size_bytes: u64, time: Duration) -> Pace {
+        let seconds_per_byte = (time.as_secs_f64() / size_bytes.max(1) as f64).min(1.0 / Pace::BYTES_PER_SECOND_MIN);
+        Pace { began: Instant::now(), seconds_per_byte, sent_bytes: AtomicU64::new(0) }
+    }
+
+    async fn wait_to_send(&self, size_bytes: u64) {
+        let before = self.sent_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        sleep_until(self.began + Duration::from_secs_f64(before as f64 * self.seconds_per_byte)).await;
     }
 }
 
