@@ -23,11 +23,13 @@ pub fn run(name: &str, mut options: Options) -> Result<Report> {
     let options = with_flags(options, &[&format!("--memory={MEMORY_BYTES}B")]);
     let mut report = conduct(name, options, &[Kind::Kafka], |run, _| {
         run.disturb(|run| {
-            let peak = find_peak(run)?;
+            let mut peak = find_peak(run)?;
             run.say(format_args!("the peak is {peak} payments a second; sending three times that"));
             let before = run.backlog();
-            run.set_rate(3 * peak);
-            run.hold(BURST)?;
+            // On a busy machine the job may yet do better than it did in the trials.
+            for _ in 0..BURST.as_secs() / TRIAL.as_secs() {
+                peak = peak.max(achieve(run, 3 * peak)?);
+            }
             let backlog = run.backlog().saturating_sub(before);
             run.note(format!("peak {peak}/s, backlog {backlog}"));
             run.set_rate(run.options.rate());
@@ -47,10 +49,15 @@ fn find_peak(run: &Run) -> Result<u64> {
     let (mut rate, mut peak) = (run.options.rate(), 0);
     while rate < 2 * peak.max(run.options.rate()) {
         rate *= 2;
-        run.set_rate(rate);
-        let (began, before) = (Instant::now(), run.verdict_count());
-        run.hold(TRIAL)?;
-        peak = peak.max(((run.verdict_count() - before) as f64 / began.elapsed().as_secs_f64()) as u64);
+        peak = peak.max(achieve(run, rate)?);
     }
     Ok(peak.max(run.options.rate()))
+}
+
+/// The verdicts a second during one trial at `rate`.
+fn achieve(run: &Run, rate: u64) -> Result<u64> {
+    run.set_rate(rate);
+    let (began, before) = (Instant::now(), run.verdict_count());
+    run.hold(TRIAL)?;
+    Ok(((run.verdict_count() - before) as f64 / began.elapsed().as_secs_f64()) as u64)
 }
