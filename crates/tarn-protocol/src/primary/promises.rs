@@ -25,12 +25,16 @@ impl Promises {
             return;
         }
         if last.is_idle && !watermark.is_idle {
-            // To be waited for again is always safe, so that news need not queue.
-            self.reported.is_idle = false;
-            self.pending.iter_mut().for_each(|(_, earlier)| earlier.is_idle = false);
+            self.wake();
         }
         self.pending.truncate(PENDING_MAX - 1);
         self.pending.push_back((log_end, watermark));
+    }
+
+    /// Takes back every word that the task is idle. To be waited for is always safe, so this need not queue.
+    pub fn wake(&mut self) {
+        self.reported.is_idle = false;
+        self.pending.iter_mut().for_each(|(_, earlier)| earlier.is_idle = false);
     }
 
     /// Takes how many steps are final, and a way to find how many have had all their frames consumed.

@@ -131,6 +131,8 @@ impl Primary {
         }
         self.phase = Phase::Live;
         self.inlets.go_live();
+        // Its input may have woken while it was down.
+        self.promises.iter_mut().for_each(|promises| promises.wake());
         self.sink.iter_mut().for_each(|sink| sink.go_live());
         cx.driver.go_live(self.role);
         cx.driver.mark(self.role.task, Mark::WentLive);

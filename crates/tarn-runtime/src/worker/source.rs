@@ -131,7 +131,7 @@ impl Source {
             is_idle: idle_after.is_some_and(|time| partition.has_waited(time)),
         });
         let new = reads.iter().filter(|read| !self.partitions.contains_key(&read.partition));
-        self.has_found
+        (self.has_found || !self.partitions.is_empty())
             .then(|| known.chain(new.map(|read| Share { partition: read.partition, is_idle: false })).collect())
     }
 
