@@ -58,13 +58,20 @@ impl<'a> Rows<'a> {
     /// Sets a slot, or with `None` clears it.
     #[inline]
     pub fn put(&mut self, row: Row, slot: u8, value: Option<&[u8]>) {
+        if self.watch.overwritten.is_some() || self.watch.digest.is_some() {
+            self.note(row, slot, value);
+        }
+        put(self.state, row, slot, value);
+    }
+
+    #[inline(never)]
+    fn note(&mut self, row: Row, slot: u8, value: Option<&[u8]>) {
         if let Some(overwritten) = &mut self.watch.overwritten {
             overwritten.push(Overwritten { row, slot, value: self.state.get(row, slot).map(<[u8]>::to_vec) });
         }
         if let Some(digest) = &mut self.watch.digest {
             *digest = xxh3_64_with_seed(value.unwrap_or_default(), *digest);
         }
-        put(self.state, row, slot, value);
     }
 
     /// Lets the writes so far stand, and makes those to come undoable.

@@ -45,7 +45,7 @@ impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         self.lines.begin_step(step)?;
         step.attempt_each(self.input.read(), &mut self.output.write(), |step, output, tag, record| {
-            self.lines.update(&mut step.rows, step.keys.resolved(tag.key), |line, _| {
+            self.lines.update(&mut step.rows, step.keys.resolved(tag.key), |line| {
                 line.next = line.next.max(self.first);
                 let leave = |lineage, record| output.push(Tag { lineage, ..tag }, record);
                 line.admit(tag.lineage, record, &*self.number_of, leave);

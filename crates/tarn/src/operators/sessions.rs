@@ -51,7 +51,7 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T), G: Fn(&mut 
                 late.push(tag, record);
                 return Ok(());
             }
-            self.open.update(&mut step.rows, step.keys.resolved(tag.key), |sessions, _| {
+            self.open.update(&mut step.rows, step.keys.resolved(tag.key), |sessions| {
                 let end_us = start_us + self.gap_us;
                 let index = sessions.partition_point(|session| session.end_us <= start_us);
                 if sessions.get(index).is_none_or(|session| session.start_us >= end_us) {
@@ -79,7 +79,7 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T), G: Fn(&mut 
         let ids: Vec<_> = due.iter().map(|key| step.keys.add(key)).collect();
         self.open.begin_step(step)?;
         for (key, id) in due.iter().zip(ids) {
-            self.open.update(&mut step.rows, step.keys.resolved(id), |sessions, _| {
+            self.open.update(&mut step.rows, step.keys.resolved(id), |sessions| {
                 let closed_count = sessions.partition_point(|session| session.end_us <= *watermark_us);
                 for Session { start_us, end_us, value, .. } in sessions.drain(..closed_count) {
                     let tag = Tag { rank: Rank::FIRST, key: id, lineage: Lineage::of_window(key, end_us) };

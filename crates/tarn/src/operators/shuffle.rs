@@ -144,6 +144,19 @@ struct Packed<'a> {
     lineage: Lineage,
 }
 
+/// An inlet's records in one step, not yet decoded.
+type Arrivals<'a> = Vec<(Tag, &'a [u8])>;
+
+impl<'a> Packed<'a> {
+    /// Counts it as the step's next record.
+    #[inline(always)]
+    fn arrive(self, step: &mut Step<'_>) -> (Tag, &'a [u8]) {
+        let rank = Rank::of_input(step.output.records);
+        step.output.records += 1;
+        (Tag { rank, key: step.keys.add(self.key), lineage: self.lineage }, self.record)
+    }
+}
+
 impl Entry {
     pub fn new(wiring: &mut Wiring<'_>) -> Entry {
         let mut entry =
@@ -155,12 +168,18 @@ impl Entry {
         entry
     }
 
-    /// Gives `arrive` each record of a frame with its inlet, in the order in which they were made.
-    fn unpack<'a>(&self, from: VertexId, mut frame: &'a [u8], mut arrive: impl FnMut(usize, Packed<'a>)) -> Option<()> {
+    /// Adds each record of a frame to its inlet's arrivals, ranked in the order in which they were made.
+    fn unpack<'a>(
+        &self,
+        step: &mut Step<'_>,
+        from: VertexId,
+        mut frame: &'a [u8],
+        arrivals: &mut [Arrivals<'a>],
+    ) -> Option<()> {
         let (inlets, frame) = (self.edges.get(&from)?, &mut frame);
         if let [inlet] = inlets[..] {
             while !frame.is_empty() {
-                arrive(inlet, self.take(frame)?);
+                arrivals[inlet].push(self.take(frame)?.arrive(step));
             }
             return Some(());
         }
@@ -170,11 +189,11 @@ impl Entry {
             records.push((take_number(frame)?, inlet, self.take(frame)?));
         }
         records.sort_by_key(|(rank, ..)| *rank);
-        records.into_iter().for_each(|(_, inlet, packed)| arrive(inlet, packed));
+        records.into_iter().for_each(|(_, inlet, packed)| arrivals[inlet].push(packed.arrive(step)));
         Some(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn take<'a>(&self, frame: &mut &'a [u8]) -> Option<Packed<'a>> {
         let mut packed = Packed { key: take_field(frame)?, record: take_field(frame)?, lineage: Lineage::default() };
         if self.gets_lineage {
@@ -188,15 +207,12 @@ impl Operator for Entry {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let expected = 2 * self.last_count;
         let mut arrivals: Vec<_> = self.inlets.iter().map(|_| Vec::with_capacity(expected)).collect();
-        let mut count = 0;
+        step.output.records = 0;
         for &(from, frame) in step.input.frames {
-            let unpacked = self.unpack(from, frame, |inlet, Packed { key, record, lineage }| {
-                arrivals[inlet].push((Tag { rank: Rank::of_input(count), key: step.keys.add(key), lineage }, record));
-                count += 1;
-            });
+            let unpacked = self.unpack(step, from, frame, &mut arrivals);
             unpacked.ok_or_else(|| Fault::new("it got a frame that it cannot read; run one binary on every worker"))?;
         }
-        (step.output.records, self.last_count) = (count, count as usize);
+        self.last_count = step.output.records as usize;
         self.inlets.iter().zip(&arrivals).try_for_each(|(inlet, arrivals)| inlet.fill(arrivals))
     }
 }

@@ -47,25 +47,22 @@ impl<T, U, K, S: Data + Default, F, G> Stateful<T, U, K, S, F, G> {
 }
 
 impl<K, S: Data + Default> Memory<K, S> {
-    /// Calls the job's code with all that is kept for the key in `tag`.
-    #[inline]
-    fn call(
-        &mut self,
-        step: &mut Step<'_>,
-        tag: Tag,
-        code: impl FnOnce(&mut S, &mut TimerContext<K>) -> Result<()>,
-    ) -> Result<()> {
-        let key = step.keys.bytes(tag.key);
+    /// All that is kept for the key in `tag`, for one call of the job's code.
+    #[inline(always)]
+    fn open<'a>(&'a mut self, step: &'a mut Step<'_>, tag: Tag) -> Result<(&'a mut S, TimerContext<'a, K>)> {
+        let value = self.values.open(&step.rows, step.keys.resolved(tag.key))?;
+        let context = Context::new(step.input.clock_us, &mut step.random, step.keys.bytes(tag.key));
+        let store = Store { rows: step.rows.reborrow(), slot: self.slot, sweeps: &mut self.sweeps };
         self.new_timers.clear();
-        self.values.update(&mut step.rows, step.keys.resolved(tag.key), |value, rows| {
-            let context = Context::new(step.input.clock_us, &mut step.random, key);
-            let store = Store { rows: rows.reborrow(), slot: self.slot, sweeps: &mut self.sweeps };
-            code(
-                value,
-                &mut TimerContext { context: StateContext { context, store }, new_timers: &mut self.new_timers },
-            )
-        })?;
+        Ok((value, TimerContext { context: StateContext { context, store }, new_timers: &mut self.new_timers }))
+    }
+
+    /// Keeps what a call that succeeded has done.
+    #[inline(always)]
+    fn close(&mut self, step: &mut Step<'_>, tag: Tag) -> Result<()> {
+        self.values.close(&mut step.rows, step.keys.resolved(tag.key))?;
         for (index, &due_us) in (0..).zip(&self.new_timers) {
+            let key = step.keys.bytes(tag.key);
             match self.keeps_lineage {
                 true => self.timers.set(due_us, &[&tag.lineage.timer(index).0.to_le_bytes(), key].concat()),
                 false => self.timers.set(due_us, key),
@@ -110,16 +107,14 @@ where
         memory.take_due(step, STEP_TIMERS_MAX + records.len(), &mut self.due);
         memory.values.begin_step(step)?;
         step.attempt_each(self.due.drain(..), &mut output, |step, output, tag, ()| {
-            memory.call(step, tag, |value, cx| {
-                output.extend(tag, on_timer(value, cx));
-                Ok(())
-            })
+            let (value, mut cx) = memory.open(step, tag)?;
+            output.extend(tag, on_timer(value, &mut cx));
+            memory.close(step, tag)
         })?;
         step.attempt_each(records, &mut output, |step, output, tag, record| {
-            memory.call(step, tag, |value, cx| {
-                output.extend(tag, on_record(record, value, cx)?);
-                Ok(())
-            })
+            let (value, mut cx) = memory.open(step, tag)?;
+            output.extend(tag, on_record(record, value, &mut cx)?);
+            memory.close(step, tag)
         })?;
         memory.values.end_step(&mut step.rows)
     }

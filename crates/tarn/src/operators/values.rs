@@ -58,8 +58,15 @@ impl<S: Data + Default> Values<S> {
         &mut self,
         rows: &mut Rows<'_>,
         key: Resolved,
-        change: impl FnOnce(&mut S, &mut Rows<'_>) -> Result<()>,
+        change: impl FnOnce(&mut S) -> Result<()>,
     ) -> Result<()> {
+        change(self.open(rows, key)?)?;
+        self.close(rows, key)
+    }
+
+    /// The first half of [`update`](Self::update). Unless [`close`](Self::close) follows, a change may be lost.
+    #[inline]
+    pub fn open(&mut self, rows: &Rows<'_>, key: Resolved) -> Result<&mut S> {
         let (value, is_decoded) = match key.repeated {
             None => (self.scratch.get_or_insert_default(), false),
             Some(number) => {
@@ -70,11 +77,15 @@ impl<S: Data + Default> Values<S> {
         if !is_decoded {
             self.slot.load(rows, key.row, value)?;
         }
-        change(value, rows)?;
-        if key.repeated.is_none() {
-            self.slot.store(rows, key.row, value)?;
+        Ok(value)
+    }
+
+    #[inline]
+    pub fn close(&mut self, rows: &mut Rows<'_>, key: Resolved) -> Result<()> {
+        match (&self.scratch, key.repeated) {
+            (Some(value), None) => self.slot.store(rows, key.row, value),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     pub fn end_step(&mut self, rows: &mut Rows<'_>) -> Result<()> {

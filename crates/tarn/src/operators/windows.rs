@@ -48,7 +48,7 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T)> FixedWindow
         let records = timely.iter().map(|(beside, record)| (beside.clone(), record));
         step.attempt_each(records, &mut (), |step, (), (_, own_places), record| {
             places[own_places].iter().try_for_each(|&(key, end_us)| {
-                self.values.update(&mut step.rows, step.keys.resolved(key), |value, _| {
+                self.values.update(&mut step.rows, step.keys.resolved(key), |value| {
                     if value.is_none() {
                         self.deadlines.timers.set(end_us, step.keys.bytes(key));
                     }
@@ -68,7 +68,7 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T)> FixedWindow
         for (row_key, id) in due.iter().zip(ids) {
             let (key, end) = row_key.split_last_chunk().ok_or_else(|| Fault::new("its stored timers are damaged"))?;
             let end_us = u64::from_be_bytes(*end);
-            self.values.update(&mut step.rows, step.keys.resolved(id), |value, _| {
+            self.values.update(&mut step.rows, step.keys.resolved(id), |value| {
                 // There is none if the record that opened the window became a dead letter.
                 let Some(value) = value.take() else { return Ok(()) };
                 let tag = Tag { rank: Rank::FIRST, key: step.keys.add(key), lineage: Lineage::of_window(key, end_us) };
