@@ -73,3 +73,25 @@ impl Watermarks {
         upstreams.try_fold(first, |all, vertex| Some(all.beside(of(vertex)?)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Vertex;
+
+    #[test]
+    fn an_idle_source_task_is_passed_over_but_a_later_task_that_is_behind_is_not() {
+        let vertex = |id: usize| Vertex {
+            parallelism: 2,
+            upstreams: Vec::from_iter(id.checked_sub(1).map(VertexId)),
+            sink: id == 2,
+        };
+        let (topology, mut all) = (Topology::new((0..3).map(vertex).collect()), Watermarks::default());
+        for first_task in [0, 2] {
+            all.add(&topology, TaskId(first_task), Watermark { time_us: 10, is_idle: true });
+            all.add(&topology, TaskId(first_task + 1), Watermark::at(20));
+        }
+        let before = [0, 2, 4].map(|task| all.before(&topology, TaskId(task)));
+        assert_eq!(before, [None, Some(Watermark::at(20)), Some(Watermark::at(10))]);
+    }
+}

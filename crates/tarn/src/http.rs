@@ -39,6 +39,7 @@ const JSON: HeaderValue = HeaderValue::from_static("application/json");
 ///
 /// Each request has the call's [`CallId`] as its `Idempotency-Key` header. It is tried again after a broken connection
 /// or a status of 408, 429 or 5xx. Any other answer is final, and is an `A` or a [`Refusal`]. Redirects are not followed.
+#[derive(Clone)]
 pub struct Http<A> {
     base: Url,
     headers: HeaderMap,

@@ -32,7 +32,7 @@
 //! # Ok::<(), tarn::Error>(())
 //! ```
 //!
-//! Start at [`Job`], go on to [`Stream`] for the stages, and end at [`main`].
+//! Start at [`Job`], go on to [`Stream`] for the stages, and end at [`main`]. `docs/tutorial.md` builds a whole job.
 //!
 //! # The one rule
 //!

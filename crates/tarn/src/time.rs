@@ -39,6 +39,8 @@ impl Watermarks {
 
     /// Stops waiting for a partition that has been read to its end and has had nothing new for this long. When it wakes,
     /// its records may be late. Without this, one quiet partition keeps every window open.
+    ///
+    /// The count starts again when the partition's task moves to another worker.
     pub fn idle_after(self, quiet: Duration) -> Watermarks {
         Watermarks { idle_after: Some(quiet), ..self }
     }

@@ -47,3 +47,19 @@ impl Promises {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_task_that_has_woken_is_waited_for_before_its_step_is_final() {
+        let mut promises = Promises::default();
+        promises.push(1, Watermark { time_us: 10, is_idle: true });
+        promises.settle(1, || 1);
+        assert!(promises.reported.is_idle);
+        promises.push(2, Watermark::at(20));
+        promises.settle(1, || 2);
+        assert_eq!(promises.reported, Watermark::at(10));
+    }
+}

@@ -62,6 +62,8 @@ impl<C> Declared<C> {
 
     /// Makes each element vanish this long after it was last written, by the clock that
     /// [`Context::now`](crate::Context::now) reads. Its room is freed then too, even if its key never comes again.
+    ///
+    /// Elements expire in order, so one that earlier code wrote with no time to live keeps those after it too.
     pub const fn time_to_live(self, time_to_live: Duration) -> Self {
         Declared { time_to_live: Some(time_to_live), ..self }
     }
