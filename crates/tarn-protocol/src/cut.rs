@@ -16,6 +16,8 @@ pub(crate) struct Cut {
     pub taken: Vec<u64>,
     /// One for each channel, and then one for the sink if there is one.
     pub tails: Vec<Tail>,
+    /// The latest event time that a consumer could have taken from it as a watermark.
+    pub promised_us: u64,
     /// What the driver needs in order to go on: source offsets, unanswered lookups and the like.
     pub memo: Bytes,
 }

@@ -97,7 +97,7 @@ pub struct Frames {
     pub carried: Option<Steps>,
 }
 
-/// A consumer's three counts of frames.
+/// How far a consumer is.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ack {
     /// What has arrived.
@@ -106,6 +106,8 @@ pub struct Ack {
     pub credited: u64,
     /// What final steps have consumed (rule 5).
     pub consumed: u64,
+    /// After a rollback, the highest watermark that the steps in its ledger acted on (rule 12).
+    pub relied_us: u64,
 }
 
 /// What a primary tells a standby. A flow's `floor` is where it starts for a standby that has seen none of it.

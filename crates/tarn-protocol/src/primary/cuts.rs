@@ -110,7 +110,16 @@ impl Primary {
             let first = if cx.config().keeps(Safeguard::InFlightTail) { consumed } else { log.end() };
             log.tail(first, known_ends.get(index).copied().unwrap_or(0))
         });
-        Cut { tick, offset: self.offset, by: self.by, taken: self.inlets.taken(), tails: tails.collect(), memo }
+        let promised_us = self.promises.as_ref().map_or(0, |promises| promises.highest_us);
+        Cut {
+            tick,
+            offset: self.offset,
+            by: self.by,
+            taken: self.inlets.taken(),
+            tails: tails.collect(),
+            promised_us,
+            memo,
+        }
     }
 
     /// Rule 6: once a cut is complete, drops the decisions before it and the frames before its tails.

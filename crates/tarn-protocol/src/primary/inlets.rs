@@ -22,6 +22,8 @@ pub(super) struct Inlets {
     arrivals: Option<VecDeque<u32>>,
     /// The inputs whose acknowledgement should not wait for the sweep.
     urgent: Vec<usize>,
+    /// See [`Ack::relied_us`].
+    pub relied_us: u64,
 }
 
 #[derive(Default)]
@@ -62,7 +64,7 @@ impl Inlets {
         };
         let inlets: Vec<Inlet> = cx.shared.topology.producers(task).into_iter().enumerate().map(inlet).collect();
         let credit_bytes = cx.config().limits.credit_bytes(inlets.len());
-        Inlets { task, credit_bytes, inlets, arrivals: None, urgent: Vec::new() }
+        Inlets { task, credit_bytes, inlets, arrivals: None, urgent: Vec::new(), relied_us: 0 }
     }
 
     pub fn taken(&self) -> Vec<u64> {
@@ -219,7 +221,8 @@ impl Inlets {
         while let Some(input) = self.urgent.pop() {
             let inlet = &mut self.inlets[input];
             let credited = inlet.taken().max(inlet.step_needs);
-            let ack = Ack { receipt: inlet.flow.receipt(), credited, consumed: inlet.consumed };
+            let ack =
+                Ack { receipt: inlet.flow.receipt(), credited, consumed: inlet.consumed, relied_us: self.relied_us };
             (inlet.untold, inlet.untold_bytes, inlet.put_off, inlet.urgent) = (false, 0, 0, false);
             cx.tell(self.task, inlet.producer, Body::Ack(ack));
         }

@@ -63,7 +63,7 @@ enum Phase {
     Live,
     /// Rule 8's check failed.
     LostDecisions,
-    /// After a rollback, this consumer's log needs frames that this task's did not make.
+    /// After a rollback, this consumer's log needs frames or a watermark that this task's did not make.
     LostLedger(TaskId),
 }
 
@@ -92,6 +92,8 @@ impl Primary {
         let target = cx.progress().target.expect("a restore starts only once there is a target");
         let inherited_end = primary.settle(cx, steps, target, Vec::new());
         primary.check_seal(cx, target, inherited_end)?;
+        let inherited = primary.log.range(0, inherited_end).filter(|step| !step.is_seal());
+        primary.inlets.relied_us = inherited.map(|step| cx.driver.relied_us(role, &step.choices)).max().unwrap_or(0);
         // These steps are final and came from the ledger, so writing them again would add nothing.
         (primary.to_ledger, primary.in_ledger) = (inherited_end, inherited_end);
         if inherited_end > primary.offset {
@@ -123,7 +125,7 @@ impl Primary {
     }
 
     fn new(cx: &mut Cx, role: Role, cut: Cut) -> Primary {
-        let Cut { offset, by, taken, tails, memo, .. } = cut;
+        let Cut { offset, by, taken, tails, promised_us, memo, .. } = cut;
         cx.driver.start(role, memo);
         // The empty cut in which a job starts lists no inputs and no channels.
         let mut tails = tails.into_iter().chain(std::iter::repeat_with(Default::default));
@@ -144,7 +146,7 @@ impl Primary {
             sink: tails.next().filter(|_| is_sink).map(|tail| Sink::open(cx, role, tail)),
             replicas: Replicas::new(role.task),
             cuts: Cuts::default(),
-            promises: cx.driver.watermark(role).map(|_| Promises::default()),
+            promises: cx.driver.watermark(role).map(|_| Promises::new(promised_us)),
         }
     }
 

@@ -55,6 +55,7 @@ struct Peer {
     owed: VecDeque<(u64, usize)>,
     owed_bytes: usize,
     credited: u64,
+    relied_us: u64,
     unarchiving: bool,
 }
 
@@ -90,6 +91,16 @@ impl Outlets {
     /// Each channel's sent log, with the first frame that is not known to be consumed.
     pub fn logs(&self) -> impl Iterator<Item = (&SentLog, u64)> {
         self.outlets.iter().map(|outlet| (&outlet.log, outlet.consumed))
+    }
+
+    /// Whether every consumer has spoken.
+    pub fn are_located(&self) -> bool {
+        self.outlets.iter().all(|outlet| outlet.peer.located)
+    }
+
+    /// A consumer whose log relies on a watermark above `promised_us`.
+    pub fn relying_beyond(&self, promised_us: u64) -> Option<TaskId> {
+        self.outlets.iter().find(|outlet| outlet.peer.relied_us > promised_us).map(|outlet| outlet.consumer)
     }
 
     /// How much of the log has no frame that is not known to be consumed.
@@ -303,7 +314,7 @@ impl Outlet {
 
 impl Peer {
     fn on_ack(&mut self, ack: Ack) {
-        self.located = true;
+        (self.located, self.relied_us) = (true, ack.relied_us);
         self.flow.on_receipt(ack.receipt);
         self.credited = self.credited.max(ack.credited);
         if ack.receipt.resend {

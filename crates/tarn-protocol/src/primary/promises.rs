@@ -2,7 +2,8 @@
 //! steps have consumed every frame up to it.
 //!
 //! No takeover undoes either. A rollback may, but then it also undoes every step that heard of the watermark, since
-//! those have later ticks.
+//! those have later ticks. Only a ledger that loses steps can part the two. So after a rollback each consumer says what
+//! its log relied on, and a task whose own log never promised that much stops the job (rule 12).
 
 use crate::Watermark;
 use std::collections::VecDeque;
@@ -14,12 +15,19 @@ const PENDING_MAX: usize = 1024;
 #[derive(Default)]
 pub(super) struct Promises {
     pub reported: Watermark,
+    /// The highest ever. Once the task has been idle, its consumers may have gone on to any time.
+    pub highest_us: u64,
     /// The later ones, each with the length of the log with its step in it.
     pending: VecDeque<(u64, Watermark)>,
 }
 
 impl Promises {
+    pub fn new(highest_us: u64) -> Promises {
+        Promises { highest_us, ..Promises::default() }
+    }
+
     pub fn push(&mut self, log_end: u64, watermark: Watermark) {
+        self.highest_us = if watermark.is_idle { u64::MAX } else { self.highest_us.max(watermark.time_us) };
         let last = self.pending.back().map_or(self.reported, |(_, last)| *last);
         if watermark == last {
             return;

@@ -42,7 +42,7 @@ impl Primary {
         let mut made_bytes = 0;
         for _ in 0..REPLAY_STEPS_MAX {
             let Some(step) = self.log.get(self.offset).cloned() else {
-                if self.awaits_sink_count(cx) {
+                if self.awaits_sink_count(cx) || self.awaits_consumers(cx) {
                     return Ok(false);
                 }
                 self.finish_replay(cx);
@@ -117,6 +117,11 @@ impl Primary {
     /// before it had seen that count, other sinks could commit output that contradicts its own.
     fn awaits_sink_count(&self, cx: &Cx) -> bool {
         self.role.since == cx.assignment().rollback && self.sink.as_ref().is_some_and(|sink| !sink.has_found_count())
+    }
+
+    /// Rule 12: in the same way, only its consumers can show that a step which merely raised the watermark is lost.
+    fn awaits_consumers(&self, cx: &Cx) -> bool {
+        self.role.since == cx.assignment().rollback && self.promises.is_some() && !self.outlets.are_located()
     }
 
     /// Replay never blocks on its own output, since a consumer's replay may be waiting for a later frame. But a

@@ -129,6 +129,12 @@ impl Primary {
             self.phase = Phase::LostDecisions;
             return cx.driver.mark(self.role.task, Mark::CheckFailed);
         }
+        if let Some(consumer) =
+            self.promises.as_ref().and_then(|promises| self.outlets.relying_beyond(promises.highest_us))
+        {
+            self.phase = Phase::LostLedger(consumer);
+            return;
+        }
         self.phase = Phase::Live;
         self.inlets.go_live();
         // Its input may have woken while it was down.

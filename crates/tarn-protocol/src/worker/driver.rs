@@ -62,6 +62,9 @@ pub trait Driver {
     /// The watermark of a started task's output as of its last step, or `None` if no later task ever waits for one.
     fn watermark(&mut self, primary: Role) -> Option<Watermark>;
 
+    /// The time of the watermark that a logged step acted on, or 0.
+    fn relied_us(&mut self, primary: Role, choices: &[u8]) -> u64;
+
     /// Rule 12: words for a replay whose output differs, given the witnesses that were logged and those just made.
     fn blame(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> String;
 

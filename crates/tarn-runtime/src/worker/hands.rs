@@ -229,6 +229,10 @@ impl Driver for Hands {
         self.at_work(primary).map_or(Some(Watermark::default()), |(running, _)| running.watermark())
     }
 
+    fn relied_us(&mut self, _: Role, choices: &[u8]) -> u64 {
+        Running::relied_us(choices)
+    }
+
     fn blame(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> String {
         self.at_work(primary).map_or(NOT_STARTED.to_owned(), |(running, _)| running.blame(logged, replayed))
     }

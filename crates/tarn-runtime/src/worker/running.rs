@@ -168,6 +168,10 @@ impl Running {
         has
     }
 
+    pub fn relied_us(choices: &[u8]) -> u64 {
+        decode(choices).1.watermark.time_us
+    }
+
     pub fn can_replay(&mut self, choices: &[u8]) -> bool {
         self.source.as_mut().is_none_or(|source| source.has(&decode(choices).0.reads))
     }

@@ -250,6 +250,10 @@ impl Driver for Hands<'_> {
         self.holding(primary).event_time.as_ref().map(|event_time| Watermark::at(event_time.watermark_us))
     }
 
+    fn relied_us(&mut self, _: Role, choices: &[u8]) -> u64 {
+        if self.world.setup.event_time { job::decode(choices) } else { 0 }
+    }
+
     fn blame(&mut self, primary: Role, _: &[u8], _: &[u8]) -> String {
         format!("task {} replayed differently", primary.task)
     }
