@@ -88,8 +88,6 @@ impl Sim {
     /// Makes the ledger lose a task's entries from number `first` on, though it had confirmed them.
     pub fn lose_ledger_from(&mut self, task: TaskId, first: u64) {
         self.may_halt = true;
-        let forgotten = &mut self.world.stores.first_forgotten;
-        *forgotten = Some(forgotten.map_or(task, |earlier| earlier.min(task)));
         self.world.stores.ledger.retain(|(number, of, _)| *of != task || *number < first);
     }
 

@@ -228,15 +228,10 @@ impl Driver for Hands<'_> {
         // Other code makes other output of the same decisions.
         let noise = noise ^ self.version;
         let is_source = self.world.setup.topology.input_count(primary.task) == 0;
-        // A step that only raised a watermark leaves no trace in any frame, so nothing can show that the ledger lost it.
-        let vertex_of = |task| self.world.setup.topology.locate(task).0;
-        let may_be_late =
-            self.world.stores.first_forgotten.is_some_and(|task| vertex_of(task) < vertex_of(primary.task));
-        let on_time = if may_be_late { &[] } else { frames };
         let Holding { stages, event_time, .. } = self.holding(primary);
         let stages = stages.as_mut().expect("a primary runs only once it has started");
         let made = match event_time {
-            Some(event_time) => event_time.run(choices, on_time, is_source, |own| stages.run(own, frames, noise)),
+            Some(event_time) => event_time.run(choices, frames, is_source, |own| stages.run(own, frames, noise)),
             None => Ok(stages.run(choices, frames, noise)),
         };
         let made = made.inspect_err(|overtaken| self.world.fail(FailureKind::Wrong.because(overtaken)))?;

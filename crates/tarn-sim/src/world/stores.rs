@@ -14,8 +14,6 @@ pub(crate) struct Stores {
     pub record: Record,
     /// Each entry with its number.
     pub ledger: VecDeque<(u64, TaskId, Bytes)>,
-    /// The first task, in order, of which the ledger has lost entries that it had confirmed.
-    pub first_forgotten: Option<TaskId>,
     pub ledger_end: u64,
     pub checkpoints: BTreeMap<(Tick, TaskId), (Rows, Bytes)>,
 }
