@@ -17,7 +17,7 @@ pub use report::{FaultReport, Report};
 use crate::clock::{SECOND_US, Span, micros, now_us};
 use crate::load::Load;
 use crate::reader::Reader;
-use crate::rig::{Engine, Folder, PATIENCE, RiskService, wait_at_most};
+use crate::rig::{Engine, Folder, PATIENCE, RiskService, Status, wait_at_most};
 use crate::transport::Transport;
 use crate::waits::Waits;
 use anyhow::Result;
@@ -105,14 +105,15 @@ impl Run {
 
     /// As [`hold`](Run::hold), while someone else may kill workers, until `is_over`.
     pub fn hold_for_visitor(&mut self, mut is_over: impl FnMut() -> bool) -> Result<()> {
-        let (mut epoch, mut calm_at_us) = (self.engine.status()?.epoch, now_us());
+        let failures = |status: Status| status.takeovers + status.rollbacks;
+        let (mut known, mut calm_at_us) = (failures(self.engine.status()?), now_us());
         loop {
             let (asked_at_us, is_last, status) = (now_us(), is_over(), self.engine.status()?);
-            if status.epoch != epoch {
+            if failures(status) > known {
                 self.say("the job is recovering from a failure");
-                epoch = self.engine.await_well()?.epoch;
+                known = failures(self.engine.await_well()?);
                 self.catch_up()?;
-                // The failure came a moment before the epoch that answers it.
+                // The failure came a moment before it was counted.
                 self.disturbances.push(Span::since(calm_at_us - SECOND_US));
             }
             if is_last {

@@ -105,6 +105,7 @@ impl Browser {
     pub fn photograph(&self, name: &str) -> Result<()> {
         let size = self.evaluate("[innerWidth, document.body.offsetHeight]")?;
         self.resize(size[0].as_u64().unwrap_or_default() as u32, size[1].as_u64().unwrap_or_default())?;
+        self.devtools("Input.dispatchMouseEvent", json!({ "type": "mouseMoved", "x": 0, "y": 0 }))?;
         let picture = self.devtools("Page.captureScreenshot", json!({}))?;
         let bytes = BASE64_STANDARD.decode(picture["data"].as_str().context("there is no picture")?)?;
         Ok(std::fs::write(Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("console-{name}.png")), bytes)?)

@@ -120,7 +120,8 @@ impl Leader {
             None => WorkerStatus { host: name.clone(), name, pid, ..WorkerStatus::default() },
         };
         let workers = self.members(Kind::Worker).into_iter().map(describe).collect();
-        Status { state, protected: false, workers, warnings: self.spare_warnings.lock().clone(), ..latest }
+        let warnings = self.spare_warnings.lock().clone();
+        Status { state, protected: false, workers, warnings, bottleneck: None, progress: Vec::new(), ..latest }
     }
 
     fn members(&self, kind: Kind) -> Vec<Member> {
