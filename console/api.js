@@ -1,4 +1,4 @@
-// Requests to whoever served the page, with a token once one has been asked for.
+// Requests to whoever served the page, with the password that the browser has or else a token that it asks for.
 
 import { byId } from "./dom.js";
 
@@ -19,14 +19,12 @@ export const post = (path) => request("POST", path);
 async function request(method, path) {
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_KEY);
-    const headers = token ? { Authorization: `Bearer ${token}` } : {};
-    const response = await fetch(path, { method, headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+    // With a token of our own, the browser must not answer a refusal by asking for a password.
+    const proof = token ? { headers: { Authorization: `Bearer ${token}` }, credentials: "omit" } : {};
+    const response = await fetch(path, { method, ...proof, signal: AbortSignal.timeout(PATIENCE_MS) });
     if (response.ok) return response;
     const refusal = new Refusal(response.status, await response.json().catch(() => ({})));
-    const wantsToken = response.status === 401 || (response.status === 403 && token);
-    if (!wantsToken || !(await askForToken(token ? refusal.message : "It is kept until this tab is closed."))) {
-      throw refusal;
-    }
+    if (![401, 403].includes(response.status) || !(await askForToken(refusal.message))) throw refusal;
   }
 }
 
@@ -35,7 +33,7 @@ async function askForToken(reason) {
   const dialog = byId("token");
   const [words, input] = dialog.querySelectorAll("p, input");
   if (!dialog.open) {
-    [words.textContent, input.value] = [reason, ""];
+    [words.textContent, input.value] = [`It says: ${reason}.`, ""];
     dialog.showModal();
   }
   await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));

@@ -4,7 +4,7 @@ import { Refusal } from "./api.js";
 import { bar, byId, html, show } from "./dom.js";
 import { bytes, counted, duration, short, sum, whole } from "./format.js";
 
-const TONES = { running: "good", failed: "bad" };
+const TONES = { running: "good", failed: "bad", stopped: "calm", cancelled: "calm" };
 /** A commit delay older than this is no longer the present one. */
 const FRESH_MS = 5000;
 
@@ -60,7 +60,7 @@ export function showNotices({ status, trouble, killTrouble }) {
     trouble && html("p.notice.warn", explain(trouble)),
     killTrouble && html("p.notice.warn", killTrouble),
     status?.error && html("p.notice.bad", html("b", "The job has stopped: "), status.error),
-    status?.warnings?.map((warning) => html("p.notice.warn", warning)),
+    status?.warnings.map((warning) => html("p.notice.warn", warning)),
     status?.progress.map(progress),
   );
 }

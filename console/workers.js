@@ -35,7 +35,10 @@ function square(worker, chosen) {
 
 function rows(workers, chosen) {
   const columns = {
-    Worker: ({ name, host, pid }) => html("button.plain", { title: `process ${pid} on ${host}` }, name),
+    Worker: ({ name, host, pid, leaving }) => [
+      html("button.plain", { title: `process ${pid} on ${host}` }, name),
+      leaving && html("span.tag", "leaving"),
+    ],
     Busy: (worker) => meter(worker.busy_percent),
     "#Primaries": (worker) => countOf(worker, "primary"),
     "#Standbys": (worker) => [joining(countOf(worker, "joining")), countOf(worker, "standby")],
@@ -45,4 +48,4 @@ function rows(workers, chosen) {
   return table(columns, workers, ({ name }) => ({ "data-worker": name, is: name === chosen.worker && "chosen" }));
 }
 
-const joining = (count) => count > 0 && html("span.tag.takeover", `${count} joining`);
+const joining = (count) => count > 0 && html("span.tag.warn", `${count} joining`);

@@ -17,7 +17,7 @@ groups:
           summary: "{{ $labels.job }} has stopped. `tarn status` says why."
 
       - alert: TarnJobNotRunning
-        expr: max by (job) (tarn_job_state{state=~"starting|recovering|rolling-back"}) == 1
+        expr: max by (job) (tarn_job_state{state=~"starting|recovering|rolling-back|stopping|reshaping"}) == 1
         for: 5m
         labels: { severity: page }
         annotations:

@@ -23,12 +23,12 @@ pub use engine::Engine;
 pub use flink::FlinkState;
 pub use options::{EngineOptions, Job};
 pub use place::{Folder, Ports, drop_cached_pages};
-pub use process::Signal;
+pub use process::{Group, Signal};
 pub use servers::{RiskService, Server};
 pub use status::{Coordinator, Recovery, Status, Task, Worker};
 pub use usage::{Cpu, cpu_seconds, open_files, resident_bytes, threads};
 pub use watch::Watch;
-pub(crate) use {place::log_file, process::Group, watch::Watcher};
+pub(crate) use {place::log_file, watch::Watcher};
 
 use anyhow::{Context, Result, ensure};
 use std::time::{Duration, Instant};

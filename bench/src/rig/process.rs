@@ -57,11 +57,13 @@ impl Drop for Undertaker {
 
 /// A process in a group of its own. The whole group is killed when this is dropped.
 pub struct Group {
+    /// The process.
     pub leader: Child,
     undertaker: Option<Undertaker>,
 }
 
 impl Group {
+    /// Starts it.
     pub fn spawn(command: &mut Command) -> Result<Group> {
         let leader = command.process_group(0).spawn().with_context(|| format!("cannot start {command:?}"))?;
         let undertaker = Undertaker::hire(r#"kill -KILL "-$1""#, leader.id().to_string())?;

@@ -1,8 +1,11 @@
 //! The console, in Chromium. Each test leaves pictures in `target/tmp`; `docs/console.png` is one of them.
 
 use crate::browser::Browser;
-use crate::{agent, with_job};
+use crate::{ONE_AT_A_TIME, agent, binaries, with_job};
 use anyhow::{Result, ensure};
+use std::fs;
+use std::process::{Command, Stdio};
+use tarn_bench::rig::{Group, wait_for};
 use tarn_bench::risk::Mood;
 use tarn_bench::run::Run;
 
@@ -109,20 +112,27 @@ fn no_worker_can_be_killed_without_the_flag() {
 }
 
 #[test]
-fn it_asks_for_a_token_until_it_is_given_the_right_one() {
-    const GUARD: &str = r#"
-        const realFetch = fetch;
-        fetch = async (path, options) => options.headers.Authorization === "Bearer sesame"
-            ? realFetch(path, options)
-            : Response.json({ error: "that is not this job's token" }, { status: 401 });"#;
-    with_job("--rate=200", |run| {
-        let browser = visit(run, GUARD)?;
-        browser.await_text("#token", "wants a token")?;
-        browser.type_in("#token input", "barley\n")?;
-        browser.await_text("#token", "not this job's token")?;
-        browser.photograph("token")?;
-        browser.type_in("#token input", "sesame\n")?;
-        browser.await_text("#workers", "worker-1")?;
-        ensure_sound(&browser)
-    });
+fn a_reader_sees_a_locked_job_and_is_asked_for_the_admin_token_to_kill_a_worker() -> Result<()> {
+    let (reader, admin) = ("the-token-that-only-reads", "the-token-that-does-anything");
+    let (_turn, dir) = (ONE_AT_A_TIME.lock(), tempfile::tempdir()?);
+    let mut command = Command::new(binaries().join("tarn"));
+    command.args(["run", "--workers=3", "--http=127.0.0.1:0", "--kill-button", "--dir"]).arg(dir.path());
+    command.arg("--").arg(binaries().join("totals")).envs([("TARN_READ_TOKEN", reader), ("TARN_ADMIN_TOKEN", admin)]);
+    let _launcher = Group::spawn(command.stdout(Stdio::null()))?;
+    let url = wait_for("its address", || Ok(fs::read_to_string(dir.path().join("url")).ok()))?;
+
+    let browser = Browser::start()?;
+    // This is remembered, as if it had been typed into the browser's own dialog.
+    browser.open(&url.trim().replace("//", &format!("//anyone:{reader}@")))?;
+    browser.open("about:blank")?;
+    browser.open(url.trim())?;
+    browser.await_text("#condition", "protected against")?;
+    browser.click("#kill")?;
+    browser.await_text("#token", "use the admin token")?;
+    browser.photograph("token")?;
+    browser.type_in("#token input", "a-guess\n")?;
+    browser.await_text("#token", "needs a valid token")?;
+    browser.type_in("#token input", &format!("{admin}\n"))?;
+    browser.await_text("#recoveries", "died")?;
+    ensure_sound(&browser)
 }

@@ -51,7 +51,7 @@ impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let body = Json(serde_json::json!({ "error": self.to_string() }));
         match self {
-            // This makes a browser ask for a password, so the console needs no form of its own.
+            // This makes a browser ask for a password, which lets it load the console.
             Refusal::Token => {
                 (StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Basic realm=\"Tarn\"")], body).into_response()
             }

@@ -29,7 +29,7 @@ const FILES: &[(&str, &str)] = files![
     "workers.js",
 ];
 
-/// Serves the page at `/` and its files under `/console/`. They hold nothing of the job, so they need no token.
+/// Serves the page at `/` and its files under `/console/`.
 pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     FILES.iter().fold(Router::new(), |routes, &(name, text)| {
         let path = if name == "index.html" { "/".to_owned() } else { format!("/console/{name}") };

@@ -52,8 +52,7 @@ impl Page {
         self.begin("job_info", "gauge", "The job's name.");
         self.sample(&[("name", &status.job)], 1);
         self.begin("job_state", "gauge", "1 for the state that the job is in.");
-        let usual = [Starting, Running, Recovering, RollingBack, Failed].into_iter().filter(|it| *it != status.state);
-        for state in usual.chain([status.state]) {
+        for state in [Starting, Running, Recovering, RollingBack, Failed, Stopping, Stopped, Reshaping, Cancelled] {
             self.sample(&[("state", &word_for(state))], u8::from(state == status.state));
         }
         self.gauge("job_protected", "Whether every task has all its standbys.", u8::from(status.protected));
