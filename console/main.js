@@ -37,6 +37,7 @@ async function refresh() {
     // Between two leaders the launcher has a status and no history.
     view.history = await get("history").catch(() => view.history);
     view.trouble = null;
+    if (!view.status.workers.some((worker) => worker.name === view.chosen.worker)) delete view.chosen.worker;
   } catch (error) {
     view.trouble = error;
   }
@@ -50,7 +51,7 @@ async function kill() {
   byId("kill").disabled = true;
   try {
     await post(`workers/${encodeURIComponent(name)}/kill`);
-    [view.killTrouble, view.chosen.recovery] = [null, undefined];
+    [view.killTrouble, view.chosen] = [null, { vertex: view.chosen.vertex }];
   } catch (error) {
     view.killTrouble = `Cannot kill ${name}: ${error.message}.`;
   }

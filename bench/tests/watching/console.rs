@@ -42,7 +42,7 @@ fn it_shows_a_running_job_and_the_recovery_that_its_button_causes() {
             browser.click("#kill")?;
             run.engine.await_status("a takeover", |status| status.takeovers > 0)
         })?;
-        browser.click("[data-worker='worker-2']")?;
+        browser.await_text("#kill", "Kill a worker")?;
         browser.await_text("#recoveries", "worker-2")?;
         browser.await_text(".timeline", "protected again")?;
         run.engine.await_well()?;
