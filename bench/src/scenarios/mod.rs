@@ -1,5 +1,5 @@
 //! The scenarios. Each turns its flags into a report, nearly always by giving [`Run::conduct`] a short script. A
-//! [`series`] makes many such runs, to compare them.
+//! `series` makes many such runs, to compare them.
 
 mod campaign;
 mod cramped;
