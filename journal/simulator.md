@@ -102,7 +102,7 @@ explained in `Mark` and `Moment`.
 
 - The runtime: sockets, threads, disks, real stores, lookups, and the time that copying state takes.
 - Damaged bytes, clocks that run at different rates, and more than three tasks a vertex under random faults.
-- A worker that is cut off from a store for good. Nothing evicts it, and the job waits.
+- A worker that is cut off for good from the output or the object store, but not the ledger. Nothing evicts it, and the job waits.
 - Two lasting faults at once. Even spread is checked only with one worker to a host and f + 2 hosts or more; with fewer
   hosts nothing is ever moved.
 - An output store that loses transactions and keeps its connections open, which no sink could notice.

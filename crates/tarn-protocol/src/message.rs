@@ -167,10 +167,24 @@ pub struct Report {
     pub halt: Option<String>,
     /// Members that have stopped answering it.
     pub unreachable: Vec<WorkerId>,
+    /// How its writes to the ledger have fared of late.
+    pub ledger: Reach,
     /// It hears no leader. Spare coordinators act on this.
     pub orphaned: bool,
     /// It asks to be relieved of its roles, and to be given no others.
     pub leaving: bool,
+}
+
+/// Whether a worker can reach a store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    /// It has had no reason to try, or has not waited long.
+    #[default]
+    Unknown,
+    /// The store has just confirmed something.
+    Good,
+    /// The store has confirmed nothing for longer than a silence.
+    Lost,
 }
 
 /// What holds for every one of some primaries. The default vouches for nothing.

@@ -1,6 +1,7 @@
 //! Deciding that something has failed, and how long to hope before paying for a rollback.
 
 use super::{Change, Coordinator, roles};
+use crate::message::Reach;
 use crate::{Time, WorkerId};
 use std::collections::BTreeMap;
 
@@ -121,16 +122,27 @@ impl Coordinator {
         }
     }
 
-    /// Evicts a worker that answers, but is far too slow. That is never worth a rollback, nor a task's last standby
+    /// Evicts a worker that answers, but is far too slow or cannot reach the ledger. That is never worth a rollback, nor a task's last standby
     /// while another failure is still being mended.
     fn judge_pace(&mut self, now: Time) -> Verdict {
         let is_spare = |worker: &WorkerId| {
             let has_room = self.record.assignment.members.len() > self.config.tolerate + 1;
             has_room && self.record.is_protected(self.config.tolerate) && roles::survives(&self.record, &[*worker])
         };
-        let Some(laggard) = self.efforts.laggard(&self.config).filter(is_spare) else { return Verdict::Healthy };
-        self.contacts.bar(now, laggard);
-        Verdict::Act(self.take_over(&[laggard], format!("{} was far too slow", self.name(laggard))))
+        let laggard = self.efforts.laggard(&self.config).map(|worker| (worker, "was far too slow"));
+        let culprit = laggard.or_else(|| Some((self.cut_off_from_ledger()?, "could not reach the ledger")));
+        let Some((culprit, why)) = culprit.filter(|(worker, _)| is_spare(worker)) else { return Verdict::Healthy };
+        self.contacts.bar(now, culprit);
+        Verdict::Act(self.take_over(&[culprit], format!("{} {why}", self.name(culprit))))
+    }
+
+    /// A worker that cannot reach the ledger, if the fault is its host's: no other host has it, and most can.
+    fn cut_off_from_ledger(&self) -> Option<WorkerId> {
+        let with = |reach| self.reports().filter(move |(_, report)| report.ledger == reach).map(|(worker, _)| worker);
+        let (first, assignment) = (with(Reach::Lost).next()?, &self.record.assignment);
+        let is_alone = with(Reach::Lost).all(|other| assignment.share_host(first, other));
+        let writers = assignment.members.len().min(assignment.tasks.len());
+        (is_alone && with(Reach::Good).count() * 2 >= writers).then_some(first)
     }
 
     fn take_over(&self, failed: &[WorkerId], cause: String) -> Change {

@@ -114,6 +114,25 @@ fn a_leader_that_ticks_but_cannot_reach_the_control_store_is_deposed() {
 }
 
 #[test]
+fn a_worker_that_alone_cannot_reach_the_ledger_is_replaced() {
+    let mut sim = Sim::protected(Setup { roles_apart: false, hosts: vec![0, 1, 2, 3], ..Setup::chain(&[2, 2], 1) });
+    let worker = sim.primary(SOURCE);
+    sim.lose(move |packet| packet.from == worker && is_for(packet, Store::Ledger));
+    sim.run_until_task(SOURCE, Mark::WentLive);
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
+
+#[test]
+fn a_ledger_that_is_away_for_everyone_gets_nobody_evicted() {
+    let mut sim = Sim::protected(Setup { roles_apart: false, hosts: vec![0, 1, 2, 3], ..Setup::chain(&[2, 2], 1) });
+    sim.lose(|packet| is_for(packet, Store::Ledger));
+    sim.run_for_millis(5000);
+    sim.finish();
+    assert_eq!(sim.count(Moment::Takeover), 0);
+}
+
+#[test]
 fn a_control_store_that_is_away_for_everyone_stops_no_output_and_deposes_nobody() {
     let mut sim = Sim::protected(chain(1));
     sim.lose(|packet| is_for(packet, Store::Control));
