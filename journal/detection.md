@@ -1,0 +1,34 @@
+# Four ways to notice that a worker has failed
+
+A false alarm is safe, but costs a standby and a copy of state. A missed one stalls all output, because the frontier waits
+for every task. No one signal covers every failure.
+
+| failure | signal | after |
+| --- | --- | --- |
+| The process died | Its connection to the leader is reset | a millisecond or two |
+| Paused, cut off, or without power | No heartbeat | one silence, 500 ms |
+| Heard by the leader, but stuck or cut off from a peer | A probe, and then pings, go unanswered | about 900 ms |
+| Answering, but starved of CPU or disk | It loses 70% of its time, while two thirds of the workers lose under 30% | about 750 ms |
+| Answering, but cut off from the ledger | Its writes wait while half of the workers' succeed | about 900 ms |
+
+## Choices
+
+**Heartbeats have their own thread**, so a long step accuses nobody. The price is that a heartbeat proves little, which is
+why the last three rows exist.
+
+**Slowness is judged by lost time, not by backlog.** A worker with a hot key has a backlog too, and its standby would have
+the same one. Time in which the loop had work and was not running is something that a standby can cure. It is compared with
+the other workers', since when all are short of time the cause is the load.
+
+**Workers elect the leader.** A spare bids when most of the workers that it hears say that they hear no leader. Had it
+judged by its own link to the leader, a partition between the two would have them depose each other for ever.
+
+**A rollback waits four silences**, since a silent worker that returns within two seconds is far cheaper.
+
+## What went wrong
+
+At parallelism 512 on 16 workers the lead changed hands 54 times in a run with no fault. Each worker had 192 primaries, a
+round could outlast a silence, and the worker then judged the leader's silence at the round's *end*, with the leader's
+ticks unread in its inbox. It now judges at the start, and steps shrink as a worker's tasks grow in number.
+
+The simulator found several more, all in choosing which end of a broken link to evict: see [simulator.md](simulator.md).
