@@ -7,6 +7,7 @@
 pub mod etcd;
 pub mod kafka;
 pub mod local;
+pub mod postgres;
 pub mod transport;
 
 mod control;

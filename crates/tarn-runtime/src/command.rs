@@ -69,6 +69,7 @@ fn describe(given: &Given, program: &dyn Program) -> Result<()> {
     if let Some(url) = &settings.checkpoints {
         SpreadCheckpoints::new(url, &plan.name, 0)?;
     }
+    crate::stores::postgres_server(&settings, &plan)?;
     Ok(writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&plan)?)?)
 }
 

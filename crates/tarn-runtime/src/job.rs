@@ -69,7 +69,7 @@ impl Job {
             .with_upload_time(self.settings.checkpoint_interval / 5);
         let checkpoints = checkpoints.with_upload_memory(self.settings.memory_bytes / 16);
         let identity = JobIdentity { name, instance: id, outputs, tasks: self.topology.task_count() as u32 };
-        Ok(Instance { id, stores: Stores::new(&self.settings, identity)?, checkpoints })
+        Ok(Instance { id, stores: Stores::new(&self.settings, &self.plan, identity)?, checkpoints })
     }
 
     pub fn config(&self) -> Config {

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_connectors::Message;
+use tarn_connectors::postgres::Table;
+use tarn_connectors::{Message, StreamId};
 use tarn_protocol::{Topology, Vertex, VertexId, Watermark};
 use tarn_state::State;
 
@@ -53,6 +54,9 @@ pub struct PlannedVertex {
     pub stages: Vec<String>,
     /// The stream that it reads, if it is a source.
     pub source: Option<String>,
+    /// The table that it writes, if any. Then it writes no stream, since a task commits to one store only.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub table: Option<Table>,
     /// Its place in the graph.
     pub shape: Vertex,
 }
@@ -61,6 +65,24 @@ impl Plan {
     /// The plan without its names.
     pub fn topology(&self) -> Topology {
         Topology::new(self.vertices.iter().map(|vertex| vertex.shape.clone()).collect())
+    }
+
+    /// The number that a vertex's messages for its table bear. These come after the streams'.
+    pub fn table_id(&self, vertex: VertexId) -> StreamId {
+        (self.outputs.len() + vertex.0) as StreamId
+    }
+
+    /// The stream or the table that a sink's message is for.
+    pub fn destination(&self, id: StreamId) -> Option<&str> {
+        match usize::from(id).checked_sub(self.outputs.len()) {
+            None => Some(&self.outputs[usize::from(id)]),
+            Some(vertex) => Some(&self.vertices.get(vertex)?.table.as_ref()?.name),
+        }
+    }
+
+    /// Each vertex that writes a table, and its table.
+    pub fn tables(&self) -> impl Iterator<Item = (VertexId, &Table)> {
+        self.vertices.iter().enumerate().filter_map(|(id, vertex)| Some((VertexId(id), vertex.table.as_ref()?)))
     }
 
     /// The streams that its sources read.

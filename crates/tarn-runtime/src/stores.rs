@@ -1,10 +1,12 @@
 //! Chooses each store from the settings. Nothing here connects: that waits for the first call.
 
+use crate::program::Plan;
 use crate::settings::Settings;
 use anyhow::{Context, Result};
 use std::sync::Arc;
 use tarn_connectors::etcd::{self, Etcd};
 use tarn_connectors::kafka::{self, Kafka};
+use tarn_connectors::postgres::{Server, WithTables};
 use tarn_connectors::{ControlStore, Input, JobIdentity, Ledger, Output, local};
 
 /// The control store of the job called `job_name`. Call it inside the Tokio runtime.
@@ -28,12 +30,27 @@ pub struct Stores {
 
 impl Stores {
     /// The stores of one instance of a job. Call it inside the Tokio runtime.
-    pub fn new(settings: &Settings, job: JobIdentity) -> Result<Stores> {
-        match &settings.kafka {
-            Some(brokers) => kafka_stores(settings, brokers, job),
-            None => local_stores(settings, job),
-        }
+    pub fn new(settings: &Settings, plan: &Plan, job: JobIdentity) -> Result<Stores> {
+        let stores = match &settings.kafka {
+            Some(brokers) => kafka_stores(settings, brokers, job.clone()),
+            None => local_stores(settings, job.clone()),
+        }?;
+        let Some(server) = postgres_server(settings, plan)? else { return Ok(stores) };
+        let topology = plan.topology();
+        let tables =
+            plan.tables().flat_map(|(vertex, table)| topology.tasks_of(vertex).map(|task| (task, table.clone())));
+        let output = Arc::new(WithTables { server, job, tables: tables.collect(), streams: stores.output });
+        Ok(Stores { output, ..stores })
     }
+}
+
+/// Where the job's tables are, if it has any.
+pub(crate) fn postgres_server(settings: &Settings, plan: &Plan) -> Result<Option<Server>> {
+    let Some((_, table)) = plan.tables().next() else { return Ok(None) };
+    let url = settings.postgres.as_ref().with_context(|| {
+        format!("the job writes table {}; set TARN_POSTGRES to postgres://USER:PASSWORD@HOST/DATABASE", table.name)
+    })?;
+    Ok(Some(Server::new(url.reveal())?))
 }
 
 fn kafka_stores(settings: &Settings, brokers: &str, job: JobIdentity) -> Result<Stores> {

@@ -11,7 +11,7 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::rc::Rc;
-use tarn_connectors::StreamId;
+use tarn_connectors::{StreamId, postgres};
 use tarn_protocol::VertexId;
 use tarn_runtime::program::{Plan, PlannedVertex, Program, Stages, TaskSetting};
 
@@ -39,6 +39,7 @@ pub(crate) struct Vertex {
     pub source: Option<String>,
     pub parallelism: Option<u32>,
     pub sink: bool,
+    pub table: Option<postgres::Table>,
     pub has_lookup: bool,
     /// For a timed source.
     pub watermarks: Option<Watermarks>,
@@ -157,13 +158,14 @@ impl Vertex {
         upstreams.sort();
         upstreams.dedup();
         let mut stages: Vec<String> = self.stages().map(str::to_owned).collect();
+        stages.extend(self.table.as_ref().map(|table| format!("into {}", table.name)));
         if stages.is_empty() {
             // It only passes records on, but people still need something to call it.
             stages.extend(self.nodes.first().map(|node| format!("after {}", node.label.stage())));
         }
         let parallelism = self.parallelism.unwrap_or(default_parallelism);
         let shape = tarn_protocol::Vertex { parallelism, upstreams, sink: self.sink || has_dead_letters };
-        PlannedVertex { stages, source: self.source.clone(), shape }
+        PlannedVertex { stages, source: self.source.clone(), table: self.table.clone(), shape }
     }
 }
 

@@ -170,7 +170,7 @@ fn check_streams(graph: &Graph, mistakes: &mut Vec<String>) {
     if graph.name.is_empty() {
         mistakes.push("its name is empty, so give it one".to_owned());
     }
-    if graph.outputs.is_empty() {
+    if graph.outputs.is_empty() && graph.vertices.iter().all(|vertex| vertex.table.is_none()) {
         mistakes.push("it writes nothing, so end a stream with a sink".to_owned());
     }
     let inputs = graph.vertices.iter().filter_map(|vertex| vertex.source.as_ref());

@@ -62,6 +62,7 @@ mod service;
 mod step;
 mod stream;
 mod succession;
+mod table;
 mod task;
 pub mod testing;
 mod time;
@@ -75,6 +76,7 @@ pub use job::{Job, PlanError};
 pub use launch::{NoArguments, main};
 pub use service::{CallId, Lookup, Outcome, Service};
 pub use stream::{Stream, Unkeyed};
+pub use table::Table;
 pub use time::{Timed, Watermarks};
 pub use windowed::{Joined, Window, Windows, WithLate};
 

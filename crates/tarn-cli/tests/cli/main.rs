@@ -8,6 +8,7 @@ mod measure;
 mod operations;
 mod people;
 mod security;
+mod tables;
 mod transport;
 
 use rustix::process::{Pid, Signal, kill_process};

@@ -107,6 +107,10 @@ pub struct Settings {
     #[arg(long, value_name = "ENDPOINTS", value_delimiter = ',', value_parser = NonEmptyStringValueParser::new())]
     pub etcd: Vec<String>,
 
+    /// The PostgreSQL database that has the job's tables, as postgres://USER:PASSWORD@HOST/DATABASE
+    #[arg(long, value_name = "URL", hide_env_values = true)]
+    pub postgres: Option<Secret>,
+
     /// Where checkpoints go: a folder that every process sees, or s3://bucket/prefix
     #[arg(long, value_name = "URL", value_parser = NonEmptyStringValueParser::new())]
     pub checkpoints: Option<String>,

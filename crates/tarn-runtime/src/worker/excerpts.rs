@@ -18,7 +18,7 @@ pub(super) fn of(frames: &VecDeque<Bytes>, plan: &Plan, workers: usize) -> Vec<E
     for mut frame in frames.iter().rev().map(|frame| &frame[..]) {
         let messages = std::iter::from_fn(|| Written::take(&mut frame)).take(share - picked.len());
         let excerpts = messages.map(|Written { stream, message }| Excerpt {
-            stream: plan.outputs.get(usize::from(stream)).cloned().unwrap_or_default(),
+            stream: plan.destination(stream).unwrap_or_default().to_owned(),
             key: message.key.map(text_of),
             value: text_of(message.value),
         });

@@ -72,7 +72,12 @@ impl TestRun {
         }
         Ok(TestRun {
             inboxes: tasks.iter().map(|_| Inbox::default()).collect(),
-            outputs: plan.outputs.iter().map(|stream| (stream.clone(), Vec::new())).collect(),
+            outputs: plan
+                .outputs
+                .iter()
+                .chain(plan.tables().map(|(_, table)| &table.name))
+                .map(|stream| (stream.clone(), Vec::new()))
+                .collect(),
             partitions: vec![Partition { next_offset: 0, written_at_us: CLOCK_START_US }; tasks.len()],
             input_has_ended: false,
             has_faults: false,
@@ -155,7 +160,11 @@ impl TestRun {
         }
         let mut written = &self.step_all()?[..];
         while let Some(Written { stream, message }) = Written::take(&mut written) {
-            self.outputs.get_mut(&self.plan.outputs[usize::from(stream)]).expect("planned").push(message.into());
+            self.plan
+                .destination(stream)
+                .and_then(|name| self.outputs.get_mut(name))
+                .expect("planned")
+                .push(message.into());
         }
         if self.has_faults {
             self.tasks.iter_mut().try_for_each(Replicated::check_replay)?;

@@ -1,0 +1,58 @@
+//! Output to PostgreSQL tables, as `docs/postgres.md` describes it.
+//!
+//! A task commits to one store only, so each transaction is that store's own, and holds the task's rows, count and
+//! frontier (rule 4). A rollback opens every sink through the same [`Output`], whichever store it is in (rule 9).
+
+mod claim;
+mod rows;
+mod server;
+mod sink;
+
+pub use server::Server;
+
+use crate::{JobIdentity, Output, Position, Result, Writer};
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tarn_protocol::{Role, TaskId};
+
+/// A table that a vertex writes. Each of its messages is a JSON object, whose fields name columns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    /// Its name as SQL would have it, perhaps with a schema.
+    pub name: String,
+    /// Whether a row replaces one that has the same primary key.
+    pub is_upsert: bool,
+}
+
+/// The output of a job in which some tasks write tables, and the others streams.
+pub struct WithTables {
+    /// Where the tables are.
+    pub server: Server,
+    /// Whose they are.
+    pub job: JobIdentity,
+    /// The table of each task that has one.
+    pub tables: BTreeMap<TaskId, Table>,
+    /// Where every other task commits.
+    pub streams: Arc<dyn Output>,
+}
+
+#[async_trait]
+impl Output for WithTables {
+    async fn claim(&self, new: bool) -> Result<()> {
+        self.streams.claim(new).await?;
+        server::in_time(claim::claim(self, new)).await
+    }
+
+    async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {
+        match self.tables.get(&sink.task) {
+            Some(table) => server::in_time(sink::open(&self.server, self.job.instance, sink, table)).await,
+            None => self.streams.open(sink).await,
+        }
+    }
+
+    async fn warm_up(&self) -> Result<()> {
+        self.streams.warm_up().await
+    }
+}

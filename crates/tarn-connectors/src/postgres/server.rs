@@ -1,0 +1,94 @@
+//! Connections, and what the server's errors mean for the job.
+
+use crate::{Error, Result};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio_postgres::{Client, Config};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A commit that was confirmed must survive a crash, and a stricter level than `on` is left alone. The timeouts free the
+/// locks of a writer that has gone silent. Fencing relies on a waiting `UPDATE` seeing the row as it has become.
+const SESSION: &str = "
+    SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off';
+    SET statement_timeout = '30s';
+    SET idle_in_transaction_session_timeout = '30s';
+    SET default_transaction_isolation = 'read committed';
+    SET client_min_messages = 'warning'";
+
+/// The classes of SQLSTATE that trying again cannot mend: rows that the table refuses, and missing names or rights.
+const FATAL_CLASSES: [&str; 11] = ["0A", "21", "22", "23", "28", "3D", "3F", "42", "44", "54", "P0"];
+
+/// How to reach a database.
+#[derive(Clone)]
+pub struct Server {
+    config: Config,
+    tls: MakeRustlsConnect,
+}
+
+impl Server {
+    /// Takes a URL or `key=value` pairs, as `psql` would. Nothing connects yet.
+    ///
+    /// A server's certificate is always checked, against the file that `PGSSLROOTCERT` names or else the system's.
+    pub fn new(url: &str) -> Result<Server> {
+        // The parser's own error may quote the password.
+        let unreadable =
+            "postgres cannot be read; write it like postgres://USER:PASSWORD@HOST/DATABASE?sslmode=require";
+        let config = url.parse().ok().filter(|config: &Config| !config.get_hosts().is_empty());
+        let mut config = config.ok_or_else(|| Error::Fatal(unreadable.into()))?;
+        config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT));
+        let authorities = match std::env::var_os("PGSSLROOTCERT").map(PathBuf::from) {
+            Some(file) => rustls_native_certs::load_certs_from_paths(Some(&file), None),
+            None => rustls_native_certs::load_native_certs(),
+        };
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(authorities.certs);
+        let tls = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()
+            .expect("the default provider has the default versions")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        Ok(Server { config, tls: MakeRustlsConnect::new(tls) })
+    }
+
+    /// A new session, which `pg_stat_activity` shows as `label`.
+    pub(super) async fn connect(&self, label: &str) -> Result<Session> {
+        let (client, connection) = self.config.clone().application_name(label).connect(self.tls.clone()).await?;
+        let session = Session { client, connection: tokio::spawn(connection).abort_handle() };
+        session.client.batch_execute(SESSION).await?;
+        Ok(session)
+    }
+}
+
+/// Dropping it closes its socket, even if the server never answers, and so ends any transaction.
+pub(super) struct Session {
+    pub client: Client,
+    connection: tokio::task::AbortHandle,
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.connection.abort();
+    }
+}
+
+pub(super) async fn in_time<T>(call: impl Future<Output = Result<T>>) -> Result<T> {
+    let late = |_| Error::Unavailable(format!("PostgreSQL did not answer within {PATIENCE:?}"));
+    tokio::time::timeout(PATIENCE, call).await.map_err(late)?
+}
+
+impl From<tokio_postgres::Error> for Error {
+    fn from(error: tokio_postgres::Error) -> Error {
+        match error.as_db_error() {
+            Some(refusal) if FATAL_CLASSES.iter().any(|class| refusal.code().code().starts_with(class)) => {
+                let why = refusal.message();
+                Error::Fatal(format!("PostgreSQL refuses: {why}; put the table or --postgres right, and start again"))
+            }
+            _ => Error::Unavailable(format!("PostgreSQL is unavailable: {:#}", anyhow::Error::from(error))),
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Tables as output, against a real PostgreSQL.
+
+mod servers;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use servers::{Servers, assert_fatal, eventually};
+use std::sync::Arc;
+use tarn_connectors::postgres::{Server, Table, WithTables};
+use tarn_connectors::{Error, JobIdentity, Message, Output, Position, Result, Writer, Written};
+use tarn_protocol::{Epoch, Role, TaskId, Tick};
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+
+const TABLES: &str = r#"
+    CREATE TABLE log (place serial, n bigint CHECK (n >= 0), "odd ""name" text DEFAULT 'none');
+    CREATE TABLE latest (shop text PRIMARY KEY, n bigint)"#;
+const LOG: &str = "SELECT n FROM log ORDER BY place";
+
+/// Task 0 inserts into `log`, and task 1 upserts into `latest`.
+struct Database(Servers);
+
+/// The streams of a job that has only tables.
+struct NoStreams;
+
+#[async_trait]
+impl Output for NoStreams {
+    async fn claim(&self, _new: bool) -> Result<()> {
+        Ok(())
+    }
+
+    async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {
+        panic!("{sink:?} has a table")
+    }
+}
+
+impl Database {
+    async fn start(options: &[&str]) -> (Database, WithTables) {
+        let database = Database(Servers::start("postgres", options));
+        database.query(TABLES).await;
+        let output = database.output(1, "sslmode=disable");
+        output.claim(true).await.unwrap();
+        (database, output)
+    }
+
+    fn url(&self) -> String {
+        format!("postgres://tarn:tarn-secret@{}/tarn", self.0.endpoints)
+    }
+
+    fn output(&self, instance: u64, options: &str) -> WithTables {
+        let table = |task, name: &str| (TaskId(task), Table { name: name.into(), is_upsert: task == 1 });
+        WithTables {
+            server: Server::new(&format!("{}?{options}", self.url())).unwrap(),
+            job: JobIdentity { name: "job".into(), instance: u64::MAX - instance, outputs: Vec::new(), tasks: 2 },
+            tables: [table(0, "log"), table(1, "public.latest")].into(),
+            streams: Arc::new(NoStreams),
+        }
+    }
+
+    async fn connect(&self) -> Client {
+        let (client, connection) = tokio_postgres::connect(&self.url(), NoTls).await.unwrap();
+        tokio::spawn(connection);
+        client
+    }
+
+    /// The first column of each row.
+    async fn query(&self, sql: &str) -> Vec<String> {
+        let first = |message| match message {
+            SimpleQueryMessage::Row(row) => row.get(0).map(str::to_owned),
+            _ => None,
+        };
+        self.connect().await.simple_query(sql).await.unwrap().into_iter().filter_map(first).collect()
+    }
+}
+
+fn role(task: u32, since: u32) -> Role {
+    Role { task: TaskId(task), since: Epoch(since) }
+}
+
+fn position(count: u64) -> Position {
+    Position { count, frontier: Tick { epoch: Epoch(7), span: u32::MAX, beat: count as u32 } }
+}
+
+async fn commit(writer: &mut Box<dyn Writer>, rows: &[&str], count: u64) -> Result<()> {
+    let mut frame = Vec::new();
+    for row in rows {
+        Written { stream: 0, message: Message { key: None, value: row.as_bytes() } }.append(&mut frame);
+    }
+    writer.commit(&[Bytes::from(frame)], position(count)).await
+}
+
+#[tokio::test]
+async fn fields_fill_their_columns_in_order_and_an_upsert_keeps_the_last() {
+    let (database, output) = Database::start(&[]).await;
+    let (mut log, _) = output.open(role(0, 1)).await.unwrap();
+    let rows = [r#"{"n":9007199254740993}"#, r#"{"odd \"name":"'); --","n":2}"#, r#"{"n":1}"#];
+    commit(&mut log, &rows, 1).await.unwrap();
+    let found = database.query(r#"SELECT n || ' ' || "odd ""name" FROM log ORDER BY place"#).await;
+    assert_eq!(found, ["9007199254740993 none", "2 '); --", "1 none"]);
+
+    let (mut latest, _) = output.open(role(1, 1)).await.unwrap();
+    commit(&mut latest, &[r#"{"shop":"a","n":1}"#, r#"{"shop":"b","n":9}"#, r#"{"shop":"b","n":2}"#], 1).await.unwrap();
+    commit(&mut latest, &[r#"{"shop":"a","n":3}"#], 2).await.unwrap();
+    assert_eq!(database.query("SELECT shop || n FROM latest ORDER BY shop").await, ["a3", "b2"]);
+}
+
+#[tokio::test]
+async fn each_opening_fences_the_last_and_an_older_incarnation_cannot_open() {
+    let (database, output) = Database::start(&[]).await;
+    let (mut old, at) = output.open(role(0, 1)).await.unwrap();
+    assert_eq!(at, Position::default());
+    commit(&mut old, &[r#"{"n":1}"#], 1).await.unwrap();
+    for count in [1, 2] {
+        let (mut new, at) = output.open(role(0, 2)).await.unwrap();
+        assert_eq!(at, position(count));
+        assert_eq!(commit(&mut old, &[r#"{"n":666}"#], 9).await, Err(Error::Fenced));
+        assert_eq!(output.open(role(0, 1)).await.err(), Some(Error::Fenced));
+        commit(&mut new, &[&format!(r#"{{"n":{}}}"#, count + 1)], count + 1).await.unwrap();
+        old = new;
+    }
+    assert_eq!(database.query(LOG).await, ["1", "2", "3"]);
+}
+
+#[tokio::test]
+async fn a_writer_stuck_in_its_transaction_neither_holds_up_its_successor_nor_commits() {
+    let (database, output) = Database::start(&[]).await;
+    let (mut stuck, _) = output.open(role(0, 1)).await.unwrap();
+    let obstacle = database.connect().await;
+    obstacle.batch_execute("BEGIN; LOCK log IN SHARE MODE").await.unwrap();
+    let succeed = async {
+        let waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        eventually("the writer waits", async || database.query(waiting).await.pop()).await;
+        eventually("the successor opens", async || output.open(role(0, 2)).await.ok()).await.1
+    };
+    let (outcome, at) = tokio::join!(commit(&mut stuck, &[r#"{"n":1}"#], 1), succeed);
+    obstacle.batch_execute("COMMIT").await.unwrap();
+    assert!(matches!(outcome, Err(Error::Unavailable(why)) if why.contains("terminating") || why.contains("closed")));
+    assert_eq!((at, database.query(LOG).await), (Position::default(), vec![]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_races_an_open_is_in_the_position_or_never_happens() {
+    let (database, output) = Database::start(&[]).await;
+    let (mut writer, mut at) = output.open(role(0, 1)).await.unwrap();
+    for since in 2..30 {
+        let write_until_stopped = async {
+            let mut count = at.count;
+            while commit(&mut writer, &[&format!(r#"{{"n":{count}}}"#)], count + 1).await.is_ok() {
+                count += 1;
+            }
+        };
+        let open = eventually("the successor opens", async || output.open(role(0, since)).await.ok());
+        (writer, at) = tokio::join!(write_until_stopped, open).1;
+    }
+    assert_eq!(database.query(LOG).await, (0..at.count).map(|count| count.to_string()).collect::<Vec<_>>());
+}
+
+#[tokio::test]
+async fn a_confirmed_commit_survives_a_crash_even_if_the_server_would_not_sync() {
+    let (database, output) =
+        Database::start(&["--set", "synchronous_commit=off", "--set", "wal_writer_delay=10s"]).await;
+    let (mut writer, _) = output.open(role(0, 1)).await.unwrap();
+    commit(&mut writer, &[r#"{"n":1}"#], 1).await.unwrap();
+    database.0.order("kill", "postgres").await;
+    assert!(matches!(output.open(role(0, 1)).await.err(), Some(Error::Unavailable(_))));
+    database.0.order("start", "postgres").await;
+    assert_eq!(output.open(role(0, 1)).await.unwrap().1, position(1));
+    assert_eq!(database.query(LOG).await, ["1"]);
+}
+
+#[tokio::test]
+async fn a_row_that_the_table_refuses_stops_the_job_and_leaves_nothing_behind() {
+    let (database, output) = Database::start(&[]).await;
+    for (row, words) in [(r#"{"n":-1}"#, "log_n_check"), (r#"{"n":"x"}"#, "bigint"), (r#"{"nn":1}"#, "nn")] {
+        let (mut writer, at) = output.open(role(0, 1)).await.unwrap();
+        assert_eq!(at, Position::default());
+        assert_fatal(commit(&mut writer, &[r#"{"n":1}"#, row], 1).await, words);
+    }
+    assert!(database.query(LOG).await.is_empty());
+    database.query("ALTER TABLE latest DROP CONSTRAINT latest_pkey").await;
+    assert_fatal(output.claim(false).await, "no primary key");
+    database.query("DROP TABLE log").await;
+    assert_fatal(output.claim(false).await, "no table log");
+}
+
+#[tokio::test]
+async fn a_job_is_refused_if_the_database_and_the_control_store_disagree() {
+    let (database, output) = Database::start(&[]).await;
+    let other = database.output(2, "sslmode=disable");
+    assert_fatal(other.claim(false).await, "tarn_jobs does not");
+    commit(&mut output.open(role(0, 1)).await.unwrap().0, &[r#"{"n":1}"#], 1).await.unwrap();
+    assert_fatal(other.claim(true).await, "DELETE FROM tarn_jobs WHERE instance = -2");
+    output.claim(false).await.unwrap();
+    database.query("DELETE FROM tarn_jobs WHERE instance = -2").await;
+    other.claim(true).await.unwrap();
+}
+
+#[tokio::test]
+async fn neither_an_unknown_certificate_nor_a_wrong_password_gets_through_or_shows_the_password() {
+    let (database, _) = Database::start(&["--secure"]).await;
+    let untrusted = database.output(1, "sslmode=require").claim(false).await.unwrap_err().to_string();
+    assert!(untrusted.contains("UnknownIssuer") && !untrusted.contains("tarn-secret"), "{untrusted}");
+    let wrong = database.output(1, "sslmode=disable&password=hunter2").claim(false).await.unwrap_err().to_string();
+    assert!(wrong.contains("password authentication failed") && !wrong.contains("hunter2"), "{wrong}");
+}

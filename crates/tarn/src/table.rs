@@ -1,0 +1,117 @@
+//! Sinks that write to PostgreSQL.
+//!
+//! Each gets a vertex of its own, because a task commits to one store only. Records become JSON before they go there,
+//! so nothing in that vertex can fail on one, and it never has a dead letter for a stream.
+
+use crate::Stream;
+use crate::context::Context;
+use crate::encoding::Data;
+use crate::fault::{Fault, Result};
+use crate::flow::{Feed, Flow};
+use crate::graph::{Label, Vertex};
+use crate::operators::Operator;
+use crate::operators::stateless::FlatMap;
+use crate::pipe::Reader;
+use crate::step::Step;
+use serde::Serialize;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use tarn_connectors::{Message, StreamId, Written, postgres};
+
+/// A PostgreSQL table for [`Stream::sink_to_table`]. It must exist, in the database that `--postgres` names.
+pub struct Table {
+    table: postgres::Table,
+    writers: Option<u32>,
+}
+
+impl Table {
+    /// Each record adds a row. Write `name` as SQL would, with its schema if need be.
+    pub fn insert(name: &str) -> Table {
+        Table { table: postgres::Table { name: name.to_owned(), is_upsert: false }, writers: None }
+    }
+
+    /// Each record replaces the row that has its primary key, or else adds one. The stream should be keyed by that key
+    /// or a part of it, since only records with equal keys keep their order.
+    pub fn upsert(name: &str) -> Table {
+        Table { table: postgres::Table { name: name.to_owned(), is_upsert: true }, writers: None }
+    }
+
+    /// How many tasks write it, each with a connection of its own. The default is the job's parallelism.
+    pub fn writers(self, tasks: u32) -> Table {
+        Table { writers: Some(tasks), ..self }
+    }
+}
+
+impl<T: Data, K: 'static> Stream<T, K> {
+    /// Writes each record to a PostgreSQL table, exactly once. Its fields go in the columns that have their names.
+    ///
+    /// ```
+    /// # use tarn::{Job, Table, format::Json, testing::TestRun};
+    /// #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    /// struct Sale {
+    ///     shop: String,
+    ///     cents: u64,
+    /// }
+    ///
+    /// let job = Job::new("sales");
+    /// let sales = job.source("read", "in", Json).key_by(|sale: &Sale| sale.shop.clone());
+    /// sales.sink_to_table(Table::upsert("last_sales"));
+    ///
+    /// let mut run = TestRun::new(job, 2)?;
+    /// run.send("in", None, br#"{"shop": "quay", "cents": 250}"#);
+    /// run.step()?;
+    /// assert_eq!(run.take_text("last_sales"), [r#"{"shop":"quay","cents":250}"#]);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn sink_to_table(self, Table { table, writers }: Table) {
+        let graph = &mut *self.graph.borrow_mut();
+        if writers == Some(0) {
+            graph.mistakes.push(format!("table {} has 0 writers, so raise that", table.name));
+        }
+        let Feed { port: records, route, stage } = self.flow.place(graph);
+        let (rows, name) = (graph.add_port(records.vertex), table.name.clone());
+        let map = Arc::new(move |record: T, _: &mut Context<K>| Ok([row_of(&record, &name)?]));
+        graph.add_node(records.vertex, Label::After(stage.clone()), move |wiring| FlatMap {
+            input: wiring.reader(records),
+            output: wiring.writer(rows),
+            map: map.clone(),
+            key: PhantomData,
+        });
+
+        let vertex =
+            graph.add_vertex(Vertex { parallelism: writers, sink: true, table: Some(table), ..Vertex::default() });
+        let arrived = Flow::new(vec![Feed { port: rows, route: route.onward(), stage }]).place_in(graph, vertex);
+        graph.add_node(vertex, Label::After(arrived.stage), move |wiring| Rows {
+            input: wiring.reader(arrived.port),
+            id: wiring.setting.plan.table_id(vertex),
+        });
+    }
+}
+
+/// Refuses now what no table could take, while the record can still become a dead letter.
+fn row_of(record: &impl Serialize, table: &str) -> Result<String> {
+    let unfit = |why: &str| Fault::of_record(format!("one of its records cannot be written to table {table}: {why}"));
+    let row = serde_json::to_string(record).map_err(|error| unfit(&error.to_string()))?;
+    if !row.starts_with("{\"") {
+        return Err(unfit("it has no named fields"));
+    }
+    if row.contains(r"\u0000") && row.replace(r"\\", "").contains(r"\u0000") {
+        return Err(unfit("PostgreSQL cannot store a NUL character"));
+    }
+    Ok(row)
+}
+
+struct Rows {
+    input: Reader<String>,
+    id: StreamId,
+}
+
+impl Operator for Rows {
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
+        for (_, row) in self.input.read().as_slice() {
+            Written { stream: self.id, message: Message { key: None, value: row.as_bytes() } }
+                .append(&mut step.output.sink);
+        }
+        Ok(())
+    }
+}
