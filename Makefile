@@ -6,7 +6,7 @@ WHOLE := --release --workspace --locked
 CARGO := scripts/with-tools cargo
 SCENARIO ?= steady
 
-.PHONY: build test lint demo bench faults
+.PHONY: build test lint demo bench faults fuzz
 .NOTPARALLEL:
 
 # Leaves tarn, kestrel and tarn-bench in target/release.
@@ -33,3 +33,7 @@ bench: build
 
 faults: build
 	@target/release/tarn-bench faults $(ARGS)
+
+# Gives each decoder ten million inputs, and prints a line for it.
+fuzz:
+	FUZZ_INPUTS=$${FUZZ_INPUTS:-10000000} $(CARGO) test $(WHOLE) --lib --bins fuzz:: -- --nocapture

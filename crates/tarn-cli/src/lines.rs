@@ -158,3 +158,24 @@ mod tests {
         }
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn bodies() {
+        let examples = [EXAMPLE, r#"{"key_words":[1,2],"value_base64":"YQ==","offset":1}"#, r#"{"value":"\u00e9\n"}"#];
+        Fuzz::new("HTTP bodies of JSON lines").examples(examples).run(|line| {
+            let (mut messages, mut printed, mut again) = (Vec::new(), Vec::new(), Vec::new());
+            let is_accepted = !is_bare(line) && parse(line, 1, &mut messages).is_ok();
+            // The same bytes as a value, which is how a reader may meet any.
+            let message = Message { key: None, value: line };
+            write(&mut printed, 0, 0, message, false);
+            parse(&printed, 1, &mut again).unwrap();
+            assert!(packed::messages(&again).eq([message]));
+            is_accepted
+        });
+    }
+}

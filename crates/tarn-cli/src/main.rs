@@ -9,6 +9,7 @@ mod run;
 use clap::Parser;
 use std::process::ExitCode;
 
+#[cfg(not(test))]
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -25,6 +25,8 @@ pub mod coordinator;
 mod course;
 mod cut;
 mod flow;
+#[cfg(test)]
+mod fuzz;
 mod grid;
 mod log;
 mod mark;

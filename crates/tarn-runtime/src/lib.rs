@@ -4,6 +4,8 @@ mod amendment;
 mod clock;
 mod command;
 mod coordinator;
+#[cfg(test)]
+mod fuzz;
 mod guard;
 mod job;
 mod logs;

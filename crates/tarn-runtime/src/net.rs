@@ -24,7 +24,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 
 /// The first packet on any connection. The version comes first, so that any version can read it.
 #[derive(Serialize, Deserialize)]
-struct Greeting {
+pub(crate) struct Greeting {
     version: u32,
     rest: bytes::Bytes,
 }
@@ -152,7 +152,7 @@ pub(crate) enum DialError {
 
 /// The answer to a greeting.
 #[derive(Serialize, Deserialize)]
-enum Welcome {
+pub(crate) enum Welcome {
     Incompatible(String),
     /// The process that was meant has gone, and another has its address.
     NotMe,

@@ -162,3 +162,18 @@ fn describe(scan: &mut Scan<'_>) -> Result<(Question, Vec<Vec<u8>>)> {
     }
     Ok((question, deletions))
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn questions_and_answers() {
+        Fuzz::new("differences' questions and answers").run(|input| {
+            let sent = sealed::forge_sent(input);
+            sealed::receive::<Question>(&mut &sent[..], "").is_ok()
+                & sealed::receive::<Answer>(&mut &sent[..], "").is_ok()
+        });
+    }
+}

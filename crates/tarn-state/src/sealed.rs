@@ -47,3 +47,17 @@ pub(crate) fn receive<T: DeserializeOwned>(from: &mut impl Read, what: &str) -> 
     from.take(length.into()).read_to_end(&mut record).map_err(Error::transfer)?;
     unseal(&record).map_err(|fault| Error::transfer(format!("{what} {fault}")))
 }
+
+/// Any bytes as a record, whatever they were meant to be.
+#[cfg(test)]
+pub(crate) fn forge(value: &[u8]) -> Vec<u8> {
+    let body = [&[FORMAT], value].concat();
+    [&body[..], &crc32c::crc32c(&body).to_le_bytes()].concat()
+}
+
+/// The same, as [`send`] would write it.
+#[cfg(test)]
+pub(crate) fn forge_sent(value: &[u8]) -> Vec<u8> {
+    let record = forge(value);
+    [&(record.len() as u32).to_le_bytes(), &record[..]].concat()
+}

@@ -146,3 +146,26 @@ impl Segment {
 fn checksum(offset: u64, chunk: &[u8]) -> u32 {
     crc32c::crc32c_append(crc32c::crc32c(&offset.to_le_bytes()), chunk)
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn segments() {
+        let file = Some(tempfile::tempfile().unwrap());
+        let mut segment = Segment { path: PathBuf::new(), file, read_bytes: 0, written_bytes: 0 };
+        Fuzz::new("spools").examples([b"\x05\0\0\0....chunk"]).run(|input| {
+            let mut bytes = input.to_vec();
+            if let Some((header, rest)) = bytes.split_first_chunk_mut::<8>()
+                && let Some(chunk) = rest.get(..u32::from_le_bytes(header.as_chunks().0[0]) as usize)
+            {
+                header[4..].copy_from_slice(&checksum(0, chunk).to_le_bytes());
+            }
+            segment.file.as_ref().unwrap().write_all_at(&bytes, 0).unwrap();
+            (segment.read_bytes, segment.written_bytes) = (0, bytes.len() as u64);
+            segment.read().is_ok()
+        });
+    }
+}

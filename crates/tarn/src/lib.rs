@@ -49,6 +49,8 @@ mod encoding;
 mod fault;
 mod flow;
 pub mod format;
+#[cfg(test)]
+mod fuzz;
 mod graph;
 pub mod http;
 mod job;
@@ -83,6 +85,6 @@ pub use windowed::{Joined, Window, Windows, WithLate};
 /// Any error of a format or a service.
 pub type Error = Box<dyn std::error::Error + Send + Sync>;
 
-#[cfg(feature = "mimalloc")]
+#[cfg(all(feature = "mimalloc", not(test)))]
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -56,3 +56,18 @@ fn number<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
 fn bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
     BASE64.decode(String::deserialize(deserializer)?).map(Bytes::from).map_err(D::Error::custom)
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn answers() {
+        let pair = r#"{"version":"1","mod_revision":"2","value":"YQ=="}"#;
+        let answer = format!(r#"{{"succeeded":true,"responses":[{{"response_range":{{"kvs":[{pair}]}}}}],"code":3}}"#);
+        Fuzz::new("etcd's answers").examples([answer]).run(|body| {
+            serde_json::from_slice::<Response>(body).is_ok() & serde_json::from_slice::<Refusal>(body).is_ok()
+        });
+    }
+}

@@ -181,3 +181,14 @@ mod tests {
         assert!(!tally.has_lost_marker((7, 6)));
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn notes_and_pins() {
+        Fuzz::new("positions and pins in Kafka").decode::<(Note, crate::kafka::pins::Pin)>();
+    }
+}

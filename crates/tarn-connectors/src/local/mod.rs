@@ -5,6 +5,8 @@
 
 mod client;
 mod connection;
+#[cfg(test)]
+mod fuzz;
 pub mod packed;
 mod server;
 mod store;

@@ -14,7 +14,7 @@ use tarn_protocol::{Role, TaskId};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// Its last byte is the protocol's version.
-const MAGIC: [u8; 4] = *b"TRN1";
+pub const MAGIC: [u8; 4] = *b"TRN1";
 const HEADER_BYTES: usize = 12;
 const PAYLOAD_BYTES_MAX: usize = 512 << 20;
 /// The most that is allocated on a header's word alone. Beyond it the buffer grows as bytes arrive.

@@ -85,3 +85,20 @@ pub(super) fn runs(frames: &[Bytes]) -> Result<Vec<Run>> {
     runs.iter_mut().for_each(|run| run.json.push(']'));
     Ok(runs)
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn rows() {
+        Fuzz::new("rows for tables").examples([r#"{"a":1,"b\"":[{"c":null}]}"#]).run(|value| {
+            let mut frame = Vec::new();
+            Written { stream: 0, message: crate::Message { key: None, value } }.append(&mut frame);
+            let Ok(runs) = runs(&[frame.repeat(2).into()]) else { return false };
+            assert_eq!(serde_json::from_str::<Vec<IgnoredAny>>(&runs[0].json).unwrap().len(), 2);
+            true
+        });
+    }
+}

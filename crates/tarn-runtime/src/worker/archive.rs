@@ -6,7 +6,7 @@
 
 use super::inbox::Inbox;
 use crate::threads::die;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -155,6 +155,7 @@ impl Files {
         let (mut bytes, place) = (vec![0; block.length], || block.segment.path.display().to_string());
         block.segment.file.read_exact_at(&mut bytes, block.offset).with_context(place)?;
         let mut frames: Vec<Bytes> = wire::decode(&bytes).with_context(place)?;
+        ensure!(frames.len() as u64 == block.frames, "{} holds another block than was written there", place());
         Ok(frames.split_off((first - (end - block.frames)) as usize))
     }
 
@@ -225,5 +226,24 @@ mod tests {
         let (_dir, files) = files();
         files.blocks.values().next().unwrap().segment.file.write_all_at(b"x", 1000).unwrap();
         assert!(files.read(Role::default(), 0, 5).is_err());
+    }
+}
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn blocks() {
+        let (dir, frames) = (tempfile::tempdir().unwrap(), [Bytes::from("one"), "two".into(), "three".into()]);
+        let mut files = Files::new(dir.path().to_owned(), 8 << 20, Arc::default());
+        files.write(Role::default(), 0, 0, &frames).unwrap();
+        Fuzz::new("archive blocks").value(&&frames[..]).run_as::<Vec<Bytes>>(|contents| {
+            let (bytes, block) = (crate::fuzz::packet(contents), files.blocks.values_mut().next().unwrap());
+            block.segment.file.write_all_at(&bytes, 0).unwrap();
+            block.length = bytes.len();
+            files.read(Role::default(), 0, 2).is_ok()
+        });
     }
 }

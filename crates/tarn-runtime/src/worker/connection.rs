@@ -120,3 +120,23 @@ mod tests {
         }
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn links() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut connection =
+            Connection::new(std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap().into());
+        Fuzz::new("a link's bytes, split anywhere").run(|input| {
+            let (size, contents) = (1 + usize::from(*input.last().unwrap_or(&0)), &input[..input.len().min(4096)]);
+            let (bytes, mut delivered) = ([&crate::fuzz::packet(contents), contents].concat(), 0);
+            connection.partial.clear();
+            let _ = bytes.chunks(size * 7).try_for_each(|chunk| connection.take_in(chunk, &mut |_| delivered += 1));
+            delivered > 0
+        });
+    }
+}

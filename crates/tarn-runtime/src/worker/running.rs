@@ -80,7 +80,7 @@ impl Running {
         state: &mut State,
     ) -> Result<Running, String> {
         let job = &process.job;
-        let memo = if memo.is_empty() { Memo::default() } else { postcard::from_bytes(memo).expect("it was checked") };
+        let memo = if memo.is_empty() { Memo::default() } else { postcard::from_bytes(memo).map_err(foreign)? };
         let (vertex, index) = job.topology.locate(role.task);
         let planned = &job.plan.vertices[vertex.0];
         let (input, share) = (instance.stores.input.clone(), (index, planned.shape.parallelism));
@@ -169,15 +169,16 @@ impl Running {
     }
 
     pub fn relied_us(choices: &[u8]) -> u64 {
-        decode(choices).1.watermark.time_us
+        decode(choices).map_or(0, |(_, timing)| timing.watermark.time_us)
     }
 
     pub fn can_replay(&mut self, choices: &[u8]) -> bool {
-        self.source.as_mut().is_none_or(|source| source.has(&decode(choices).0.reads))
+        // Choices that cannot be decoded are not worth waiting for: running them stops the job.
+        self.source.as_mut().is_none_or(|source| decode(choices).map_or(true, |(made, _)| source.has(&made.reads)))
     }
 
     pub fn run(&mut self, state: &mut State, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
-        let ((Choices { clock_us, seed, reads, answers }, timing), started) = (decode(choices), Instant::now());
+        let ((Choices { clock_us, seed, reads, answers }, timing), started) = (decode(choices)?, Instant::now());
         assert!(self.source.as_mut().is_none_or(|source| source.has(&reads)), "a step's messages have been fetched");
         let topology = &self.process.job.topology;
         let frames: Vec<_> =
@@ -269,11 +270,16 @@ pub(super) fn setting_of(process: &Arc<Process>, instance: &Instance, role: Role
     TaskSetting { plan, instance: instance.id, vertex, index, runtime, wake }
 }
 
-fn decode(choices: &[u8]) -> (Choices<'_>, Timing) {
+fn decode(choices: &[u8]) -> Result<(Choices<'_>, Timing), String> {
     let decoded = postcard::take_from_bytes(choices).and_then(|(choices, rest)| {
         Ok((choices, if rest.is_empty() { Timing::default() } else { postcard::from_bytes(rest)? }))
     });
-    decoded.expect("choices are checksummed wherever they travel")
+    decoded.map_err(foreign)
+}
+
+/// Their checksum was right, so they were written like this, and a standby would fare no better with them.
+fn foreign(error: postcard::Error) -> String {
+    format!("a task's saved decisions or cut cannot be decoded ({error}); run the build of Tarn that wrote them")
 }
 
 /// A stage's failure would happen again on a standby. A disk's would not.
@@ -281,5 +287,17 @@ pub(super) fn stop_job(failure: Failure) -> String {
     match failure {
         Failure::Stage { .. } => failure.to_string(),
         Failure::State(error) => die(error),
+    }
+}
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn choices_and_memos() {
+        Fuzz::new("steps' choices, and tasks' memos")
+            .run(|input| postcard::from_bytes::<Memo>(input).is_ok() & decode(input).is_ok());
     }
 }

@@ -70,3 +70,20 @@ impl Checkpoints {
         }
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn parts() {
+        let file = |contents| (Listed::of_bytes("1.dump", b"rows"), contents);
+        let files = vec![file(Contents::Inline("rows".into())), file(Contents::Object("name".into()))];
+        let part = Part { task: TaskId(1), tick: Tick::ZERO, meta: "meta".into(), files };
+        let fuzz = Fuzz::new("checkpoint parts and names").value(&part);
+        fuzz.examples([fresh_file_name(part.task, part.tick)]).run(|input| {
+            parse_name(&String::from_utf8_lossy(input)).is_some() | unseal::<Part>(&crate::sealed::forge(input)).is_ok()
+        });
+    }
+}

@@ -65,3 +65,23 @@ fn receive_list(from: &mut impl Read) -> Result<Vec<Listed>> {
         None => Ok(files),
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn streams_and_listings() {
+        let list = vec![Listed::of_bytes("1.dump", b"rows"), Listed::of_bytes("CURRENT", b"")];
+        Fuzz::new("snapshot streams and listings").value(&list).run(|input| {
+            let _ = (receive_list(&mut &input[..]), sealed::unseal::<listing::Listing>(&sealed::forge(input)));
+            let Ok(files) = receive_list(&mut &sealed::forge_sent(input)[..]) else { return false };
+            for listed in files.iter().take(2) {
+                assert_eq!(Path::new("dir").join(&listed.name).parent(), Some(Path::new("dir")));
+                let _ = pump(&mut &input[..], listed.size_bytes, Error::transfer, |_| Ok(()));
+            }
+            true
+        });
+    }
+}

@@ -1,5 +1,7 @@
 //! One task's rows. This file has what every role shares; its children have one duty each.
 
+#[cfg(test)]
+mod fuzz;
 mod open;
 mod scan;
 mod standby;

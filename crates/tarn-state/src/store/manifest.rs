@@ -37,3 +37,15 @@ mod tests {
         }
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn manifests() {
+        let example = [&[1; 20], TRAILER].concat();
+        Fuzz::new("RocksDB's manifests").examples([example]).run(|input| !table_checksums(input).is_empty());
+    }
+}

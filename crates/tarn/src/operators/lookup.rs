@@ -177,7 +177,8 @@ where
         if from.memo.is_empty() {
             return Ok(());
         }
-        let (next_call, lanes, hold): Memo<KeyBytes, Vec<Waiting<T, S::Answer>>, Hold> = decode(from.memo)?;
+        // Not `KeyBytes`, which would reserve whatever length the bytes claim.
+        let (next_call, lanes, hold): Memo<Vec<u8>, Vec<_>, Hold> = decode(from.memo)?;
         self.hold = self.hold.take().map(|fresh| hold.unwrap_or(fresh));
         self.lanes.next_call = next_call;
         for (key, lane) in lanes {

@@ -6,6 +6,8 @@ mod admin;
 mod connection;
 mod failure;
 mod fetch;
+#[cfg(test)]
+mod fuzz;
 mod metadata;
 mod pool;
 mod produce;

@@ -116,3 +116,16 @@ impl<'a> Challenge<'a> {
         })
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn challenges() {
+        Fuzz::new("SCRAM challenges")
+            .examples(["r=nonce1,s=c2FsdA==,i=4096"])
+            .run(|text| Challenge::parse(&String::from_utf8_lossy(text), "nonce").is_some());
+    }
+}

@@ -3,11 +3,13 @@
 use std::io::{Error, ErrorKind, Read, Result};
 
 /// Bounds the memory that one small batch can claim.
-const PLAIN_BYTES_MAX: usize = 256 << 20;
+pub const PLAIN_BYTES_MAX: usize = 256 << 20;
 
 /// Java producers cut Snappy into blocks, after a header that starts like this. Others write one bare block.
 const SNAPPY_BLOCKS_MAGIC: &[u8] = b"\x82SNAPPY\0";
 const SNAPPY_BLOCKS_HEADER_BYTES: usize = 16;
+/// At best, three bytes stand for a copy of 64.
+const SNAPPY_RATIO_MAX: usize = 22;
 
 /// Appends what `packed` stands for to `plain`.
 pub fn decompress(codec: u16, packed: &[u8], plain: &mut Vec<u8>) -> Result<()> {
@@ -38,8 +40,11 @@ fn snappy_blocks(packed: &[u8], plain: &mut Vec<u8>) -> Result<()> {
 }
 
 fn snappy_block(block: &[u8], plain: &mut Vec<u8>) -> Result<()> {
-    let start = plain.len();
-    let end = start + snap::raw::decompress_len(block)?;
+    let (start, claimed_bytes) = (plain.len(), snap::raw::decompress_len(block)?);
+    if claimed_bytes > block.len() * SNAPPY_RATIO_MAX {
+        return Err(Error::other(format!("{} bytes of Snappy claim to hold {claimed_bytes}", block.len())));
+    }
+    let end = start + claimed_bytes;
     check_size(end)?;
     plain.resize(end, 0);
     snap::raw::Decoder::new().decompress(block, &mut plain[start..])?;

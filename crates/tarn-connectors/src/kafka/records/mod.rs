@@ -14,6 +14,8 @@ mod decode;
 mod decompress;
 mod encode;
 #[cfg(test)]
+mod fuzz;
+#[cfg(test)]
 mod tests;
 
 pub use decode::{Kind, Malformed, RecordBatch};
