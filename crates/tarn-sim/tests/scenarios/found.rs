@@ -273,3 +273,32 @@ fn a_leader_that_loses_all_its_workers_one_just_after_another_blames_none() {
     assert_eq!(sim.count(Moment::Takeover), 0);
     sim.finish();
 }
+
+/// The consumer replayed the watermark, and the source then sent records from before it.
+#[test]
+fn a_ledger_that_lost_a_step_which_only_raised_the_watermark_stops_the_job() {
+    let (other_source, sink) = (TaskId(1), TaskId(2));
+    let mut setup = graph(&[(&[], false), (&[], false), (&[0, 1], true)]);
+    setup.event_time = true;
+    let mut sim = Sim::protected(setup);
+    go_idle(&mut sim);
+
+    // The ledger is written at each tick, so a tick that comes with the input parts its step from the rise after it.
+    let source = sim.primary(SOURCE);
+    let ticks = sim.hold(move |packet| packet.to == source && packet.order().is_some());
+    sim.run_for_millis(15);
+    let written = sim.ledger_entries().end;
+    sim.lift(ticks);
+    sim.feed(SOURCE);
+    sim.run_until(|sim| sim.ledger_entries().end > written);
+    let first_lost = sim.ledger_entries().end;
+    // The other source gets ahead, and has the sink commit past the step that acted on that rise.
+    for _ in 0..40 {
+        sim.feed(other_source);
+        sim.run_for_millis(10);
+    }
+
+    sim.crash_every_copy(sink);
+    sim.lose_ledger_from(SOURCE, first_lost);
+    assert!(sim.finish_halted().starts_with("the ledger has lost decisions"));
+}
