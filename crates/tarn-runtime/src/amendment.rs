@@ -14,7 +14,9 @@ pub(crate) struct Amendment {
     rest: Record,
     left: Vec<WorkerId>,
     joined: Vec<Member>,
-    /// In order. The number of tasks changes only once, from none to all.
+    /// It changes only when the job starts or is reshaped.
+    task_count: usize,
+    /// In order.
     changed: Vec<(usize, Placement)>,
 }
 
@@ -23,8 +25,16 @@ impl Amendment {
         let mut new = Assignment::clone(&record.assignment);
         let left = old.members.iter().map(|member| member.id).filter(|id| new.member(*id).is_none()).collect();
         let joined = new.members.drain(..).filter(|member| old.member(member.id).is_none()).collect();
+        let task_count = new.tasks.len();
         let changed = new.tasks.drain(..).enumerate().filter(|(task, now)| old.tasks.get(*task) != Some(now)).collect();
-        Amendment { base: old.epoch, rest: Record { assignment: new.into(), ..record.clone() }, left, joined, changed }
+        Amendment {
+            base: old.epoch,
+            rest: Record { assignment: new.into(), ..record.clone() },
+            left,
+            joined,
+            task_count,
+            changed,
+        }
     }
 
     pub fn apply(self, old: &Assignment) -> Result<Record> {
@@ -33,6 +43,7 @@ impl Amendment {
         members.extend(old.members.iter().filter(|member| !self.left.contains(&member.id)).cloned());
         members.sort_by_key(|member| member.id);
         let mut tasks = old.tasks.clone();
+        tasks.truncate(self.task_count);
         for (task, placement) in self.changed {
             match tasks.get_mut(task) {
                 Some(old) => *old = placement,

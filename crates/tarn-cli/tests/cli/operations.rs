@@ -169,7 +169,7 @@ fn a_new_project_builds_passes_its_test_and_runs() {
     outcome(tarn("new clicks").current_dir(&parent), "").unwrap();
     let project = parent.path().join("clicks");
     for step in ["build", "test"] {
-        let mut cargo = Command::new(env!("CARGO"));
+        let mut cargo = Command::new("cargo");
         assert!(cargo.args([step, "--release"]).current_dir(&project).status().unwrap().success());
     }
     assert_counts_visits(&project.join("target/release/clicks"));

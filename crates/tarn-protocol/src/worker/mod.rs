@@ -287,9 +287,14 @@ impl Worker {
             self.led_at = Some(now);
         }
         let (has_ended, new_epoch) = (progress.has_ended(), assignment.epoch != old.epoch);
+        // A worker that slept while the job stopped, changed and changed back still has roles from before.
+        let was_reshaped = assignment.reshaped != old.reshaped;
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
+        if has_ended || was_reshaped {
+            self.roles.retire_all(cx);
+        }
         if has_ended {
-            return self.roles.retire_all(cx);
+            return;
         }
         if new_epoch {
             cx.post.links.follow_assignment(cx.assignment(), cx.shared.me);

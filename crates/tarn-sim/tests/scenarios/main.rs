@@ -2,6 +2,7 @@
 
 mod corners;
 mod found;
+mod operations;
 mod rules;
 
 use tarn_protocol::message::{Body, Order, ToStandby};

@@ -1,0 +1,58 @@
+//! Stopping a job, and going on with other code.
+
+use crate::*;
+use tarn_protocol::Course;
+use tarn_protocol::coordinator::Ending;
+use tarn_sim::{Moment, Operation};
+
+fn stop(sim: &mut Sim) {
+    sim.end(Ending::Stop);
+    sim.run_until_next(Moment::Operator(Operation::Stopped));
+}
+
+#[test]
+fn a_job_does_not_stop_while_any_output_is_uncommitted() {
+    let mut sim = Sim::protected(chain(1));
+    let outage = sim.hold(|packet| is_for(packet, Store::Output));
+    sim.run_for_millis(50);
+    sim.end(Ending::Stop);
+    sim.run_for_millis(3000);
+    assert_eq!(sim.record().progress.course, Course::Stopping);
+    sim.lift(outage);
+    sim.run_until_next(Moment::Operator(Operation::Stopped));
+    sim.deploy(1);
+    sim.finish();
+}
+
+#[test]
+fn new_code_cannot_take_over_a_job_that_was_only_cancelled() {
+    let mut sim = Sim::protected(chain(1));
+    sim.end(Ending::Cancel);
+    sim.run_until_next(Moment::Operator(Operation::Cancelled));
+    sim.run_for_millis(50);
+    let before = sim.record().clone();
+    sim.deploy(1);
+    sim.run_for_millis(10_000);
+    assert_eq!(*sim.record(), before);
+    sim.finish();
+}
+
+#[test]
+fn a_worker_that_slept_through_an_upgrade_and_its_undoing_gives_up_its_old_roles() {
+    let mut sim = Sim::protected(chain(1));
+    let sleeper = sim.standbys(MIDDLE)[0];
+    sim.pause(sleeper);
+    let deafness = sim.lose(move |packet| packet.to == sleeper);
+    stop(&mut sim);
+    for version in [1, 0] {
+        sim.deploy(version);
+        sim.run_until_next(Moment::Operator(Operation::Reshaping));
+    }
+    // With no other worker in reach, the first assignment that it reads has no tasks.
+    let others = sim.lose(move |packet| packet.from != sleeper && packet.from.is_worker());
+    sim.lift(deafness);
+    sim.resume(sleeper);
+    sim.run_for_millis(1000);
+    sim.lift(others);
+    sim.finish();
+}
