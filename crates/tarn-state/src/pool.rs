@@ -161,12 +161,10 @@ impl Drop for Account {
 /// Lowers the calling thread's priority, and that of the threads that it starts. A checkpoint or a copy of state is a
 /// second or so of work for each worker, and at peak traffic records would otherwise wait for as long.
 pub fn give_way() {
-    const NICENESS: i32 = 12;
-    // It fails only if the thread is nicer already.
-    let _ = rustix::process::setpriority_process(
-        None,
-        rustix::process::getpriority_process(None).unwrap_or(0).max(NICENESS),
-    );
+    // The lowest there is, since a machine may have dozens of these threads and their shares add up.
+    const NICENESS: i32 = 19;
+    // Where that is not allowed, the work only competes on equal terms.
+    let _ = rustix::process::setpriority_process(None, NICENESS);
 }
 
 /// Tokio's blocking pool, on its own: its threads start when there is work and end when there has been none.
