@@ -3,7 +3,7 @@
 use super::campaign::{Victims, expect_no_rollback, spread, wage};
 use super::setup::Setup;
 use crate::run::{Options, Report, Run};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use nix::sys::statvfs::statvfs;
 
 pub const PROFILE_BYTES: u64 = 2048;
@@ -24,8 +24,8 @@ pub struct Flags {
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
     state_mb: Option<u64>,
     /// How many times its memory that is, page cache included
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..))]
-    times_memory: u64,
+    #[arg(long, default_value_t = 3.0)]
+    times_memory: f64,
     /// Leave the page cache unlimited, where control groups cannot be made
     #[arg(long)]
     unconfined: bool,
@@ -37,12 +37,13 @@ pub struct Flags {
 }
 
 pub fn run(Flags { state_mb, times_memory, unconfined, pause, mut setup }: Flags) -> Result<bool> {
+    ensure!(times_memory > 0.0, "--times-memory is {times_memory}; give a number above zero");
     let options = &mut setup.options;
     let workers = u64::from(*options.engine.workers.get_or_insert(3));
     let disk = statvfs(&options.dir)?;
     let affordable_mb = disk.blocks_available() * disk.fragment_size() / MB / COPIES_ON_DISK / workers;
     let state_bytes = state_mb.unwrap_or(affordable_mb.min(STATE_MB_MAX)) * MB;
-    let memory_bytes = state_bytes / times_memory;
+    let memory_bytes = (state_bytes as f64 / times_memory) as u64;
     options.rate.get_or_insert(RATE_PER_WORKER * workers);
     fill(options, state_bytes * workers);
     limit(options, memory_bytes);
@@ -50,7 +51,7 @@ pub fn run(Flags { state_mb, times_memory, unconfined, pause, mut setup }: Flags
     setup.through_kafka().perform(|setup| {
         let mut report = injure(setup, pause)?;
         report.figures.insert("state_bytes_per_worker".to_owned(), state_bytes.into());
-        report.figures.insert("memory_budget_bytes".to_owned(), budget_bytes(memory_bytes).into());
+        report.figures.insert("engine_flags".to_owned(), setup.options.engine.extra_flags.clone().into());
         report.figures.insert("memory_limit_bytes".to_owned(), setup.options.engine.worker_limit_bytes.into());
         Ok(report)
     })
@@ -66,12 +67,8 @@ pub fn fill(options: &mut Options, state_bytes: u64) {
 pub fn limit(options: &mut Options, memory_bytes: u64) {
     options.engine.worker_limit_bytes = Some(memory_bytes);
     if !options.engine.extra_flags.iter().any(|flag| flag.starts_with("--memory")) {
-        options.engine.extra_flags.push(format!("--memory={}B", budget_bytes(memory_bytes)));
+        options.engine.extra_flags.push(format!("--memory={}B", memory_bytes / 100 * BUDGET_PERCENT));
     }
-}
-
-fn budget_bytes(memory_bytes: u64) -> u64 {
-    memory_bytes / 100 * BUDGET_PERCENT
 }
 
 fn injure(setup: &Setup, pause: bool) -> Result<Report> {
