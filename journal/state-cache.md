@@ -49,9 +49,3 @@ the standby 577, because a row that was cold on the primary is sent whole. A col
 - We expected to need `madvise`. Under mimalloc, 97% of the process's memory was already in huge pages.
 - We first bounded the list of changes by count, and cuts full of new rows took over 30 ms. Bounding it by the rows'
   size brought the longest to 5 to 11 ms, for 1% more bytes.
-
-## Known gap
-
-A table that RocksDB wrote is checksummed for a checkpoint when a snapshot first includes it. If the disk damages it
-before then, the damage is uploaded. RocksDB's own block checksums still catch it when it is read, so it gives an error
-and no wrong row, but that checkpoint is of no use.

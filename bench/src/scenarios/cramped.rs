@@ -19,7 +19,7 @@ pub struct Flags {
     /// For all of Tarn's workers together, or for Flink's TaskManager, page cache included
     #[arg(long, default_value_t = 1200, value_parser = clap::value_parser!(u64).range(1000..=1_000_000))]
     memory_mb: u64,
-    /// How many times that the state is. Tarn's standbys hold as much again, and the disk needs seven times as much
+    /// How many times that the state is. Tarn's standbys hold as much again, and the disk needs ten times as much
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=1000))]
     times_memory: u64,
     /// How often to run each engine

@@ -12,7 +12,7 @@ pub const MB: u64 = 1_000_000;
 const RATE_PER_WORKER: u64 = 4200;
 const STATE_MB_MAX: u64 = 13_000;
 /// The disk holds a primary, a standby, two checkpoints, and what compactions and moves have in hand.
-const COPIES_ON_DISK: u64 = 7;
+const COPIES_ON_DISK: u64 = 11;
 const PRELOAD_RATE_PER_WORKER: u64 = 10_000;
 /// What a worker is told that it may use. The rest of its limit is left to the page cache.
 const BUDGET_PERCENT: u64 = 80;

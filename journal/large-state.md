@@ -1,0 +1,53 @@
+# State that does not fit in memory
+
+**The goal is not met yet.** It is a worst wait of 2 s over ten kills, at 4,200 payments a second for each worker, with
+three times more state than memory, page cache included. No run has got through ten kills at that ratio.
+
+All figures are from single runs on five cores of a shared 32-core Xeon VM, with a load average of 100 to 135 and one
+disk that others also filled and kept busy. That disk allowed 0.85 GB of state a worker, where Kestrel has 13 GB.
+
+## Bottlenecks, in the order found
+
+**1. Workers outgrew their budget**, and their control groups killed them again and again. Told 167 MiB, a worker had 270
+to 370 MiB resident, of which state was the 110 that it should be. We guessed at queues, and scaled more of them to the
+budget, but most of it was the allocator. With a budget of 216 MiB and huge pages off, about 35 s into the preload:
+
+| mimalloc's purge delay | 1 s (its default) | 10 ms | 0 |
+| --- | --- | --- | --- |
+| resident in mimalloc, MiB | 223 to 231 | 226 to 229 | 136 to 141 |
+
+So a worker with less than 1 GiB now purges at once and uses no huge pages, and every worker sets 128 MiB aside, or half
+if that is less. That worker then had about 170 MiB resident under load. **It still reached 245 MiB** while it ran half
+as many tasks again with a backlog. Budgets of 1 GiB and more have not been measured.
+
+**2. A cut's changes piled up when cuts were far apart.** They now go to the standbys as they are encoded, and wait there
+on disk. With `--cut-interval 300s`, 256 MiB, 2 KB profiles and 10,000 payments a second for 65 s, the largest worker
+peaked at 772 MB before this and the change above, and at 206 MB after. A standby that falls 16 MiB behind stops
+confirming cuts, which holds its primary back.
+
+**3. Recovery could block the loop.** A promoted standby now applies its backlog, and replays, 8 ms at a time. A chunk
+has at most 128 patches once a state has spilled, since each may cost the standby a read. Half a millisecond for each
+row read is not counted as lost time, so that a cold cache is not taken for a slow worker. These came from reading the
+code, and were not measured apart.
+
+**4. The loop waits for its reads.** This is the one that remains. A step's reads overlap, but the loop does nothing else
+meanwhile. Steps used to shrink when the disk was slow, which left fewer reads to overlap; now they keep room for 48.
+After a kill, with 850 MB of primaries and a limit of 283 MB, the loop still spent 78% of its time waiting for readers
+and 10% running. About seven reads were in flight, at 0.83 ms each. The job made 8,000 to 9,000 payments a second of the
+12,600 offered, and so never caught up. Each payment cost over two reads, because so small a budget holds not even
+the merchants and terminals. The remedy would be to read the next step's rows while this one runs.
+
+## What was measured of the goal
+
+Three workers at 12,600 payments a second, through Kafka:
+
+| primaries of a worker | memory | page cache | outcome |
+| --- | --- | --- | --- |
+| 850 MB | 283 MB | included | Short of the rate before any kill; waits grew past 28 s after the first |
+| 300 MB | 200 MiB | unlimited | Worst waits after five kills of about 0.9, 0.7, 0.8, **11.3** and 2.1 s; protected again in 10 to 36 s |
+
+The second run was stopped when the disk filled, so its answers were not checked, and we did not find the cause of the
+11 s. At its peak it had ten times its primaries' size on disk.
+
+`cramped` compares Tarn with Flink under one limit. Ten times the least memory that Flink runs in needs more disk than
+we had, so there is no figure for it.
