@@ -51,3 +51,6 @@ The second run was stopped when the disk filled, so its answers were not checked
 
 `cramped` compares Tarn with Flink under one limit. Ten times the least memory that Flink runs in needs more disk than
 we had, so there is no figure for it.
+One 20 s trial, with 1,000 MB of state and as much memory, shows only that the scenario works and that both answer
+rightly: Tarn made 14,000 payments a second and Flink 2,000. It is no comparison. Builds and tests shared the cores
+unevenly, and Flink had little warm-up and untuned memory settings.
