@@ -23,6 +23,11 @@ One run after each, on three cores of a busy Xeon VM: six workers, 140,000 payme
 | 1, and 2 with all spare time given to upkeep | 2,338 and 1,232 ms | 6.3 s |
 | 1, 2 and 3 | 1,328 and 1,053 ms | 9.6 s |
 
+A checkpoint with no fault at all still gave one second of long waits (p99 774 ms, eight workers on three cores at 110,000
+a second). The profile of that second was led by page faults: every state filled several fresh 4 MB buffers at once. Now a
+worker has about three in flight, and its allocator keeps them until the next checkpoint. In two runs with a checkpoint
+every 15 s, the worst second's p99 was then 337 and 483 ms.
+
 ## What it costs
 
 At peak traffic a job stays unprotected for longer, since its copies get only what is spare. A checkpoint completes some

@@ -30,6 +30,8 @@ struct Shared {
     budget_bytes: usize,
     cached_bytes: AtomicUsize,
     store_reads: AtomicU64,
+    /// Jobs that all its states' stores have yet to finish.
+    jobs_queued: AtomicUsize,
     usages: Mutex<Vec<Arc<Usage>>>,
     block_cache: OnceLock<rocksdb::Cache>,
     spares: Spares,
@@ -50,6 +52,7 @@ impl Pool {
             budget_bytes: memory_bytes,
             cached_bytes: AtomicUsize::new(0),
             store_reads: AtomicU64::new(0),
+            jobs_queued: AtomicUsize::new(0),
             usages: Mutex::default(),
             block_cache: OnceLock::new(),
             spares: Spares::default(),
@@ -69,6 +72,10 @@ impl Pool {
     /// How many rows its states have ever looked for on disk.
     pub fn store_reads(&self) -> u64 {
         self.0.store_reads.load(Relaxed)
+    }
+
+    pub(crate) fn jobs_queued(&self) -> &AtomicUsize {
+        &self.0.jobs_queued
     }
 
     pub(crate) fn count_reads(&self, rows: usize) {

@@ -127,7 +127,9 @@ impl Sweeps {
     ) -> bool {
         while let Some(sweep) = self.pending.front_mut() {
             sweep.jobs.drain(..).for_each(|job| store.submit(job));
-            if store.jobs_queued() > JOBS_QUEUED_MAX {
+            // Dumps are quick to write, so a few buffers go round. More would each be memory to touch for the first time.
+            let is_crowded = !self.has_spilled && store.jobs_queued() > 0 && store.all_jobs_queued() > JOBS_QUEUED_MAX;
+            if store.jobs_queued() > JOBS_QUEUED_MAX || is_crowded {
                 return false;
             }
             if work_bytes == 0 {

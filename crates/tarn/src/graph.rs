@@ -181,9 +181,10 @@ impl Program for Graph {
         self.succession.heirs(former)
     }
 
-    fn be_frugal(&self) {
+    #[cfg_attr(not(feature = "mimalloc"), expect(unused_variables))]
+    fn keep_freed_memory(&self, time: std::time::Duration) {
         #[cfg(feature = "mimalloc")]
-        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, time.as_millis() as _);
     }
 
     fn warm_up(&self) {

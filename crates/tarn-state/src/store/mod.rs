@@ -16,6 +16,7 @@ use files::Files;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 pub(crate) enum Job {
@@ -123,6 +124,7 @@ impl Store {
 
     pub fn submit(&self, job: Job) {
         let mut queue = self.shared().queue.lock();
+        self.shared().pool.jobs_queued().fetch_add(1, Relaxed);
         queue.count += 1;
         queue.size_bytes += job.size_bytes();
         queue.jobs.push_back(job);
@@ -133,6 +135,11 @@ impl Store {
 
     pub fn jobs_queued(&self) -> usize {
         self.shared().queue.lock().count
+    }
+
+    /// The same for all the worker's states together.
+    pub fn all_jobs_queued(&self) -> usize {
+        self.shared().pool.jobs_queued().load(Relaxed)
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -179,6 +186,7 @@ impl Shared {
                 let _ = self.failure.set(error);
             }
             let mut queue = self.queue.lock();
+            self.pool.jobs_queued().fetch_sub(1, Relaxed);
             queue.count -= 1;
             queue.size_bytes -= size_bytes;
             if queue.count > 0 {
