@@ -59,7 +59,7 @@ impl Fuzz {
         Fuzz { allowance_bytes, ..self }
     }
 
-    /// For a target that makes files, and whose decoders also have targets of their own.
+    /// For a target that makes files or runs a job, and whose decoders also have targets of their own.
     pub fn slower_by(self, factor: u64) -> Fuzz {
         Fuzz { inputs: self.inputs.div_ceil(factor), ..self }
     }

@@ -8,6 +8,8 @@
 mod audit;
 mod event_time;
 mod failure;
+#[cfg(test)]
+mod fuzz;
 mod job;
 mod moment;
 mod nemesis;
