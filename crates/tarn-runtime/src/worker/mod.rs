@@ -37,7 +37,6 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 use tarn_protocol::{Member, WorkerId};
 use tarn_state::Pool;
 use tokio::runtime::Handle;
@@ -71,12 +70,8 @@ struct Process {
 /// Runs a worker until it fails, or has been sent SIGTERM and has handed over its tasks.
 pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     if settings.memory_bytes < FRUGAL_BELOW_BYTES {
-        program.keep_freed_memory(Duration::ZERO);
         // If it is refused, the worker only takes more memory.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
-    } else {
-        // One checkpoint's buffers then serve the next. Fresh ones cost page faults on the thread that takes the steps.
-        program.keep_freed_memory((settings.checkpoint_interval * 3 / 2).min(Duration::from_secs(60)));
     }
     let (dir, leftovers, _lock) = folder::claim(&settings.dir)?;
     let (stores, lookups, bulk) = (threads::runtime("stores")?, threads::runtime("lookups")?, threads::bulk_runtime()?);
