@@ -213,7 +213,7 @@ impl Rounds {
         let stepping = running.map(|(task, running)| (task, std::mem::take(&mut running.stepping))).collect();
         hands.liaison.mention(FromWorker::Effort(meter.take(stepping)));
         hands.links.shrink_now_and_then();
-        hands.program.keep_freed_memory(freed_memory_time(process));
+        process.job.program.keep_freed_memory(freed_memory_time(process));
         let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
         process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());
         process.counters.standby_lag_bytes.set(hands.holdings.values().map(|it| it.backlog.complete_bytes()).sum());
