@@ -32,8 +32,10 @@ pub fn run(name: &str, mut options: Options) -> Result<Report> {
             }
             let backlog = run.backlog().saturating_sub(before);
             run.note(format!("peak {peak}/s, backlog {backlog}"));
-            run.set_rate(run.options.rate());
             ensure!(backlog > peak * BURST.as_secs() / 2, "that was no overload: it left a backlog of {backlog}");
+            // This takes two minutes at the very least, which is longer than catching up is waited for.
+            run.drain()?;
+            run.set_rate(run.options.rate());
             run.catch_up()
         })
     })?;
