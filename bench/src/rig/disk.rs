@@ -125,7 +125,9 @@ impl Disk {
 
     fn mount(&self) -> Result<()> {
         // With `discard`, the image shrinks when files are removed.
-        let options = "loop,discard,noinit_itable";
+        // A barrier would sync the image, and so wait for the host's disk and all that Kafka is writing to it. It is not
+        // needed: power is lost above the device, which keeps whatever it was given.
+        let options = "loop,discard,noinit_itable,nobarrier";
         execute(Command::new("mount").args(["-t", "ext4", "-o", options]).arg(&self.image).arg(self.path())).map(drop)
     }
 
