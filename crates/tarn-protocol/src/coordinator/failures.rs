@@ -12,6 +12,7 @@ const WAIT_FOR_WORKERS: u32 = 2;
 const WAIT_FOR_WORKERS_AT_START: u32 = 20;
 /// How long a broken link may hold the job up before it is worth a rollback.
 const BROKEN_LINK_BEFORE_ROLLBACK: u32 = 120;
+/// How long broken links that point to no one worker are put down to overload.
 const DIFFUSE_SILENCES: u32 = 20;
 
 /// Since when each trouble has lasted.
@@ -95,9 +96,8 @@ impl Coordinator {
         let since = *self.troubles.broken_link.get_or_insert(now);
         // If no one worker explains much of it, the cause is more likely overload, which an eviction would worsen.
         let is_diffuse = most * 6 < blame.values().map(|(links, _)| *links).sum();
-        if now
-            < since + if is_diffuse { self.config.silence * DIFFUSE_SILENCES } else { self.config.sweep_interval() * 2 }
-        {
+        let wait = if is_diffuse { self.config.silence * DIFFUSE_SILENCES } else { self.config.sweep_interval() * 2 };
+        if now < since + wait {
             return Verdict::Waiting;
         }
         // If evicting one end did not help, the other is a suspect again, and by now the likelier one.
@@ -122,8 +122,8 @@ impl Coordinator {
         }
     }
 
-    /// Evicts a worker that answers, but is far too slow or cannot reach the ledger. That is never worth a rollback, nor a task's last standby
-    /// while another failure is still being mended.
+    /// Evicts a worker that answers, but is far too slow or cannot reach the ledger. That is never worth a rollback,
+    /// nor a task's last standby while another failure is still being mended.
     fn judge_pace(&mut self, now: Time) -> Verdict {
         let is_spare = |worker: &WorkerId| {
             let has_room = self.record.assignment.members.len() > self.config.tolerate + 1;

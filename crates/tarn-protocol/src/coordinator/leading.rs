@@ -1,0 +1,121 @@
+//! What the leader does at each poll: it answers failures, records progress, makes the changes that can wait, and ticks.
+
+use super::failures::Verdict;
+use super::pulse::Pulse;
+use super::{Action, Change, Coordinator, balance, drain, standbys};
+use crate::message::{Beat, Order};
+use crate::{Assignment, Config, Member, Record, Role, Tick, Time};
+use std::sync::Arc;
+
+/// How long an assignment must have stood before tasks are moved for the sake of their measured work.
+const STEADY_SILENCES: u32 = 40;
+
+impl Coordinator {
+    pub(super) fn lead(&mut self, now: Time) {
+        self.pulse.count_reports(&self.contacts);
+        if !self.store_is_busy
+            && let Some(change) = self.decide(now)
+        {
+            self.propose(now, change);
+        }
+        if self.pulse.beat(now, &self.config, &self.record.progress, !self.store_is_busy) {
+            let beat = self.last_beat();
+            match self.pulse.audience(now, &self.config) {
+                Some(heads) => self.actions.extend(heads.iter().map(|head| Action::Send(*head, beat.clone()))),
+                None => self.actions.push_back(Action::Broadcast(beat)),
+            }
+        }
+        if self.pulse.mark_is_due(now, &self.config) {
+            self.actions.push_back(Action::MarkLedger);
+        }
+    }
+
+    /// What to store next, the most urgent first.
+    fn decide(&mut self, now: Time) -> Option<Change> {
+        let is_healthy = match self.judge_failures(now) {
+            Verdict::Act(change) => return Some(change),
+            verdict => matches!(verdict, Verdict::Healthy),
+        };
+        let mut progress = self.record.progress.clone();
+        if !progress.has_ended() {
+            progress.halt = self.reports().find_map(|(_, report)| report.halt.clone());
+        }
+        if progress.target.is_none() && !progress.has_ended() && !self.record.assignment.tasks.is_empty() {
+            progress.target = self.fence_sinks();
+            progress.started |= progress.target.is_some();
+        }
+        if !progress.has_ended() {
+            self.pulse.note_completions(&mut progress);
+            self.steer(&mut progress);
+        }
+        let is_healthy = is_healthy && !progress.has_ended();
+        let cut_completes = progress.cut != self.record.progress.cut;
+        let is_idle = self.pulse.is_settled() && progress.cut.epoch == self.record.assignment.epoch;
+        let may_plan = cut_completes || is_idle && now >= self.planned_at + self.config.sweep_interval();
+        let assignment = if is_healthy && may_plan { self.improve(now, cut_completes, progress.cut) } else { None };
+        let changed = assignment.is_some() || progress != self.record.progress || self.should_renew(now);
+        changed.then_some(Change { assignment: assignment.map(Arc::new), progress, cause: None })
+    }
+
+    /// Rule 9: the target is the highest frontier that any sink committed, read once none of them can commit again.
+    fn fence_sinks(&mut self) -> Option<Tick> {
+        let rollback = self.record.assignment.rollback;
+        if self.fencing.is_none_or(|(asked, _)| asked != rollback) {
+            self.fencing = Some((rollback, None));
+            let sinks = self.topology.tasks().filter(|task| self.topology.is_sink(*task));
+            let sinks = sinks.map(|task| Role { task, since: rollback }).collect();
+            self.actions.push_back(Action::FenceSinks { rollback, sinks, is_new: !self.record.progress.started });
+        }
+        self.fencing?.1
+    }
+
+    /// The changes that can wait, gathered into one epoch: new members, new standbys, and moves.
+    fn improve(&mut self, now: Time, cut_completes: bool, cut: Tick) -> Option<Assignment> {
+        self.planned_at = now;
+        let Config { tolerate, workers, silence, .. } = self.config;
+        let (mut next, epoch, quiet) = (self.next_assignment(), self.record.assignment.epoch, now - self.epoch_seen_at);
+        let newcomers = self.contacts.available(now).filter(|member| next.member(member.id).is_none());
+        let newcomers: Vec<Member> = newcomers.cloned().collect();
+        let mut changed = !newcomers.is_empty();
+        next.members.extend(newcomers);
+        next.members.sort_by_key(|member| member.id);
+        changed |= cut_completes && balance::finish(&mut next, tolerate, cut);
+        changed |= standbys::list(&mut next, &self.contacts, epoch, quiet >= silence);
+        changed |= standbys::reuse_leftovers(&mut next, &self.contacts, tolerate);
+        changed |= drain::note(&mut next, &self.contacts, epoch);
+        changed |= drain::advance(&mut next, &self.efforts, tolerate, cut);
+        let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
+        if !changed && is_protected && self.record.is_protected(tolerate) && quiet >= silence * 2 {
+            changed =
+                balance::plan(&mut next, &self.topology, &self.efforts, tolerate, quiet >= silence * STEADY_SILENCES);
+        }
+        // A worker that is being restarted is the best home for the standbys that are missing, so it gets a moment.
+        if changed || next.members.len() >= workers || quiet >= silence {
+            changed |= standbys::fill(&mut next, &self.efforts, tolerate);
+        }
+        changed.then_some(next)
+    }
+
+    /// Tells the sinks that are waiting as soon as the frontier moves, which is half a tick sooner than the next beat.
+    pub(super) fn hasten_commits(&mut self) {
+        let before = self.pulse.frontier;
+        self.pulse.count_reports(&self.contacts);
+        if self.pulse.frontier > before {
+            let waiting = self.reports().filter(|(_, report)| report.awaits_frontier);
+            let sends: Vec<Action> = waiting.map(|(worker, _)| Action::Send(worker, self.last_beat())).collect();
+            self.actions.extend(sends);
+        }
+    }
+
+    fn last_beat(&self) -> Order {
+        let (Record { version, progress, .. }, Pulse { tick, frontier, .. }) = (&self.record, &self.pulse);
+        let watermarks = self.pulse.watermarks();
+        Order::Beat(Beat {
+            tick: *tick,
+            frontier: *frontier,
+            version: *version,
+            progress: progress.clone(),
+            watermarks,
+        })
+    }
+}
