@@ -9,7 +9,7 @@ for every task. No one signal covers every failure.
 | Paused, cut off, or without power | No heartbeat | one silence, 500 ms |
 | Heard by the leader, but stuck or cut off from a peer | A probe, and then pings, go unanswered | about 900 ms |
 | Answering, but starved of CPU or disk | It loses 70% of its time, while two thirds of the workers lose under 30% | about 750 ms |
-| Answering, but cut off from the ledger | Its writes wait while half of the workers' succeed | about 900 ms |
+| Answering, but cut off from the ledger | Its writes wait while half of the workers' succeed | about 1.4 s |
 
 ## Choices
 
@@ -30,5 +30,9 @@ judged by its own link to the leader, a partition between the two would have the
 At parallelism 512 on 16 workers the lead changed hands 54 times in a run with no fault. Each worker had 192 primaries, a
 round could outlast a silence, and the worker then judged the leader's silence at the round's *end*, with the leader's
 ticks unread in its inbox. It now judges at the start, and steps shrink as a worker's tasks grow in number.
+
+The fault suite once saw a sound worker evicted for not reaching the ledger, with the brokers short of CPU. We take it that
+Kafka had stalled for everyone and that this worker was the last to hear that it was back; a scripted run does the same.
+Being alone now counts only once it has lasted a silence.
 
 The simulator found several more, all in choosing which end of a broken link to evict: see [simulator.md](simulator.md).

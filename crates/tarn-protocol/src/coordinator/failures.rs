@@ -20,6 +20,7 @@ const DIFFUSE_SILENCES: u32 = 20;
 pub(super) struct Troubles {
     needs_rollback: Option<Time>,
     broken_link: Option<Time>,
+    alone_without_ledger: Option<(WorkerId, Time)>,
 }
 
 /// What is wrong with the job.
@@ -125,19 +126,29 @@ impl Coordinator {
     /// Evicts a worker that answers, but is far too slow or cannot reach the ledger. That is never worth a rollback,
     /// nor a task's last standby while another failure is still being mended.
     fn judge_pace(&mut self, now: Time) -> Verdict {
+        let cut_off = self.cut_off_from_ledger(now);
         let is_spare = |worker: &WorkerId| {
             let has_room = self.record.assignment.members.len() > self.config.tolerate + 1;
             has_room && self.record.is_protected(self.config.tolerate) && roles::survives(&self.record, &[*worker])
         };
         let laggard = self.efforts.laggard(&self.config).map(|worker| (worker, "was far too slow"));
-        let culprit = laggard.or_else(|| Some((self.cut_off_from_ledger()?, "could not reach the ledger")));
+        let culprit = laggard.or(cut_off.map(|worker| (worker, "could not reach the ledger")));
         let Some((culprit, why)) = culprit.filter(|(worker, _)| is_spare(worker)) else { return Verdict::Healthy };
         self.contacts.bar(now, culprit);
         Verdict::Act(self.take_over(&[culprit], format!("{} {why}", self.name(culprit))))
     }
 
+    /// When the ledger comes back for everyone, someone is the last to hear, so being alone counts only if it lasts.
+    fn cut_off_from_ledger(&mut self, now: Time) -> Option<WorkerId> {
+        let earlier = self.troubles.alone_without_ledger.take();
+        let worker = self.alone_without_ledger()?;
+        let since = earlier.filter(|(same, _)| *same == worker).map_or(now, |(_, since)| since);
+        self.troubles.alone_without_ledger = Some((worker, since));
+        (now >= since + self.config.silence).then_some(worker)
+    }
+
     /// A worker that cannot reach the ledger, if the fault is its host's: no other host has it, and most can.
-    fn cut_off_from_ledger(&self) -> Option<WorkerId> {
+    fn alone_without_ledger(&self) -> Option<WorkerId> {
         let with = |reach| self.reports().filter(move |(_, report)| report.ledger == reach).map(|(worker, _)| worker);
         let (first, assignment) = (with(Reach::Lost).next()?, &self.record.assignment);
         let is_alone = with(Reach::Lost).all(|other| assignment.share_host(first, other));
