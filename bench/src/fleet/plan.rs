@@ -63,7 +63,7 @@ pub struct Plan {
     /// Partitions of `payments` and of `verdicts` [default: the parallelism]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     partitions: Option<u32>,
-    /// How long a client gathers a partition's inputs for one request
+    /// How long a client gathers a broker's inputs for one request
     #[arg(long, default_value = "5ms", value_parser = humantime::parse_duration)]
     pub linger: Duration,
     /// Each broker's heap

@@ -1,8 +1,10 @@
 //! Kafka, through a standard client: an idempotent producer and a `read_committed` consumer.
 
 mod bulk;
+mod line;
+mod pipeline;
 
-pub use bulk::Pipeline;
+pub use pipeline::Pipeline;
 
 use super::{Batch, Stop, Transport, Writer};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -168,13 +170,13 @@ impl Kafka {
         Ok(consumer)
     }
 
-    fn producer(&self, stream: &str, linger: Duration, stop: Stop) -> Result<KafkaWriter> {
+    fn producer(&self, stream: &str, stop: Stop) -> Result<KafkaWriter> {
         let producer: BaseProducer<FirstFailure> = self
             .config()
             .set("enable.idempotence", "true")
             .set("enable.gapless.guarantee", "true")
             .set("partitioner", "murmur2_random")
-            .set("linger.ms", (linger.as_secs_f64() * 1e3).to_string())
+            .set("linger.ms", "0.5")
             .set("message.timeout.ms", "0")
             .set("queue.buffering.max.messages", "0")
             .set("delivery.report.only.error", "true")
@@ -183,6 +185,12 @@ impl Kafka {
         producer.client().fetch_metadata(Some(&topic), REQUEST_TIMEOUT)?;
         Ok(KafkaWriter { producer, topic, stop, rescans: self.rescans.clone(), rescans_done: 0 })
     }
+}
+
+/// Kafka tells a null value from an empty one, and the job must not. Half of them go each way.
+fn nullable_value(message: super::Message<'_>) -> Option<&[u8]> {
+    let is_null = message.value.is_empty() && message.key.is_some_and(|key| key.first() < Some(&128));
+    (!is_null).then_some(message.value)
 }
 
 /// The client mends any other error, such as a broker that is away, by itself.
@@ -213,7 +221,7 @@ fn poll(consumer: &BaseConsumer, batch: &mut Batch, see: &mut dyn FnMut(&Batch))
 
 impl Transport for Kafka {
     fn writer(&self, stream: &str, stop: Stop) -> Result<Box<dyn Writer>> {
-        Ok(Box::new(self.producer(stream, Duration::from_micros(500), stop)?))
+        Ok(Box::new(self.producer(stream, stop)?))
     }
 
     fn partitions(&self, stream: &str) -> Result<u32> {
@@ -256,9 +264,7 @@ struct KafkaWriter {
 impl KafkaWriter {
     fn enqueue(&self, batch: &Batch) -> Result<()> {
         for message in batch.messages() {
-            // Kafka tells a null value from an empty one, and the job must not. Half of them go each way.
-            let is_null = message.value.is_empty() && message.key.is_some_and(|key| key.first() < Some(&128));
-            let payload = (!is_null).then_some(message.value);
+            let payload = nullable_value(message);
             let record = BaseRecord { key: message.key, payload, ..BaseRecord::to(&self.topic) };
             self.producer.send(record).map_err(|(error, _)| error)?;
         }

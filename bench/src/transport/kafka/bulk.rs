@@ -1,37 +1,14 @@
-//! Writing and reading hundreds of partitions from one thread.
+//! Reading hundreds of partitions from one thread.
 
-use super::{Kafka, KafkaWriter, REQUEST_TIMEOUT, is_fatal};
-use crate::transport::{Batch, Message, Stop};
+use super::{Kafka, REQUEST_TIMEOUT, is_fatal};
+use crate::transport::{Message, Stop};
 use anyhow::{Result, ensure};
 use rdkafka::Message as _;
 use rdkafka::error::KafkaError;
-use rdkafka::producer::Producer;
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
-/// Appends to one stream without waiting, so that a slow partition delays no other. Each key keeps its order.
-pub struct Pipeline(KafkaWriter);
-
-impl Pipeline {
-    /// Queues a batch. Fails if an earlier one could not be appended.
-    pub fn push(&self, batch: &Batch) -> Result<()> {
-        self.0.enqueue(batch)?;
-        self.0.producer.poll(Duration::ZERO);
-        self.0.ensure_nothing_failed()
-    }
-
-    /// How many messages are not yet acknowledged. The caller keeps this bounded.
-    pub fn unacknowledged(&self) -> u64 {
-        self.0.producer.in_flight_count() as u64
-    }
-}
-
 impl Kafka {
-    /// A pipeline that gathers each partition's messages for up to `linger`.
-    pub fn pipeline(&self, stream: &str, linger: Duration) -> Result<Pipeline> {
-        self.producer(stream, linger, Stop::default()).map(Pipeline)
-    }
-
     /// Shows `see` the committed messages of `partitions` from the first on: until `stop` is raised or, without one,
     /// until each partition has been read to its end.
     pub fn read_many(

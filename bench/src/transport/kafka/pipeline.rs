@@ -1,0 +1,216 @@
+//! Writing hundreds of partitions, with one request to each broker.
+//!
+//! librdkafka makes a request for each partition, and spins while a partition's last one is unanswered. That took more
+//! CPU than the engine did.
+
+use super::line::Line;
+use super::{Kafka, REQUEST_TIMEOUT, nullable_value};
+use crate::clock::now_us;
+use crate::contract::partition_of;
+use crate::transport::Batch;
+use anyhow::{Context, Result, bail, ensure};
+use bytes::{Bytes, BytesMut};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::{InitProducerIdRequest, ProduceRequest, TopicName};
+use kafka_protocol::records::{self, Compression, Record, RecordBatchEncoder, RecordEncodeOptions, TimestampType};
+use parking_lot::{Mutex, MutexGuard};
+use rdkafka::producer::{BaseProducer, Producer};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
+use std::thread::{sleep, spawn};
+use std::time::{Duration, Instant};
+
+/// Well under the megabyte that a broker takes by default.
+const BATCH_BYTES_FULL: usize = 512 << 10;
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+const LEADERS_TIMEOUT: Duration = Duration::from_secs(1);
+const PRODUCE_VERSION: i16 = 9;
+const INIT_PRODUCER_VERSION: i16 = 4;
+
+/// Appends to one stream without waiting, so that a slow broker delays no other. Each key keeps its order, and each
+/// message is appended once.
+pub struct Pipeline(Arc<Shared>);
+
+struct Shared {
+    topic: TopicName,
+    /// The id and epoch by which brokers know a batch that is sent again.
+    producer: (i64, i16),
+    /// Only asked who leads.
+    client: BaseProducer,
+    lanes: Vec<Lane>,
+    unacknowledged: AtomicU64,
+    failure: Mutex<Option<anyhow::Error>>,
+}
+
+/// One partition.
+#[derive(Default)]
+struct Lane {
+    leader: AtomicI32,
+    queued: Mutex<VecDeque<Batch>>,
+    /// Held for as long as a request is out, so that an old leader and a new one are never written to at once.
+    flight: Mutex<Flight>,
+}
+
+#[derive(Default)]
+struct Flight {
+    /// The batch that is sent until it is acknowledged, and how many messages it has.
+    sealed: Option<(Bytes, i32)>,
+    next_sequence: i32,
+}
+
+impl Kafka {
+    /// A pipeline that writes to each broker at most once in `linger`. All brokers must be up when it starts.
+    pub fn pipeline(&self, stream: &str, linger: Duration) -> Result<Pipeline> {
+        let (topic, client): (_, BaseProducer) = (self.topic(stream), self.config().create()?);
+        let metadata = client.client().fetch_metadata(Some(&topic), REQUEST_TIMEOUT)?;
+        let partitions = metadata.topics().first().map_or(0, |topic| topic.partitions().len());
+        ensure!(partitions > 0, "there is no topic {topic} at {}", self.brokers);
+        let brokers = metadata.brokers().iter();
+        let mut lines: BTreeMap<_, _> = brokers.map(|it| (it.id(), Line::new(it.host(), it.port() as u16))).collect();
+        let shared = Arc::new(Shared {
+            topic: TopicName(topic.into()),
+            producer: new_producer(lines.values_mut().next().context("no broker is up")?)?,
+            client,
+            lanes: (0..partitions).map(|_| Lane::default()).collect(),
+            unacknowledged: AtomicU64::new(0),
+            failure: Mutex::default(),
+        });
+        shared.find_leaders()?;
+        for (broker, mut line) in lines {
+            let shared = Arc::downgrade(&shared);
+            spawn(move || {
+                while let Some(shared) = shared.upgrade() {
+                    let started = Instant::now();
+                    if let Err(error) = shared.deliver(broker, &mut line) {
+                        *shared.failure.lock() = Some(error);
+                    }
+                    sleep(linger.saturating_sub(started.elapsed()));
+                }
+            });
+        }
+        Ok(Pipeline(shared))
+    }
+}
+
+/// A cluster that has just started has no ids to give at first.
+fn new_producer(line: &mut Line) -> Result<(i64, i16)> {
+    let (request, started) = (InitProducerIdRequest::default().with_transactional_id(None), Instant::now());
+    loop {
+        let response = line.call(&request, INIT_PRODUCER_VERSION)?;
+        let Some(error) = ResponseError::try_from_code(response.error_code) else {
+            return Ok((response.producer_id.0, response.producer_epoch));
+        };
+        ensure!(error.is_retriable() && started.elapsed() < REQUEST_TIMEOUT, "cannot get a producer id: {error}");
+        sleep(RETRY_DELAY);
+    }
+}
+
+impl Pipeline {
+    /// Queues a batch. Fails if an earlier one could not be appended.
+    pub fn push(&self, batch: &Batch) -> Result<()> {
+        let Shared { lanes, unacknowledged, failure, .. } = &*self.0;
+        unacknowledged.fetch_add(batch.messages().count() as u64, Relaxed);
+        for message in batch.messages() {
+            let partition = partition_of(message.key.unwrap_or_default(), lanes.len() as u32);
+            let mut queued = lanes[partition as usize].queued.lock();
+            match queued.back_mut().filter(|last| last.as_bytes().len() < BATCH_BYTES_FULL) {
+                Some(last) => last.push(message.key, message.value),
+                None => queued.push_back_mut(Batch::default()).push(message.key, message.value),
+            }
+        }
+        failure.lock().take().map_or(Ok(()), Err)
+    }
+
+    /// How many messages are not yet acknowledged. The caller keeps this bounded.
+    pub fn unacknowledged(&self) -> u64 {
+        self.0.unacknowledged.load(Relaxed)
+    }
+}
+
+impl Shared {
+    /// A partition that has no leader keeps its last, whose refusal makes for another look.
+    fn find_leaders(&self) -> Result<()> {
+        let metadata = self.client.client().fetch_metadata(Some(&self.topic), LEADERS_TIMEOUT)?;
+        for partition in metadata.topics().iter().flat_map(|topic| topic.partitions()) {
+            if let Some(lane) = self.lanes.get(partition.id() as usize).filter(|_| partition.leader() >= 0) {
+                lane.leader.store(partition.leader(), Relaxed);
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends a broker the next batch of each partition that it leads. It fails only if trying again is of no use.
+    fn deliver(&self, broker: i32, line: &mut Line) -> Result<()> {
+        let mut flights = self.take_flights(broker)?;
+        if flights.is_empty() {
+            return Ok(());
+        }
+        let data = |(index, flight): (&i32, &MutexGuard<Flight>)| {
+            let records = flight.sealed.as_ref().map(|(records, _)| records.clone());
+            PartitionProduceData::default().with_index(*index).with_records(records)
+        };
+        let topic = TopicProduceData::default().with_name(self.topic.clone());
+        let request = ProduceRequest::default()
+            .with_acks(-1)
+            .with_timeout_ms(REQUEST_TIMEOUT.as_millis() as i32)
+            .with_topic_data(vec![topic.with_partition_data(flights.iter().map(data).collect())]);
+        let topics = line.call(&request, PRODUCE_VERSION).map(|response| response.responses).unwrap_or_default();
+        for outcome in topics.iter().flat_map(|topic| &topic.partition_responses) {
+            match ResponseError::try_from_code(outcome.error_code) {
+                None | Some(ResponseError::DuplicateSequenceNumber) => {
+                    let sealed = flights.remove(&outcome.index).and_then(|mut flight| flight.sealed.take());
+                    self.unacknowledged.fetch_sub(sealed.map_or(0, |(_, count)| count as u64), Relaxed);
+                }
+                Some(error) if error.is_retriable() => {}
+                Some(error) => bail!("cannot append to {}/{}: {error}", self.topic.as_str(), outcome.index),
+            }
+        }
+        if !flights.is_empty() {
+            drop(flights);
+            sleep(RETRY_DELAY);
+            _ = self.find_leaders();
+        }
+        Ok(())
+    }
+
+    /// By partition, those that have something for this broker.
+    fn take_flights(&self, broker: i32) -> Result<BTreeMap<i32, MutexGuard<'_, Flight>>> {
+        let mut flights = BTreeMap::new();
+        for (index, lane) in (0..).zip(&self.lanes).filter(|(_, lane)| lane.leader.load(Relaxed) == broker) {
+            let Some(mut flight) = lane.flight.try_lock() else { continue };
+            if flight.sealed.is_none() {
+                let Some(batch) = lane.queued.lock().pop_front() else { continue };
+                let (records, count) = self.seal(&batch, flight.next_sequence)?;
+                let next_sequence = flight.next_sequence.wrapping_add(count) & i32::MAX;
+                *flight = Flight { sealed: Some((records, count)), next_sequence };
+            }
+            flights.insert(index, flight);
+        }
+        Ok(flights)
+    }
+
+    fn seal(&self, batch: &Batch, first_sequence: i32) -> Result<(Bytes, i32)> {
+        let ((producer_id, producer_epoch), timestamp) = (self.producer, (now_us() / 1000) as i64);
+        let record = |(offset, message): (i32, crate::transport::Message<'_>)| Record {
+            transactional: false,
+            control: false,
+            delete_horizon: false,
+            partition_leader_epoch: records::NO_PARTITION_LEADER_EPOCH,
+            producer_id,
+            producer_epoch,
+            timestamp_type: TimestampType::Creation,
+            offset: offset.into(),
+            sequence: first_sequence.wrapping_add(offset),
+            timestamp,
+            key: message.key.map(Bytes::copy_from_slice),
+            value: nullable_value(message).map(Bytes::copy_from_slice),
+            headers: Default::default(),
+        };
+        let (records, mut encoded): (Vec<_>, _) = ((0..).zip(batch.messages()).map(record).collect(), BytesMut::new());
+        let options = RecordEncodeOptions { version: 2, compression: Compression::None };
+        RecordBatchEncoder::encode(&mut encoded, &records, &options)?;
+        Ok((encoded.freeze(), records.len() as i32))
+    }
+}
