@@ -109,9 +109,11 @@ impl Readings {
 
 /// How fast a running total grew. Where it fell, the process or the machine was new, and that interval is left out.
 fn per_second(readings: &[&Reading], total: impl Fn(&Reading) -> Option<u64>) -> f64 {
-    let growths = readings.array_windows().filter_map(|[before, after]| {
-        Some((total(after)?.checked_sub(total(before)?)?, after.at_us.checked_sub(before.at_us)?))
-    });
+    // A machine whose roles were started by several commands has a meter for each, and only one knows a given process.
+    let totals: Vec<(u64, u64)> = readings.iter().filter_map(|it| Some((total(it)?, it.at_us))).collect();
+    let growths = totals
+        .array_windows()
+        .filter_map(|[before, after]| Some((after.0.checked_sub(before.0)?, after.1.checked_sub(before.1)?)));
     let (growth, time_us) = growths.fold((0, 0), |sum, more| (sum.0 + more.0, sum.1 + more.1));
     growth as f64 * SECOND_US as f64 / time_us.max(1) as f64
 }
