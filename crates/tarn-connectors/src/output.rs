@@ -20,6 +20,8 @@ pub struct JobIdentity {
     pub outputs: Vec<String>,
     /// How many tasks it has.
     pub tasks: u32,
+    /// How many workers it starts with.
+    pub workers: u32,
 }
 
 /// What a sink's last transaction recorded beside its messages (rule 4). The default is "nothing committed".

@@ -68,7 +68,8 @@ impl Job {
         let checkpoints = SpreadCheckpoints::new(&self.checkpoints_url, &name, id)?
             .with_upload_time(self.settings.checkpoint_interval / 5);
         let checkpoints = checkpoints.with_upload_memory(self.settings.memory_bytes / 16);
-        let identity = JobIdentity { name, instance: id, outputs, tasks: self.topology.task_count() as u32 };
+        let (tasks, workers) = (self.topology.task_count() as u32, self.settings.workers);
+        let identity = JobIdentity { name, instance: id, outputs, tasks, workers };
         Ok(Instance { id, stores: Stores::new(&self.settings, &self.plan, identity)?, checkpoints })
     }
 

@@ -75,7 +75,8 @@ async fn load(http: &Http, url: &str, messages_per_request: u64) -> Vec<Duration
 }
 
 async fn copy(store: SocketAddr, partition: u32) {
-    let job = JobIdentity { name: "idle".into(), instance: 1, outputs: vec!["out".into()], tasks: PARTITIONS };
+    let job =
+        JobIdentity { name: "idle".into(), instance: 1, outputs: vec!["out".into()], tasks: PARTITIONS, workers: 1 };
     let (client, task) =
         (local::Client::new(store, tarn_connectors::transport::Transport::PLAIN, job), TaskId(partition));
     let (mut writer, _) = client.open(Role { task, since: Epoch(1) }).await.unwrap();

@@ -18,8 +18,7 @@ impl Kafka {
         for output in &self.job.outputs {
             self.refuse_if_written(output, &pins).await?;
         }
-        // With a power of two, tasks that have the same index, and so mostly the same worker, often share a partition.
-        let partitions = self.job.tasks.div_ceil(TASKS_PER_PARTITION).next_power_of_two().min(OWN_PARTITIONS_MAX);
+        let partitions = own_partitions(self.job.tasks, self.job.workers);
         let own = self.own_topics().map(|name| (name, TopicSettings::Kept { partitions }));
         let outputs = self.job.outputs.iter().map(|name| (name.clone(), TopicSettings::Default));
         try_join_all(outputs.chain(own).map(|(name, settings)| self.adopt(name, settings))).await?;
@@ -86,5 +85,24 @@ impl Kafka {
             }
         }
         Ok(false)
+    }
+}
+
+/// Tasks are dealt out in turn, to workers and to partitions alike. So if this number divides the workers', all of a
+/// worker's tasks share a partition, and its write to the ledger is one request.
+fn own_partitions(tasks: u32, workers: u32) -> u32 {
+    let most = tasks.div_ceil(TASKS_PER_PARTITION).next_power_of_two().min(OWN_PARTITIONS_MAX);
+    (most / 2 + 1..=most).rfind(|count| workers.is_multiple_of(*count)).unwrap_or(most)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_worker_of_a_large_job_writes_to_one_partition_of_the_ledger() {
+        assert_eq!([192, 600, 1000].map(|workers| own_partitions(3072, workers)), [96, 120, 125]);
+        // With few workers that would make a rollback read too much.
+        assert_eq!(own_partitions(3072, 8), OWN_PARTITIONS_MAX);
     }
 }

@@ -37,7 +37,7 @@ impl Job {
     fn on(brokers: &str) -> Job {
         let name = unique(&format!("job{}-", std::process::id()));
         let outputs = vec![format!("{name}-first"), format!("{name}-second")];
-        let identity = JobIdentity { name, instance: 0xabc, outputs, tasks: 24 };
+        let identity = JobIdentity { name, instance: 0xabc, outputs, tasks: 24, workers: 4 };
         Job { identity, brokers: brokers.to_owned(), outsider: Outsider::new(brokers) }
     }
 

@@ -90,7 +90,13 @@ impl Place {
 
 impl Streams for Served {
     fn job(&self) -> JobIdentity {
-        JobIdentity { name: "job".into(), instance: 42, outputs: vec!["out".into(), "side".into()], tasks: 3 }
+        JobIdentity {
+            name: "job".into(),
+            instance: 42,
+            outputs: vec!["out".into(), "side".into()],
+            tasks: 3,
+            workers: 1,
+        }
     }
 
     fn connect(&self, job: JobIdentity) -> Clients {
