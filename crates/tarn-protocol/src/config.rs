@@ -1,5 +1,6 @@
 //! What can be set. Safety depends on none of it.
 
+use crate::{TaskId, Topology};
 use std::time::Duration;
 
 /// The protocol's settings.
@@ -109,9 +110,13 @@ impl Config {
 }
 
 impl Limits {
-    /// The credit of each channel into a task that has `inputs` of them.
-    pub(crate) fn credit_bytes(&self, inputs: usize) -> usize {
-        self.input_bytes / inputs.clamp(1, 128)
+    /// The credit of a channel, which is what it can carry in one round trip.
+    ///
+    /// Tasks of the same index get more. When records are already parted by the consumer's key, as an input's often
+    /// are, that one channel carries them all.
+    pub(crate) fn credit_bytes(&self, topology: &Topology, producer: TaskId, consumer: TaskId) -> usize {
+        let is_straight = topology.locate(producer).1 == topology.locate(consumer).1;
+        self.input_bytes / topology.input_count(consumer).clamp(1, if is_straight { 4 } else { 128 })
     }
 }
 

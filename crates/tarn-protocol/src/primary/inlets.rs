@@ -16,7 +16,6 @@ const PUT_OFF_SWEEPS: u8 = 2;
 
 pub(super) struct Inlets {
     task: TaskId,
-    credit_bytes: usize,
     inlets: Vec<Inlet>,
     /// The input of each queued frame, in order of arrival. It is kept only once the task is live.
     arrivals: Option<VecDeque<u32>>,
@@ -30,6 +29,7 @@ pub(super) struct Inlets {
 struct Inlet {
     producer: TaskId,
     incarnation: Epoch,
+    credit_bytes: usize,
     flow: Inflow,
     /// Frames that have arrived and not been taken, each with its tick.
     queue: VecDeque<(Tick, Bytes)>,
@@ -60,11 +60,11 @@ impl Inlets {
     pub fn new(cx: &Cx, task: TaskId, taken: &[u64]) -> Inlets {
         let inlet = |(input, producer)| {
             let taken = taken.get(input).copied().unwrap_or(0);
-            Inlet { producer, flow: Inflow::starting_at(taken), consumed: taken, ..Inlet::default() }
+            let credit_bytes = cx.config().limits.credit_bytes(&cx.shared.topology, producer, task);
+            Inlet { producer, credit_bytes, flow: Inflow::starting_at(taken), consumed: taken, ..Inlet::default() }
         };
         let inlets: Vec<Inlet> = cx.shared.topology.producers(task).into_iter().enumerate().map(inlet).collect();
-        let credit_bytes = cx.config().limits.credit_bytes(inlets.len());
-        Inlets { task, credit_bytes, inlets, arrivals: None, urgent: Vec::new(), relied_us: 0 }
+        Inlets { task, inlets, arrivals: None, urgent: Vec::new(), relied_us: 0 }
     }
 
     pub fn taken(&self) -> Vec<u64> {
@@ -178,7 +178,7 @@ impl Inlets {
             let (producer, (_, payload)) = (inlet.producer, inlet.queue.pop_front().expect("it was vouched for"));
             inlet.untold = true;
             inlet.untold_bytes += payload.len() + FRAME_OVERHEAD_BYTES;
-            if inlet.untold_bytes >= self.credit_bytes / 4 {
+            if inlet.untold_bytes >= inlet.credit_bytes / 4 {
                 self.hurry(*input as usize);
             }
             (producer, payload)

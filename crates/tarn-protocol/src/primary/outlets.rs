@@ -64,7 +64,7 @@ impl Outlets {
         let topology = &cx.shared.topology;
         let outlet = |(consumer, tail): (TaskId, Tail)| Outlet {
             consumer,
-            credit_bytes: cx.config().limits.credit_bytes(topology.input_count(consumer)),
+            credit_bytes: cx.config().limits.credit_bytes(topology, role.task, consumer),
             consumed: tail.first,
             floor: tail.first,
             log: SentLog::from_tail(tail),
