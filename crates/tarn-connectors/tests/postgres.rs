@@ -50,7 +50,13 @@ impl Database {
         let table = |task, name: &str| (TaskId(task), Table { name: name.into(), is_upsert: task == 1 });
         WithTables {
             server: Server::new(&format!("{}?{options}", self.url())).unwrap(),
-            job: JobIdentity { name: "job".into(), instance: u64::MAX - instance, outputs: Vec::new(), tasks: 2 },
+            job: JobIdentity {
+                name: "job".into(),
+                instance: u64::MAX - instance,
+                outputs: Vec::new(),
+                tasks: 2,
+                workers: 1,
+            },
             tables: [table(0, "log"), table(1, "public.latest")].into(),
             streams: Arc::new(NoStreams),
         }

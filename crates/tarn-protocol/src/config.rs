@@ -153,3 +153,17 @@ impl Default for Limits {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Vertex, VertexId};
+
+    #[test]
+    fn a_wide_job_whose_input_is_already_parted_by_key_is_not_held_to_one_channels_share() {
+        let vertex = |upstreams| Vertex { parallelism: 512, upstreams, sink: false };
+        let topology = Topology::new(vec![vertex(vec![]), vertex(vec![VertexId(0)])]);
+        let credit_kib = |producer| Limits::default().credit_bytes(&topology, TaskId(producer), TaskId(512 + 7)) >> 10;
+        assert_eq!([6, 7, 8].map(credit_kib), [16, 512, 16]);
+    }
+}
