@@ -33,6 +33,8 @@ ticks unread in its inbox. It now judges at the start, and steps shrink as a wor
 
 The fault suite once saw a sound worker evicted for not reaching the ledger, with the brokers short of CPU. We take it that
 Kafka had stalled for everyone and that this worker was the last to hear that it was back; a scripted run does the same.
-Being alone now counts only once it has lasted a silence.
+Being alone now counts only once it has lasted a silence. `broker-away` then showed the same thing with its cause in the
+logs: the eviction came 0.3 s after the dead broker's partitions had new leaders. A request to a paused broker can keep one
+worker behind for longer than a silence, so after an outage that several hosts shared, nobody is blamed for ten seconds.
 
 The simulator found several more, all in choosing which end of a broken link to evict: see [simulator.md](simulator.md).

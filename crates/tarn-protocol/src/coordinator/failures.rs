@@ -12,7 +12,8 @@ const WAIT_FOR_WORKERS: u32 = 2;
 const WAIT_FOR_WORKERS_AT_START: u32 = 20;
 /// How long a broken link may hold the job up before it is worth a rollback.
 const BROKEN_LINK_BEFORE_ROLLBACK: u32 = 120;
-/// How long broken links that point to no one worker are put down to overload.
+/// How long broken links that point to no one worker are put down to overload, and how long the last worker may take
+/// to find a ledger that was away for several.
 const DIFFUSE_SILENCES: u32 = 20;
 
 /// Since when each trouble has lasted.
@@ -21,6 +22,8 @@ pub(super) struct Troubles {
     needs_rollback: Option<Time>,
     broken_link: Option<Time>,
     alone_without_ledger: Option<(WorkerId, Time)>,
+    /// When more than one host last lacked it.
+    ledger_away: Option<Time>,
 }
 
 /// What is wrong with the job.
@@ -138,22 +141,27 @@ impl Coordinator {
         Verdict::Act(self.take_over(&[culprit], format!("{} {why}", self.name(culprit))))
     }
 
-    /// When the ledger comes back for everyone, someone is the last to hear, so being alone counts only if it lasts.
+    /// A worker that cannot reach the ledger, if the fault is its host's: no other host has it, and most can. When the
+    /// ledger comes back for everyone, someone is the last to hear, so being alone counts only if it lasts.
     fn cut_off_from_ledger(&mut self, now: Time) -> Option<WorkerId> {
         let earlier = self.troubles.alone_without_ledger.take();
-        let worker = self.alone_without_ledger()?;
+        let (worker, assignment) = (self.with_ledger(Reach::Lost).next()?, &self.record.assignment);
+        if !self.with_ledger(Reach::Lost).all(|other| assignment.share_host(worker, other)) {
+            self.troubles.ledger_away = Some(now);
+            return None;
+        }
+        let writers = assignment.members.len().min(assignment.tasks.len());
+        let is_settling = self.troubles.ledger_away.is_some_and(|at| now < at + self.config.silence * DIFFUSE_SILENCES);
+        if is_settling || self.with_ledger(Reach::Good).count() * 2 < writers {
+            return None;
+        }
         let since = earlier.filter(|(same, _)| *same == worker).map_or(now, |(_, since)| since);
         self.troubles.alone_without_ledger = Some((worker, since));
         (now >= since + self.config.silence).then_some(worker)
     }
 
-    /// A worker that cannot reach the ledger, if the fault is its host's: no other host has it, and most can.
-    fn alone_without_ledger(&self) -> Option<WorkerId> {
-        let with = |reach| self.reports().filter(move |(_, report)| report.ledger == reach).map(|(worker, _)| worker);
-        let (first, assignment) = (with(Reach::Lost).next()?, &self.record.assignment);
-        let is_alone = with(Reach::Lost).all(|other| assignment.share_host(first, other));
-        let writers = assignment.members.len().min(assignment.tasks.len());
-        (is_alone && with(Reach::Good).count() * 2 >= writers).then_some(first)
+    fn with_ledger(&self, reach: Reach) -> impl Iterator<Item = WorkerId> {
+        self.reports().filter(move |(_, report)| report.ledger == reach).map(|(worker, _)| worker)
     }
 
     fn take_over(&self, failed: &[WorkerId], cause: String) -> Change {

@@ -134,16 +134,18 @@ fn a_ledger_that_is_away_for_everyone_gets_nobody_evicted() {
 
 #[test]
 fn the_last_worker_to_hear_from_a_ledger_that_is_back_is_not_evicted() {
-    let mut sim = Sim::protected(Setup { roles_apart: false, hosts: vec![0, 1, 2, 3], ..Setup::chain(&[2, 2], 1) });
-    let worker = sim.primary(SOURCE);
-    let for_one = sim.hold(move |packet| packet.from == worker && is_for(packet, Store::Ledger));
-    let for_the_rest = sim.hold(move |packet| packet.from != worker && is_for(packet, Store::Ledger));
-    sim.run_for_millis(2000);
-    sim.lift(for_the_rest);
-    sim.run_for_millis(300);
-    sim.lift(for_one);
-    sim.finish();
-    assert_eq!(sim.count(Moment::Takeover), 0);
+    for lag_millis in [300, 3000] {
+        let mut sim = Sim::protected(Setup { roles_apart: false, hosts: vec![0, 1, 2, 3], ..Setup::chain(&[2, 2], 1) });
+        let worker = sim.primary(SOURCE);
+        let for_one = sim.hold(move |packet| packet.from == worker && is_for(packet, Store::Ledger));
+        let for_the_rest = sim.hold(move |packet| packet.from != worker && is_for(packet, Store::Ledger));
+        sim.run_for_millis(2000);
+        sim.lift(for_the_rest);
+        sim.run_for_millis(lag_millis);
+        sim.lift(for_one);
+        sim.finish();
+        assert_eq!(sim.count(Moment::Takeover), 0, "it was {lag_millis} ms behind the rest");
+    }
 }
 
 #[test]
