@@ -30,3 +30,10 @@ Opening a sink over a dead writer's open transaction, this read included, took a
 
 The same pins keep each output's number of partitions. A successor that used the present number would move keys to
 other partitions after someone had added some, and their order would be lost without a word.
+
+## A commit without its marker yet
+
+A new instance is refused if an earlier one has committed to the same output. On a busy machine the test of that once
+failed, and reading the code gave two ways in which it could. This check initialises no transactional id, so it can see a
+confirmed commit whose marker is still on its way; it now waits for the marker. And a broker that had not yet heard of a
+topic was believed; the controller is now asked. Which of the two struck is not known.

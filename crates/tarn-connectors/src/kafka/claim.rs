@@ -59,7 +59,7 @@ impl Kafka {
 
     /// Refuses an output that another instance had too, if that instance committed anything.
     async fn refuse_if_written(&self, output: &str, pins: &AllPins) -> Result<()> {
-        let Some(layout) = self.client.describe(&Topic::named(output)).await? else { return Ok(()) };
+        let Some(layout) = self.client.describe_surely(&Topic::named(output)).await? else { return Ok(()) };
         let rivals = pins.values().filter(|pin| pin.id == layout.id.as_u128() && pin.instance != self.job.instance);
         for positions in rivals.filter_map(|pin| pins.get(&(pin.instance, self.positions_name(pin.instance)))) {
             if self.has_committed(positions).await? {
@@ -76,7 +76,8 @@ impl Kafka {
 
     async fn has_committed(&self, positions: &Pin) -> Result<bool> {
         let topic = positions.topic();
-        if self.client.describe(&topic).await?.is_none_or(|layout| Some(layout.id) != topic.id) {
+        let found = self.client.describe_surely(&Topic::named(&positions.name)).await?;
+        if found.is_none_or(|layout| Some(layout.id) != topic.id) {
             return Ok(false);
         }
         for index in 0..positions.partitions {

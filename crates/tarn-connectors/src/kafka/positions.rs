@@ -21,6 +21,9 @@ const OFFSETS_MAX: u64 = 2048;
 /// A summary cannot cover an open transaction, so it may leave the partition as long as it was.
 const SUMMARY_PAUSE: Duration = Duration::from_secs(2);
 
+const MARKER_PAUSE: Duration = Duration::from_millis(100);
+const MARKER_LOOKS: u32 = 100;
+
 const KEY: &[u8] = b"position";
 
 #[derive(Serialize, Deserialize)]
@@ -115,8 +118,16 @@ impl Positions {
         Ok(tally.committed.get(&task).map(|dated| dated.position).unwrap_or_default())
     }
 
+    /// Kafka confirms a commit before it writes the markers, so a position without one may yet turn out committed.
     pub async fn any_committed(&self) -> Result<bool> {
-        Ok(!self.tally().await?.0.committed.is_empty())
+        for _ in 0..MARKER_LOOKS {
+            let (tally, _) = self.tally().await?;
+            if !tally.committed.is_empty() || tally.open.is_empty() {
+                return Ok(!tally.committed.is_empty());
+            }
+            tokio::time::sleep(MARKER_PAUSE).await;
+        }
+        Err(Error::Unavailable(format!("an earlier run's transaction in {} has not ended yet", self.partition)))
     }
 
     /// Given where a position was just put, starts a summary in the background if one is due.

@@ -46,6 +46,25 @@ impl Client {
         self.expect(topic).await
     }
 
+    /// Like [`Client::describe`], but `None` is the controller's word, and not that of a broker which may lag.
+    pub async fn describe_surely(&self, topic: &Topic) -> Result<Option<Arc<Layout>>> {
+        if let Some(layout) = self.describe(topic).await? {
+            return Ok(Some(layout));
+        }
+        let creatable = CreatableTopic::default().with_name(topic.name.clone()).with_num_partitions(-1);
+        let request = CreateTopicsRequest::default().with_topics(vec![creatable.with_replication_factor(1)]);
+        let request = request.with_validate_only(true);
+        let exists = || async {
+            let code = only(self.send(&self.controller()?, &request).await?.topics)?.error_code;
+            // Any lasting refusal, such as of the right to create topics, leaves the broker's word standing.
+            if ResponseError::try_from_code(code).is_some_and(|error| error.is_retriable()) {
+                check(code, format_args!("look for {topic}"))?;
+            }
+            Ok(code == ResponseError::TopicAlreadyExists.code())
+        };
+        if self.retry(exists).await? { self.expect(topic).await.map(Some) } else { Ok(None) }
+    }
+
     fn kept(&self, topic: CreatableTopic) -> CreatableTopic {
         let replicas = self.options.replication_factor.unwrap_or(self.brokers().len().min(REPLICAS_WANTED) as i16);
         let in_sync = if replicas >= 3 { "2" } else { "1" };
