@@ -50,6 +50,7 @@ mod spool;
 mod state;
 mod store;
 mod sweep;
+mod threads;
 mod transfer;
 mod varint;
 
@@ -57,8 +58,9 @@ pub use changes::Row;
 pub use checkpoints::{Checkpoints, SpreadCheckpoints};
 pub use error::{Error, Result};
 pub use mask::same_bytes;
-pub use pool::{Pool, give_way};
+pub use pool::Pool;
 pub use snapshot::{PendingSnapshot, Snapshot};
 pub use spool::Spool;
 pub use state::{State, Stats};
+pub use threads::give_way;
 pub use transfer::Transfer;

@@ -1,19 +1,21 @@
 //! What the states of one worker share: memory and threads.
 
 use crate::cache::Spares;
-use crate::error::{At, Result};
+use crate::error::Result;
+use crate::threads::Threads;
 use parking_lot::Mutex;
-use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
-use tokio::runtime::{Builder, Runtime};
 
 /// Of the budget: what rows may fill before they are evicted, and before their states take no more steps. The rest is
 /// for batches on their way to disk, and for RocksDB's indexes and filters.
 const ROWS_PERCENT: usize = 76;
 const ROWS_CONGESTED_PERCENT: usize = 86;
 const BLOCK_CACHE_PERCENT: usize = 8;
+/// RocksDB maps address space in proportion, and aborts if that is nothing or more than it can have.
+const BLOCK_CACHE_BYTES_MIN: usize = 4 << 10;
+const BLOCK_CACHE_BYTES_MAX: usize = 2 << 30;
 
 const WRITERS_MAX: usize = 4;
 /// Readers mostly wait for the disk, so there may be more of them than cores.
@@ -36,6 +38,7 @@ struct Shared {
     block_cache: OnceLock<rocksdb::Cache>,
     spares: Spares,
     writers: Threads,
+    spillers: Threads,
     readers: Threads,
 }
 
@@ -46,7 +49,7 @@ struct Usage {
 }
 
 impl Pool {
-    /// A pool whose states use about `memory_bytes` at most, all together. It starts threads only when it has work.
+    /// A pool whose states use about `memory_bytes` at most, all together.
     pub fn new(memory_bytes: usize) -> Result<Pool> {
         Ok(Pool(Arc::new(Shared {
             budget_bytes: memory_bytes,
@@ -56,8 +59,9 @@ impl Pool {
             usages: Mutex::default(),
             block_cache: OnceLock::new(),
             spares: Spares::default(),
-            writers: Threads::new("state-write", WRITERS_MAX, give_way)?,
-            readers: Threads::new("state-read", READERS_MAX, || {})?,
+            writers: Threads::patient("state-write", WRITERS_MAX)?,
+            spillers: Threads::urgent("state-spill", WRITERS_MAX)?,
+            readers: Threads::urgent("state-read", READERS_MAX)?,
         })))
     }
 
@@ -106,12 +110,19 @@ impl Pool {
         }
     }
 
+    /// It takes no locks, since all the readers look at the same few filters. Its table grows to suit the blocks.
     pub(crate) fn block_cache(&self) -> &rocksdb::Cache {
-        self.0.block_cache.get_or_init(|| rocksdb::Cache::new_lru_cache(self.share_bytes(BLOCK_CACHE_PERCENT)))
+        let size_bytes = self.share_bytes(BLOCK_CACHE_PERCENT).clamp(BLOCK_CACHE_BYTES_MIN, BLOCK_CACHE_BYTES_MAX);
+        self.0.block_cache.get_or_init(|| rocksdb::Cache::new_hyper_clock_cache(size_bytes, 0))
     }
 
     pub(crate) fn write_in_background(&self, work: impl FnOnce() + Send + 'static) {
         self.0.writers.run(work);
+    }
+
+    /// For writes that eviction waits for, and so in the end steps too.
+    pub(crate) fn spill_in_background(&self, work: impl FnOnce() + Send + 'static) {
+        self.0.spillers.run(work);
     }
 
     pub(crate) fn read_in_background(&self, work: impl FnOnce() + Send + 'static) {
@@ -162,41 +173,5 @@ impl Drop for Account {
     fn drop(&mut self) {
         self.report(0, 0);
         self.pool.0.usages.lock().retain(|usage| !Arc::ptr_eq(usage, &self.usage));
-    }
-}
-
-/// Lowers the calling thread's priority, and that of the threads that it starts. A checkpoint or a copy of state is a
-/// second or so of work for each worker, and at peak traffic records would otherwise wait for as long.
-pub fn give_way() {
-    // The lowest there is, since a machine may have dozens of these threads and their shares add up.
-    const NICENESS: i32 = 19;
-    // Where that is not allowed, the work only competes on equal terms.
-    let _ = rustix::process::setpriority_process(None, NICENESS);
-}
-
-/// Tokio's blocking pool, on its own: its threads start when there is work and end when there has been none.
-struct Threads(Option<Runtime>);
-
-impl Threads {
-    fn new(name: &str, count_max: usize, on_start: fn()) -> Result<Threads> {
-        let runtime = Builder::new_current_thread()
-            .thread_name(name)
-            .max_blocking_threads(count_max)
-            .on_thread_start(on_start)
-            .build();
-        Ok(Threads(Some(runtime.at(Path::new(name))?)))
-    }
-
-    fn run(&self, work: impl FnOnce() + Send + 'static) {
-        self.0.as_ref().expect("it is there until it is dropped").spawn_blocking(work);
-    }
-}
-
-impl Drop for Threads {
-    /// Does not wait, because the last owner may be async code, or one of these very threads.
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
     }
 }

@@ -107,7 +107,7 @@ impl State {
 
     /// Waits for the store's jobs, and fails if any did.
     pub(crate) fn settle(self) -> Result<State> {
-        while self.store.jobs_queued() > 0 {
+        while !self.store.is_idle() {
             thread::sleep(Duration::from_millis(1));
         }
         self.store.check().map(|()| self)

@@ -4,7 +4,6 @@
 //! to open a snapshot is to apply its dumps, oldest first.
 
 use super::manifest;
-use super::rocks::Rocks;
 use crate::error::{At, Error, Result};
 use crate::folder::{self, Folder};
 use crate::snapshot::listing::Listed;
@@ -21,35 +20,21 @@ pub(crate) fn is_dump(name: &str) -> bool {
     name.ends_with(DUMP_SUFFIX)
 }
 
-#[derive(Default)]
-pub(super) struct Files {
-    dumps: Vec<SnapshotFile>,
-    last_dump_number: u64,
-    /// RocksDB's tables as of the last snapshot, so that each is checksummed and uploaded once.
-    tables: HashMap<String, SnapshotFile>,
+pub(super) fn snapshot_folder(dir: &Path) -> Folder {
+    Folder::own(folder::sibling(dir, "snapshot"))
 }
 
-impl Files {
+#[derive(Default)]
+pub(super) struct Dumps {
+    dumps: Vec<SnapshotFile>,
+    last_dump_number: u64,
+}
+
+impl Dumps {
     pub fn adopt_dumps(&mut self, dumps: Vec<SnapshotFile>) {
         let numbers = dumps.iter().filter_map(|dump| dump.listed.name.strip_suffix(DUMP_SUFFIX)?.parse().ok());
         self.last_dump_number = numbers.max().unwrap_or(0);
         self.dumps = dumps;
-    }
-
-    /// RocksDB checks each block of a table as it reads it, but takes a manifest that is cut short for a crash, and
-    /// would quietly open with fewer tables. So everything but the tables' contents is checked here.
-    pub fn adopt_tables(&mut self, dir: &Path, files: Vec<SnapshotFile>) -> Result<()> {
-        for file in files {
-            let path = dir.join(&file.listed.name);
-            if !file.listed.name.ends_with(TABLE_SUFFIX) {
-                file.listed.read(&path)?;
-            } else if fs::metadata(&path).at(&path)?.len() == file.listed.size_bytes {
-                self.tables.insert(file.listed.name.clone(), file);
-            } else {
-                return Err(Error::corrupt(&path));
-            }
-        }
-        Ok(())
     }
 
     pub fn add_dump(&mut self, dir: &Path, batch: &[u8]) -> Result<()> {
@@ -73,16 +58,13 @@ impl Files {
         (self.dumps.len(), self.dumps.iter().map(|dump| dump.listed.size_bytes).sum())
     }
 
-    pub fn snapshot(&mut self, dir: &Path, rocks: Option<&Rocks>) -> Result<Snapshot> {
-        let folder = Folder::own(folder::sibling(dir, "snapshot"));
-        let files = match rocks {
-            Some(rocks) => self.link_tables(rocks, folder.path())?,
-            None => self.link_dumps(dir, folder.path())?,
-        };
+    pub fn snapshot(&self, dir: &Path) -> Result<Snapshot> {
+        let folder = snapshot_folder(dir);
+        let files = self.link(dir, folder.path())?;
         Ok(Snapshot::new(folder, files))
     }
 
-    fn link_dumps(&self, dir: &Path, to: &Path) -> Result<Vec<SnapshotFile>> {
+    fn link(&self, dir: &Path, to: &Path) -> Result<Vec<SnapshotFile>> {
         if !self.dumps.is_empty() {
             fs::create_dir(to).at(to)?;
         }
@@ -91,10 +73,33 @@ impl Files {
         }
         Ok(self.dumps.clone())
     }
+}
 
-    fn link_tables(&mut self, rocks: &Rocks, to: &Path) -> Result<Vec<SnapshotFile>> {
-        rocks.link_into(to)?;
-        let mut known = std::mem::take(&mut self.tables);
+/// RocksDB's tables as of the last snapshot, so that each is checksummed and uploaded once.
+#[derive(Default)]
+pub(super) struct Tables(HashMap<String, SnapshotFile>);
+
+impl Tables {
+    /// RocksDB checks each block of a table as it reads it, but takes a manifest that is cut short for a crash, and
+    /// would quietly open with fewer tables. So everything but the tables' contents is checked here.
+    pub fn adopt(&mut self, dir: &Path, files: Vec<SnapshotFile>) -> Result<()> {
+        for file in files {
+            let path = dir.join(&file.listed.name);
+            if !file.listed.name.ends_with(TABLE_SUFFIX) {
+                file.listed.read(&path)?;
+            } else if fs::metadata(&path).at(&path)?.len() == file.listed.size_bytes {
+                self.0.insert(file.listed.name.clone(), file);
+            } else {
+                return Err(Error::corrupt(&path));
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a snapshot of a folder that RocksDB has been linked into. Reads every table that is new.
+    pub fn snapshot(&mut self, folder: Folder) -> Result<Snapshot> {
+        let to = folder.path();
+        let mut known = std::mem::take(&mut self.0);
         let (mut files, mut new_tables, mut as_written) = (Vec::new(), Vec::new(), HashSet::new());
         for entry in fs::read_dir(to).at(to)? {
             let name = entry.at(to)?.file_name().to_string_lossy().into_owned();
@@ -108,13 +113,13 @@ impl Files {
                     Some(table) => table,
                     None => SnapshotFile::new(new_tables.push_mut(Listed::of_file(to, &name)?).clone()),
                 };
-                self.tables.insert(name, table.clone());
+                self.0.insert(name, table.clone());
                 files.push(table);
             }
         }
         match new_tables.iter().find(|table| !as_written.contains(&table.checksum)) {
             Some(damaged) => Err(Error::corrupt(&to.join(&damaged.name))),
-            None => Ok(files),
+            None => Ok(Snapshot::new(folder, files)),
         }
     }
 }

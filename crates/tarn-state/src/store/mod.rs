@@ -12,7 +12,7 @@ use crate::folder::Folder;
 use crate::pool::Pool;
 use crate::snapshot::{Promise, Snapshot, SnapshotFile};
 use crate::sweep::Progress;
-use files::Files;
+use files::{Dumps, Tables};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
@@ -49,7 +49,7 @@ pub(crate) fn open_to_read(pool: &Pool, snapshot: &Snapshot) -> Result<Rocks> {
     if snapshot.files().iter().all(|file| is_dump(&file.listed.name)) {
         return Err(Error::transfer("a state that fits in memory is only sent whole"));
     }
-    Files::default().adopt_tables(snapshot.path(), snapshot.files().to_vec())?;
+    Tables::default().adopt(snapshot.path(), snapshot.files().to_vec())?;
     Rocks::open_to_read(pool, snapshot.path())
 }
 
@@ -62,7 +62,11 @@ struct Shared {
     written: Mutex<Written>,
     /// After a failure the files are not to be trusted, so nothing more is written.
     failure: OnceLock<Error>,
-    files: Mutex<Files>,
+    dumps: Mutex<Dumps>,
+    /// Held while a snapshot is checked, so that they are finished in order.
+    tables: Mutex<Tables>,
+    /// Snapshots whose tables have been linked, oldest first.
+    unchecked: Mutex<VecDeque<(Folder, Promise)>>,
     rocks: OnceLock<Arc<Rocks>>,
     /// Last, so that RocksDB has closed before its files go.
     folder: Folder,
@@ -83,7 +87,9 @@ impl Store {
             queue: Mutex::default(),
             written: Mutex::new(Written { progress: Progress::START, stored_bytes: 0, dumps: 0 }),
             failure: OnceLock::new(),
-            files: Mutex::default(),
+            dumps: Mutex::default(),
+            tables: Mutex::default(),
+            unchecked: Mutex::default(),
             rocks: OnceLock::new(),
             folder,
         })))
@@ -99,14 +105,14 @@ impl Store {
 
     /// Takes on dumps that are already in its folder, oldest first.
     pub fn adopt_dumps(&self, dumps: Vec<SnapshotFile>) {
-        self.shared().files.lock().adopt_dumps(dumps);
+        self.shared().dumps.lock().adopt_dumps(dumps);
         self.shared().note_size();
     }
 
     /// Opens the RocksDB that is already in its folder. Blocks.
     pub fn adopt_rocks(&self, files: Vec<SnapshotFile>) -> Result<()> {
         let shared = self.shared();
-        shared.files.lock().adopt_tables(self.path(), files)?;
+        shared.tables.lock().adopt(self.path(), files)?;
         let rocks = Rocks::open(&shared.pool, self.path())?;
         shared.rocks.get_or_init(|| Arc::new(rocks));
         shared.note_size();
@@ -137,7 +143,13 @@ impl Store {
         self.shared().queue.lock().count
     }
 
-    /// The same for all the worker's states together.
+    /// Whether every job has been done, and every snapshot checked.
+    pub fn is_idle(&self) -> bool {
+        self.jobs_queued() == 0
+            && self.shared().tables.try_lock().is_some_and(|_held| self.shared().unchecked.lock().is_empty())
+    }
+
+    /// The jobs of all the worker's states together.
     pub fn all_jobs_queued(&self) -> usize {
         self.shared().pool.jobs_queued().load(Relaxed)
     }
@@ -179,7 +191,8 @@ impl Shared {
 
     /// One job at a turn, so that a busy state does not keep a thread from the others.
     fn schedule(self: Arc<Shared>) {
-        self.pool.clone().write_in_background(move || {
+        let (pool, has_spilled) = (self.pool.clone(), self.rocks.get().is_some());
+        let turn = move || {
             let job = self.queue.lock().jobs.pop_front().expect("each turn is scheduled for a job");
             let size_bytes = job.size_bytes();
             if let Err(error) = self.perform(job) {
@@ -192,21 +205,46 @@ impl Shared {
             if queue.count > 0 {
                 self.clone().schedule();
             }
+        };
+        if has_spilled { pool.spill_in_background(turn) } else { pool.write_in_background(turn) }
+    }
+
+    /// Reading the new tables may take many seconds, and eviction cannot wait so long for the jobs that follow.
+    fn check_later(self: Arc<Shared>, folder: Folder, promise: Promise) {
+        self.unchecked.lock().push_back((folder, promise));
+        self.pool.clone().write_in_background(move || {
+            let mut tables = self.tables.lock();
+            let (folder, promise) = self.unchecked.lock().pop_front().expect("each turn is scheduled for a snapshot");
+            self.fulfil(promise, self.check().and_then(|()| tables.snapshot(folder)));
         });
     }
 
-    fn perform(&self, job: Job) -> Result<()> {
+    fn fulfil(&self, promise: Promise, snapshot: Result<Snapshot>) {
+        if let Err(error) = &snapshot {
+            let _ = self.failure.set(error.clone());
+        }
+        // If nobody waits for it any more, it is dropped here.
+        let _ = promise.send(snapshot);
+    }
+
+    fn snapshot(self: &Arc<Shared>, promise: Promise) {
+        let dir = self.folder.path();
+        let Some(rocks) = self.rocks.get() else {
+            return self.fulfil(promise, self.check().and_then(|()| self.dumps.lock().snapshot(dir)));
+        };
+        let folder = files::snapshot_folder(dir);
+        match self.check().and_then(|()| rocks.link_into(folder.path())) {
+            Ok(()) => self.clone().check_later(folder, promise),
+            Err(error) => self.fulfil(promise, Err(error)),
+        }
+    }
+
+    fn perform(self: &Arc<Shared>, job: Job) -> Result<()> {
         let (dir, rocks) = (self.folder.path(), self.rocks.get());
         match (job, self.check()) {
-            (Job::Snapshot(promise), health) => {
-                let snapshot = health.and_then(|()| self.files.lock().snapshot(dir, rocks.map(Arc::as_ref)));
-                let outcome = snapshot.as_ref().map(drop).map_err(Error::clone);
-                // If nobody waits for it any more, it is dropped here.
-                let _ = promise.send(snapshot);
-                outcome?;
-            }
+            (Job::Snapshot(promise), _) => self.snapshot(promise),
             (_, Err(failure)) => return Err(failure),
-            (Job::DropDumps, _) => self.files.lock().drop_dumps(dir)?,
+            (Job::DropDumps, _) => self.dumps.lock().drop_dumps(dir)?,
             (Job::OpenRocks, _) => {
                 let rocks = Rocks::create(&self.pool, dir)?;
                 self.rocks.get_or_init(|| Arc::new(rocks));
@@ -215,7 +253,7 @@ impl Shared {
                 match rocks {
                     _ if batch.is_empty() => {}
                     Some(rocks) => rocks.ingest(&batch, || self.check())?,
-                    None => self.files.lock().add_dump(dir, &batch)?,
+                    None => self.dumps.lock().add_dump(dir, &batch)?,
                 }
                 self.written.lock().progress = progress;
             }
@@ -225,7 +263,7 @@ impl Shared {
     }
 
     fn note_size(&self) {
-        let (dumps, dump_bytes) = self.files.lock().dumps_and_bytes();
+        let (dumps, dump_bytes) = self.dumps.lock().dumps_and_bytes();
         let stored_bytes = dump_bytes + self.rocks.get().map_or(0, |rocks| rocks.size_bytes());
         let mut written = self.written.lock();
         *written = Written { stored_bytes, dumps, ..*written };

@@ -10,12 +10,12 @@ use crate::pool::{Pool, READERS_MAX};
 use crate::record::Record;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, DB, DBCompactionStyle, DBCompressionType, DBRawIterator,
+    BlockBasedIndexType, BlockBasedOptions, DB, DBCompactionStyle, DBCompressionType, DBRawIterator, Env,
     IngestExternalFileOptions, LogLevel, Options, ReadOptions, SstFileWriter, UniversalCompactOptions, properties,
 };
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Once, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -27,6 +27,10 @@ const YOUNG_TABLES_MAX: u64 = 96;
 const READ_ALONE_FOR: Duration = Duration::from_micros(150);
 /// After one slow read, help is called at once, until this many in a row have been quick.
 const WARY_READS: u32 = 16;
+
+/// A scan has this much memory for each sorted run. Left alone, it asks the disk for a block or two at a time.
+const SCAN_READAHEAD_BYTES: usize = 128 << 10;
+const COMPACTORS: i32 = 3;
 
 type Body = Option<Vec<u8>>;
 
@@ -148,6 +152,7 @@ impl Rocks {
     pub fn scan(&self) -> Scan<'_> {
         let mut once_through = ReadOptions::default();
         once_through.fill_cache(false);
+        once_through.set_readahead_size(SCAN_READAHEAD_BYTES);
         let mut rows = self.db.raw_iterator_opt(once_through);
         rows.seek_to_first();
         Scan { rows, path: self.db.path() }
@@ -175,12 +180,29 @@ fn sort_prefix(key: &[u8]) -> u64 {
     u64::from_be_bytes(std::array::from_fn(|place| key.get(place).copied().unwrap_or(0)))
 }
 
+/// The process's databases share these threads. The first to open would start them, but it may be on a thread that gives
+/// way, and when compaction starves every read has to look at a hundred tables.
+fn start_compactors(pool: &Pool) {
+    static STARTED: Once = Once::new();
+    STARTED.call_once(|| {
+        let (reply, done) = mpsc::sync_channel(1);
+        pool.read_in_background(move || {
+            let _ = reply.send(Env::new().map(|mut shared| shared.set_background_threads(COMPACTORS)));
+        });
+        // If that failed, opening starts them after all.
+        let _ = done.recv();
+    });
+}
+
 fn options(pool: &Pool) -> Options {
+    start_compactors(pool);
     // Indexes and filters are partitioned and live in the block cache, so they stay within the budget at any size.
     let mut tables = BlockBasedOptions::default();
     tables.set_block_cache(pool.block_cache());
     tables.set_bloom_filter(12.0, false);
     tables.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    // Lets index entries be stored as differences, so that more of them fit in the cache.
+    tables.set_index_block_restart_interval(16);
     tables.set_partition_filters(true);
     tables.set_cache_index_and_filter_blocks(true);
     tables.set_pin_top_level_index_and_filter(true);
@@ -199,7 +221,8 @@ fn options(pool: &Pool) -> Options {
     options.set_level_zero_slowdown_writes_trigger(i32::MAX / 2);
     options.set_level_zero_stop_writes_trigger(i32::MAX / 2);
     options.set_compression_type(DBCompressionType::None);
-    options.set_max_background_jobs(4);
+    // One job is set aside for flushes, of which there are none.
+    options.set_max_background_jobs(COMPACTORS + 1);
     // Pages that wait to be written cannot be reclaimed, and the loop's reads would queue behind a burst of them.
     options.set_bytes_per_sync(1 << 20);
     options.set_writable_file_max_buffer_size(256 << 10);

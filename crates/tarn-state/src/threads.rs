@@ -1,0 +1,84 @@
+//! Background threads, and their priority.
+//!
+//! A thread is born with the priority of the one that starts it, and may not raise it again.
+
+use crate::error::{At, Result};
+use std::cell::Cell;
+use std::path::Path;
+use tokio::runtime::{Builder, Runtime};
+
+thread_local! {
+    static GIVES_WAY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Lowers the calling thread's priority, and that of the threads that it starts. A checkpoint or a copy of state is a
+/// second or so of work for each worker, and at peak traffic records would otherwise wait for as long.
+pub fn give_way() {
+    // The lowest there is, since a machine may have dozens of these threads and their shares add up.
+    const NICENESS: i32 = 19;
+    // Where that is not allowed, the work only competes on equal terms.
+    let _ = rustix::process::setpriority_process(None, NICENESS);
+    GIVES_WAY.set(true);
+}
+
+/// Tokio's blocking pool: its threads start when there is work and end when there has been none.
+pub(crate) struct Threads {
+    runtime: Option<Runtime>,
+    is_urgent: bool,
+}
+
+impl Threads {
+    /// For work that no step waits for.
+    pub fn patient(name: &str, count_max: usize) -> Result<Threads> {
+        let runtime = Builder::new_current_thread()
+            .thread_name(name)
+            .max_blocking_threads(count_max)
+            .on_thread_start(give_way)
+            .build();
+        Ok(Threads { runtime: Some(runtime.at(Path::new(name))?), is_urgent: false })
+    }
+
+    /// For work that steps wait for. One idle thread is kept, to start the others for callers that give way.
+    pub fn urgent(name: &str, count_max: usize) -> Result<Threads> {
+        let runtime =
+            Builder::new_multi_thread().worker_threads(1).thread_name(name).max_blocking_threads(count_max).build();
+        Ok(Threads { runtime: Some(runtime.at(Path::new(name))?), is_urgent: true })
+    }
+
+    pub fn run(&self, work: impl FnOnce() + Send + 'static) {
+        let runtime = self.runtime.as_ref().expect("it is there until it is dropped");
+        if self.is_urgent && GIVES_WAY.get() {
+            runtime.spawn(async { drop(tokio::task::spawn_blocking(work)) });
+        } else {
+            runtime.spawn_blocking(work);
+        }
+    }
+}
+
+impl Drop for Threads {
+    /// Does not wait, because the last owner may be async code, or one of these very threads.
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::mpsc;
+
+    fn niceness() -> i32 {
+        rustix::process::getpriority_process(None).unwrap()
+    }
+
+    #[test]
+    fn urgent_work_keeps_its_priority_when_a_patient_thread_asks_for_it() {
+        let (patient, urgent) = (Threads::patient("patient", 1).unwrap(), Threads::urgent("urgent", 1).unwrap());
+        let (urgent, (reply, answer)) = (std::sync::Arc::new(urgent), mpsc::channel());
+        let asked = urgent.clone();
+        patient.run(move || asked.run(move || reply.send(niceness()).unwrap()));
+        assert_eq!(answer.recv().unwrap(), niceness());
+    }
+}
