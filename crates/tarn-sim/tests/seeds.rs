@@ -57,3 +57,11 @@ fn a_thousand_workers_survive_the_loss_of_one() {
     sim.finish();
     assert_eq!((sim.count(Moment::Alarm), sim.count(Moment::Rollback)), (1, 0));
 }
+
+/// In these, two workers with a task's old files once won its seat from each other in every epoch.
+#[test]
+fn a_standby_that_reuses_old_files_keeps_its_seat() {
+    for seed in [409_740, 448_860, 524_741] {
+        assert_eq!(Trial::default().run(seed).failure, None, "seed {seed}");
+    }
+}

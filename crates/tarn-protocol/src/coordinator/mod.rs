@@ -30,7 +30,7 @@ use contacts::Contacts;
 use effort::Efforts;
 use failures::Troubles;
 use pulse::Pulse;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// Something for a coordinator's driver to do.
@@ -100,6 +100,8 @@ pub struct Coordinator {
     epoch_seen_at: Time,
     leader_seen_at: Time,
     planned_at: Time,
+    /// The standbys that were seated for the sake of their old files.
+    reusing: BTreeSet<Role>,
     polled_at: Time,
     actions: VecDeque<Action>,
 }
@@ -135,6 +137,7 @@ impl Coordinator {
             epoch_seen_at: Time::ZERO,
             leader_seen_at: Time::ZERO,
             planned_at: Time::ZERO,
+            reusing: BTreeSet::new(),
             polled_at: Time::ZERO,
             actions: VecDeque::new(),
         }

@@ -5,6 +5,7 @@ use super::effort::Efforts;
 use super::load::Load;
 use crate::message::Report;
 use crate::{Assignment, Epoch, Move, Role, Seat, TaskId};
+use std::collections::BTreeSet;
 
 /// Gives every task the standbys that it lacks, as far as there are hosts for them. Returns whether it added any.
 pub(super) fn fill(next: &mut Assignment, efforts: &Efforts, tolerate: usize) -> bool {
@@ -30,7 +31,14 @@ pub(super) fn fill(next: &mut Assignment, efforts: &Efforts, tolerate: usize) ->
 
 /// Seats a missing standby, or one that is still copying, on a member that has the task's old files instead. Returns
 /// whether it seated any.
-pub(super) fn reuse_leftovers(next: &mut Assignment, contacts: &Contacts, tolerate: usize) -> bool {
+pub(super) fn reuse_leftovers(
+    next: &mut Assignment,
+    contacts: &Contacts,
+    tolerate: usize,
+    reusing: &mut BTreeSet<Role>,
+) -> bool {
+    let seats = |task: TaskId| next.tasks.get(task.index()).into_iter().flat_map(|placement| &placement.standbys);
+    reusing.retain(|role| seats(role.task).any(|seat| seat.since == role.since));
     let report = |worker| contacts.get(worker).and_then(|contact| contact.report.as_ref());
     let leftovers = |worker| report(worker).map_or(&[][..], |report| &report.leftovers);
     let staying = next.members.iter().filter(|member| !next.leaving.contains(&member.id));
@@ -40,10 +48,12 @@ pub(super) fn reuse_leftovers(next: &mut Assignment, contacts: &Contacts, tolera
         let Some(mut placement) = next.tasks.get(task.index()).filter(|it| it.moving.is_none()).cloned() else {
             continue;
         };
-        // One that has files of its own, or would leave some, would only win the seat back.
+        // One that has files of its own, is using them, or would leave some, would only win the seat back.
         let is_copying = |seat: &Seat| {
-            let has_caught_up = |report: &Report| report.caught_up.contains(&Role { task, since: seat.since });
+            let role = Role { task, since: seat.since };
+            let has_caught_up = |report: &Report| report.caught_up.contains(&role);
             seat.listed.is_none()
+                && !reusing.contains(&role)
                 && !leftovers(seat.worker).contains(&task)
                 && !report(seat.worker).is_some_and(has_caught_up)
         };
@@ -54,6 +64,7 @@ pub(super) fn reuse_leftovers(next: &mut Assignment, contacts: &Contacts, tolera
         let was_seated = next.tasks[task.index()].seat(worker).is_some();
         if !was_seated && placement.workers().all(|other| !next.share_host(other, worker)) {
             placement.standbys.push(Seat::joining(worker, next.epoch));
+            reusing.insert(Role { task, since: next.epoch });
             (next.tasks[task.index()], seated) = (placement, true);
         }
     }
