@@ -39,6 +39,24 @@ answering their peers and one as too slow. Each eviction cost more copies, 18 GB
 unprotected for 186 s. An eviction should be harder when every worker is behind, and a backlog should hold up handovers.
 Neither is built.
 
+## The checkpoint interval
+
+These ran at commit `ba47ec5`, each once, with eight workers on four cores of a quiet EPYC VM. The peak there is near
+120,000 a second, so they are not at peak traffic. `sweep` had two kills in each run, at 50,000 a second.
+
+![Worst wait against the checkpoint interval](../docs/plots/sweep.svg)
+
+| checkpoint interval | worst wait, with frequent cuts | with the classic settings |
+| --- | --- | --- |
+| 5 s | 337 ms | 375 ms |
+| 30 s | 292 ms | 783 ms |
+| 120 s | 244 ms | 3,457 ms |
+
+`long-log`, at 100,000 a second with 32 million records on disk (not the 75 million that it should have), replayed 2.0
+million records a second, for 2.6 s. The stages that served it kept 97, 84, 98, 74, 84 and 97% of their rate, so three miss
+the 90% that is aimed for.
+
 ## Not yet measured
 
-`calm` and `long-log` at this rate, `sweep`, and what the interval between cuts trades.
+`sweep` at 300 s, as state grows, and beside the baseline and Flink; `calm` at peak traffic; and what the interval between
+cuts trades.
