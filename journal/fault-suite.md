@@ -52,7 +52,7 @@ those cores nearly full, so the waits say little about speed. No one run at one 
 | `04b9b28` | `broker-away`, `kafka-away`, `risk-away` | Passed |
 | `98faa5c`, before its last rebase | `soak` | Passed |
 | `5c36cbf` | `--short`, 18 cases, on two cores | Passed, in about 7 minutes |
-| `2f850e5` | the long cases, beside builds that filled the disk's queue | `broker-away` and `etcd-away` **failed**: a sound worker was evicted (see [detection.md](detection.md)). `overload` passed |
+| `2f850e5` | the long cases, beside builds that filled the disk's queue | `broker-away` and `etcd-away` **failed**: a sound worker was evicted (see [detection.md](detection.md)). `overload` passed. `soak` **failed**, as told below |
 | `ba47ec5`, with that mended | all but `soak` and `overload`, shared among four quiet EPYC VMs of eight cores | All 55 passed. In `broker-away` one payment waited 62 s, which is not explained |
 
 Twelve pairs of neighbours cost no rollback at `tolerate` 2, and four at 1. The overload's peak, on one core, was 8,297
@@ -70,3 +70,8 @@ killing of two workers at once. All 3,590,641 verdicts were right.
 | Records in the ledger, and of positions | 5,446, 4,085 | 4,518, 3,996 |
 
 S3's rise is within what the case allows, a quarter and a little slack, but one run cannot tell it from slow growth.
+
+A second soak, at `2f850e5`, had 353 faults and **failed on that same count**: 101 objects and then 147, in 12 and then
+18 MiB. The other counts were within their bounds. Objects were in proportion to bytes in both runs, and a task's chain of dumps
+lengthens with its state, so this may be only the state's own growth. That has not been shown, and the case is unchanged. The next
+step is to list the bucket at the end, and compare it with what the kept checkpoints name.

@@ -56,6 +56,8 @@ These ran at commit `ba47ec5`, each once, with eight workers on four cores of a 
 million records a second, for 2.6 s. The stages that served it kept 97, 84, 98, 74, 84 and 97% of their rate, so three miss
 the 90% that is aimed for.
 
+`calm`, at only 40,000 a second, had no false alarm in its ten minutes or in the one at three times that.
+
 ## Not yet measured
 
 `sweep` at 300 s, as state grows, and beside the baseline and Flink; `calm` at peak traffic; and what the interval between

@@ -104,7 +104,8 @@ Seeds 0 to 999,999 at `ba47ec5` gave no wrong output, but ten got stuck. 50,000 
 `--operated`, all passed.
 
 - In three, two workers that both had a task's old files won its standby's seat from each other in every epoch, so no
-  standby was ever listed. A seat that was given for old files is now kept.
+  standby was ever listed. A seat that was given for old files is now kept. At `0e2cd99` the same million
+  left only the next seven.
 - **Seven are not fixed**, such as 292370 and 312355. All have `tolerate` 0, relays, and a worker that is cut off for good
   from its peers but not from the leader. In the two that were read, the leader evicts sound workers in turn, at a
   rollback each, and does not get to the culprit.

@@ -5,9 +5,12 @@ use serde::{Deserialize, Serialize};
 use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use tarn_runtime::Settings;
 
 const LOCK_FILE: &str = "lock";
+/// If a launcher is killed while it starts a process, that process holds the lock for a moment longer.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 const JOB_FILE: &str = "job.json";
 /// Tells scripts where the launcher serves HTTP, which matters when it was left to pick a port.
 const URL_FILE: &str = "url";
@@ -43,7 +46,12 @@ impl Folder {
         fs::create_dir_all(dir).with_context(unusable)?;
         let path = dir.canonicalize().with_context(unusable)?;
         let lock = File::create(path.join(LOCK_FILE)).with_context(unusable)?;
-        match lock.try_lock() {
+        let (began, mut locked) = (Instant::now(), lock.try_lock());
+        while matches!(locked, Err(TryLockError::WouldBlock)) && began.elapsed() < LOCK_PATIENCE {
+            std::thread::sleep(LOCK_PATIENCE / 100);
+            locked = lock.try_lock();
+        }
+        match locked {
             Ok(()) => Ok(Folder { path, _lock: lock }),
             Err(TryLockError::WouldBlock) => {
                 bail!("another `tarn run` is using {}; stop it, or choose another --dir", dir.display())
