@@ -1,5 +1,6 @@
 """Runs of Loom under load and faults. Each scenario strikes once with every fault on its list."""
 
+import math
 import random
 import signal
 import time
@@ -17,6 +18,7 @@ def kill_tolerated(run): run.job.kill(run.job.workers(max(run.tolerate, 1)))
 def wipe_tolerated(run): run.job.kill(run.job.workers(max(run.tolerate, 1)), wipe=True)
 def pause_tolerated(run): run.job.pause(run.job.workers(max(run.tolerate, 1)), 2.5)
 def pause_about_a_silence(run): run.job.pause(run.job.workers(1), random.uniform(0.45, 0.6))
+def terminate_worker(run): run.job.kill(run.job.workers(1), number=signal.SIGTERM)
 def kill_leader(run): run.job.kill(run.job.leaders())
 def pause_leader(run): run.job.pause(run.job.leaders(), 2.5)
 def wipe_too_many(run): run.job.kill(run.job.workers(run.tolerate + 1), wipe=True)
@@ -27,6 +29,16 @@ def pause_launcher(run): run.job.pause([{"pid": run.job.process.pid}], 2)
 def kill_launcher(run): run.job.restart(signal.SIGKILL)
 def stop_launcher(run): run.job.restart(signal.SIGTERM)
 def kill_everything(run): run.job.restart(signal.SIGKILL, everything=True)
+
+
+def old_disk_tolerated(run):
+    """The workers come back with the files that they had some checkpoints ago."""
+    victims = run.job.workers(max(run.tolerate, 1))
+    run.job.kill_and_age(victims, seconds=4)
+
+
+def stop_and_rescale(run):
+    run.job.stop_and_start_at(next(run.parallelisms))
 
 
 def kill_one_after_another(run):
@@ -83,8 +95,10 @@ def pause_s3_and_wipe_too_many(run):
 
 
 TOLERATED = [kill_tolerated, wipe_tolerated, pause_tolerated, pause_about_a_silence, kill_leader, pause_leader]
+TOLERATED += [old_disk_tolerated, terminate_worker, idle_and_kill, no_fault]
 BEYOND = [wipe_too_many, pause_too_many, kill_leader_and_worker, pause_leader_and_worker, kill_one_after_another]
-BEYOND += [pause_launcher, kill_launcher, stop_launcher, kill_everything, burst_and_kill, idle_and_kill, storm, no_fault]
+BEYOND += [pause_launcher, kill_launcher, stop_launcher, kill_everything, burst_and_kill, storm]
+RESCALES = [stop_and_rescale] * 4 + [kill_tolerated, pause_tolerated, wipe_too_many, kill_everything]
 SERVERS = [crash_broker_and_worker, crash_etcd_and_worker, pause_s3_and_wipe_too_many]
 
 
@@ -95,6 +109,7 @@ class Scenario:
     kafka: bool = False
     large_share: float = 0.002
     rate: int = 600
+    rescales: bool = False
 
 
 SCENARIOS = {
@@ -106,9 +121,17 @@ SCENARIOS = {
     "jumpy": Scenario("--workers 4 --silence 120ms --cut-interval 20ms --checkpoint-interval 200ms"),
     "choked": Scenario("--workers 3 --memory 32MiB --backlog-limit 200 --sent-log-quota 8MiB --cut-interval 5s", large_share=0.03),
     "flood": Scenario("--workers 3 --memory 16MiB --checkpoint-interval 10s", large_share=0.005, rate=5000),
+    "rescale": Scenario("--workers 3 --checkpoint-interval 2s", rescales=True),
     "kafka": Scenario("--workers 3 --parallelism 2 --checkpoint-interval 5s", kafka=True),
     "kafka-wide": Scenario("--workers 4 --parallelism 4 --checkpoint-interval 5s", tolerate=2, kafka=True),
 }
+
+
+def waits_between(pairs, began, ended, following):
+    """An input sent after `ended` may meet the `following` fault, which then answers for the whole of its wait."""
+    for sent, wait in pairs:
+        if sent + wait > began and sent < following:
+            yield wait if sent < ended else min(wait, following - sent)
 
 
 class Run:
@@ -117,7 +140,8 @@ class Run:
     def __init__(self, name, folder, port, servers):
         self.name, self.servers, self.struck, self.ends = name, servers, [], []
         scenario = SCENARIOS[name]
-        self.tolerate, self.faults = scenario.tolerate, TOLERATED + BEYOND
+        self.tolerate, self.faults = scenario.tolerate, RESCALES if scenario.rescales else TOLERATED + BEYOND
+        self.parallelisms, self.rollbacks = iter([5, 1, 4, 2]), 0
         settings = [*scenario.settings.split(), "--tolerate", str(self.tolerate)]
         arguments = ["--oracle", f"127.0.0.1:{port + 1}"]
         if scenario.kafka:
@@ -136,18 +160,22 @@ class Run:
 
     def strike(self, fault):
         """Strikes a job that is protected and has caught up, and waits until it is so again."""
-        before, began = self.job.settle(self.tolerate), time.time()
-        self.struck.append((fault, began))
+        self.struck.append((fault, time.time()))
         fault(self)
         time.sleep(0.7)
         self.catch_up()
-        after = self.job.settle(self.tolerate)
+        self.job.settle(self.tolerate)
         # What has been sent by now must be out before the next fault, which would otherwise add to its wait.
         self.ends.append(time.time())
         time.sleep(0.5)  # Counts cannot show that later records have overtaken one that waits for a lookup.
         self.catch_up()
-        if fault in TOLERATED and self.tolerate and after["rollbacks"] > before["rollbacks"]:
-            yield f"promise 3: {fault.__name__} led to a rollback"
+        yield from self.count_rollbacks(fault.__name__, are_allowed=not self.tolerate or fault not in [*TOLERATED, burst_and_kill])
+
+    def count_rollbacks(self, cause, are_allowed):
+        """Each count starts where the last ended, so that no rollback falls between two."""
+        before, self.rollbacks = self.rollbacks, self.job.settle(self.tolerate)["rollbacks"]
+        if self.rollbacks > before and not are_allowed:
+            yield f"promise 3: {cause} led to a rollback"
 
     def catch_up(self):
         now = time.time()
@@ -176,9 +204,11 @@ class Run:
         yield from breaches or (check.blind_spots(*evidence) if self.name == "default" else [])
 
     def time_faults(self):
+        """Every input that is under way between one fault and the next counts against the first of them."""
         waits, figures = self.record.waits(), []
-        for (fault, began), ended in zip(self.struck, self.ends):
-            worst_of = lambda pairs: max((wait for sent, wait in pairs if began - 0.2 < sent < ended), default=0)
+        nexts = [began for _, began in self.struck[1:]] + [math.inf]
+        for (fault, began), ended, following in zip(self.struck, self.ends, nexts):
+            worst_of = lambda pairs: max(waits_between(pairs, began, ended, following), default=0)
             worst, worst_append = worst_of(waits), max(map(worst_of, self.record.appends.values()))
             figures.append(f"{fault.__name__} {worst:.2f} ({worst_append:.2f})")
             if fault in TOLERATED and self.tolerate and worst > RESUME_SECONDS:
@@ -189,9 +219,11 @@ class Run:
         try:
             self.job.settle(self.tolerate)
             self.catch_up()
+            yield from self.count_rollbacks("the start", are_allowed=True)
             for fault in random.sample(self.faults, len(self.faults)):
                 yield from self.strike(fault)
             self.drain()
+            yield from self.count_rollbacks("the drain", are_allowed=False)
             yield from self.judge()
             yield from self.time_faults()
         except Stuck as stuck:

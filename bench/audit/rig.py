@@ -82,13 +82,13 @@ class Launcher:
     """One `tarn run`. Its methods named for faults return once the fault is over."""
 
     def __init__(self, folder, port, settings, arguments):
-        self.folder, self.port, self.paused = folder, port, []
+        self.folder, self.port, self.paused, self.environment = folder, port, [], dict(os.environ)
         self.command = [TARN, "run", "--dir", folder, "--http", f"127.0.0.1:{port}", *settings, "--", LOOM, *arguments]
         self.start()
 
     def start(self):
         with open(f"{self.folder}.log", "a") as log:
-            self.process = subprocess.Popen(self.command, stdout=log, stderr=log, start_new_session=True)
+            self.process = subprocess.Popen(self.command, env=self.environment, stdout=log, stderr=log, start_new_session=True)
 
     def stop(self):
         for pid in self.paused:
@@ -122,11 +122,33 @@ class Launcher:
     def leaders(self):
         return [coordinator for coordinator in self.status().get("coordinators", []) if coordinator["leader"]]
 
-    def kill(self, victims, wipe=False):
+    def kill(self, victims, wipe=False, number=signal.SIGKILL):
         for victim in victims:
-            send_signal(victim["pid"], signal.SIGKILL)
+            send_signal(victim["pid"], number)
         for victim in victims if wipe else []:
             shutil.rmtree(self.folder / victim["name"], ignore_errors=True)
+
+    def kill_and_age(self, victims, seconds):
+        """Copies the victims' folders, and puts the copies back as they die, `seconds` later."""
+        folders = [self.folder / victim["name"] for victim in victims]
+        for folder in folders:
+            # Files come and go meanwhile, so this may miss some, as a copy of a live disk does.
+            subprocess.run(["cp", "-a", folder, folder.with_suffix(".old")], stderr=subprocess.DEVNULL)
+        time.sleep(seconds)
+        # The launcher would restart a dead worker before its folder had been swapped.
+        self.kill(victims, number=signal.SIGSTOP)
+        for folder in folders:
+            folder.rename(folder.with_suffix(".new"))
+            folder.with_suffix(".old").rename(folder)
+        self.kill(victims)
+        for folder in folders:
+            shutil.rmtree(folder.with_suffix(".new"), ignore_errors=True)
+
+    def stop_and_start_at(self, parallelism):
+        subprocess.run([TARN, "stop", "--url", f"http://127.0.0.1:{self.port}"], stdout=subprocess.DEVNULL, timeout=60)
+        until(lambda: self.process.poll() is not None, "the job to stop")
+        self.environment["TARN_PARALLELISM"] = str(parallelism)
+        self.start()
 
     def pause(self, victims, seconds):
         self.paused = [victim["pid"] for victim in victims]
