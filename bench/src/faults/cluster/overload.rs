@@ -33,10 +33,7 @@ pub fn run(name: &str, mut options: Options) -> Result<Report> {
             let backlog = run.backlog().saturating_sub(before);
             run.note(format!("peak {peak}/s, backlog {backlog}"));
             ensure!(backlog > peak * BURST.as_secs() / 2, "that was no overload: it left a backlog of {backlog}");
-            // This takes two minutes at the very least, which is longer than catching up is waited for.
-            run.drain()?;
-            run.set_rate(run.options.rate());
-            run.catch_up()
+            work_off_backlog(run, peak)
         })
     })?;
     let peak_bytes = report.peak_worker_rss_bytes;
@@ -44,6 +41,15 @@ pub fn run(name: &str, mut options: Options) -> Result<Report> {
     report.expect(peak_bytes <= MEMORY_BYTES + OVERHEAD_BYTES, "a worker's memory was not bounded by its budget");
     report.expect(report.rollbacks == 0, "the overload made the job roll back");
     Ok(report)
+}
+
+/// The job must catch up under its usual load. The patience for that starts when it would have, had it kept its `peak`.
+fn work_off_backlog(run: &Run, peak: u64) -> Result<()> {
+    let rate = run.options.rate();
+    run.set_rate(rate);
+    let spare_rate = (peak - rate).max(rate / 2);
+    run.hold(Duration::from_secs(run.backlog() / spare_rate))?;
+    run.catch_up()
 }
 
 /// Doubles the rate until the job falls well behind. What it then achieves is no less than it could keep up.
