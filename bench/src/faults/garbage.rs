@@ -28,6 +28,9 @@ pub fn run(name: &str, options: Options) -> Result<Report> {
             }
         }
         let http = run.engine.url.trim_start_matches("http://").parse()?;
+        // If all requests were turned away for their common headers, the refusals below would show nothing.
+        let response = response_on(send(http, &request("GET /streams", "", 0, &[]))?);
+        ensure!(response.starts_with("HTTP/1.1 200"), "a sound request got {response:?}");
         for (what, request) in bad_requests() {
             expect_refusal(send(http, &request)?).with_context(|| format!("a request with {what}"))?;
         }
@@ -103,10 +106,14 @@ fn bad_requests() -> Vec<(&'static str, Vec<u8>)> {
     ]
 }
 
-fn expect_refusal(mut connection: TcpStream) -> Result<()> {
+fn response_on(mut connection: TcpStream) -> String {
     let mut response = Vec::new();
     _ = connection.read_to_end(&mut response);
-    let response = String::from_utf8_lossy(&response);
+    String::from_utf8_lossy(&response).into_owned()
+}
+
+fn expect_refusal(connection: TcpStream) -> Result<()> {
+    let response = response_on(connection);
     let is_explained = response.split_once("\r\n\r\n").is_some_and(|(_, body)| !body.trim().is_empty());
     ensure!(response.starts_with("HTTP/1.1 4") && is_explained, "it got {response:?}, and no clear refusal");
     Ok(())
