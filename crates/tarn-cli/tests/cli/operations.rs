@@ -97,6 +97,18 @@ fn a_job_that_was_not_stopped_refuses_any_change_and_is_none_the_worse() {
 }
 
 #[test]
+fn a_killed_job_refuses_another_parallelism_by_naming_both_and_remembers_its_own() {
+    let dir = TempDir::new().unwrap();
+    Launcher::start_as(&dir, &mut tally(&dir, "--parallelism 5", "")).await_state("running");
+
+    let complaint = outcome(&mut tally(&dir, "--parallelism 6", ""), "").unwrap_err();
+    let (saved, asked) = complaint.split_once("but this one is").expect(&complaint);
+    assert!(saved.contains(" x5") && asked.contains(" x6"), "{complaint}");
+    let _resumed = Launcher::start_as(&dir, &mut tally(&dir, "", ""));
+    wait_for_text(&dir.path().join("said"), "with parallelism 5");
+}
+
+#[test]
 fn an_upgrade_that_is_refused_or_fails_leaves_the_stopping_point_for_the_old_code() {
     let dir = TempDir::new().unwrap();
     let first = Launcher::start_as(&dir, &mut tally(&dir, "", ""));
