@@ -173,7 +173,8 @@ impl Moment {
         }
         for ((task, is), was) in after.placements().zip(&before.tasks) {
             // A worker that is leaving is let go in the epoch of its last handover.
-            let failed = after.member(was.primary).is_none() && after.takeovers > before.takeovers;
+            let was_let_go = before.leaving.contains(&was.primary) && after.takeovers == before.takeovers;
+            let failed = after.member(was.primary).is_none() && !was_let_go;
             let replaced = is.incarnation != was.incarnation;
             let of_task = [
                 (Moment::Takeover, failed),
