@@ -163,7 +163,7 @@ class Run:
         self.struck.append((fault, time.time()))
         fault(self)
         time.sleep(0.7)
-        self.catch_up()
+        until(self.catches_up_promptly, "the backlog to be worked off")
         self.job.settle(self.tolerate)
         # What has been sent by now must be out before the next fault, which would otherwise add to its wait.
         self.ends.append(time.time())
@@ -176,6 +176,12 @@ class Run:
         before, self.rollbacks = self.rollbacks, self.job.settle(self.tolerate)["rollbacks"]
         if self.rollbacks > before and not are_allowed:
             yield f"promise 3: {cause} led to a rollback"
+
+    def catches_up_promptly(self):
+        """One long lap leaves behind it all that was sent meanwhile."""
+        began = time.time()
+        self.catch_up()
+        return time.time() - began < RESUME_SECONDS / 2
 
     def catch_up(self):
         now = time.time()
