@@ -46,3 +46,50 @@ above came just before a broker was killed, and is probably the same mistake.
 - PostgreSQL, TLS and SASL, retention, added partitions, aborted input transactions, and consumer-group offsets.
 - Relays and the report tree, `tolerate` 3, runs longer than two minutes, and bounds on memory and disk.
 - That a stage which reads the system clock is caught, and the answers 408, 409, 413 and 503.
+
+# The second audit
+
+It ran on 82dcd99, by someone who wrote neither the engine nor the first audit: three parts at a time, each with three or
+five cores of a shared 32-core Xeon VM to itself.
+
+The rig had two gaps. It read the count of rollbacks before a fault's last inputs were out, and it did not time what was
+sent from then until the next fault. Both are closed. A kill while idle is now held to the two seconds, and a kill in a
+burst may cause no rollback. New are SIGTERM, workers that return with an old folder, and the part `rescale`.
+
+**No run lost, repeated or changed any output**, in 1,272,095 inputs, and no tolerated fault led to a rollback.
+
+| run | outcome | worst wait after a tolerated fault |
+| --- | --- | --- |
+| `default`, `classic`, `tolerate-2`, `cramped`, `jumpy`, `rescale` | Passed | 0.73 s |
+| `choked` | Passed | 1.67 s |
+| `kafka`, `kafka-wide` | Passed | 1.06 s |
+| `tolerate-0`, `careless`, `careless-kafka` | Passed, so findings 3 and 4 above are mended | |
+| `flood` | **Failed** promise 3 | 7.29 s |
+| After the change below: `flood`, `kafka-wide`, and `flood` with just a storm and a pause, twice over | Passed | 1.00 s |
+
+The 7.29 s was charged to a pause that followed a storm, whose own worst wait was 17.7 s. By the launcher's log, that input
+must have been sent at least 3 s before the pause. The rig had waited for one lap of catching up, and struck a job that
+was still behind. It now waits for a lap of under a second, and what waits meanwhile still counts against the earlier
+fault. In the same order the pauses then cost 0.80 and 0.92 s. What a pause costs a job that is behind is not known.
+
+A worker's death together with a broker's held output for 9.4 to 10.7 s, and the plain producer for 8.7 to 10.1 s. With
+an etcd member's, it held output for 0.29, 0.49 and 3.23 s.
+
+## Tests that had been changed along with their code
+
+| change | as strict? | now |
+| --- | --- | --- |
+| `corrupt-checkpoint` waits for files | Yes | |
+| `garbage` sends `Host: localhost` | Yes. With the old name, all would be refused for that alone | A sound request must also get 200 |
+| `overload` drained first | No: without load, and without a limit | Under load, within the backlog's time at the peak and two minutes. It passed |
+| `nobarrier` | Partly. Unsynced writes were all lost in 44 of 45 trials, and in 45 of 45 with barriers. But syncs no longer wait for a real disk | The launcher's disk has barriers again. A cluster's have not, so `slow-disk` and `corrupt-state` are easier than when they failed |
+| "parallelism 5, not 6" moved | No: it lost the two values, the kill before, and the resumption after | A test has all three |
+| `Moment::Takeover` | No: it took the coordinator's own count on trust | Only for a worker that is leaving |
+| The load's requests went from 1 to 2 ms apart | For waits, which run from when an input is due. But there are up to half as many appends | Unchanged. Costs from before 53b7301 do not compare with later ones |
+
+## Still not tested here
+
+All of the list above stands, and so promises 4 and 5 are not audited under partition, nor "confirmed as saved" under
+power loss. Only the fault suite tests those. No broker or etcd member came back with an old or empty disk. The rates
+were at most 5,000 inputs a second, outside bursts, so this says nothing of the two seconds near the peak, where
+[they have been missed](recovery.md).

@@ -34,7 +34,7 @@ The search also turned up a queue with no bound, the changes that wait for a cut
 
 - `corrupt-checkpoint` once struck before the state had any file to damage. It now waits for one.
 - `overload` gave catching up two minutes, which is the least that a minute at three times the peak can take. It now
-  drains first, for as long as there is progress.
+  gets those on top of the time that its backlog would take at the peak.
 - `slow-disk` and `corrupt-state` each once fell behind the load for good. Their writers were waiting for the journal,
   because each sync on a loop disk also synced the host's. With `nobarrier` they took 101 and 74 s, against 209 and 263.
 - A first soak ended after 257 faults, when a broker was restarted as another release of Kafka.
