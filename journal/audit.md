@@ -56,7 +56,7 @@ The rig had two gaps. It read the count of rollbacks before a fault's last input
 sent from then until the next fault. Both are closed. A kill while idle is now held to the two seconds, and a kill in a
 burst may cause no rollback. New are SIGTERM, workers that return with an old folder, and the part `rescale`.
 
-**No run lost, repeated or changed any output**, in 1,272,095 inputs, and no tolerated fault led to a rollback.
+**No run lost, repeated or changed any output**, in 1,659,970 inputs, and no tolerated fault led to a rollback.
 
 | run | outcome | worst wait after a tolerated fault |
 | --- | --- | --- |
@@ -66,14 +66,15 @@ burst may cause no rollback. New are SIGTERM, workers that return with an old fo
 | `tolerate-0`, `careless`, `careless-kafka` | Passed, so findings 3 and 4 above are mended | |
 | `flood` | **Failed** promise 3 | 7.29 s |
 | After the change below: `flood`, `kafka-wide`, and `flood` with just a storm and a pause, twice over | Passed | 1.00 s |
+| On e355a34, after changes to the store and to standbys: `kafka`, `cramped`, `flood` | Passed | 1.67 s |
 
 The 7.29 s was charged to a pause that followed a storm, whose own worst wait was 17.7 s. By the launcher's log, that input
 must have been sent at least 3 s before the pause. The rig had waited for one lap of catching up, and struck a job that
 was still behind. It now waits for a lap of under a second, and what waits meanwhile still counts against the earlier
 fault. In the same order the pauses then cost 0.80 and 0.92 s. What a pause costs a job that is behind is not known.
 
-A worker's death together with a broker's held output for 9.4 to 10.7 s, and the plain producer for 8.7 to 10.1 s. With
-an etcd member's, it held output for 0.29, 0.49 and 3.23 s.
+A worker's death together with a broker's held output for 9.2 to 10.7 s, and the plain producer for 8.7 to 10.1 s. With
+an etcd member's, it held output for 0.29, 0.49, 0.51 and 3.23 s.
 
 ## Tests that had been changed along with their code
 
