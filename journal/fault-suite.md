@@ -54,6 +54,7 @@ those cores nearly full, so the waits say little about speed. No one run at one 
 | `5c36cbf` | `--short`, 18 cases, on two cores | Passed, in about 7 minutes |
 | `2f850e5` | the long cases, beside builds that filled the disk's queue | `broker-away` and `etcd-away` **failed**: a sound worker was evicted (see [detection.md](detection.md)). `overload` passed. `soak` **failed**, as told below |
 | `ba47ec5`, with that mended | all but `soak` and `overload`, shared among four quiet EPYC VMs of eight cores | All 55 passed. In `broker-away` one payment waited 62 s, which is not explained |
+| `0602a97` | all but `soak`, on three such VMs | All 56 passed |
 
 Twelve pairs of neighbours cost no rollback at `tolerate` 2, and four at 1. The overload's peak, on one core, was 8,297
 payments a second, and it left a backlog of 1,047,237 in Kafka.
