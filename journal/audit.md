@@ -71,7 +71,10 @@ burst may cause no rollback. New are SIGTERM, workers that return with an old fo
 The 7.29 s was charged to a pause that followed a storm, whose own worst wait was 17.7 s. By the launcher's log, that input
 must have been sent at least 3 s before the pause. The rig had waited for one lap of catching up, and struck a job that
 was still behind. It now waits for a lap of under a second, and what waits meanwhile still counts against the earlier
-fault. In the same order the pauses then cost 0.80 and 0.92 s. What a pause costs a job that is behind is not known.
+fault. In the same order the pauses then cost 0.80 and 0.92 s.
+A reviewer agreed that the old charge was wrong, but noted that no tolerated fault now struck a job that was behind. So
+`pause_while_behind` does that after a storm, and allows no rollback, nor two seconds without output. In one run of `flood`
+on the code of `5fd2af8`, output stood still for 0.53 s.
 
 A worker's death together with a broker's held output for 9.2 to 10.7 s, and the plain producer for 8.7 to 10.1 s. With
 an etcd member's, it held output for 0.29, 0.49, 0.51 and 3.23 s.

@@ -59,6 +59,24 @@ def storm(run):
         time.sleep(random.expovariate(3))
 
 
+def pause_while_behind(run):
+    """Inputs that queue behind a storm's backlog may wait longer than two seconds, but output may not stand still."""
+    storm(run)
+    before = run.job.settle(run.tolerate)["rollbacks"]
+    began = time.time()
+    pause_tolerated(run)
+    time.sleep(max(0, began + 2 * RESUME_SECONDS - time.time()))
+    ended = time.time()
+    with run.record.lock:
+        times = [began, *sorted(at for _, at in run.record.arrivals("cloth") if began < at < ended), ended]
+    gap = max(later - earlier for earlier, later in zip(times, times[1:]))
+    print(f"{run.name}: output stood still for {gap:.2f} s after a pause that followed a storm")
+    if run.tolerate and gap > RESUME_SECONDS:
+        return f"promise 3: output stood still for {gap:.2f} s after a pause that followed a storm"
+    if run.tolerate and run.job.settle(run.tolerate)["rollbacks"] > before:
+        return "promise 3: a pause that followed a storm led to a rollback"
+
+
 def burst_and_kill(run):
     run.record.rate *= 10
     time.sleep(0.7)
@@ -97,7 +115,7 @@ def pause_s3_and_wipe_too_many(run):
 TOLERATED = [kill_tolerated, wipe_tolerated, pause_tolerated, pause_about_a_silence, kill_leader, pause_leader]
 TOLERATED += [old_disk_tolerated, terminate_worker, idle_and_kill, no_fault]
 BEYOND = [wipe_too_many, pause_too_many, kill_leader_and_worker, pause_leader_and_worker, kill_one_after_another]
-BEYOND += [pause_launcher, kill_launcher, stop_launcher, kill_everything, burst_and_kill, storm]
+BEYOND += [pause_launcher, kill_launcher, stop_launcher, kill_everything, burst_and_kill, storm, pause_while_behind]
 RESCALES = [stop_and_rescale] * 4 + [kill_tolerated, pause_tolerated, wipe_too_many, kill_everything]
 SERVERS = [crash_broker_and_worker, crash_etcd_and_worker, pause_s3_and_wipe_too_many]
 
@@ -161,7 +179,8 @@ class Run:
     def strike(self, fault):
         """Strikes a job that is protected and has caught up, and waits until it is so again."""
         self.struck.append((fault, time.time()))
-        fault(self)
+        if breach := fault(self):
+            yield breach
         time.sleep(0.7)
         until(self.catches_up_promptly, "the backlog to be worked off")
         self.job.settle(self.tolerate)
