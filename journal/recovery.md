@@ -41,8 +41,8 @@ Neither is built.
 
 ## The checkpoint interval
 
-These ran at commit `ba47ec5`, each once, with eight workers on four cores of a quiet EPYC VM. The peak there is near
-120,000 a second, so they are not at peak traffic. `sweep` had two kills in each run, at 50,000 a second.
+These ran at commit `ba47ec5`, each once, with eight workers on four cores of a quiet EPYC VM. The search for the peak
+there was not finished (128,482 a second did not hold), so the rates were simply chosen. `sweep` had two kills in each run, at 50,000 a second.
 
 ![Worst wait against the checkpoint interval](../docs/plots/sweep.svg)
 
