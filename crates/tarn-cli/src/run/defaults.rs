@@ -3,9 +3,8 @@
 use super::folder;
 use anyhow::{Result, bail};
 use clap::Arg;
-use std::path::Path;
 use std::time::Duration;
-use tarn_runtime::settings::Given;
+use tarn_runtime::settings::{Given, machine_memory_bytes};
 
 /// These differ between the job's processes, so only the launcher can set them.
 const OURS: [&str; 6] = ["name", "host", "listen", "advertise", "local", "exit-with-stdin"];
@@ -42,17 +41,4 @@ pub fn fill_in(given: Given) -> Result<Given> {
     }
     given.set_default("http", "127.0.0.1:7070");
     Ok(given)
-}
-
-/// The machine's memory, or the tightest limit of the control groups that this process is in.
-fn machine_memory_bytes() -> u64 {
-    let machine = rustix::system::sysinfo();
-    let installed = machine.totalram.saturating_mul(machine.mem_unit.into());
-    let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let group = membership.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
-    let limit_of = |group: &Path| {
-        let limit = std::fs::read_to_string(Path::new("/sys/fs/cgroup").join(group).join("memory.max"));
-        limit.ok()?.trim().parse().ok()
-    };
-    Path::new(group).ancestors().filter_map(limit_of).fold(installed, u64::min)
 }

@@ -29,6 +29,9 @@ impl Given {
             let for_size = Duration::from_micros(50) * settings.workers.min(600);
             settings.tick_interval = settings.tick_interval.max(for_size.min(settings.silence / 8));
         }
+        if !given.has("memory") {
+            settings.memory_bytes = super::machine::lone_worker_memory_bytes();
+        }
         settings.checked()
     }
 

@@ -5,10 +5,12 @@
 //! parsers below, so they accept the same values and give the same errors.
 
 mod given;
+mod machine;
 mod security;
 mod values;
 
 pub use given::Given;
+pub use machine::machine_memory_bytes;
 pub use security::{Secret, Security};
 pub use values::{Advertised, KafkaOption};
 
@@ -70,7 +72,7 @@ pub struct Settings {
     #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "500ms")]
     pub silence: Duration,
 
-    /// A worker's memory budget; by default 1GiB, and for `tarn run` a share of the machine's
+    /// A worker's memory budget; by default a share of the machine's
     #[arg(long = "memory", value_name = "SIZE", value_parser = values::size, default_value = "1GiB")]
     #[arg(hide_default_value = true)]
     pub memory_bytes: u64,
