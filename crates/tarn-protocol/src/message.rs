@@ -230,6 +230,8 @@ impl Standing {
 pub struct Effort {
     /// The share in which it had work to do, but was held up by the processor, a disk or a pause.
     pub lost_percent: u8,
+    /// Input is waiting for one of its sources.
+    pub is_behind: bool,
     /// The thousandths of a core that each primary cost.
     pub tasks: Vec<(TaskId, u16)>,
 }

@@ -56,6 +56,11 @@ impl Sim {
         self.is_fed = flowing;
     }
 
+    /// From now on, workers say that input is piling up.
+    pub fn overload(&mut self) {
+        self.world.is_overloaded = true;
+    }
+
     /// Gives a source one input, which starts a round on its worker.
     pub fn feed(&mut self, source: TaskId) {
         self.world.feed(source);

@@ -101,7 +101,7 @@ impl Coordinator {
         // If no one worker explains much of it, the cause is more likely overload, which an eviction would worsen.
         let is_diffuse = most * 6 < blame.values().map(|(links, _)| *links).sum();
         let wait = if is_diffuse { self.config.silence * DIFFUSE_SILENCES } else { self.config.sweep_interval() * 2 };
-        if now < since + wait {
+        if now < since + wait + self.efforts.grace(now, &self.config) {
             return Verdict::Waiting;
         }
         // If evicting one end did not help, the other is a suspect again, and by now the likelier one.
@@ -134,7 +134,7 @@ impl Coordinator {
             let has_room = self.record.assignment.members.len() > self.config.tolerate + 1;
             has_room && self.record.is_protected(self.config.tolerate) && roles::survives(&self.record, &[*worker])
         };
-        let laggard = self.efforts.laggard(&self.config).map(|worker| (worker, "was far too slow"));
+        let laggard = self.efforts.laggard(now, &self.config).map(|worker| (worker, "was far too slow"));
         let culprit = laggard.or(cut_off.map(|worker| (worker, "could not reach the ledger")));
         let Some((culprit, why)) = culprit.filter(|(worker, _)| is_spare(worker)) else { return Verdict::Healthy };
         self.contacts.bar(now, culprit);

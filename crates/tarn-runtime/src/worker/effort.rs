@@ -43,7 +43,7 @@ impl Meter {
     }
 
     /// Ends the period. The thread's processor time is shared out by how long each task's steps took.
-    pub fn take(&mut self, stepping: Vec<(TaskId, Duration)>) -> Effort {
+    pub fn take(&mut self, stepping: Vec<(TaskId, Duration)>, is_behind: bool) -> Effort {
         let ended = std::mem::replace(self, Meter::start());
         let (period, cpu) = (self.since - ended.since, self.cpu_then - ended.cpu_then);
         let all_steps = stepping.iter().map(|(_, time)| *time).sum::<Duration>().max(Duration::from_nanos(1));
@@ -51,6 +51,7 @@ impl Meter {
             |time: Duration| (1000.0 * cpu.div_duration_f32(period) * time.div_duration_f32(all_steps)) as u16;
         Effort {
             lost_percent: (100.0 * period.saturating_sub(cpu + ended.idle).div_duration_f32(period)) as u8,
+            is_behind,
             tasks: stepping.into_iter().map(|(task, time)| (task, permille(time))).collect(),
         }
     }

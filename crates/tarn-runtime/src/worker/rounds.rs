@@ -11,6 +11,7 @@ use super::holding::Holding;
 use super::inbox::{Note, WAKER};
 use super::liaison::Liaison;
 use super::links::Links;
+use super::running::Running;
 use super::{FRUGAL_BELOW_BYTES, Process};
 use crate::net::FromWorker;
 use crate::threads::{die, exit};
@@ -208,10 +209,11 @@ impl Rounds {
         let (before, reads) = (process.counters.state_reads.get(), process.pool.store_reads());
         process.counters.state_reads.set(reads);
         meter.excuse_reads(reads - before);
+        let is_behind = hands.holdings.values().filter_map(|it| it.running.as_ref()).any(Running::is_behind);
         let running =
             hands.holdings.iter_mut().filter_map(|(role, holding)| Some((role.task, holding.running.as_mut()?)));
         let stepping = running.map(|(task, running)| (task, std::mem::take(&mut running.stepping))).collect();
-        hands.liaison.mention(FromWorker::Effort(meter.take(stepping)));
+        hands.liaison.mention(FromWorker::Effort(meter.take(stepping, is_behind)));
         hands.links.shrink_now_and_then();
         process.job.program.keep_freed_memory(freed_memory_time(process));
         let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());

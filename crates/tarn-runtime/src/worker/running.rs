@@ -124,6 +124,11 @@ impl Running {
         self.stages.watermark()
     }
 
+    /// Whether it is a source that has stopped reading ahead, for want of room.
+    pub fn is_behind(&self) -> bool {
+        self.source.as_ref().is_some_and(Source::is_behind)
+    }
+
     pub fn awaits_answers(&self) -> bool {
         self.stages.awaits_answers()
     }

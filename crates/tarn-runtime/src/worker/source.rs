@@ -100,6 +100,11 @@ impl Source {
         self.partitions.iter().map(|(number, partition)| (*number, partition.position)).collect()
     }
 
+    pub fn is_behind(&self) -> bool {
+        let unread_bytes = |partition: &Partition| partition.batches.iter().map(Batch::size_bytes).sum::<usize>();
+        self.partitions.values().any(|it| it.fetched.capacity() == 0 || unread_bytes(it) >= AHEAD_BYTES)
+    }
+
     /// Decides what a live step reads: about `budget_bytes`, if that much has arrived.
     pub fn choose(&mut self, mut budget_bytes: usize) -> Vec<Read> {
         let mut reads = Vec::new();

@@ -151,6 +151,7 @@ impl WorkerNode {
         let cost = |task: TaskId| Some((task, *world.setup.costs_permille.get(task.index())?));
         Effort {
             lost_percent: if self.process.is_starved { 90 } else { 0 },
+            is_behind: world.is_overloaded,
             tasks: primaries.filter_map(cost).collect(),
         }
     }

@@ -33,6 +33,8 @@ pub(crate) struct World {
     pub version: u64,
     /// The most output that any step has made.
     pub largest_step_bytes: usize,
+    /// Whether workers say that input is piling up.
+    pub is_overloaded: bool,
     pub moments: Vec<(Moment, Option<TaskId>)>,
     /// The first promise to be broken, which ends the run.
     pub failure: Option<Failure>,
@@ -71,6 +73,7 @@ impl World {
             input_ends: vec![0; setup.topology.task_count()],
             version: 0,
             largest_step_bytes: 0,
+            is_overloaded: false,
             moments: Vec::new(),
             failure: None,
             verbosity: 0,

@@ -225,3 +225,17 @@ fn a_falsely_accused_worker_with_old_files_takes_the_seat_of_a_standby_that_is_s
         assert_eq!(sim.count(Moment::Rollback), 0);
     }
 }
+
+#[test]
+fn in_overload_a_worker_that_is_late_to_answer_its_peers_is_given_longer_but_not_for_ever() {
+    let mut sim = Sim::protected(chain(1));
+    sim.overload();
+    sim.run_for_millis(6000);
+    let late = sim.primary(MIDDLE);
+    let lateness = sim.hold(move |packet| packet.from == late && packet.to.is_worker());
+    sim.run_for_millis(3000);
+    assert_eq!(sim.count(Moment::Takeover), 0);
+    sim.run_until_next(Moment::Takeover);
+    sim.lift(lateness);
+    sim.finish();
+}
