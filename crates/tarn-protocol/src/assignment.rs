@@ -75,7 +75,7 @@ pub struct Placement {
     pub predecessors: Vec<Epoch>,
     /// Its standbys, joining ones included.
     pub standbys: Vec<Seat>,
-    /// A move that is under way, for which it has one standby more than usual.
+    /// A move that is under way.
     pub moving: Option<Move>,
 }
 
@@ -90,13 +90,15 @@ pub struct Seat {
     pub listed: Option<Epoch>,
 }
 
-/// A planned change of place, which is made once the task has a standby to spare.
+/// A planned change of place. All but a trade need one standby more than usual, and wait until the task has it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Move {
     /// The standby on this worker becomes the primary.
     PrimaryTo(WorkerId),
     /// The standby on this worker is dropped.
     StandbyFrom(WorkerId),
+    /// The primary stops at this epoch's first cut, and then trades places with the standby on this worker.
+    TradeWith(WorkerId),
 }
 
 /// What changes within an epoch.
@@ -182,7 +184,16 @@ impl Placement {
 
     /// Whether the primary is about to be replaced on purpose.
     pub(crate) fn is_handing_over(&self) -> bool {
-        matches!(self.moving, Some(Move::PrimaryTo(_)))
+        matches!(self.moving, Some(Move::PrimaryTo(_) | Move::TradeWith(_)))
+    }
+
+    pub(crate) fn is_trading(&self) -> bool {
+        matches!(self.moving, Some(Move::TradeWith(_)))
+    }
+
+    /// How many standbys it should have.
+    pub(crate) fn standbys_wanted(&self, tolerate: usize) -> usize {
+        tolerate + usize::from(self.moving.is_some() && !self.is_trading())
     }
 }
 

@@ -6,6 +6,8 @@
 pub enum Mark {
     /// A standby became a primary.
     Promoted,
+    /// A primary became a standby, by a trade.
+    Demoted,
     /// A new primary has settled the log that it inherits, and starts to replay it.
     Settled,
     /// A new primary has replayed its log and passed rule 8's check.

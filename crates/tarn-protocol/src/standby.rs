@@ -40,6 +40,11 @@ impl Standby {
         Standby { role, caught_up: false, applied: None, log: Fragments::default(), feed: Feed::default() }
     }
 
+    /// One that was the primary until a trade, and whose driver's state is still at `cut`.
+    pub fn after_trade(role: Role, cut: Cut) -> Standby {
+        Standby { caught_up: true, applied: Some(cut), ..Standby::new(role) }
+    }
+
     /// Rule 6: applies what has become complete. If the primary has been replaced, the rest never will be.
     pub fn follow(&mut self, cx: &mut Cx) {
         while let Some((size_bytes, mut cut)) = self.feed.held.pop_front_if(|(_, cut)| cut.tick <= cx.progress().cut) {

@@ -118,8 +118,9 @@ impl Operation {
     }
 }
 
-const MARKS: [Mark; 23] = [
+const MARKS: [Mark; 24] = [
     Mark::Promoted,
+    Mark::Demoted,
     Mark::Settled,
     Mark::WentLive,
     Mark::CheckFailed,

@@ -130,11 +130,11 @@ impl Sim {
         self.check_spread()
     }
 
-    /// A move needs a host with no copy of the task, so only a cluster that always has one is held to this, and
+    /// A task cannot move between two workers of one host, so only a cluster with one on each is held to this, and
     /// only if its tasks are not known to cost different amounts.
     fn check_spread(&self) -> Result<(), String> {
         let (assignment, setup) = (&self.record().assignment, &self.world.setup);
-        let has_room = setup.host_count() == setup.hosts.len() && setup.host_count() >= setup.config.tolerate + 2;
+        let has_room = setup.host_count() == setup.hosts.len() && setup.host_count() > setup.config.tolerate;
         if !has_room || !setup.costs_permille.is_empty() {
             return Ok(());
         }

@@ -1,28 +1,23 @@
 //! Spreads roles evenly again after a worker has come or gone, without ever leaving a task unprotected.
 //!
 //! A move first gives the task one standby more than it needs. Once all are promotable, one copy is let go: the old
-//! standby, or the primary, by a takeover that no failure caused.
+//! standby, or the primary, by a takeover that no failure caused. A primary that is to go where its standby already is
+//! trades places with it instead, which copies nothing.
 
 use super::effort::Efforts;
 use super::load::Load;
 use super::relief;
-use super::roles::promote;
-use crate::{Assignment, Move, Seat, TaskId, Tick, Topology, VertexId};
+use super::roles::{promote, trade};
+use crate::{Assignment, Epoch, Move, Placement, Seat, TaskId, Tick, Topology, VertexId, WorkerId};
 
 const SHORT_OF_HEAVY: f32 = 0.9;
 
 /// Plans the moves that would even out primaries, or failing that standbys, and if the job has been `steady` for
 /// long enough to be measured, its work. Returns whether it planned any.
-pub(super) fn plan(
-    next: &mut Assignment,
-    topology: &Topology,
-    efforts: &Efforts,
-    tolerate: usize,
-    steady: bool,
-) -> bool {
+pub(super) fn plan(next: &mut Assignment, topology: &Topology, efforts: &Efforts, steady: bool) -> bool {
     let mut load = Load::of(next, efforts);
     let is_moving = !next.leaving.is_empty() || next.tasks.iter().any(|placement| placement.moving.is_some());
-    if is_moving || load.host_count() < tolerate + 2 {
+    if is_moving {
         return false;
     }
     plan_primaries(next, topology, &mut load)
@@ -61,8 +56,9 @@ fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) -
                 };
                 let movable = topology.tasks_of(VertexId(vertex)).filter(can_move);
                 // Other things being equal, the task that was displaced last goes back.
-                let Some(task) = movable.max_by_key(|task| next.tasks[task.index()].incarnation) else { break };
-                next.tasks[task.index()].moving = Some(Move::PrimaryTo(target));
+                let merit = |placement: &Placement| (placement.seat(target).is_some(), placement.incarnation);
+                let Some(task) = movable.max_by_key(|task| merit(&next.tasks[task.index()])) else { break };
+                send_primary(&mut next.tasks[task.index()], target);
                 (counts[from], counts[to]) = (counts[from] - 1, counts[to] + 1);
                 load.move_primary(task, from, to);
                 planned = true;
@@ -70,6 +66,12 @@ fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) -
         }
     }
     planned
+}
+
+/// Plans the cheaper of the two moves that take a primary to `worker`.
+pub(super) fn send_primary(placement: &mut Placement, worker: WorkerId) {
+    let has_copy = placement.seat(worker).is_some();
+    placement.moving = Some(if has_copy { Move::TradeWith(worker) } else { Move::PrimaryTo(worker) });
 }
 
 /// Each standby is a copy of state to make, so only a clear imbalance is worth mending.
@@ -95,7 +97,20 @@ fn plan_standbys(next: &mut Assignment, load: &mut Load) -> bool {
     planned
 }
 
-/// Makes the moves that are ready, just as `cut` completes, when there is least to replay. Returns whether it made any.
+/// Makes the trades, once `cut` is of the epoch `now`, so that their primaries have stopped. Returns whether it made any.
+pub(super) fn finish_trades(next: &mut Assignment, now: Epoch, cut: Tick) -> bool {
+    let mut traded = false;
+    for placement in next.tasks.iter_mut().filter(|_| cut.epoch == now) {
+        if let Some(Move::TradeWith(worker)) = placement.moving {
+            trade(placement, worker, next.epoch, cut);
+            traded = true;
+        }
+    }
+    next.handovers += u64::from(traded);
+    traded
+}
+
+/// Makes the other moves that are ready, just as `cut` completes, when there is least to replay. Returns whether it made any.
 pub(super) fn finish(next: &mut Assignment, tolerate: usize, cut: Tick) -> bool {
     let (mut moved, mut handed_over) = (false, false);
     for placement in next.tasks.iter_mut().filter(|placement| placement.promotable(cut).count() > tolerate) {

@@ -79,6 +79,7 @@ impl Coordinator {
         let mut changed = !newcomers.is_empty();
         next.members.extend(newcomers);
         next.members.sort_by_key(|member| member.id);
+        changed |= balance::finish_trades(&mut next, epoch, cut);
         changed |= cut_completes && balance::finish(&mut next, tolerate, cut);
         changed |= standbys::list(&mut next, &self.contacts, epoch, quiet >= silence);
         changed |= standbys::reuse_leftovers(&mut next, &self.contacts, tolerate, &mut self.reusing);
@@ -86,8 +87,7 @@ impl Coordinator {
         changed |= drain::advance(&mut next, &self.efforts, tolerate, cut);
         let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
         if !changed && is_protected && self.record.is_protected(tolerate) && quiet >= silence * 2 {
-            changed =
-                balance::plan(&mut next, &self.topology, &self.efforts, tolerate, quiet >= silence * STEADY_SILENCES);
+            changed = balance::plan(&mut next, &self.topology, &self.efforts, quiet >= silence * STEADY_SILENCES);
         }
         // A worker that is being restarted is the best home for the standbys that are missing, so it gets a moment.
         if changed || next.members.len() >= workers || quiet >= silence {

@@ -62,10 +62,6 @@ impl Load<'_> {
         self.workers.binary_search(&worker).expect("only members hold roles")
     }
 
-    pub fn host_count(&self) -> usize {
-        self.hosts.iter().enumerate().filter(|(index, host)| index == *host).count()
-    }
-
     pub fn weight(&self, task: TaskId) -> f32 {
         self.efforts.weight(task)
     }

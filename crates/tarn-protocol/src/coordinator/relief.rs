@@ -1,5 +1,6 @@
 //! Moves that answer measured load rather than counts: hot keys make some tasks far heavier than their siblings.
 
+use super::balance::send_primary;
 use super::load::Load;
 use crate::{Assignment, Move, Seat, TaskId};
 
@@ -24,7 +25,7 @@ fn plan_primaries(next: &mut Assignment, load: &mut Load) -> bool {
         });
         let best: Option<(f32, TaskId, usize)> = options.max_by(|a, b| a.0.total_cmp(&b.0));
         if let Some((_, task, to)) = best.filter(|(gain, ..)| *gain >= GAIN_MIN) {
-            next.tasks[task.index()].moving = Some(Move::PrimaryTo(load.worker(to)));
+            send_primary(&mut next.tasks[task.index()], load.worker(to));
             load.move_primary(task, from, to);
             planned = true;
         }

@@ -3,7 +3,7 @@
 use super::effort::Efforts;
 use super::load::Load;
 use super::stopping::course_after_rollback;
-use crate::{Assignment, Course, Epoch, Member, Placement, Progress, Record, TaskId, Tick, Topology, WorkerId};
+use crate::{Assignment, Course, Epoch, Member, Placement, Progress, Record, Seat, TaskId, Tick, Topology, WorkerId};
 
 /// Whether every task would still have a primary or a promotable standby.
 pub(crate) fn survives(record: &Record, failed: &[WorkerId]) -> bool {
@@ -46,6 +46,13 @@ pub(super) fn take_over(next: &mut Assignment, efforts: &Efforts, failed: &[Work
 pub(super) fn promote(placement: &mut Placement, worker: WorkerId, epoch: Epoch, cut: Tick) {
     placement.standbys.retain(|seat| seat.worker != worker && seat.is_promotable(cut));
     appoint(placement, worker, epoch);
+}
+
+/// The primary has taken no step since `cut`, so it is as good a standby as one that was listed in time for that cut.
+pub(super) fn trade(placement: &mut Placement, worker: WorkerId, epoch: Epoch, cut: Tick) {
+    let former = Seat { worker: placement.primary, since: cut.epoch, listed: Some(cut.epoch) };
+    promote(placement, worker, epoch, cut);
+    placement.standbys.push(former);
 }
 
 fn appoint(placement: &mut Placement, worker: WorkerId, epoch: Epoch) {

@@ -9,13 +9,12 @@ use std::collections::BTreeSet;
 
 /// Gives every task the standbys that it lacks, as far as there are hosts for them. Returns whether it added any.
 pub(super) fn fill(next: &mut Assignment, efforts: &Efforts, tolerate: usize) -> bool {
-    let wanted = |moving: Option<Move>| tolerate + usize::from(moving.is_some());
-    if next.tasks.iter().all(|placement| placement.standbys.len() >= wanted(placement.moving)) {
+    if next.tasks.iter().all(|placement| placement.standbys.len() >= placement.standbys_wanted(tolerate)) {
         return false;
     }
     let (mut load, mut added) = (Load::of(next, efforts), false);
     for (task, placement) in (0..).map(TaskId).zip(&mut next.tasks) {
-        while placement.standbys.len() < wanted(placement.moving) {
+        while placement.standbys.len() < placement.standbys_wanted(tolerate) {
             let chosen = match placement.moving {
                 Some(Move::PrimaryTo(worker)) if placement.seat(worker).is_none() => Some(worker),
                 _ => load.best_for_standby(task, placement),

@@ -74,6 +74,9 @@ impl Primary {
         if cx.progress().course == Course::Stopping && self.is_at_rest(cx, &cut) {
             self.cuts.rested = tick;
         }
+        if cx.placement(self.role.task).is_trading() {
+            self.standstill.add(self.describe(cx, tick, cut.memo.clone(), &[]));
+        }
         if seeds || tick.is_checkpoint() {
             cx.driver.keep_snapshot(self.role, tick);
             self.cuts.snapshots.push(tick);
@@ -125,6 +128,7 @@ impl Primary {
     /// Rule 6: once a cut is complete, drops the decisions before it and the frames before its tails.
     pub fn follow_progress(&mut self, cx: &mut Cx) {
         let complete = cx.progress().cut;
+        self.standstill.drop_before(complete);
         while let Some(cut) = self.cuts.recorded.pop_front_if(|cut| cut.tick <= complete) {
             self.count_final(complete);
             self.log.drop_before(cut.offset);

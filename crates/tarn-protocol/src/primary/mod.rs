@@ -14,6 +14,7 @@ mod sent_log;
 mod sink;
 mod stepping;
 mod takeover;
+mod trade;
 
 use crate::cut::Cut;
 use crate::log::{Fragments, Log, Steps};
@@ -28,6 +29,7 @@ use promises::Promises;
 use replicas::Replicas;
 use sink::Sink;
 use takeover::Gathering;
+use trade::Standstill;
 
 pub(crate) struct Primary {
     pub role: Role,
@@ -48,6 +50,7 @@ pub(crate) struct Primary {
     sink: Option<Sink>,
     replicas: Replicas,
     cuts: Cuts,
+    standstill: Standstill,
     /// If a later task goes by event time.
     promises: Option<Promises>,
 }
@@ -146,6 +149,7 @@ impl Primary {
             sink: tails.next().filter(|_| is_sink).map(|tail| Sink::open(cx, role, tail)),
             replicas: Replicas::new(role.task),
             cuts: Cuts::default(),
+            standstill: Standstill::default(),
             promises: cx.driver.watermark(role).map(|_| Promises::new(promised_us)),
         }
     }

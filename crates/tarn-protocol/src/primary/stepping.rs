@@ -25,9 +25,13 @@ impl Primary {
         let (inputs, frames_tick) = self.inlets.offer(room_bytes);
         // Rule 1: a step's tick is at least that of each frame that it consumes.
         self.advance(cx, frames_tick)?;
+        if self.standstill.holds_in(cx.assignment().epoch) {
+            return Ok(false);
+        }
         let watermark = cx.shared.watermarks.before(&cx.shared.topology, self.role.task);
         let offer = Offer { has_frames: !inputs.is_empty(), watermark, is_stopping: course == Course::Stopping };
         let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
+        self.standstill.clear();
         let mut made = cx.driver.run(self.role, &choices, &self.inlets.take(&inputs))?;
         let (checksum, witnesses) = (checksum(&made), std::mem::take(&mut made.witnesses));
         let step = Step { by: self.role.since, tick: self.clock, inputs, choices, checksum, witnesses };

@@ -33,6 +33,9 @@ pub trait Driver {
     /// Rule 7: a standby's state now belongs to a primary, and the standby's role has ended.
     fn promote(&mut self, standby: Role, primary: Role);
 
+    /// A primary's state, unchanged since its last cut, now belongs to a standby. The rest ends as if it were retired.
+    fn demote(&mut self, primary: Role, standby: Role);
+
     /// After a restore or a promotion, makes the task's stages from a cut's memo. It is empty when the job is new.
     fn start(&mut self, primary: Role, memo: Bytes);
 

@@ -64,7 +64,7 @@ impl Roles {
             let since =
                 if is_primary { Some(placement.incarnation) } else { placement.seat(me).map(|seat| seat.since) };
             let wanted = since.map(|since| Role { task, since });
-            let duty = match (self.0.remove(&task), wanted) {
+            let duty = match (self.0.remove(&task).map(|duty| follow_trade(cx, duty)), wanted) {
                 (Some(duty), Some(role)) if duty.role() == role => Some(duty),
                 (Some(Duty::Standby(standby)), Some(role)) if is_primary && role.since != cx.assignment().rollback => {
                     Some(promote(cx, *standby, role))
@@ -107,6 +107,16 @@ fn appoint(cx: &Cx, role: Role, is_primary: bool) -> Duty {
         // Rule 11: a standby starts empty, whatever this worker held before.
         false => Duty::Standby(Box::new(Standby::new(role))),
     }
+}
+
+/// Makes a standby of a primary that has traded places.
+fn follow_trade(cx: &mut Cx, mut duty: Duty) -> Duty {
+    let Duty::Primary(primary) = &mut duty else { return duty };
+    let Some(cut) = primary.take_traded_cut(cx) else { return duty };
+    let role = Role { task: primary.role.task, since: cut.tick.epoch };
+    cx.driver.demote(primary.role, role);
+    cx.driver.mark(role.task, Mark::Demoted);
+    Duty::Standby(Box::new(Standby::after_trade(role, cut)))
 }
 
 fn promote(cx: &mut Cx, mut standby: Standby, role: Role) -> Duty {

@@ -171,6 +171,12 @@ impl Driver for Hands {
         self.holdings.insert(primary, holding);
     }
 
+    fn demote(&mut self, primary: Role, standby: Role) {
+        let state = self.holding(primary).state.take();
+        self.retire(primary);
+        self.holdings.insert(standby, Holding { state, ..Holding::empty(&self.process, standby) });
+    }
+
     fn start(&mut self, primary: Role, memo: Bytes) {
         self.holding(primary).memo = Some(memo);
         self.try_to_start(primary);

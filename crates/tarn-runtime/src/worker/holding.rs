@@ -41,16 +41,20 @@ pub(super) fn state_dir(process: &Process, role: Role) -> PathBuf {
 
 impl Holding {
     pub fn new(process: &Process, role: Role, errand: Errand, is_joining: bool) -> Holding {
+        Holding { errand: Some(errand), is_joining, ..Holding::empty(process, role) }
+    }
+
+    pub fn empty(process: &Process, role: Role) -> Holding {
         let memory_bytes = (process.job.usable_memory_bytes() / 128).min(BACKLOG_MEMORY_BYTES_MAX);
         Holding {
             state: None,
             backlog: Backlog::new(state_dir(process, role), memory_bytes as usize),
             memo: None,
-            is_joining,
+            is_joining: false,
             running: None,
             sink: None,
             is_catching_up: false,
-            errand: Some(errand),
+            errand: None,
         }
     }
 

@@ -177,6 +177,12 @@ impl Driver for Hands<'_> {
         self.begin(primary, holding);
     }
 
+    fn demote(&mut self, primary: Role, standby: Role) {
+        let rows = Some(self.stages(primary).rows.clone());
+        self.holdings.remove(&primary);
+        self.begin(standby, Holding { rows, ..Holding::default() });
+    }
+
     fn start(&mut self, primary: Role, memo: Bytes) {
         let rows = self.holding(primary).rows.take().expect("a primary starts only once its state is here");
         let (event_time, own_memo) = self.world.setup.event_time.then(|| EventTime::start(&memo)).unzip();

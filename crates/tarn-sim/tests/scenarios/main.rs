@@ -4,6 +4,7 @@ mod corners;
 mod found;
 mod operations;
 mod rules;
+mod trades;
 
 use tarn_protocol::message::{Body, Order, ToStandby};
 use tarn_protocol::{TaskId, Topology, Vertex, VertexId};

@@ -34,6 +34,8 @@ enum Event {
     CheckOldestSnapshot,
     /// The primary is lost, with whatever it did since the last cut. Its files, if any, become the new standby's.
     Promote,
+    /// The two change places at a cut, with whatever snapshots are still pending.
+    Trade,
     /// Both start again from a snapshot.
     Restore,
 }
@@ -61,6 +63,7 @@ fn events() -> impl Strategy<Value = Event> {
         4 => Just(Event::Snapshot),
         2 => Just(Event::CheckOldestSnapshot),
         1 => Just(Event::Promote),
+        2 => Just(Event::Trade),
         1 => Just(Event::Restore),
     ]
 }
@@ -147,6 +150,7 @@ impl World {
             Event::Snapshot => self.snapshots.push((self.primary.snapshot(), self.now.clone())),
             Event::CheckOldestSnapshot => self.check_snapshots(1),
             Event::Promote => self.promote(),
+            Event::Trade => self.trade(),
             Event::Restore => self.restore(),
         }
     }
@@ -182,6 +186,13 @@ impl World {
             None | Some(Err(Error::Transfer(_))) => worker.seed(&snapshot),
             Some(Err(error)) => panic!("{error}"),
         };
+    }
+
+    fn trade(&mut self) {
+        self.cut();
+        self.snapshots.clear();
+        self.workers.swap(0, 1);
+        std::mem::swap(&mut self.primary, &mut self.standby);
     }
 
     fn restore(&mut self) {

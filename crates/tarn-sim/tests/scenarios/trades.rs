@@ -1,0 +1,62 @@
+//! A primary and its standby trade places, so that a restarted worker gets its share back with no more copying.
+
+use crate::*;
+use tarn_protocol::{Move, TaskId};
+use tarn_sim::Moment;
+
+/// Two hosts, so nothing but a trade could move a task. Returns as the first is planned, with the task that it is for.
+fn about_to_trade() -> (Sim, TaskId) {
+    let mut setup = Setup::chain(&[2, 2], 1);
+    (setup.hosts, setup.config.workers) = (vec![0, 1], 2);
+    let mut sim = Sim::protected(setup);
+    let worker = sim.primary(SOURCE);
+    sim.crash(worker);
+    sim.restart(worker);
+    let trading = |sim: &Sim| {
+        let mut placements = sim.record().assignment.placements();
+        placements.find(|(_, placement)| matches!(placement.moving, Some(Move::TradeWith(_)))).map(|(task, _)| task)
+    };
+    sim.run_until(|sim| trading(sim).is_some());
+    let task = trading(&sim).expect("it has just been seen");
+    (sim, task)
+}
+
+#[test]
+fn two_hosts_are_enough_to_spread_the_load_again_and_the_job_stays_protected() {
+    let (mut sim, task) = about_to_trade();
+    let (primary, standby) = (sim.primary(task), sim.standbys(task)[0]);
+    sim.run_until(|sim| {
+        assert!(sim.is_protected());
+        sim.primary(task) == standby
+    });
+    assert_eq!(sim.standbys(task), [primary]);
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
+
+#[test]
+fn a_primary_that_never_heard_of_its_trade_takes_over_again_when_its_successor_dies() {
+    let (mut sim, task) = about_to_trade();
+    let (primary, standby) = (sim.primary(task), sim.standbys(task)[0]);
+    sim.run_until(|sim| sim.primary(task) == standby);
+    let deafness = sim.lose(move |packet| packet.to == primary && !packet.from.is_worker());
+    sim.crash(standby);
+    sim.run_until(|sim| sim.primary(task) == primary);
+    sim.lift(deafness);
+    sim.restart(standby);
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
+
+#[test]
+fn a_primary_that_stood_still_for_a_trade_goes_on_when_its_standby_dies() {
+    let (mut sim, task) = about_to_trade();
+    let standby = sim.standbys(task)[0];
+    let outage = sim.hold(|packet| is_for(packet, Store::Control));
+    sim.run_for_millis(100);
+    sim.crash(standby);
+    sim.lift(outage);
+    sim.restart(standby);
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
