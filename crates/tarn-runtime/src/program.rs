@@ -144,6 +144,9 @@ pub trait Stages {
     /// Those answers, compactly encoded for the decision log; empty if there are none. The next step is given them.
     fn take_answers(&mut self) -> Vec<u8>;
 
+    /// The keys of the rows that a step would probably resolve for this frame of [`StepInput::frames`].
+    fn keys_of<'a>(&self, from: VertexId, frame: &'a [u8]) -> Vec<&'a [u8]>;
+
     /// Takes one step. Given the same state and input, it must write the same bytes to `output`.
     fn run(&mut self, input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure>;
 

@@ -12,8 +12,10 @@ use bytes::Bytes;
 use std::collections::VecDeque;
 
 const CHUNK_BYTES: usize = 64 << 10;
-/// A standby may have to read the row of every patch in a chunk from its disk, and its loop waits for that.
+/// A standby may have to read the row of every patch in a chunk from its disk, and holds them all until it applies it.
 const SPILLED_CHUNK_PATCHES_MAX: usize = 128;
+/// Once a state has spilled, a row is sent whole unless a patch saves this much, which is worth the risk of a read.
+const SPILLED_SAVING_BYTES_MIN: usize = 128;
 /// How many entries ahead a row's changed bytes are prefetched. Its header is prefetched twice as far ahead.
 const LOOKAHEAD: usize = 8;
 
@@ -118,7 +120,8 @@ impl Changes {
         if !change.is_pending() || (change.before == Before::Absent && body.is_empty()) {
             return;
         }
-        if change.before == Before::Warm && change.mask.marked_bytes(body.len()) + MASK_BYTES < body.len() {
+        let overhead_bytes = if self.has_spilled { SPILLED_SAVING_BYTES_MIN } else { MASK_BYTES };
+        if change.before == Before::Warm && change.mask.marked_bytes(body.len()) + overhead_bytes < body.len() {
             record::write_patch(&mut self.open_chunk, row.key(), body, change.mask);
             self.open_patches += usize::from(self.has_spilled);
         } else {
@@ -197,4 +200,8 @@ pub(crate) fn records_of(chunk: &[u8]) -> Result<&[u8]> {
         }
         _ => Err(Error::transfer(format!("a cut's chunk of {} bytes does not match its checksum", chunk.len()))),
     }
+}
+
+pub(crate) fn unchecked_records_of(chunk: &[u8]) -> &[u8] {
+    &chunk[..chunk.len().saturating_sub(size_of::<u32>())]
 }

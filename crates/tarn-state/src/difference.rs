@@ -74,6 +74,7 @@ impl Snapshot {
                 return Ok(());
             }
             pace(QUESTION_ROW_BYTES);
+            pool.disk().give_way(QUESTION_ROW_BYTES);
         }
     }
 }

@@ -38,6 +38,7 @@ mod cache;
 mod changes;
 mod checkpoints;
 mod difference;
+mod disk;
 mod error;
 mod folder;
 mod mask;

@@ -1,6 +1,7 @@
 //! What the states of one worker share: memory and threads.
 
 use crate::cache::Spares;
+use crate::disk::Disk;
 use crate::error::Result;
 use crate::threads::Threads;
 use parking_lot::Mutex;
@@ -13,13 +14,13 @@ use std::sync::{Arc, OnceLock};
 const ROWS_PERCENT: usize = 76;
 const ROWS_CONGESTED_PERCENT: usize = 86;
 const BLOCK_CACHE_PERCENT: usize = 8;
-/// RocksDB maps address space in proportion, and aborts if that is nothing or more than it can have.
-const BLOCK_CACHE_BYTES_MIN: usize = 4 << 10;
-const BLOCK_CACHE_BYTES_MAX: usize = 2 << 30;
+/// A small budget is what is left of a larger memory, and so has more state for its size. Every read needs several
+/// filters and only some need a given row, so up to this much is taken from the rows, within a quarter of the budget.
+const BLOCK_CACHE_BYTES_WANTED: usize = 24 << 20;
 
 const WRITERS_MAX: usize = 4;
 /// Readers mostly wait for the disk, so there may be more of them than cores.
-pub(crate) const READERS_MAX: usize = 16;
+pub(crate) const READERS_MAX: usize = 32;
 
 /// One worker's memory budget and background threads, shared by all its [`State`](crate::State)s.
 ///
@@ -32,10 +33,14 @@ struct Shared {
     budget_bytes: usize,
     cached_bytes: AtomicUsize,
     store_reads: AtomicU64,
+    awaited_reads: AtomicU64,
+    disk: Arc<Disk>,
+    waker: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Jobs that all its states' stores have yet to finish.
     jobs_queued: AtomicUsize,
     usages: Mutex<Vec<Arc<Usage>>>,
-    block_cache: OnceLock<rocksdb::Cache>,
+    /// Made when the first state spills, and with them the block cache.
+    rocks_options: OnceLock<rocksdb::Options>,
     spares: Spares,
     writers: Threads,
     spillers: Threads,
@@ -55,9 +60,12 @@ impl Pool {
             budget_bytes: memory_bytes,
             cached_bytes: AtomicUsize::new(0),
             store_reads: AtomicU64::new(0),
+            awaited_reads: AtomicU64::new(0),
+            disk: Arc::default(),
+            waker: OnceLock::new(),
             jobs_queued: AtomicUsize::new(0),
             usages: Mutex::default(),
-            block_cache: OnceLock::new(),
+            rocks_options: OnceLock::new(),
             spares: Spares::default(),
             writers: Threads::patient("state-write", WRITERS_MAX)?,
             spillers: Threads::urgent("state-spill", WRITERS_MAX)?,
@@ -69,13 +77,35 @@ impl Pool {
     pub fn used_bytes(&self) -> usize {
         let in_transit_bytes: usize =
             self.0.usages.lock().iter().map(|usage| usage.in_transit_bytes.load(Relaxed)).sum();
-        let block_bytes = self.0.block_cache.get().map_or(0, rocksdb::Cache::get_usage);
+        let block_bytes = self.0.rocks_options.get().map_or(0, |_| self.block_cache_bytes());
         self.0.cached_bytes.load(Relaxed) + in_transit_bytes + block_bytes + self.0.spares.size_bytes()
     }
 
     /// How many rows its states have ever looked for on disk.
     pub fn store_reads(&self) -> u64 {
         self.0.store_reads.load(Relaxed)
+    }
+
+    /// How many rows its states have waited for since this was last asked, because they had not been read ahead.
+    pub fn take_awaited_reads(&self) -> u64 {
+        self.0.awaited_reads.swap(0, Relaxed)
+    }
+
+    /// Has `waker` called, on some other thread, whenever rows that were read ahead have come. Only the first counts.
+    pub fn wake_with(&self, waker: impl Fn() + Send + Sync + 'static) {
+        let _ = self.0.waker.set(Box::new(waker));
+    }
+
+    pub(crate) fn wake(&self) {
+        self.0.waker.get().into_iter().for_each(|waker| waker());
+    }
+
+    pub(crate) fn disk(&self) -> &Arc<Disk> {
+        &self.0.disk
+    }
+
+    pub(crate) fn count_awaited_reads(&self, rows: usize) {
+        self.0.awaited_reads.fetch_add(rows as u64, Relaxed);
     }
 
     pub(crate) fn jobs_queued(&self) -> &AtomicUsize {
@@ -94,9 +124,19 @@ impl Pool {
         self.0.budget_bytes / 100 * percent
     }
 
+    fn block_cache_bytes(&self) -> usize {
+        self.share_bytes(BLOCK_CACHE_PERCENT).max(BLOCK_CACHE_BYTES_WANTED.min(self.0.budget_bytes / 4))
+    }
+
+    /// That share of the budget, less what the block cache has beyond its own.
+    fn rows_bytes(&self, percent: usize) -> usize {
+        let taken_bytes = |_| self.block_cache_bytes() - self.share_bytes(BLOCK_CACHE_PERCENT);
+        self.share_bytes(percent) - self.0.rocks_options.get().map_or(0, taken_bytes)
+    }
+
     /// How much more could be cached before anything is evicted.
     pub(crate) fn free_bytes(&self) -> usize {
-        self.share_bytes(ROWS_PERCENT).saturating_sub(self.0.cached_bytes.load(Relaxed))
+        self.rows_bytes(ROWS_PERCENT).saturating_sub(self.0.cached_bytes.load(Relaxed))
     }
 
     pub(crate) fn spares(&self) -> Spares {
@@ -110,10 +150,9 @@ impl Pool {
         }
     }
 
-    /// It takes no locks, since all the readers look at the same few filters. Its table grows to suit the blocks.
-    pub(crate) fn block_cache(&self) -> &rocksdb::Cache {
-        let size_bytes = self.share_bytes(BLOCK_CACHE_PERCENT).clamp(BLOCK_CACHE_BYTES_MIN, BLOCK_CACHE_BYTES_MAX);
-        self.0.block_cache.get_or_init(|| rocksdb::Cache::new_hyper_clock_cache(size_bytes, 0))
+    /// What all its states' databases are opened with. `make` is given the size of their block cache.
+    pub(crate) fn rocks_options(&self, make: impl FnOnce(usize) -> rocksdb::Options) -> &rocksdb::Options {
+        self.0.rocks_options.get_or_init(|| make(self.block_cache_bytes()))
     }
 
     pub(crate) fn write_in_background(&self, work: impl FnOnce() + Send + 'static) {
@@ -162,7 +201,7 @@ impl Account {
 
     /// Whether the states would overfill that share of the budget even if none were larger than this one.
     fn is_above_level(&self, percent: usize) -> bool {
-        let (limit_bytes, own_bytes) = (self.pool.share_bytes(percent), self.usage.cached_bytes.load(Relaxed));
+        let (limit_bytes, own_bytes) = (self.pool.rows_bytes(percent), self.usage.cached_bytes.load(Relaxed));
         let levelled = |usage: &Arc<Usage>| usage.cached_bytes.load(Relaxed).min(own_bytes);
         self.pool.0.cached_bytes.load(Relaxed) > limit_bytes
             && self.pool.0.usages.lock().iter().map(levelled).sum::<usize>() > limit_bytes

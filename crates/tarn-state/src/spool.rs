@@ -10,8 +10,8 @@ use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::thread;
 
-/// Small enough that removing a segment takes about a millisecond.
 const SEGMENT_BYTES: u64 = 16 << 20;
 const HEADER_BYTES: u64 = 8;
 
@@ -72,7 +72,9 @@ impl Spool {
             let chunk = segment.read()?;
             if segment.read_bytes == segment.written_bytes {
                 fs::remove_file(&segment.path).at(&segment.path)?;
-                self.segments.pop_front();
+                // Its blocks are freed as it is closed, and that waits for the disk.
+                let spent = self.segments.pop_front();
+                let _ = thread::Builder::new().name("state-remove".to_owned()).spawn(move || drop(spent));
             }
             chunk
         } else {

@@ -19,6 +19,8 @@ pub(super) struct Inlets {
     inlets: Vec<Inlet>,
     /// The input of each queued frame, in order of arrival. It is kept only once the task is live.
     arrivals: Option<VecDeque<u32>>,
+    /// How many of those the driver has been shown.
+    previewed: usize,
     /// The inputs whose acknowledgement should not wait for the sweep.
     urgent: Vec<usize>,
     /// See [`Ack::relied_us`].
@@ -33,6 +35,8 @@ struct Inlet {
     flow: Inflow,
     /// Frames that have arrived and not been taken, each with its tick.
     queue: VecDeque<(Tick, Bytes)>,
+    /// How many of those the driver has been shown.
+    previewed: usize,
     /// How many frames final steps have consumed.
     consumed: u64,
     /// How many the inherited log consumes, and how many its next step needs.
@@ -64,7 +68,7 @@ impl Inlets {
             Inlet { producer, credit_bytes, flow: Inflow::starting_at(taken), consumed: taken, ..Inlet::default() }
         };
         let inlets: Vec<Inlet> = cx.shared.topology.producers(task).into_iter().enumerate().map(inlet).collect();
-        Inlets { task, inlets, arrivals: None, urgent: Vec::new(), relied_us: 0 }
+        Inlets { task, inlets, arrivals: None, previewed: 0, urgent: Vec::new(), relied_us: 0 }
     }
 
     pub fn taken(&self) -> Vec<u64> {
@@ -153,6 +157,21 @@ impl Inlets {
         self.arrivals.as_ref().is_some_and(|arrivals| !arrivals.is_empty())
     }
 
+    /// The earliest arrival that has not been previewed, with its producer.
+    pub fn preview_arrival(&mut self) -> Option<(TaskId, &[u8])> {
+        let input = *self.arrivals.as_ref()?.get(self.previewed)?;
+        self.previewed += 1;
+        self.preview(input)
+    }
+
+    /// The same for one input.
+    pub fn preview(&mut self, input: u32) -> Option<(TaskId, &[u8])> {
+        let inlet = &mut self.inlets[input as usize];
+        let (_, payload) = inlet.queue.get(inlet.previewed)?;
+        inlet.previewed += 1;
+        Some((inlet.producer, payload))
+    }
+
     /// Picks the earliest arrivals, about `room_bytes` of them, for a live step. Also gives their highest tick.
     pub fn offer(&self, room_bytes: usize) -> (Vec<u32>, Tick) {
         let Some(arrivals) = self.arrivals.as_ref().filter(|arrivals| room_bytes > 0 && !arrivals.is_empty()) else {
@@ -173,9 +192,11 @@ impl Inlets {
     /// Takes the frames of a step, which [`has`](Inlets::has) or [`offer`](Inlets::offer) has vouched for.
     pub fn take(&mut self, inputs: &[u32]) -> Vec<(TaskId, Bytes)> {
         self.arrivals.iter_mut().for_each(|arrivals| drop(arrivals.drain(..inputs.len())));
+        self.previewed = self.previewed.saturating_sub(inputs.len());
         let take_one = |input: &u32| {
             let inlet = &mut self.inlets[*input as usize];
             let (producer, (_, payload)) = (inlet.producer, inlet.queue.pop_front().expect("it was vouched for"));
+            inlet.previewed = inlet.previewed.saturating_sub(1);
             inlet.untold = true;
             inlet.untold_bytes += payload.len() + FRAME_OVERHEAD_BYTES;
             if inlet.untold_bytes >= inlet.credit_bytes / 4 {

@@ -62,6 +62,8 @@ enum Phase {
         /// How many frames each consumer said that it needs.
         needs: Vec<u64>,
         stepped_at: Time,
+        /// The step whose frames the driver is to be shown next, and how many of them it has seen.
+        previewed: (u64, usize),
     },
     Live,
     /// Rule 8's check failed.

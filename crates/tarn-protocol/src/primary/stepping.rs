@@ -21,6 +21,7 @@ impl Primary {
         if !course.allows_steps() || self.pushback(cx.shared).is_some() {
             return Ok(false);
         }
+        self.preview_arrivals(cx);
         let room_bytes = cx.driver.room_bytes(self.role);
         let (inputs, frames_tick) = self.inlets.offer(room_bytes);
         // Rule 1: a step's tick is at least that of each frame that it consumes.
@@ -56,6 +57,7 @@ impl Primary {
                 self.finish_step(cx, &step, Made::default());
                 continue;
             }
+            self.preview_log(cx);
             if self.should_pause_replay(cx)
                 || !self.inlets.has(&step.inputs)
                 || !cx.driver.can_replay(self.role, &step.choices)
@@ -77,6 +79,31 @@ impl Primary {
             }
         }
         Ok(true)
+    }
+
+    fn preview_arrivals(&mut self, cx: &mut Cx) {
+        while self.inlets.has_arrivals()
+            && cx.driver.wants_preview(self.role)
+            && let Some((producer, frame)) = self.inlets.preview_arrival()
+        {
+            cx.driver.preview(self.role, producer, frame);
+        }
+    }
+
+    /// A replay takes frames in the order of its log, as far as they have come.
+    fn preview_log(&mut self, cx: &mut Cx) {
+        let Phase::Replaying { previewed, .. } = &mut self.phase else { return };
+        *previewed = (*previewed).max((self.offset, 0));
+        let (offset, place) = previewed;
+        while let Some(step) = self.log.get(*offset).filter(|_| cx.driver.wants_preview(self.role)) {
+            let Some(&input) = step.inputs.get(*place) else {
+                (*offset, *place) = (*offset + 1, 0);
+                continue;
+            };
+            let Some((producer, frame)) = self.inlets.preview(input) else { return };
+            cx.driver.preview(self.role, producer, frame);
+            *place += 1;
+        }
     }
 
     fn finish_step(&mut self, cx: &mut Cx, step: &Step, made: Made) {

@@ -115,7 +115,7 @@ impl Primary {
         if cx.config().keeps(Safeguard::Seal) {
             self.log.push(Step::seal(self.role.since));
         }
-        self.phase = Phase::Replaying { needs, stepped_at: cx.now };
+        self.phase = Phase::Replaying { needs, stepped_at: cx.now, previewed: (0, 0) };
         cx.driver.mark(task, Mark::Settled);
         self.inlets.answer_all_who_asked(cx);
         end

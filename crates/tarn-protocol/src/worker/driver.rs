@@ -43,6 +43,14 @@ pub trait Driver {
     /// Until then it runs no step and records no cut.
     fn is_ready(&mut self, primary: Role) -> bool;
 
+    /// Whether it would like to be [shown](Driver::preview) more of the frames that a started task has yet to take.
+    fn wants_preview(&mut self, _primary: Role) -> bool {
+        false
+    }
+
+    /// Shows the frame that steps will probably take after those shown before, so that its rows can be read meanwhile.
+    fn preview(&mut self, _primary: Role, _producer: TaskId, _frame: &[u8]) {}
+
     /// Whether a logged step could be run now. It could not if, say, its source messages are still being fetched.
     fn can_replay(&mut self, primary: Role, choices: &[u8]) -> bool;
 

@@ -5,9 +5,14 @@ use std::collections::VecDeque;
 use std::path::PathBuf;
 use tarn_state::{Result, Spool};
 
+const PREVIEWED_CHUNKS_MAX: usize = 16;
+
 pub(super) struct Backlog {
     /// One for each primary that has sent any, oldest first, and how much of it is complete. Only the last one grows.
     feeds: VecDeque<(Spool, u64)>,
+    /// Complete chunks that have left the feeds, so that their rows could be read ahead. These come first.
+    previewed: VecDeque<Bytes>,
+    previewed_bytes: u64,
     feeds_begun: u64,
     last_cut_bytes: u64,
     dir: PathBuf,
@@ -17,7 +22,15 @@ pub(super) struct Backlog {
 impl Backlog {
     /// More than `memory_bytes` goes to disk, in folders named after `dir`.
     pub fn new(dir: PathBuf, memory_bytes: usize) -> Backlog {
-        let mut backlog = Backlog { feeds: VecDeque::new(), feeds_begun: 0, last_cut_bytes: 0, dir, memory_bytes };
+        let mut backlog = Backlog {
+            feeds: VecDeque::new(),
+            previewed: VecDeque::new(),
+            previewed_bytes: 0,
+            feeds_begun: 0,
+            last_cut_bytes: 0,
+            dir,
+            memory_bytes,
+        };
         backlog.forget_incomplete();
         backlog
     }
@@ -46,6 +59,22 @@ impl Backlog {
 
     /// The oldest chunk of a complete cut.
     pub fn pop(&mut self) -> Result<Option<Bytes>> {
+        let Some(chunk) = self.previewed.pop_front() else { return self.pop_from_feeds() };
+        self.previewed_bytes -= chunk.len() as u64;
+        Ok(Some(chunk))
+    }
+
+    /// The oldest of those that has not been previewed, unless enough have.
+    pub fn preview(&mut self) -> Result<Option<&Bytes>> {
+        if self.previewed.len() >= PREVIEWED_CHUNKS_MAX {
+            return Ok(None);
+        }
+        let Some(chunk) = self.pop_from_feeds()? else { return Ok(None) };
+        self.previewed_bytes += chunk.len() as u64;
+        Ok(Some(self.previewed.push_back_mut(chunk)))
+    }
+
+    fn pop_from_feeds(&mut self) -> Result<Option<Bytes>> {
         let Some((spool, complete_bytes @ 1..)) = self.feeds.front_mut() else { return Ok(None) };
         let chunk = spool.pop()?.expect("only chunks that it was given are complete");
         *complete_bytes -= chunk.len() as u64;
@@ -56,7 +85,7 @@ impl Backlog {
     }
 
     pub fn complete_bytes(&self) -> u64 {
-        self.feeds.iter().map(|(_, complete_bytes)| complete_bytes).sum()
+        self.previewed_bytes + self.feeds.iter().map(|(_, complete_bytes)| complete_bytes).sum::<u64>()
     }
 
     /// What is left of the cuts before the last complete one. That one may be of any size, if cuts are far apart.

@@ -172,7 +172,9 @@ impl Driver for Hands {
     }
 
     fn demote(&mut self, primary: Role, standby: Role) {
-        let state = self.holding(primary).state.take();
+        let mut state = self.holding(primary).state.take();
+        // The frames that it has read ahead for are now its successor's.
+        state.iter_mut().for_each(|state| state.pass(usize::MAX));
         self.retire(primary);
         self.holdings.insert(standby, Holding { state, ..Holding::empty(&self.process, standby) });
     }
@@ -187,13 +189,24 @@ impl Driver for Hands {
         self.holding(primary).running.is_some()
     }
 
+    fn wants_preview(&mut self, primary: Role) -> bool {
+        self.at_work(primary).is_some_and(|(_, state)| state.can_read_ahead())
+    }
+
+    fn preview(&mut self, primary: Role, producer: TaskId, frame: &[u8]) {
+        self.at_work(primary).into_iter().for_each(|(running, state)| running.read_ahead(state, producer, frame));
+    }
+
     fn can_replay(&mut self, primary: Role, choices: &[u8]) -> bool {
         // Steps that were quick with a warm cache may be slow with a cold one.
         if self.at_work(primary).is_some_and(|(running, _)| running.has_replayed_for(RECOVERY_TIME)) {
             self.has_backlog = true;
             return false;
         }
-        self.may_step(primary) && self.at_work(primary).is_some_and(|(running, _)| running.can_replay(choices))
+        self.may_step(primary)
+            && self
+                .at_work(primary)
+                .is_some_and(|(running, state)| state.ready_bytes(1) > 0 && running.can_replay(choices))
     }
 
     fn go_live(&mut self, primary: Role) {
@@ -204,7 +217,7 @@ impl Driver for Hands {
 
     fn room_bytes(&mut self, primary: Role) -> usize {
         let may_step = self.may_step_live(primary);
-        self.at_work(primary).filter(|_| may_step).map_or(0, |(running, _)| running.room_bytes())
+        self.at_work(primary).filter(|_| may_step).map_or(0, |(running, state)| state.ready_bytes(running.room_bytes()))
     }
 
     fn choose(&mut self, primary: Role, offer: Offer) -> Option<Bytes> {

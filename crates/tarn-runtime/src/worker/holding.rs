@@ -14,6 +14,8 @@ use tarn_state::State;
 
 /// Changes that wait to be applied go to disk beyond this, as they do while a large state is being copied.
 const BACKLOG_MEMORY_BYTES_MAX: u64 = 16 << 20;
+/// Or beyond this fraction of the worker's memory. Few standbys use theirs, but one with large rows gets megabytes a cut.
+const BACKLOG_MEMORY_DIVISOR: u64 = 24;
 /// A standby that is further behind holds its primary back, since a takeover would wait for all of it.
 const OVERDUE_BYTES_MAX: u64 = 16 << 20;
 /// One that is joining does so only to spare its disk.
@@ -45,7 +47,7 @@ impl Holding {
     }
 
     pub fn empty(process: &Process, role: Role) -> Holding {
-        let memory_bytes = (process.job.usable_memory_bytes() / 128).min(BACKLOG_MEMORY_BYTES_MAX);
+        let memory_bytes = (process.job.usable_memory_bytes() / BACKLOG_MEMORY_DIVISOR).min(BACKLOG_MEMORY_BYTES_MAX);
         Holding {
             state: None,
             backlog: Backlog::new(state_dir(process, role), memory_bytes as usize),
@@ -69,7 +71,8 @@ impl Holding {
 
     /// Whether there are changes that could be applied now.
     pub fn can_apply(&self) -> bool {
-        self.backlog.complete_bytes() > 0 && self.state.as_ref().is_some_and(|state| !state.is_congested())
+        let is_ready = |state: &State| !state.is_congested() && state.ready_bytes(1) > 0;
+        self.backlog.complete_bytes() > 0 && self.state.as_ref().is_some_and(is_ready)
     }
 
     /// Whether steps, or a takeover that may come, are waiting for its upkeep.
@@ -82,8 +85,18 @@ impl Holding {
     }
 
     pub fn apply_until(&mut self, deadline: Instant) {
+        self.read_ahead();
         while self.can_apply() && Instant::now() < deadline {
             self.apply_one();
+            self.read_ahead();
+        }
+    }
+
+    fn read_ahead(&mut self) {
+        while let Some(state) = self.state.as_mut().filter(|state| state.can_read_ahead())
+            && let Some(chunk) = self.backlog.preview().unwrap_or_else(|error| die(error))
+        {
+            state.read_ahead_for(chunk);
         }
     }
 

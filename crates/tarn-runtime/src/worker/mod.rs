@@ -104,6 +104,8 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         lookups,
         bulk,
     });
+    let woken = process.clone();
+    process.pool.wake_with(move || woken.inbox.wake());
     process.lookups.block_on(async { program.warm_up() });
     let _listening = threads::Errand::start(&stores, listener::serve(process.clone(), listener));
     let _serving = process.job.settings.http.map(|address| http::start(process.clone(), address)).transpose()?;

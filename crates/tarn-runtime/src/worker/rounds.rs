@@ -206,9 +206,8 @@ impl Rounds {
         let readings = hands.gauges.read(process, worker, &hands.holdings, meter.busy());
         hands.liaison.mention(FromWorker::Readings(Box::new(readings)));
         process.health.lock().note(process, worker.record());
-        let (before, reads) = (process.counters.state_reads.get(), process.pool.store_reads());
-        process.counters.state_reads.set(reads);
-        meter.excuse_reads(reads - before);
+        process.counters.state_reads.set(process.pool.store_reads());
+        meter.excuse_reads(process.pool.take_awaited_reads());
         let is_behind = hands.holdings.values().filter_map(|it| it.running.as_ref()).any(Running::is_behind);
         let running =
             hands.holdings.iter_mut().filter_map(|(role, holding)| Some((role.task, holding.running.as_mut()?)));

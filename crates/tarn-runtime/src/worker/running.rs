@@ -116,6 +116,10 @@ impl Running {
         if self.stages.has_room() { self.budget_bytes } else { 0 }
     }
 
+    pub fn read_ahead(&self, state: &mut State, producer: TaskId, frame: &[u8]) {
+        state.read_ahead(&self.stages.keys_of(self.process.job.topology.locate(producer).0, frame), frame.len());
+    }
+
     pub fn next_timer_us(&self) -> Option<u64> {
         self.stages.next_timer_us().filter(|_| self.is_live)
     }
@@ -201,6 +205,7 @@ impl Running {
         let reads_before = state.reads();
         self.stages.run(input, state, &mut self.output).map_err(stop_job)?;
         state.end_step();
+        state.pass(frames.iter().map(|(_, frame)| frame.len()).sum());
         let sizes =
             frames.iter().map(|(_, frame)| frame.len()).chain(messages.iter().map(|m| m.message.value.len() + 16));
         let taken_bytes = sizes.sum();

@@ -1,7 +1,8 @@
 //! Writing a task's part, and those of its files that the store lacks.
 
-use super::layout::{Contents, Part, fresh_file_name};
+use super::layout::{Contents, FILES, Part, fresh_file_name};
 use super::{Checkpoints, PIECE_BYTES, TRANSFERS_MAX, blocking, pieces, unavailable};
+use crate::disk::{BulkWriter, Disk};
 use crate::error::{At, Error, Result};
 use crate::sealed::seal;
 use crate::snapshot::listing::Listed;
@@ -10,9 +11,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path as ObjectPath;
 use object_store::{MultipartUpload, ObjectStoreExt};
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -59,8 +61,7 @@ impl Checkpoints {
     /// Within an epoch, all of a task's snapshots must come from one state, with later snapshots at later ticks.
     pub async fn upload(&self, task: TaskId, tick: Tick, snapshot: &Snapshot, meta: Bytes) -> Result<()> {
         let (files, pace) = (snapshot.files().iter(), &Pace::new(snapshot.size_bytes(), self.upload_time));
-        let uploads: Vec<_> =
-            files.map(|file| self.upload_file(task, tick, file, snapshot.path_of(file), pace)).collect();
+        let uploads: Vec<_> = files.map(|file| self.upload_file(task, tick, snapshot, file, pace)).collect();
         let files = stream::iter(uploads).buffer_unordered(TRANSFERS_MAX).try_collect().await?;
         let part = seal(&Part { task, tick, meta, files });
         self.store.put(&self.part_path(task, tick), part.into()).await.map_err(unavailable)?;
@@ -71,11 +72,11 @@ impl Checkpoints {
         &self,
         task: TaskId,
         tick: Tick,
+        snapshot: &Snapshot,
         file: &SnapshotFile,
-        path: PathBuf,
         pace: &Pace,
     ) -> Result<(Listed, Contents)> {
-        let listed = file.listed.clone();
+        let (listed, path) = (file.listed.clone(), snapshot.path_of(file));
         if listed.size_bytes <= INLINE_BYTES_MAX {
             return Ok((listed.clone(), Contents::Inline(read_whole(listed, path).await?)));
         }
@@ -92,41 +93,62 @@ impl Checkpoints {
             Some(source) => self.store.copy(source, &object).await.is_ok(),
             None => false,
         };
-        if !copied {
-            self.send_file(&listed, path, &object).await?;
+        match &self.folder {
+            _ if copied => {}
+            Some(folder) => {
+                let (disk, listed, to) = (snapshot.disk.clone(), listed.clone(), folder.join(FILES).join(&name));
+                blocking(move || copy_file(&disk, &listed, &path, &to)).await?;
+            }
+            None => self.send_file(&snapshot.disk, &listed, path, &object).await?,
         }
         known.shared.push((series, name.clone()));
         known.latest = Some(object);
         Ok((listed, Contents::Object(name)))
     }
 
-    async fn send_file(&self, listed: &Listed, path: PathBuf, object: &ObjectPath) -> Result<()> {
+    async fn send_file(&self, disk: &Arc<Disk>, listed: &Listed, path: PathBuf, object: &ObjectPath) -> Result<()> {
         let _room = self.upload_memory.acquire_many(listed.size_bytes.min(PIECE_BYTES) as u32).await;
+        let mut checksum = 0;
+        let mut read = async |range: Range<u64>| {
+            let (disk, from, is_last) = (disk.clone(), path.clone(), range.end == listed.size_bytes);
+            let piece;
+            (piece, checksum) = blocking(move || read_piece(&disk, &from, range, checksum).at(&from)).await?;
+            if is_last && checksum != listed.checksum { Err(Error::corrupt(&path)) } else { Ok(piece) }
+        };
         if listed.size_bytes <= PIECE_BYTES {
-            let bytes = read_whole(listed.clone(), path).await?;
+            let bytes = read(0..listed.size_bytes).await?;
             return self.store.put(object, bytes.into()).await.map(drop).map_err(unavailable);
         }
         let mut upload = Unfinished(Some(self.store.put_multipart(object).await.map_err(unavailable)?));
-        let mut checksum = 0;
         for range in pieces(listed.size_bytes) {
-            let path = path.clone();
-            let piece;
-            (piece, checksum) = blocking(move || {
-                let mut piece = vec![0; (range.end - range.start) as usize];
-                File::open(&path).and_then(|file| file.read_exact_at(&mut piece, range.start)).at(&path)?;
-                let checksum = crc32c::crc32c_append(checksum, &piece);
-                Ok((piece, checksum))
-            })
-            .await?;
+            let piece = read(range).await?;
             upload.get().put_part(piece.into()).await.map_err(unavailable)?;
-        }
-        if checksum != listed.checksum {
-            return Err(Error::corrupt(&path));
         }
         upload.get().complete().await.map_err(unavailable)?;
         upload.0 = None;
         Ok(())
     }
+}
+
+/// Also carries the file's checksum on past it.
+fn read_piece(disk: &Disk, path: &Path, range: Range<u64>, checksum: u32) -> io::Result<(Vec<u8>, u32)> {
+    let (mut from, mut piece) = (disk.open(path)?, vec![0; (range.end - range.start) as usize]);
+    from.file.seek(SeekFrom::Start(range.start))?;
+    from.read_exact(&mut piece)?;
+    let checksum = crc32c::crc32c_append(checksum, &piece);
+    Ok((piece, checksum))
+}
+
+/// For a store that is a folder, which would itself sync a file only once all of it was in the page cache. A copy that
+/// is broken off is in no part, and so is pruned like any other file that is not used.
+fn copy_file(disk: &Disk, listed: &Listed, from: &Path, to: &Path) -> Result<()> {
+    let failed = |error: io::Error| Error::Unavailable(format!("cannot write {}: {error}", to.display()));
+    let folder = to.parent().expect("files have a folder of their own");
+    let mut copy = fs::create_dir_all(folder).and_then(|()| BulkWriter::create(to)).map_err(failed)?;
+    let copied = listed.forward(disk, from, |piece| copy.write_all(piece).map_err(failed));
+    // The folder above is synced as the part is written.
+    let sync = |()| copy.file.sync_all().and_then(|()| File::open(folder)?.sync_all()).map_err(failed);
+    copied.and_then(sync).inspect_err(|_| drop(fs::remove_file(to)))
 }
 
 /// The rate of one upload.

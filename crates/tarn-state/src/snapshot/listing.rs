@@ -1,14 +1,14 @@
 //! The list of a snapshot's files. It is written last, so a folder that has one is whole.
 
+use crate::disk::{Disk, PIECE_BYTES};
 use crate::error::{At, Error, Result};
 use crate::sealed::{seal, unseal};
 use serde::{Deserialize, Serialize};
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Read};
 use std::path::Path;
 
 const LISTING_FILE: &str = "LISTING";
-const PIECE_BYTES: u64 = 256 << 10;
 
 /// What a file must be like.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,10 +26,10 @@ impl Listed {
         Listed { name: name.to_owned(), size_bytes: bytes.len() as u64, checksum: tarn_protocol::wire::checksum(bytes) }
     }
 
-    pub fn of_file(dir: &Path, name: &str) -> Result<Listed> {
+    pub fn of_file(disk: &Disk, dir: &Path, name: &str) -> Result<Listed> {
         let path = dir.join(name);
-        let mut file = File::open(&path).at(&path)?;
-        let size_bytes = file.metadata().at(&path)?.len();
+        let mut file = disk.open(&path).at(&path)?;
+        let size_bytes = fs::metadata(&path).at(&path)?.len();
         let checksum = pump(&mut file, size_bytes, |error| Error::disk(&path, error), |_| Ok(()))?;
         Ok(Listed { name: name.to_owned(), size_bytes, checksum })
     }
@@ -38,6 +38,12 @@ impl Listed {
     pub fn has_plain_name(&self) -> bool {
         self.name.starts_with(|first: char| first.is_ascii_alphanumeric())
             && self.name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-.".contains(letter))
+    }
+
+    /// Passes the file to `sink` as bulk work, and then fails if it was not as listed.
+    pub fn forward(&self, disk: &Disk, path: &Path, sink: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let checksum = pump(&mut disk.open(path).at(path)?, self.size_bytes, |error| Error::disk(path, error), sink)?;
+        if checksum == self.checksum { Ok(()) } else { Err(Error::corrupt(path)) }
     }
 
     /// The whole file, checked.
@@ -67,10 +73,10 @@ pub(super) fn pump(
     blame: impl Fn(io::Error) -> Error,
     mut sink: impl FnMut(&[u8]) -> Result<()>,
 ) -> Result<u32> {
-    let mut buffer = vec![0; size_bytes.min(PIECE_BYTES) as usize];
+    let mut buffer = vec![0; size_bytes.min(PIECE_BYTES as u64) as usize];
     let (mut left_bytes, mut checksum) = (size_bytes, 0);
     while left_bytes > 0 {
-        let piece = &mut buffer[..left_bytes.min(PIECE_BYTES) as usize];
+        let piece = &mut buffer[..left_bytes.min(PIECE_BYTES as u64) as usize];
         from.read_exact(piece).map_err(&blame)?;
         checksum = crc32c::crc32c_append(checksum, piece);
         sink(piece)?;

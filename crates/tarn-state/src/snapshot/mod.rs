@@ -4,6 +4,7 @@ pub(crate) mod listing;
 mod transfer;
 
 use crate::checkpoints::Copies;
+use crate::disk::Disk;
 use crate::error::{Error, Result};
 use crate::folder::Folder;
 use listing::Listed;
@@ -17,6 +18,7 @@ use tokio::sync::oneshot;
 pub struct Snapshot {
     folder: Arc<Folder>,
     files: Arc<[SnapshotFile]>,
+    pub(crate) disk: Arc<Disk>,
 }
 
 /// One file of a snapshot. Successive snapshots of a state share most of theirs.
@@ -28,8 +30,8 @@ pub(crate) struct SnapshotFile {
 }
 
 impl Snapshot {
-    pub(crate) fn new(folder: Folder, files: Vec<SnapshotFile>) -> Snapshot {
-        Snapshot { folder: Arc::new(folder), files: files.into() }
+    pub(crate) fn new(folder: Folder, files: Vec<SnapshotFile>, disk: &Arc<Disk>) -> Snapshot {
+        Snapshot { folder: Arc::new(folder), files: files.into(), disk: disk.clone() }
     }
 
     /// The length of all its files.

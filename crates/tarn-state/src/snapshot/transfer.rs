@@ -2,27 +2,20 @@
 
 use super::Snapshot;
 use super::listing::{self, Listed, pump};
+use crate::disk::BulkWriter;
 use crate::error::{At, Error, Result};
+use crate::store::is_dump;
 use crate::{Transfer, folder, sealed};
-use std::fs::File;
 use std::io::{Read, Write};
 use std::path::Path;
-
-/// More than this is not left waiting in the page cache, where it would crowd out the rows that tasks read.
-const UNSYNCED_BYTES_MAX: usize = 16 << 20;
 
 impl Snapshot {
     /// Writes the snapshot to a stream, to seed a new standby. Blocks.
     pub fn send(&self, to: &mut impl Write) -> Result<()> {
         sealed::send(to, &self.files().iter().map(|file| &file.listed).collect::<Vec<_>>())?;
         for file in self.files() {
-            let path = self.path_of(file);
-            let mut from = File::open(&path).at(&path)?;
-            let forward = |piece: &[u8]| to.write_all(piece).map_err(Error::transfer);
-            let checksum = pump(&mut from, file.listed.size_bytes, |error| Error::disk(&path, error), forward)?;
-            if checksum != file.listed.checksum {
-                return Err(Error::corrupt(&path));
-            }
+            file.listed
+                .forward(&self.disk, &self.path_of(file), |piece| to.write_all(piece).map_err(Error::transfer))?;
         }
         to.flush().map_err(Error::transfer)
     }
@@ -40,16 +33,13 @@ impl Snapshot {
         folder::create_empty(dir)?;
         for listed in &files {
             let path = dir.join(&listed.name);
-            let mut to = File::create(&path).at(&path)?;
-            let mut unsynced_bytes = 0;
+            let mut to = BulkWriter::create(&path).at(&path)?;
             let checksum = pump(from, listed.size_bytes, Error::transfer, |piece| {
-                unsynced_bytes += piece.len();
-                if unsynced_bytes > UNSYNCED_BYTES_MAX {
-                    unsynced_bytes = 0;
-                    to.sync_data().at(&path)?;
-                }
                 to.write_all(piece).at(&path).inspect(|()| transfer.advance(piece.len()))
             })?;
+            if !is_dump(&listed.name) {
+                to.flush().at(&path)?;
+            }
             if checksum != listed.checksum {
                 return Err(Error::transfer(format!("file {} does not match its checksum", listed.name)));
             }

@@ -1,5 +1,6 @@
 //! One task's rows. This file has what every role shares; its children have one duty each.
 
+mod ahead;
 #[cfg(test)]
 mod fuzz;
 mod open;
@@ -15,6 +16,7 @@ use crate::pool::{Account, Pool};
 use crate::snapshot::{PendingSnapshot, Promise};
 use crate::store::Store;
 use crate::sweep::{Kind, Sweeps};
+use ahead::Ahead;
 use bytes::Bytes;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -40,6 +42,7 @@ pub struct State {
     changes: Changes,
     sweeps: Sweeps,
     store: Store,
+    ahead: Ahead,
     account: Account,
     /// Whether a key that is not in the cache is nowhere.
     holds_all: bool,
@@ -62,8 +65,10 @@ pub struct Stats {
     pub stored_bytes: u64,
     /// Rows that have been looked for in the store.
     pub store_reads: u64,
-    /// How long that took.
-    pub store_read_time: Duration,
+    /// Those of them that a caller had to wait for, since they had not been read ahead.
+    pub awaited_reads: u64,
+    /// How long it waited.
+    pub awaited_time: Duration,
     /// Rows that have been evicted.
     pub evictions: u64,
     /// The length of all the chunks that cuts have given.
@@ -81,6 +86,7 @@ impl State {
             changes: Changes::default(),
             sweeps: Sweeps::new(false),
             store: Store::new(pool, Folder::own(folder::sibling(&dir, "store"))),
+            ahead: Ahead::default(),
             account: Account::open(pool),
             holds_all: true,
             is_in_step: false,
@@ -151,9 +157,14 @@ impl State {
         }
     }
 
-    /// Two of its [`stats`](State::stats), cheaply enough for every step: `store_reads` and `store_read_time`.
+    /// Two of its [`stats`](State::stats), cheaply enough for every step: `awaited_reads` and `awaited_time`.
     pub fn reads(&self) -> (u64, Duration) {
-        (self.counts.store_reads, self.counts.store_read_time)
+        (self.counts.awaited_reads, self.counts.awaited_time)
+    }
+
+    fn count_reads(&mut self, rows: usize) {
+        self.counts.store_reads += rows as u64;
+        self.account.pool.count_reads(rows);
     }
 
     fn cached_bytes(&self) -> usize {

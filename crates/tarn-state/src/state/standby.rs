@@ -2,7 +2,7 @@
 
 use super::{State, room_for};
 use crate::cache::{Address, Area, Flag, GROUP_KEYS, HEADER_BYTES, Hash, Header};
-use crate::changes::records_of;
+use crate::changes::{records_of, unchecked_records_of};
 use crate::error::{Error, Result};
 use crate::mask::Mask;
 use crate::record::Record;
@@ -24,12 +24,19 @@ impl State {
         if !self.holds_all {
             self.load_for_patches(records)?;
         }
-        self.apply_records(records, Stored::NotYet)
+        self.apply_records(records, Stored::NotYet)?;
+        self.pass(chunk.len());
+        Ok(())
     }
 
-    fn load_for_patches(&mut self, mut records: &[u8]) -> Result<()> {
-        let patches = std::iter::from_fn(|| Record::take(&mut records)).filter(|record| record.patch.is_some());
-        self.resolve(&patches.map(|record| record.key).collect::<Vec<_>>(), &mut Vec::new())?;
+    /// [Reads ahead](State::read_ahead) for a chunk that will be applied after those that it has been shown before.
+    pub fn read_ahead_for(&mut self, chunk: &[u8]) {
+        // It is checked when it is applied, and until then damage can only make for a wrong guess.
+        self.read_ahead(&patched_keys(unchecked_records_of(chunk)), chunk.len());
+    }
+
+    fn load_for_patches(&mut self, records: &[u8]) -> Result<()> {
+        self.resolve(&patched_keys(records), &mut Vec::new())?;
         self.end_step();
         // Nothing has changed, and a list that no cut empties would only take up memory.
         self.changes.retire_oldest(self.changes.count(), &self.cache.arena);
@@ -92,8 +99,14 @@ impl State {
     }
 
     fn add_for(&mut self, hash: Hash, record: &Record<'_>) -> Address {
+        self.ahead.claim(record.key);
         let mut header = Header::new(record.key, room_for(record.body_bytes), self.sweeps.generation());
         header.set(Flag::InStore, !self.holds_all);
         self.cache.insert(Area::Log, hash, header, record.key)
     }
+}
+
+fn patched_keys(mut records: &[u8]) -> Vec<&[u8]> {
+    let patches = std::iter::from_fn(|| Record::take(&mut records)).filter(|record| record.patch.is_some());
+    patches.map(|record| record.key).collect()
 }

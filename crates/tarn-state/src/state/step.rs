@@ -59,19 +59,35 @@ impl State {
 
     /// Fills new, empty rows with whatever the store has for them.
     fn load(&mut self, rows: Vec<Row>) -> Result<()> {
-        let keys: Vec<_> = rows.iter().map(|&row| self.cache.arena.row(self.changes.get(row).address).key()).collect();
-        let (started, bodies) = (Instant::now(), self.store.rocks().read(&keys)?);
-        self.counts.store_read_time += started.elapsed();
-        self.counts.store_reads += rows.len() as u64;
-        for (row, body) in rows.into_iter().zip(bodies) {
-            let Some(body) = body else { continue };
-            let address = self.relocate(self.changes.get(row).address, Area::Log, room_for(body.len()));
-            let mut cached = self.cache.arena.row_mut(address);
-            cached.resize(body.len()).copy_from_slice(&body);
-            cached.header.set(Flag::InStore, true);
-            self.changes.get_mut(row).before = Before::Cold;
+        let keys = rows.iter().map(|&row| self.cache.arena.row(self.changes.get(row).address).key());
+        let claims: Vec<_> = keys.clone().map(|key| self.ahead.claim(key)).collect();
+        let unforeseen: Vec<_> = keys.zip(&claims).filter(|(_, claim)| claim.is_none()).map(|(key, _)| key).collect();
+        let awaited =
+            unforeseen.len() + claims.iter().flatten().filter(|(reading, place)| !reading.has(*place)).count();
+        let (started, own) = (Instant::now(), self.store.read(&unforeseen));
+        self.count_reads(own.keys().len());
+        let (mut places, mut outcome) = (0.., Ok(()));
+        for (row, claim) in rows.into_iter().zip(&claims) {
+            let own_place = || (&own, places.next().expect("there are more numbers than keys"));
+            let (reading, place) = claim.as_ref().map_or_else(own_place, |(reading, place)| (reading, *place));
+            // Even after a failure, every row must be asked for.
+            outcome = outcome.and(self.store.body(reading, place).map(|body| self.fill(row, body)));
         }
-        Ok(())
+        if awaited > 0 {
+            self.counts.awaited_time += started.elapsed();
+            self.counts.awaited_reads += awaited as u64;
+            self.account.pool.count_awaited_reads(awaited);
+        }
+        outcome
+    }
+
+    fn fill(&mut self, row: Row, body: Option<&[u8]>) {
+        let Some(body) = body else { return };
+        let address = self.relocate(self.changes.get(row).address, Area::Log, room_for(body.len()));
+        let mut cached = self.cache.arena.row_mut(address);
+        cached.resize(body.len()).copy_from_slice(body);
+        cached.header.set(Flag::InStore, true);
+        self.changes.get_mut(row).before = Before::Cold;
     }
 
     /// The value in one slot of a row.

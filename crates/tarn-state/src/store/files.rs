@@ -4,6 +4,7 @@
 //! to open a snapshot is to apply its dumps, oldest first.
 
 use super::manifest;
+use crate::disk::Disk;
 use crate::error::{At, Error, Result};
 use crate::folder::{self, Folder};
 use crate::snapshot::listing::Listed;
@@ -11,6 +12,7 @@ use crate::snapshot::{Snapshot, SnapshotFile};
 use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 const DUMP_SUFFIX: &str = ".dump";
 const TABLE_SUFFIX: &str = ".sst";
@@ -58,10 +60,10 @@ impl Dumps {
         (self.dumps.len(), self.dumps.iter().map(|dump| dump.listed.size_bytes).sum())
     }
 
-    pub fn snapshot(&self, dir: &Path) -> Result<Snapshot> {
+    pub fn snapshot(&self, dir: &Path, disk: &Arc<Disk>) -> Result<Snapshot> {
         let folder = snapshot_folder(dir);
         let files = self.link(dir, folder.path())?;
-        Ok(Snapshot::new(folder, files))
+        Ok(Snapshot::new(folder, files, disk))
     }
 
     fn link(&self, dir: &Path, to: &Path) -> Result<Vec<SnapshotFile>> {
@@ -97,7 +99,7 @@ impl Tables {
     }
 
     /// Makes a snapshot of a folder that RocksDB has been linked into. Reads every table that is new.
-    pub fn snapshot(&mut self, folder: Folder) -> Result<Snapshot> {
+    pub fn snapshot(&mut self, folder: Folder, disk: &Arc<Disk>) -> Result<Snapshot> {
         let to = folder.path();
         let mut known = std::mem::take(&mut self.0);
         let (mut files, mut new_tables, mut as_written) = (Vec::new(), Vec::new(), HashSet::new());
@@ -111,7 +113,7 @@ impl Tables {
             } else if name.ends_with(TABLE_SUFFIX) {
                 let table = match known.remove(&name) {
                     Some(table) => table,
-                    None => SnapshotFile::new(new_tables.push_mut(Listed::of_file(to, &name)?).clone()),
+                    None => SnapshotFile::new(new_tables.push_mut(Listed::of_file(disk, to, &name)?).clone()),
                 };
                 self.0.insert(name, table.clone());
                 files.push(table);
@@ -119,7 +121,7 @@ impl Tables {
         }
         match new_tables.iter().find(|table| !as_written.contains(&table.checksum)) {
             Some(damaged) => Err(Error::corrupt(&to.join(&damaged.name))),
-            None => Ok(Snapshot::new(folder, files)),
+            None => Ok(Snapshot::new(folder, files, disk)),
         }
     }
 }

@@ -2,9 +2,11 @@
 
 mod files;
 mod manifest;
+mod reading;
 mod rocks;
 
 pub(crate) use files::is_dump;
+pub(crate) use reading::Reading;
 pub(crate) use rocks::{Rocks, Scan};
 
 use crate::error::{Error, Result};
@@ -169,7 +171,22 @@ impl Store {
 
     /// Only a state that has evicted a row, or was opened from RocksDB's files, has anything to read.
     pub fn rocks(&self) -> &Arc<Rocks> {
-        self.shared().rocks.get().expect("the state has spilled")
+        self.shared().rocks()
+    }
+
+    /// Starts reading rows for a caller that will wait for the [`body`](Store::body) of each.
+    pub fn read(&self, keys: &[&[u8]]) -> Arc<Reading> {
+        Reading::start(self.shared(), keys.iter().copied().map(Box::from).collect(), false)
+    }
+
+    /// Starts reading rows, and wakes the loop when they have come.
+    pub fn read_ahead(&self, keys: &[&[u8]]) -> Arc<Reading> {
+        Reading::start(self.shared(), keys.iter().copied().map(Box::from).collect(), true)
+    }
+
+    /// What a reading finds for the key at `place`. Blocks until it has.
+    pub fn body<'a>(&self, reading: &'a Reading, place: usize) -> Result<Option<&'a [u8]>> {
+        reading.body(self.shared(), place)
     }
 }
 
@@ -189,14 +206,22 @@ impl Shared {
         self.failure.get().cloned().map_or(Ok(()), Err)
     }
 
+    fn rocks(&self) -> &Arc<Rocks> {
+        self.rocks.get().expect("the state has spilled")
+    }
+
     /// One job at a turn, so that a busy state does not keep a thread from the others.
     fn schedule(self: Arc<Shared>) {
         let (pool, has_spilled) = (self.pool.clone(), self.rocks.get().is_some());
         let turn = move || {
             let job = self.queue.lock().jobs.pop_front().expect("each turn is scheduled for a job");
             let size_bytes = job.size_bytes();
+            let t0 = std::time::Instant::now();
             if let Err(error) = self.perform(job) {
                 let _ = self.failure.set(error);
+            }
+            if t0.elapsed().as_millis() > 200 {
+                tracing::info!("SLOW job {size_bytes} {:?} {:?}", t0.elapsed(), self.folder.path().file_name());
             }
             let mut queue = self.queue.lock();
             self.pool.jobs_queued().fetch_sub(1, Relaxed);
@@ -215,7 +240,7 @@ impl Shared {
         self.pool.clone().write_in_background(move || {
             let mut tables = self.tables.lock();
             let (folder, promise) = self.unchecked.lock().pop_front().expect("each turn is scheduled for a snapshot");
-            self.fulfil(promise, self.check().and_then(|()| tables.snapshot(folder)));
+            self.fulfil(promise, self.check().and_then(|()| tables.snapshot(folder, self.pool.disk())));
         });
     }
 
@@ -230,7 +255,7 @@ impl Shared {
     fn snapshot(self: &Arc<Shared>, promise: Promise) {
         let dir = self.folder.path();
         let Some(rocks) = self.rocks.get() else {
-            return self.fulfil(promise, self.check().and_then(|()| self.dumps.lock().snapshot(dir)));
+            return self.fulfil(promise, self.check().and_then(|()| self.dumps.lock().snapshot(dir, self.pool.disk())));
         };
         let folder = files::snapshot_folder(dir);
         match self.check().and_then(|()| rocks.link_into(folder.path())) {

@@ -6,7 +6,7 @@
 use super::manifest;
 use crate::error::{At, Error, Result};
 use crate::folder::sibling;
-use crate::pool::{Pool, READERS_MAX};
+use crate::pool::Pool;
 use crate::record::Record;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
@@ -14,52 +14,38 @@ use rocksdb::{
     IngestExternalFileOptions, LogLevel, Options, ReadOptions, SstFileWriter, UniversalCompactOptions, properties,
 };
 use std::path::Path;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, Once, mpsc};
-use std::time::{Duration, Instant};
+use std::sync::{Once, mpsc};
+use std::time::Duration;
 use std::{fs, thread};
 
 /// Each sorted run costs every read a look at its filter, but fewer runs take more compaction.
 const RUNS_BEFORE_COMPACTION: i32 = 16;
 /// Ingestion knows no write stalls, so it waits here for compaction to catch up.
 const YOUNG_TABLES_MAX: u64 = 96;
-/// Reads that hit the page cache are over before another thread could wake, so help is called only after this long.
-const READ_ALONE_FOR: Duration = Duration::from_micros(150);
-/// After one slow read, help is called at once, until this many in a row have been quick.
-const WARY_READS: u32 = 16;
-
 /// A scan has this much memory for each sorted run. Left alone, it asks the disk for a block or two at a time.
 const SCAN_READAHEAD_BYTES: usize = 128 << 10;
 const COMPACTORS: i32 = 3;
 
-type Body = Option<Vec<u8>>;
-
 pub(crate) struct Rocks {
     db: DB,
-    options: Options,
-    pool: Pool,
-    wary_reads: AtomicU32,
+    table_options: Options,
 }
 
 impl Rocks {
     pub(super) fn create(pool: &Pool, dir: &Path) -> Result<Rocks> {
         let mut options = options(pool);
         options.create_if_missing(true);
-        Ok(Rocks { db: DB::open(&options, dir).at(dir)?, options, pool: pool.clone(), wary_reads: 0.into() })
+        Ok(Rocks { db: DB::open(&options, dir).at(dir)?, table_options: table_options(pool) })
     }
 
     pub(super) fn open(pool: &Pool, dir: &Path) -> Result<Rocks> {
-        let options = options(pool);
-        Ok(Rocks { db: DB::open(&options, dir).at(dir)?, options, pool: pool.clone(), wary_reads: 0.into() })
+        Ok(Rocks { db: DB::open(&options(pool), dir).at(dir)?, table_options: table_options(pool) })
     }
 
     pub(super) fn open_to_read(pool: &Pool, dir: &Path) -> Result<Rocks> {
-        let options = options(pool);
         Ok(Rocks {
-            db: DB::open_for_read_only(&options, dir, false).at(dir)?,
-            options,
-            pool: pool.clone(),
-            wary_reads: 0.into(),
+            db: DB::open_for_read_only(&options(pool), dir, false).at(dir)?,
+            table_options: table_options(pool),
         })
     }
 
@@ -72,20 +58,25 @@ impl Rocks {
 
         // Never a name that was used before, which a crash could have left as a link to a table.
         let path = sibling(&self.db.path().join("table"), "incoming");
-        let mut table = SstFileWriter::create(&self.options);
+        let mut table = SstFileWriter::create(&self.table_options);
         table.open(&path).at(&path)?;
         for (_, key, body) in records {
             if body.is_empty() { table.delete(key) } else { table.put(key, body) }.at(&path)?;
         }
         table.finish().at(&path)?;
 
+        let t0 = std::time::Instant::now();
         while self.number(&properties::num_files_at_level(0)) > YOUNG_TABLES_MAX {
             check().and_then(|()| self.check())?;
             thread::sleep(Duration::from_millis(10));
         }
+        let t1 = t0.elapsed();
         let mut by_moving = IngestExternalFileOptions::default();
         by_moving.set_move_files(true);
         self.db.ingest_external_file_opts(&by_moving, vec![&path]).at(&path)?;
+        if t0.elapsed().as_millis() > 200 {
+            tracing::info!("SLOW ingest waited {t1:?} of {:?} {:?}", t0.elapsed(), self.db.path().file_name());
+        }
         if path.exists() { fs::remove_file(&path).at(&path) } else { Ok(()) }
     }
 
@@ -110,42 +101,9 @@ impl Rocks {
         self.db.property_int_value(property).ok().flatten().unwrap_or(0)
     }
 
-    /// Each key's body, if it has one. Blocks, but spreads slow reads over the pool's threads.
-    pub fn read(self: &Arc<Rocks>, keys: &[&[u8]]) -> Result<Vec<Body>> {
-        self.pool.count_reads(keys.len());
-        let (started, mut bodies) = (Instant::now(), Vec::with_capacity(keys.len()));
-        for (done, key) in keys.iter().enumerate() {
-            if keys.len() - done > 1 && (self.wary_reads.load(Relaxed) > 0 || started.elapsed() > READ_ALONE_FOR) {
-                bodies.extend(self.read_in_parallel(&keys[done..])?);
-                break;
-            }
-            bodies.push(self.read_one(key)?);
-        }
-        Ok(bodies)
-    }
-
-    fn read_in_parallel(self: &Arc<Rocks>, keys: &[&[u8]]) -> Result<Vec<Body>> {
-        let start = |share: &[&[u8]]| {
-            let (rocks, keys): (_, Vec<_>) = (self.clone(), share.iter().map(|key| key.to_vec()).collect());
-            let (reply, answer) = mpsc::sync_channel(1);
-            self.pool.read_in_background(move || {
-                let bodies: Result<Vec<Body>> = keys.iter().map(|key| rocks.read_one(key)).collect();
-                // Before the reply, so that no reader is left to close the database after its folder has gone.
-                drop(rocks);
-                let _ = reply.send(bodies);
-            });
-            answer
-        };
-        let answers: Vec<_> = keys.chunks(keys.len().div_ceil(READERS_MAX)).map(start).collect();
-        let shares: Vec<_> = answers.into_iter().map(|answer| answer.recv().at(self.db.path())?).collect();
-        Ok(shares.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
-    }
-
-    fn read_one(&self, key: &[u8]) -> Result<Body> {
-        let (started, body) = (Instant::now(), self.db.get(key));
-        let left = self.wary_reads.load(Relaxed).saturating_sub(1);
-        self.wary_reads.store(if started.elapsed() > READ_ALONE_FOR { WARY_READS } else { left }, Relaxed);
-        body.at(self.db.path())
+    /// A key's body, if it has one. Blocks.
+    pub(super) fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        self.db.get(key).at(self.db.path())
     }
 
     /// Every row as of now, in order of key.
@@ -194,11 +152,19 @@ fn start_compactors(pool: &Pool) {
     });
 }
 
-fn options(pool: &Pool) -> Options {
+/// Ingestion takes a table's checksum anyway, so these are without, and that is how tables are written for it.
+fn table_options(pool: &Pool) -> Options {
     start_compactors(pool);
+    pool.rocks_options(shared_options).clone()
+}
+
+fn options(pool: &Pool) -> Options {
+    table_options(pool).get_options_from_string(manifest::OPTION).expect("RocksDB has this option")
+}
+
+fn shared_options(block_cache_bytes: usize) -> Options {
     // Indexes and filters are partitioned and live in the block cache, so they stay within the budget at any size.
     let mut tables = BlockBasedOptions::default();
-    tables.set_block_cache(pool.block_cache());
     tables.set_bloom_filter(12.0, false);
     tables.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     // Lets index entries be stored as differences, so that more of them fit in the cache.
@@ -213,8 +179,12 @@ fn options(pool: &Pool) -> Options {
     compaction.set_size_ratio(20);
     compaction.set_min_merge_width(4);
 
-    let mut options = Options::default().get_options_from_string(manifest::OPTION).expect("RocksDB has this option");
+    // Rows have a cache of their own, so here they get only what indexes and filters leave. The bindings cannot say so.
+    let block_cache = format!("capacity={block_cache_bytes};num_shard_bits=4;high_pri_pool_ratio=0.95");
+    let mut options = Options::default();
     options.set_block_based_table_factory(&tables);
+    let in_words = format!("block_based_table_factory={{block_cache={{{block_cache}}}}}");
+    let mut options = options.get_options_from_string(in_words).expect("RocksDB has these options");
     options.set_compaction_style(DBCompactionStyle::Universal);
     options.set_universal_compaction_options(&compaction);
     options.set_level_zero_file_num_compaction_trigger(RUNS_BEFORE_COMPACTION);

@@ -27,6 +27,7 @@ use crate::step::Step;
 use crate::task::Slots;
 use std::rc::Rc;
 use tarn_connectors::partition_of;
+use tarn_protocol::VertexId;
 use tarn_state::State;
 
 /// The slot for the engine's own rows. No stage is given it, so their keys may equal a job's without harm.
@@ -36,6 +37,10 @@ pub(crate) const ENGINE_SLOT: u8 = 0;
 pub(crate) trait Operator {
     /// Turns the step's batch in each of its input pipes into one in each of its output pipes.
     fn run(&mut self, step: &mut Step<'_>) -> Result<()>;
+
+    fn keys_of<'a>(&self, _from: VertexId, _frame: &'a [u8]) -> Vec<&'a [u8]> {
+        Vec::new()
+    }
 
     fn restore(&mut self, _from: Restore<'_>) -> Result<()> {
         Ok(())

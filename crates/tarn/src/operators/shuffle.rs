@@ -204,6 +204,17 @@ impl Entry {
 }
 
 impl Operator for Entry {
+    fn keys_of<'a>(&self, from: VertexId, mut frame: &'a [u8]) -> Vec<&'a [u8]> {
+        let has_edges = self.edges.get(&from).is_some_and(|inlets| inlets.len() > 1);
+        let next_key = || {
+            if has_edges {
+                take_number(&mut frame).and(take_number(&mut frame))?;
+            }
+            Some(self.take(&mut frame)?.key)
+        };
+        std::iter::from_fn(next_key).collect()
+    }
+
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let expected = 2 * self.last_count;
         let mut arrivals: Vec<_> = self.inlets.iter().map(|_| Vec::with_capacity(expected)).collect();

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use tarn_connectors::StreamId;
-use tarn_protocol::Watermark;
+use tarn_protocol::{VertexId, Watermark};
 use tarn_runtime::program::{EventTime, Failure, Legacy, Stages, StepInput, StepOutput};
 use tarn_state::State;
 
@@ -184,6 +184,10 @@ impl Stages for Task {
             self.members.iter_mut().for_each(|member| member.operator.take_answers(&mut answers));
         }
         answers
+    }
+
+    fn keys_of<'a>(&self, from: VertexId, frame: &'a [u8]) -> Vec<&'a [u8]> {
+        self.members[0].operator.keys_of(from, frame)
     }
 
     fn run(&mut self, input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure> {

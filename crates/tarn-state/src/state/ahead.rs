@@ -1,0 +1,109 @@
+//! Reading rows before they are needed, so that the loop never waits for the disk.
+//!
+//! Input that is queued already names its keys. Those that the cache lacks are read in the background, and wait beside
+//! the cache until a step resolves them.
+//!
+//! A row changes only in the cache. So what was read stays true for as long as its key has not been in the cache since,
+//! and **every way into the cache must [`claim`](Ahead::claim) the key**. All else here is only a matter of speed.
+
+use super::State;
+use crate::cache::Flag;
+use crate::store::Reading;
+use foldhash::HashMap;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// Enough to keep every reader busy between two rounds.
+const ROWS_MAX: usize = 1024;
+/// And they may take this fraction of the pool's memory.
+const BUDGET_DIVISOR: usize = 64;
+/// Input that has waited this long is no longer held back. The loop then waits in its place, which is how a disk that
+/// has all but stopped comes to be noticed.
+const PATIENCE: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(super) struct Ahead {
+    /// Oldest first.
+    inputs: VecDeque<Input>,
+    /// How many rows they have asked for.
+    rows: usize,
+    /// Each key's reading, and its place there.
+    unclaimed: HashMap<Box<[u8]>, (Arc<Reading>, usize)>,
+}
+
+struct Input {
+    size_bytes: usize,
+    reading: Arc<Reading>,
+    since: Instant,
+}
+
+impl Ahead {
+    #[inline]
+    pub fn claim(&mut self, key: &[u8]) -> Option<(Arc<Reading>, usize)> {
+        if self.unclaimed.is_empty() { None } else { self.unclaimed.remove(key) }
+    }
+}
+
+impl State {
+    /// Whether it has rows on disk, and room to [`read_ahead`](State::read_ahead) some more.
+    pub fn can_read_ahead(&self) -> bool {
+        let affordable = || self.account.pool.budget_bytes() / BUDGET_DIVISOR / self.cache.usual_row_bytes().max(1);
+        !self.holds_all && self.ahead.rows <= affordable().min(ROWS_MAX)
+    }
+
+    /// Starts reading the rows that the next `size_bytes` of input will probably resolve. A wrong guess costs only time.
+    ///
+    /// The pool's [waker](crate::Pool::wake_with) is called once they have come.
+    pub fn read_ahead(&mut self, keys: &[&[u8]], size_bytes: usize) {
+        if self.holds_all {
+            return;
+        }
+        let hashes: Vec<_> = keys.iter().map(|key| self.cache.prepare(key)).collect();
+        let mut missing = Vec::new();
+        for (&key, hash) in keys.iter().zip(hashes) {
+            match self.cache.find(hash, key) {
+                // So that it is still there when its step comes.
+                Some(address) => self.cache.arena.row_mut(address).header.set(Flag::Reused, true),
+                None if self.ahead.unclaimed.contains_key(key) => {}
+                None => missing.push(key),
+            }
+        }
+        missing.sort_unstable();
+        missing.dedup();
+        let reading = self.store.read_ahead(&missing);
+        self.count_reads(missing.len());
+        let places = reading.keys().iter().enumerate();
+        self.ahead.unclaimed.extend(places.map(|(place, key)| (key.clone(), (reading.clone(), place))));
+        self.ahead.rows += missing.len();
+        self.ahead.inputs.push_back(Input { size_bytes, reading, since: Instant::now() });
+    }
+
+    /// How much of the input that it was told of could be taken without waiting for the disk, up to `most_bytes`.
+    pub fn ready_bytes(&self, most_bytes: usize) -> usize {
+        let mut ready_bytes = 0;
+        for input in &self.ahead.inputs {
+            if ready_bytes >= most_bytes || !input.reading.is_done() && input.since.elapsed() < PATIENCE {
+                break;
+            }
+            ready_bytes += input.size_bytes;
+        }
+        if self.ahead.inputs.is_empty() { most_bytes } else { ready_bytes.min(most_bytes) }
+    }
+
+    /// The oldest `size_bytes` of that input have been taken, so what they did not use is dropped.
+    pub fn pass(&mut self, mut size_bytes: usize) {
+        let Ahead { inputs, rows, unclaimed } = &mut self.ahead;
+        while size_bytes > 0
+            && let Some(input) = inputs.pop_front()
+        {
+            size_bytes = size_bytes.saturating_sub(input.size_bytes);
+            *rows -= input.reading.keys().len();
+            for key in input.reading.keys() {
+                if unclaimed.get(key).is_some_and(|(reading, _)| Arc::ptr_eq(reading, &input.reading)) {
+                    unclaimed.remove(key);
+                }
+            }
+        }
+    }
+}
