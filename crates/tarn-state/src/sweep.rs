@@ -97,7 +97,7 @@ impl Sweeps {
             jobs: match kind {
                 Kind::Changed => Vec::new(),
                 Kind::Rewrite => vec![Job::DropDumps],
-                Kind::Spill => vec![Job::DropDumps, Job::OpenRocks],
+                Kind::Spill => vec![Job::OpenRocks],
             },
             promise,
         });
@@ -127,9 +127,13 @@ impl Sweeps {
     ) -> bool {
         while let Some(sweep) = self.pending.front_mut() {
             sweep.jobs.drain(..).for_each(|job| store.submit(job));
-            // Dumps are quick to write, so a few buffers go round. More would each be memory to touch for the first time.
-            let is_crowded = !self.has_spilled && store.jobs_queued() > 0 && store.all_jobs_queued() > JOBS_QUEUED_MAX;
-            if store.jobs_queued() > JOBS_QUEUED_MAX || is_crowded {
+            let is_crowded = store.all_jobs_queued() > JOBS_QUEUED_MAX;
+            let must_wait = match self.has_spilled {
+                true => store.jobs_queued() > 0 || (is_crowded && sweep.batch.is_empty()),
+                // Dumps are quick to write, so a few buffers go round. More would each be memory to touch for the first time.
+                false => store.jobs_queued() > JOBS_QUEUED_MAX || (is_crowded && store.jobs_queued() > 0),
+            };
+            if must_wait {
                 return false;
             }
             if work_bytes == 0 {

@@ -197,6 +197,11 @@ impl Driver for Hands<'_> {
         self.holding(primary).is_ready
     }
 
+    /// It has no disk to read, but the protocol's cursors should meet every fault.
+    fn wants_preview(&mut self, _: Role) -> bool {
+        true
+    }
+
     fn can_replay(&mut self, primary: Role, _: &[u8]) -> bool {
         assert!(!self.holding(primary).is_live, "a live task replays nothing");
         !self.world.chance(self.world.setup.balk_permille)

@@ -140,11 +140,15 @@ impl State {
         self.sweeps.start(kind, &self.cache.arena, batch_bytes_max, promise);
     }
 
-    /// A state has about four batches in memory while it sweeps, so they are sized to be a small share of it.
+    /// A state has about four dumps in memory while it sweeps, so they are sized to be a small share of it. Every read
+    /// looks at every young table, so those are larger, and fewer are in memory at once.
     fn batch_bytes_max(&self, is_table: bool) -> usize {
-        let live_bytes = self.cache.arena.live_bytes();
-        let least_bytes = (self.account.pool.budget_bytes() / 64).min(4 << 20).min(2 * live_bytes).max(1 << 10);
-        (live_bytes / 32).clamp(least_bytes, if is_table { TABLE_BYTES_MAX } else { DUMP_BYTES_MAX })
+        let (live_bytes, budget_bytes) = (self.cache.arena.live_bytes(), self.account.pool.budget_bytes());
+        if is_table {
+            return (budget_bytes / 16).min(2 * live_bytes).clamp(1 << 10, TABLE_BYTES_MAX);
+        }
+        let least_bytes = (budget_bytes / 64).min(4 << 20).min(2 * live_bytes).max(1 << 10);
+        (live_bytes / 32).clamp(least_bytes, DUMP_BYTES_MAX)
     }
 
     /// Its sizes and counts.

@@ -24,7 +24,7 @@ use std::sync::{Arc, OnceLock};
 pub(crate) enum Job {
     /// Forget the dumps: what follows replaces them.
     DropDumps,
-    /// From here on, batches go to RocksDB.
+    /// Forget the dumps. From here on, batches go to RocksDB.
     OpenRocks,
     /// Whole [records](crate::record), no two with one key.
     Write { batch: Vec<u8>, progress: Progress },
@@ -80,6 +80,8 @@ struct Queue {
     /// These two include the job that is being done.
     count: usize,
     size_bytes: usize,
+    /// Whether it has had [`Job::OpenRocks`].
+    is_spilling: bool,
 }
 
 impl Store {
@@ -133,11 +135,12 @@ impl Store {
     pub fn submit(&self, job: Job) {
         let mut queue = self.shared().queue.lock();
         self.shared().pool.jobs_queued().fetch_add(1, Relaxed);
+        queue.is_spilling |= matches!(job, Job::OpenRocks);
         queue.count += 1;
         queue.size_bytes += job.size_bytes();
         queue.jobs.push_back(job);
         if queue.count == 1 {
-            self.shared().clone().schedule();
+            self.shared().clone().schedule(&queue);
         }
     }
 
@@ -211,24 +214,20 @@ impl Shared {
     }
 
     /// One job at a turn, so that a busy state does not keep a thread from the others.
-    fn schedule(self: Arc<Shared>) {
-        let (pool, has_spilled) = (self.pool.clone(), self.rocks.get().is_some());
+    fn schedule(self: Arc<Shared>, queue: &Queue) {
+        let (pool, has_spilled) = (self.pool.clone(), queue.is_spilling || self.rocks.get().is_some());
         let turn = move || {
             let job = self.queue.lock().jobs.pop_front().expect("each turn is scheduled for a job");
             let size_bytes = job.size_bytes();
-            let t0 = std::time::Instant::now();
             if let Err(error) = self.perform(job) {
                 let _ = self.failure.set(error);
-            }
-            if t0.elapsed().as_millis() > 200 {
-                tracing::info!("SLOW job {size_bytes} {:?} {:?}", t0.elapsed(), self.folder.path().file_name());
             }
             let mut queue = self.queue.lock();
             self.pool.jobs_queued().fetch_sub(1, Relaxed);
             queue.count -= 1;
             queue.size_bytes -= size_bytes;
             if queue.count > 0 {
-                self.clone().schedule();
+                self.clone().schedule(&queue);
             }
         };
         if has_spilled { pool.spill_in_background(turn) } else { pool.write_in_background(turn) }
@@ -271,6 +270,7 @@ impl Shared {
             (_, Err(failure)) => return Err(failure),
             (Job::DropDumps, _) => self.dumps.lock().drop_dumps(dir)?,
             (Job::OpenRocks, _) => {
+                self.dumps.lock().drop_dumps(dir)?;
                 let rocks = Rocks::create(&self.pool, dir)?;
                 self.rocks.get_or_init(|| Arc::new(rocks));
             }

@@ -23,8 +23,8 @@ const RUNS_BEFORE_COMPACTION: i32 = 16;
 /// Ingestion knows no write stalls, so it waits here for compaction to catch up.
 const YOUNG_TABLES_MAX: u64 = 96;
 /// A scan has this much memory for each sorted run. Left alone, it asks the disk for a block or two at a time.
-const SCAN_READAHEAD_BYTES: usize = 128 << 10;
-const COMPACTORS: i32 = 3;
+const SCAN_READAHEAD_BYTES: usize = 256 << 10;
+const COMPACTORS: i32 = 4;
 
 pub(crate) struct Rocks {
     db: DB,
@@ -65,18 +65,13 @@ impl Rocks {
         }
         table.finish().at(&path)?;
 
-        let t0 = std::time::Instant::now();
         while self.number(&properties::num_files_at_level(0)) > YOUNG_TABLES_MAX {
             check().and_then(|()| self.check())?;
             thread::sleep(Duration::from_millis(10));
         }
-        let t1 = t0.elapsed();
         let mut by_moving = IngestExternalFileOptions::default();
         by_moving.set_move_files(true);
         self.db.ingest_external_file_opts(&by_moving, vec![&path]).at(&path)?;
-        if t0.elapsed().as_millis() > 200 {
-            tracing::info!("SLOW ingest waited {t1:?} of {:?} {:?}", t0.elapsed(), self.db.path().file_name());
-        }
         if path.exists() { fs::remove_file(&path).at(&path) } else { Ok(()) }
     }
 
@@ -190,13 +185,15 @@ fn shared_options(block_cache_bytes: usize) -> Options {
     options.set_level_zero_file_num_compaction_trigger(RUNS_BEFORE_COMPACTION);
     options.set_level_zero_slowdown_writes_trigger(i32::MAX / 2);
     options.set_level_zero_stop_writes_trigger(i32::MAX / 2);
+    // Or else one long compaction would keep the short ones waiting, until tables had piled up.
+    options.set_soft_pending_compaction_bytes_limit(0);
     options.set_compression_type(DBCompressionType::None);
     // One job is set aside for flushes, of which there are none.
     options.set_max_background_jobs(COMPACTORS + 1);
     // Pages that wait to be written cannot be reclaimed, and the loop's reads would queue behind a burst of them.
     options.set_bytes_per_sync(1 << 20);
     options.set_writable_file_max_buffer_size(256 << 10);
-    options.set_compaction_readahead_size(256 << 10);
+    options.set_compaction_readahead_size(1 << 20);
     options.set_max_file_opening_threads(2);
     options.set_max_manifest_file_size(256 << 10);
     options.set_manifest_preallocation_size(0);

@@ -25,6 +25,10 @@ enum Edit {
 #[derive(Clone, Debug)]
 enum Event {
     Step(Vec<(u16, u8, Edit)>),
+    /// Both read ahead for these keys, whether or not anything is about to use them.
+    ReadAhead(Vec<u16>),
+    /// Both drop what they read ahead for this many of those.
+    Pass(usize),
     Maintain,
     /// Waits for the disk, so that eviction keeps up.
     Relieve,
@@ -55,7 +59,9 @@ fn edits() -> impl Strategy<Value = Edit> {
 fn events() -> impl Strategy<Value = Event> {
     let key = prop_oneof![0..12u16, 0..KEYS];
     prop_oneof![
-        30 => vec((key, prop::sample::select(&SLOTS[..]), edits()), 0..80).prop_map(Event::Step),
+        30 => vec((key.clone(), prop::sample::select(&SLOTS[..]), edits()), 0..80).prop_map(Event::Step),
+        8 => vec(key, 0..200).prop_map(Event::ReadAhead),
+        2 => (0..4usize).prop_map(Event::Pass),
         12 => Just(Event::Maintain),
         10 => Just(Event::Relieve),
         2 => Just(Event::TakeEarlyChunks),
@@ -143,6 +149,8 @@ impl World {
     fn happen(&mut self, event: &Event) {
         match event {
             Event::Step(edits) => step(&mut self.primary, &mut self.now, edits),
+            Event::ReadAhead(keys) => self.read_ahead(keys),
+            Event::Pass(count) => [&mut self.primary, &mut self.standby].into_iter().for_each(|it| it.pass(*count)),
             Event::Maintain => drop((self.primary.maintain().unwrap(), self.standby.maintain().unwrap())),
             Event::Relieve => relieve(&mut self.primary).and_then(|()| relieve(&mut self.standby)).unwrap(),
             Event::TakeEarlyChunks => self.early_chunks.extend(self.primary.take_early_chunks()),
@@ -152,6 +160,13 @@ impl World {
             Event::Promote => self.promote(),
             Event::Trade => self.trade(),
             Event::Restore => self.restore(),
+        }
+    }
+
+    fn read_ahead(&mut self, keys: &[u16]) {
+        let keys: Vec<_> = keys.iter().copied().map(key_bytes).collect();
+        for state in [&mut self.primary, &mut self.standby] {
+            state.read_ahead(&keys.iter().map(Vec::as_slice).collect::<Vec<_>>(), 1);
         }
     }
 

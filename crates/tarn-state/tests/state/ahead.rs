@@ -1,0 +1,72 @@
+//! Rows that are read before they are needed.
+
+use crate::support::*;
+use bytes::Bytes;
+use std::ops::Range;
+use std::sync::mpsc;
+use tarn_state::State;
+
+/// Rows that have long left the cache of a [`spilled`] state.
+const COLD: Range<u32> = 0..10;
+
+fn spilled(worker: &Worker) -> State {
+    let mut state = worker.create();
+    write(&mut state, 0..2000, 1).unwrap();
+    state
+}
+
+/// Returns once they have come.
+fn read_ahead(worker: &Worker, state: &mut State, size_bytes: usize) {
+    let (waker, woken) = mpsc::channel();
+    worker.pool.wake_with(move || _ = waker.send(()));
+    let keys: Vec<_> = COLD.map(u32::to_le_bytes).collect();
+    state.read_ahead(&keys.iter().map(|key| &key[..]).collect::<Vec<_>>(), size_bytes);
+    woken.recv().unwrap();
+}
+
+fn apply(standby: &mut State, chunks: Vec<Bytes>) {
+    chunks.iter().try_for_each(|chunk| standby.apply(chunk).and_then(|()| relieve(standby))).unwrap();
+}
+
+#[test]
+fn a_step_does_not_wait_for_rows_that_were_read_ahead() {
+    let worker = Worker::new(CRAMPED);
+    let mut state = spilled(&worker);
+    let before = state.stats();
+    read_ahead(&worker, &mut state, 100);
+    assert_eq!(state.ready_bytes(1000), 100);
+    verify(&mut state, COLD, 1).unwrap();
+    assert_eq!(state.stats().store_reads, before.store_reads + 10);
+    assert_eq!(state.stats().awaited_reads, before.awaited_reads);
+}
+
+#[test]
+fn a_state_that_fits_in_memory_reads_nothing_ahead_and_holds_nothing_back() {
+    let worker = Worker::new(ROOMY);
+    let mut state = spilled(&worker);
+    assert!(!state.can_read_ahead());
+    state.read_ahead(&[b"absent"], 100);
+    assert_eq!((state.ready_bytes(1000), state.stats().store_reads), (1000, 0));
+}
+
+#[test]
+fn a_row_that_changes_and_is_evicted_after_it_was_read_ahead_is_read_again() {
+    let worker = Worker::new(CRAMPED);
+    let mut state = spilled(&worker);
+    read_ahead(&worker, &mut state, 100);
+    write(&mut state, 0..2000, 2).unwrap();
+    verify(&mut state, COLD, 2).unwrap();
+}
+
+#[test]
+fn so_is_one_that_a_standby_is_sent_whole() {
+    let (worker, other) = (Worker::new(CRAMPED), Worker::new(CRAMPED));
+    let (mut primary, mut standby) = (spilled(&worker), other.create());
+    apply(&mut standby, primary.cut(true));
+    // Each chunk passes one input, so these keep the rows below waiting until all have been applied.
+    (0..1000).for_each(|_| standby.read_ahead(&[], 1 << 20));
+    read_ahead(&other, &mut standby, 100);
+    write(&mut primary, 0..2000, 2).unwrap();
+    apply(&mut standby, primary.cut(true));
+    verify(&mut standby, COLD, 2).unwrap();
+}
