@@ -51,6 +51,9 @@ pub struct Plan {
     /// The load, as RATE:DURATION for each step, such as 100000:10s 200000:60s
     #[arg(long, required = true, num_args = 1..)]
     pub steps: Vec<Step>,
+    /// The first step sends one payment for every card, and is quiet for the rest of its time
+    #[arg(long)]
+    pub preload: bool,
     /// Skip the rest of the steps once this much of the load is unanswered
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     pub backlog_limit: Duration,
@@ -107,6 +110,8 @@ impl Plan {
         let plan = Plan::try_parse_from(words).with_context(|| format!("in {}", path.display()))?;
         let (clients, partitions) = (plan.clients.len(), plan.partitions());
         ensure!(clients <= partitions as usize, "{clients} clients cannot share {partitions} partitions; name fewer");
+        let (cards, first) = (plan.shape.cards, plan.steps[0].rate * plan.steps[0].duration.as_secs());
+        ensure!(!plan.preload || first >= cards, "a step of {first} payments cannot load {cards} cards; lengthen it");
         Ok(plan)
     }
 

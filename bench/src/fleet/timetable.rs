@@ -58,7 +58,10 @@ impl Timetable {
     pub fn workload(&self, plan: &Plan) -> Result<Workload> {
         let mut workload = Workload::new(self.seed, &plan.shape)?;
         for (rate, span) in self.steps(plan) {
-            workload.set_rate(span.from_us, rate);
+            match plan.preload && span.from_us == self.load.from_us {
+                true => workload.preload(span.from_us, rate),
+                false => workload.set_rate(span.from_us, rate),
+            }
         }
         workload.set_rate(self.load.until_us, 0);
         if let Some((from_us, rate)) = self.closing {
