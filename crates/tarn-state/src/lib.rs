@@ -42,6 +42,7 @@ mod disk;
 mod error;
 mod folder;
 mod mask;
+mod pace;
 mod pool;
 mod record;
 mod sealed;

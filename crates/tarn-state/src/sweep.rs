@@ -5,6 +5,7 @@
 //! store strictly in order, so when one ends, the store holds the state as of its start.
 
 use crate::cache::{Address, Arena, Flag, Header, Position, RowMut};
+use crate::pace::Pace;
 use crate::record;
 use crate::snapshot::Promise;
 use crate::store::{Job, Store};
@@ -57,6 +58,7 @@ struct Sweep {
     /// Held back until the sweeps before this one have ended.
     jobs: Vec<Job>,
     promise: Option<Promise>,
+    pace: Pace,
 }
 
 pub(crate) struct Sweeps {
@@ -85,8 +87,9 @@ impl Sweeps {
         self.pending.is_empty()
     }
 
-    pub fn start(&mut self, kind: Kind, arena: &Arena, batch_bytes_max: usize, promise: Option<Promise>) {
+    pub fn start(&mut self, kind: Kind, arena: &Arena, batch_bytes_max: usize, promise: Option<Promise>, pace: Pace) {
         self.has_spilled |= kind == Kind::Spill;
+        self.pending.iter_mut().for_each(|earlier| earlier.pace.make_way_for(&pace));
         self.pending.push_back(Sweep {
             generation: self.generation,
             kind,
@@ -100,6 +103,7 @@ impl Sweeps {
                 Kind::Spill => vec![Job::OpenRocks],
             },
             promise,
+            pace,
         });
         self.generation += 1;
     }
@@ -136,10 +140,16 @@ impl Sweeps {
             if must_wait {
                 return false;
             }
+            // Once a state has spilled, eviction may be waiting for any sweep.
+            if !self.has_spilled && sweep.pace.is_ahead() {
+                return false;
+            }
             if work_bytes == 0 {
                 return true;
             }
-            if sweep.walk(arena, self.has_spilled, &mut work_bytes, void) {
+            let (allowed_bytes, is_done) = (work_bytes, sweep.walk(arena, self.has_spilled, &mut work_bytes, void));
+            sweep.pace.pay(allowed_bytes - work_bytes);
+            if is_done {
                 sweep.close_batch(Progress::through(sweep.generation));
                 sweep.jobs.drain(..).chain(sweep.promise.take().map(Job::Snapshot)).for_each(|job| store.submit(job));
                 self.pending.pop_front();

@@ -41,6 +41,8 @@ pub(super) struct Hands {
 
 /// How much of a round one task's recovery may take, since the worker's links and other tasks wait for it.
 const RECOVERY_TIME: Duration = Duration::from_millis(8);
+/// What a snapshot for a new standby is spread over. The task is unprotected meanwhile.
+const SEED_TIME: Duration = Duration::from_millis(750);
 const NOT_STARTED: &str = "the task's stages could not be started";
 
 impl Hands {
@@ -266,7 +268,8 @@ impl Driver for Hands {
     }
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick) {
-        let snapshot = self.holding(primary).state.as_mut().expect("it has just been cut").snapshot();
+        let time = if cut.is_checkpoint() { self.process.job.settings.checkpoint_interval / 8 } else { SEED_TIME };
+        let snapshot = self.holding(primary).state.as_mut().expect("it has just been cut").snapshot_over(time);
         self.process.snapshots.keep(primary.task, cut, snapshot);
     }
 

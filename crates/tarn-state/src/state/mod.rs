@@ -12,10 +12,11 @@ mod upkeep;
 use crate::cache::{Address, Area, Cache};
 use crate::changes::{Changes, Row};
 use crate::folder::{self, Folder};
+use crate::pace::Pace;
 use crate::pool::{Account, Pool};
 use crate::snapshot::{PendingSnapshot, Promise};
 use crate::store::Store;
-use crate::sweep::{Kind, Sweeps};
+use crate::sweep::{Kind, Sweeps, VISIT_BYTES};
 use ahead::Ahead;
 use bytes::Bytes;
 use std::path::PathBuf;
@@ -121,9 +122,14 @@ impl State {
     /// Starts a snapshot of the state exactly as it is now, which [`maintain`](State::maintain) carries on. Several may
     /// be pending. Ends the step.
     pub fn snapshot(&mut self) -> PendingSnapshot {
+        self.snapshot_over(Duration::ZERO)
+    }
+
+    /// As [`snapshot`](State::snapshot), but if there is much to write, that is spread over up to about `time`.
+    pub fn snapshot_over(&mut self, time: Duration) -> PendingSnapshot {
         self.end_step();
         let (promise, pending) = PendingSnapshot::new();
-        self.start_sweep(if self.are_dumps_stale() { Kind::Rewrite } else { Kind::Changed }, Some(promise));
+        self.start_sweep(if self.are_dumps_stale() { Kind::Rewrite } else { Kind::Changed }, Some(promise), time);
         pending
     }
 
@@ -135,9 +141,10 @@ impl State {
         !self.sweeps.has_spilled() && (cost_bytes > 2 * live_bytes as u64 || written.dumps > dumps_max)
     }
 
-    fn start_sweep(&mut self, kind: Kind, promise: Option<Promise>) {
+    fn start_sweep(&mut self, kind: Kind, promise: Option<Promise>, time: Duration) {
         let batch_bytes_max = self.batch_bytes_max(kind == Kind::Spill || self.sweeps.has_spilled());
-        self.sweeps.start(kind, &self.cache.arena, batch_bytes_max, promise);
+        let pace = Pace::over(time, self.cache.arena.live_bytes() + self.cache.rows() * VISIT_BYTES);
+        self.sweeps.start(kind, &self.cache.arena, batch_bytes_max, promise, pace);
     }
 
     /// A state has about four dumps in memory while it sweeps, so they are sized to be a small share of it. Every read

@@ -7,6 +7,7 @@ use super::State;
 use crate::cache::{Address, Area, Flag, Header, Position, SEGMENTS_MAX};
 use crate::error::Result;
 use crate::sweep::{Kind, Progress, VISIT_BYTES};
+use std::time::Duration;
 
 /// One slice of work, in bytes of copying: a few hundred microseconds.
 const SLICE_BYTES: usize = 768 << 10;
@@ -150,9 +151,9 @@ impl State {
             self.counts.evictions += 1;
         } else {
             if !self.sweeps.has_spilled() {
-                self.start_sweep(Kind::Spill, None);
+                self.start_sweep(Kind::Spill, None, Duration::ZERO);
             } else if header.is(Flag::Dirty) && !self.sweeps.are_owed(&header) {
-                self.start_sweep(Kind::Changed, None);
+                self.start_sweep(Kind::Changed, None, Duration::ZERO);
             }
             return false;
         }
