@@ -17,8 +17,8 @@ pub trait Program: Send + Sync {
     /// The job's shape when its vertices have `parallelism` tasks unless they ask for another number.
     fn plan(&self, parallelism: u32) -> Plan;
 
-    /// Has the binary's allocator keep freed memory for this long before it gives it back, if it can be told to.
-    fn keep_freed_memory(&self, time: std::time::Duration);
+    /// Has the binary's allocator keep freed memory for this long, or for good, if it can be told to.
+    fn keep_freed_memory(&self, time: Option<std::time::Duration>);
 
     /// The stages whose state it would take on from a job that has stopped, or why it cannot go on from that job.
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String>;

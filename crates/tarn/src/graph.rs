@@ -182,9 +182,9 @@ impl Program for Graph {
     }
 
     #[cfg_attr(not(feature = "mimalloc"), expect(unused_variables))]
-    fn keep_freed_memory(&self, time: std::time::Duration) {
+    fn keep_freed_memory(&self, time: Option<std::time::Duration>) {
         #[cfg(feature = "mimalloc")]
-        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, time.as_millis() as _);
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, time.map_or(-1, |time| time.as_millis() as _));
     }
 
     fn warm_up(&self) {

@@ -3,6 +3,7 @@
 //! Packets cost far more than bytes. So a round that did any work is not followed by another until the flush interval
 //! has passed, unless there is a backlog: at any rate, a link gets at most one write in that time.
 
+use super::Process;
 use super::archive::Archive;
 use super::effort::Meter;
 use super::gauges::Gauges;
@@ -12,7 +13,6 @@ use super::inbox::{Note, WAKER};
 use super::liaison::Liaison;
 use super::links::Links;
 use super::running::Running;
-use super::{FRUGAL_BELOW_BYTES, Process};
 use crate::net::FromWorker;
 use crate::threads::{die, exit};
 use anyhow::{Result, ensure};
@@ -214,7 +214,6 @@ impl Rounds {
         let stepping = running.map(|(task, running)| (task, std::mem::take(&mut running.stepping))).collect();
         hands.liaison.mention(FromWorker::Effort(meter.take(stepping, is_behind)));
         hands.links.shrink_now_and_then();
-        process.job.program.keep_freed_memory(freed_memory_time(process));
         let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
         process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());
         process.counters.standby_lag_bytes.set(hands.holdings.values().map(|it| it.backlog.complete_bytes()).sum());
@@ -222,15 +221,5 @@ impl Rounds {
         process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
         process.counters.sent_log_disk_bytes.set(hands.archive.sizes.disk_bytes.load(Relaxed));
         process.counters.sent_log_disk_frames.set(hands.archive.sizes.disk_frames.load(Relaxed));
-    }
-}
-
-/// With room to spare, one checkpoint's buffers are kept for the next: fresh ones cost page faults on this thread.
-fn freed_memory_time(process: &Process) -> Duration {
-    let settings = &process.job.settings;
-    match process.pool.used_bytes() as u64 {
-        _ if settings.memory_bytes < FRUGAL_BELOW_BYTES => Duration::ZERO,
-        used if used > settings.memory_bytes / 3 => Duration::from_millis(200),
-        _ => (settings.checkpoint_interval * 3 / 2).min(Duration::from_secs(60)),
     }
 }
