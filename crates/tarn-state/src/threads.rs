@@ -1,25 +1,11 @@
-//! Background threads, and their priority.
+//! Background threads.
 //!
 //! A thread is born with the priority of the one that starts it, and may not raise it again.
 
 use crate::error::{At, Result};
-use std::cell::Cell;
+use crate::priority::{give_way, gives_way};
 use std::path::Path;
 use tokio::runtime::{Builder, Runtime};
-
-thread_local! {
-    static GIVES_WAY: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Lowers the calling thread's priority, and that of the threads that it starts. A checkpoint or a copy of state is a
-/// second or so of work for each worker, and at peak traffic records would otherwise wait for as long.
-pub fn give_way() {
-    // The lowest there is, since a machine may have dozens of these threads and their shares add up.
-    const NICENESS: i32 = 19;
-    // Where that is not allowed, the work only competes on equal terms.
-    let _ = rustix::process::setpriority_process(None, NICENESS);
-    GIVES_WAY.set(true);
-}
 
 /// Tokio's blocking pool: its threads start when there is work and end when there has been none.
 pub(crate) struct Threads {
@@ -47,7 +33,7 @@ impl Threads {
 
     pub fn run(&self, work: impl FnOnce() + Send + 'static) {
         let runtime = self.runtime.as_ref().expect("it is there until it is dropped");
-        if self.is_urgent && GIVES_WAY.get() {
+        if self.is_urgent && gives_way() {
             runtime.spawn(async { drop(tokio::task::spawn_blocking(work)) });
         } else {
             runtime.spawn_blocking(work);

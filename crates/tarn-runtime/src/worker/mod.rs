@@ -22,12 +22,12 @@ mod leftovers;
 mod liaison;
 mod links;
 mod listener;
-mod reserve;
 mod rounds;
 mod running;
 mod seeding;
 mod sink;
 mod source;
+mod steward;
 
 use crate::clock::Clock;
 use crate::job::Job;
@@ -107,7 +107,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     });
     let woken = process.clone();
     process.pool.wake_with(move || woken.inbox.wake());
-    reserve::start(process.clone())?;
+    steward::start(process.clone())?;
     process.lookups.block_on(async { program.warm_up() });
     let _listening = threads::Errand::start(&stores, listener::serve(process.clone(), listener));
     let _serving = process.job.settings.http.map(|address| http::start(process.clone(), address)).transpose()?;
