@@ -115,8 +115,7 @@ Seeds 0 to 999,999 at `ba47ec5` gave no wrong output, but ten got stuck. 50,000 
 - The runtime: sockets, threads, disks, real stores, lookups, and the time that copying state takes.
 - Damaged bytes, clocks that run at different rates, and more than three tasks a vertex under random faults.
 - A worker that is cut off for good from the output or the object store, but not the ledger. Nothing evicts it, and the job waits.
-- Two lasting faults at once. Even spread is checked only with one worker to a host and f + 2 hosts or more; with fewer
-  hosts nothing is ever moved.
+- Two lasting faults at once. Even spread is checked only with one worker to a host and f + 1 hosts or more.
 - An output store that loses transactions and keeps its connections open, which no sink could notice.
 - A lost seal more than eight incarnations back.
 - It is random search. Several bugs showed in about 1 seed of 100,000, so a rarer one could be hiding.
