@@ -1,6 +1,7 @@
 //! What a cut holds beside keyed state, and the pieces in which cuts travel to standbys.
 
-use crate::{Epoch, Tick};
+use crate::flow::take_bytes;
+use crate::{Epoch, Tick, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -33,6 +34,22 @@ pub(crate) struct Tail {
 }
 
 impl Cut {
+    /// The cut in pieces of about `piece_bytes`.
+    pub fn into_pieces(mut self, piece_bytes: usize) -> Vec<Piece> {
+        let mut pieces = Vec::new();
+        for (index, Tail { frames, .. }) in self.tails.iter_mut().enumerate() {
+            while !frames.is_empty() {
+                let count = take_bytes(frames.iter(), piece_bytes, |frame| frame.len()).count();
+                pieces.push(Piece::Tail { index, frames: frames.drain(..count).collect() });
+            }
+        }
+        let mut bytes = wire::encode(&self);
+        while !bytes.is_empty() {
+            pieces.push(Piece::Cut { bytes: bytes.split_to(bytes.len().min(piece_bytes)), last: bytes.is_empty() });
+        }
+        pieces
+    }
+
     /// Fills in the frames that were left out because `previous` had them.
     pub fn complete_from(&mut self, previous: Cut) {
         for (tail, mut older) in self.tails.iter_mut().zip(previous.tails) {
@@ -52,7 +69,14 @@ impl Cut {
 pub enum Piece {
     /// Changes to keyed state, in the driver's own format.
     Changes(Bytes),
-    /// A slice of the encoded cut that the preceding changes lead up to.
+    /// The next frames of one of the coming cut's tails. They go as they are, which spares both ends two copies.
+    Tail {
+        /// Its place among the tails.
+        index: usize,
+        /// The frames.
+        frames: Vec<Bytes>,
+    },
+    /// A slice of the encoded cut that the preceding pieces lead up to, without its tails' frames.
     Cut {
         /// The slice.
         bytes: Bytes,
@@ -66,6 +90,7 @@ impl Piece {
     pub fn size_bytes(&self) -> usize {
         match self {
             Piece::Changes(bytes) | Piece::Cut { bytes, .. } => bytes.len(),
+            Piece::Tail { frames, .. } => frames.iter().map(Bytes::len).sum(),
         }
     }
 }

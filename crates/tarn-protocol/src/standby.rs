@@ -7,6 +7,7 @@ use crate::log::Fragments;
 use crate::message::{Body, FromStandby, ToStandby};
 use crate::worker::{Backlog, Cx};
 use crate::{Epoch, Role, Tick, wire};
+use bytes::Bytes;
 use std::collections::VecDeque;
 use std::mem::take;
 
@@ -30,6 +31,7 @@ struct Feed {
     confirmed: u64,
     /// The cut that is arriving. The driver holds its changes.
     change_bytes: usize,
+    tails: Vec<(usize, Vec<Bytes>)>,
     slices: Vec<u8>,
     /// Whole cuts that are not known to be complete, each with the size of the changes that lead up to it.
     held: VecDeque<(usize, Cut)>,
@@ -129,10 +131,13 @@ impl Standby {
                 self.feed.change_bytes += chunk.len();
                 cx.driver.hold(self.role, chunk);
             }
+            Piece::Tail { index, frames } => self.feed.tails.push((index, frames)),
             Piece::Cut { bytes, last } => {
                 self.feed.slices.extend_from_slice(&bytes);
                 if last {
-                    let cut = wire::decode(&take(&mut self.feed.slices)).expect("each slice came in a checked packet");
+                    let mut cut: Cut =
+                        wire::decode(&take(&mut self.feed.slices)).expect("each slice came in a checked packet");
+                    self.feed.tails.drain(..).for_each(|(index, frames)| cut.tails[index].frames.extend(frames));
                     self.hold(cx, cut);
                 }
             }

@@ -86,15 +86,11 @@ impl Primary {
             cx.driver.upload(self.role, tick, wire::encode(&self.describe(cx, tick, cut.memo.clone(), &[])));
             self.release_snapshots(cx);
         }
-        if self.replicas.any_fed() {
-            let mut bytes = wire::encode(&cut);
-            while !bytes.is_empty() {
-                let slice = bytes.split_to(bytes.len().min(cx.config().limits.message_bytes));
-                self.replicas.push(Piece::Cut { bytes: slice, last: bytes.is_empty() });
-            }
-            self.cuts.sent_ends = cut.tails.iter().map(|tail| tail.end).collect();
-        }
         let tail_firsts = cut.tails.iter().map(|tail| tail.first).collect();
+        if self.replicas.any_fed() {
+            self.cuts.sent_ends = cut.tails.iter().map(|tail| tail.end).collect();
+            cut.into_pieces(cx.config().limits.message_bytes).into_iter().for_each(|piece| self.replicas.push(piece));
+        }
         let pieces_end = self.replicas.pieces_end();
         self.cuts.recorded.push_back(Recorded { tick, offset: self.offset, tail_firsts, pieces_end });
         Ok(())
