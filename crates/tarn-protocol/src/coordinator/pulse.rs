@@ -17,6 +17,9 @@ pub(super) struct Pulse {
     pub tick: Tick,
     pub frontier: Tick,
     next_beat_at: Time,
+    /// When the last tick was issued, and when there was last a step or a cut to be seen through.
+    beat_at: Time,
+    busy_at: Time,
     /// The workers that have primaries, whose reports are the ones that count, each with the head that speaks for it.
     runners: BTreeMap<WorkerId, Option<WorkerId>>,
     /// What they all stood at when reports were last counted.
@@ -101,7 +104,6 @@ impl Pulse {
             return false;
         }
         self.next_beat_at = (self.next_beat_at + config.tick_interval).max(now + config.tick_interval / 2);
-        self.tick.beat += 1;
         let is_awaited =
             progress.course.awaits_checkpoint() || self.checkpoint_wanted_after >= Some(progress.checkpoint);
         let checkpoint_due =
@@ -110,6 +112,14 @@ impl Pulse {
         let is_stale = self.has_changes && now >= self.cut_opened_at + config.cut_interval;
         let seeks_rest = progress.course == Course::Stopping && now >= self.cut_opened_at + config.sweep_interval();
         let cut_due = is_stale || seeks_rest || progress.cut.epoch < self.tick.epoch;
+        if self.has_changes || !self.is_settled() || cut_due || checkpoint_due {
+            self.busy_at = now;
+        }
+        // In an idle job a tick only shows that the leader lives. The first step is reported at once, and ends that.
+        if now >= self.busy_at + config.silence && now < self.beat_at + config.sweep_interval() {
+            return false;
+        }
+        (self.tick.beat, self.beat_at) = (self.tick.beat + 1, now);
         if may_open && self.is_settled() && (cut_due || checkpoint_due) {
             self.tick = self.tick.next_span(checkpoint_due);
             (self.open_cut, self.cut_opened_at) = (self.tick.cut(), now);
