@@ -13,6 +13,9 @@ use tarn_state::SpreadCheckpoints;
 
 /// The share of a frame's payload that the decisions on it may add (see `journal/carry-budget.md`).
 const CARRY_PERCENT: u32 = 10;
+/// A task with few consumers can afford more, and then even its small frames need not wait for the standbys.
+const NARROW_CARRY_PERCENT: u32 = 100;
+const NARROW_PARALLELISM_MAX: u32 = 16;
 /// For the program itself, its threads and connections, and what the allocators keep (see `journal/large-state.md`).
 const RESERVED_BYTES: u64 = 128 << 20;
 
@@ -84,7 +87,7 @@ impl Job {
             tolerate: settings.tolerate as usize,
             workers: settings.workers as usize,
             carry: match settings.carry {
-                settings::Carry::Bounded => Carry::Bounded { percent: CARRY_PERCENT },
+                settings::Carry::Bounded => Carry::Bounded { percent: self.carry_percent() },
                 settings::Carry::Pessimistic => Carry::Pessimistic,
                 settings::Carry::Classic => Carry::Classic,
             },
@@ -97,6 +100,11 @@ impl Job {
             limits: self.limits(),
             without: None,
         }
+    }
+
+    fn carry_percent(&self) -> u32 {
+        let is_narrow = self.plan.vertices.iter().all(|vertex| vertex.shape.parallelism <= NARROW_PARALLELISM_MAX);
+        if is_narrow { NARROW_CARRY_PERCENT } else { CARRY_PERCENT }
     }
 
     /// What a worker has to share out: two thirds for state, a quarter for its primaries' queues, and the rest for
