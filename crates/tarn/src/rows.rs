@@ -40,6 +40,11 @@ impl<'a> Rows<'a> {
         Rows { state: self.state, watch: self.watch }
     }
 
+    /// For writes that belong to no record, and that a replay need not repeat.
+    pub fn unwatched(&mut self) -> &mut State {
+        self.state
+    }
+
     pub fn resolve_all(&mut self, keys: &[&[u8]]) -> Result<&[Row]> {
         self.watch.resolved.clear();
         self.state.resolve(keys, &mut self.watch.resolved)?;
@@ -48,6 +53,11 @@ impl<'a> Rows<'a> {
 
     pub fn resolve(&mut self, key: &[u8]) -> Result<Row> {
         Ok(self.resolve_all(&[key])?[0])
+    }
+
+    #[inline]
+    pub fn prefetch(&self, row: Option<Row>) {
+        row.into_iter().for_each(|row| self.state.prefetch(row));
     }
 
     #[inline]

@@ -12,6 +12,9 @@ use tarn_protocol::Watermark;
 use tarn_runtime::program::{StepInput, StepOutput};
 use tarn_state::Row;
 
+/// How far ahead of a stage its rows are loaded into the processor's cache.
+const PREFETCH_MENTIONS: usize = 8;
+
 /// An encoded key that outlives a step. Short ones need no allocation.
 pub(crate) type KeyBytes = SmallVec<[u8; 24]>;
 
@@ -30,6 +33,12 @@ pub(crate) struct Step<'a> {
 }
 
 impl Step<'_> {
+    /// Finds the rows of all the keys that have been mentioned so far.
+    pub fn resolve_keys(&mut self) -> Result<()> {
+        // Only what has been written can be undone, so with dead letters no value stays decoded.
+        self.keys.resolve(&mut self.rows, self.dead_letters.is_none())
+    }
+
     #[inline]
     pub fn context<K>(&mut self, key: KeyId) -> Context<'_, K> {
         Context::new(self.input.clock_us, &mut self.random, self.keys.bytes(key))
@@ -45,6 +54,14 @@ pub(crate) struct KeyId(u32);
 pub(crate) struct Resolved {
     pub row: Row,
     pub repeated: Option<u32>,
+    /// A row to prefetch. Stages mostly take keys in the order of their mention, so it will soon be wanted.
+    pub upcoming: Option<Row>,
+}
+
+#[derive(Clone, Copy)]
+struct Mention {
+    row: Row,
+    repeated: Option<u32>,
 }
 
 /// The keys of one step.
@@ -53,7 +70,7 @@ pub(crate) struct Keys {
     bytes: Vec<u8>,
     spans: Vec<Range<usize>>,
     /// As far as `resolve` has come.
-    resolved: Vec<Resolved>,
+    mentions: Vec<Mention>,
     first_mentions: HashMap<Row, u32>,
     repeated_count: u32,
 }
@@ -62,7 +79,7 @@ impl Keys {
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.spans.clear();
-        self.resolved.clear();
+        self.mentions.clear();
         self.first_mentions.clear();
         self.repeated_count = 0;
     }
@@ -81,29 +98,31 @@ impl Keys {
     }
 
     /// Finds the rows of all keys added since the last call, together, so that their cache misses overlap.
-    pub fn resolve(&mut self, rows: &mut Rows<'_>, finds_repeats: bool) -> Result<()> {
-        let new_spans = &self.spans[self.resolved.len()..];
+    fn resolve(&mut self, rows: &mut Rows<'_>, finds_repeats: bool) -> Result<()> {
+        let new_spans = &self.spans[self.mentions.len()..];
         if new_spans.is_empty() {
             return Ok(());
         }
         let keys: Vec<&[u8]> = new_spans.iter().map(|span| &self.bytes[span.clone()]).collect();
         for &row in rows.resolve_all(&keys)? {
-            let mention = self.resolved.len() as u32;
+            let mention = self.mentions.len() as u32;
             let first = if finds_repeats { *self.first_mentions.entry(row).or_insert(mention) } else { mention };
-            let repeated = self.resolved.get_mut(first as usize).map(|first| {
+            let repeated = self.mentions.get_mut(first as usize).map(|first| {
                 *first.repeated.get_or_insert_with(|| {
                     self.repeated_count += 1;
                     self.repeated_count - 1
                 })
             });
-            self.resolved.push(Resolved { row, repeated });
+            self.mentions.push(Mention { row, repeated });
         }
         Ok(())
     }
 
     #[inline]
     pub fn resolved(&self, key: KeyId) -> Resolved {
-        self.resolved[key.0 as usize]
+        let upcoming = self.mentions.get(key.0 as usize + PREFETCH_MENTIONS).map(|later| later.row);
+        let Mention { row, repeated } = self.mentions[key.0 as usize];
+        Resolved { row, repeated, upcoming }
     }
 
     pub fn repeated_count(&self) -> usize {

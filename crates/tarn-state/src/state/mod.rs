@@ -48,6 +48,8 @@ pub struct State {
     /// Whether a key that is not in the cache is nowhere.
     holds_all: bool,
     is_in_step: bool,
+    /// As of the last `resolve`.
+    usual_row_bytes: usize,
     /// The rows that this step has created or resized, perhaps more than once each.
     unsettled: Vec<Row>,
     /// How far eviction has come in the log's oldest segment.
@@ -91,6 +93,7 @@ impl State {
             account: Account::open(pool),
             holds_all: true,
             is_in_step: false,
+            usual_row_bytes: 0,
             unsettled: Vec::new(),
             hand_offset: 0,
             counts: Stats::default(),

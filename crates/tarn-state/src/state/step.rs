@@ -1,7 +1,7 @@
 //! What a primary's step does with its rows.
 
 use super::{State, room_for};
-use crate::cache::{Address, Area, Flag, GROUP_KEYS, Hash, Header};
+use crate::cache::{Address, Area, Flag, GROUP_KEYS, HEADER_BYTES, Hash, Header};
 use crate::changes::{Before, Row};
 use crate::error::Result;
 use crate::mask::{Mask, block_shift};
@@ -20,7 +20,9 @@ impl State {
     pub fn resolve(&mut self, keys: &[&[u8]], rows: &mut Vec<Row>) -> Result<()> {
         self.is_in_step = true;
         rows.reserve(keys.len());
-        let usual_bytes = self.cache.usual_row_bytes();
+        self.usual_row_bytes = self.cache.usual_row_bytes();
+        // The first rows will be used at once. Of the rest only the keys are needed yet, and `prefetch` does more.
+        let mut wanted_bytes = self.usual_row_bytes;
         let first_new = self.unsettled.len();
         for group in keys.chunks(GROUP_KEYS) {
             let mut hashes = [Hash::MIN; GROUP_KEYS];
@@ -28,8 +30,9 @@ impl State {
                 *hash = self.cache.prepare(key);
             }
             for address in hashes[..group.len()].iter().filter_map(|&hash| self.cache.guess(hash)) {
-                self.cache.arena.prefetch(address, 0..usual_bytes);
+                self.cache.arena.prefetch(address, 0..wanted_bytes);
             }
+            wanted_bytes = HEADER_BYTES + group[0].len();
             rows.extend(group.iter().zip(hashes).map(|(key, hash)| self.resolve_one(hash, key)));
         }
         if self.holds_all || first_new == self.unsettled.len() {
@@ -88,6 +91,12 @@ impl State {
         cached.resize(body.len()).copy_from_slice(body);
         cached.header.set(Flag::InStore, true);
         self.changes.get_mut(row).before = Before::Cold;
+    }
+
+    /// Starts loading a row that will be used a few rows from now, so that the wait overlaps with the work on those.
+    #[inline]
+    pub fn prefetch(&self, row: Row) {
+        self.cache.arena.prefetch(self.changes.get(row).address, 0..self.usual_row_bytes);
     }
 
     /// The value in one slot of a row.

@@ -1,23 +1,40 @@
 //! Restores a key's order. Its waiting records are ordinary state, so they spill to disk and cuts carry only changes.
+//!
+//! Most records wait for far less than a cut interval. So a line that has any stays decoded, and is written only when
+//! it is empty again, at a cut, or when the lines have grown large.
 
-use super::values::Values;
+use super::values::Slot;
 use super::{Operator, Restore};
-use crate::encoding::Data;
+use crate::encoding::{Data, decode, encode};
 use crate::fault::Result;
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Reader, Tag};
-use crate::step::Step;
+use crate::rows::{Rows, Watch};
+use crate::step::{KeyBytes, Resolved, Step};
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
+use tarn_state::{Row, State};
+
+/// Once this much has joined the decoded lines, they go back to their rows, where the memory budget counts them.
+const DECODED_BYTES_MAX: usize = 4 << 20;
 
 pub(crate) struct Reorder<T, F> {
     input: Reader<T>,
     output: Rc<Pipe<T>>,
-    first: u64,
     number_of: Arc<F>,
-    lines: Values<Line<T>>,
+    lines: Lines<T>,
+}
+
+struct Lines<T> {
+    first: u64,
+    slot: Slot,
+    /// Those that are newer than their rows. Each has a record waiting.
+    decoded: HashMap<KeyBytes, Line<T>>,
+    decoded_bytes: usize,
+    buffer: Vec<u8>,
 }
 
 /// One key's state.
@@ -37,48 +54,98 @@ impl<T> Default for Line<T> {
 
 impl<T, F> Reorder<T, F> {
     pub fn new(input: Reader<T>, output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>) -> Self {
-        Reorder { input, output, first, number_of, lines: Values::default() }
+        let (slot, decoded, decoded_bytes, buffer) = Default::default();
+        Reorder { input, output, number_of, lines: Lines { first, slot, decoded, decoded_bytes, buffer } }
     }
 }
 
 impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        self.lines.begin_step(step)?;
+        let (lines, number_of) = (&mut self.lines, &*self.number_of);
+        step.resolve_keys()?;
         step.attempt_each(self.input.read(), &mut self.output.write(), |step, output, tag, record| {
-            self.lines.update(&mut step.rows, step.keys.resolved(tag.key), |line| {
-                line.next = line.next.max(self.first);
-                let leave = |lineage, record| output.push(Tag { lineage, ..tag }, record);
-                line.admit(tag.lineage, record, &*self.number_of, leave);
-                Ok(())
-            })
+            let (key, Resolved { row, upcoming, .. }) = (step.keys.bytes(tag.key), step.keys.resolved(tag.key));
+            step.rows.prefetch(upcoming);
+            // If the job's code fails on this record, it does so before the line is touched.
+            let number = number_of(&record);
+            let mut line = lines.take(&step.rows, key, row)?;
+            if number > line.next {
+                let position = line.waiting.partition_point(|(_, other)| number_of(other) <= number);
+                line.waiting.insert(position, (tag.lineage, lines.as_stored(&record)?));
+            } else {
+                line.pass(number);
+                output.push(tag, record);
+                line.release(number_of, |lineage, other| output.push(Tag { lineage, ..tag }, other));
+            }
+            lines.put_back(&mut step.rows, key, row, line)
         })?;
-        self.lines.end_step(&mut step.rows)
+        if lines.decoded_bytes > DECODED_BYTES_MAX {
+            lines.write_all(step.rows.unwatched())?;
+        }
+        Ok(())
+    }
+
+    fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
+        self.lines.write_all(state).map(|()| Vec::new())
     }
 
     fn check_value(&self, value: &[u8]) -> Result<()> {
-        self.lines.check(value)
+        Slot::check::<Line<T>>(value)
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        self.lines = Values::new(from.slots.claim(from.stage)?)?;
+        self.lines.slot = Slot::new::<Line<T>>(from.slots.claim(from.stage)?)?;
         Ok(())
     }
 }
 
-impl<T> Line<T> {
-    /// Gives `leave` the record if its turn has come, and then those that were waiting for it.
+impl<T: Data> Lines<T> {
     #[inline]
-    fn admit(&mut self, lineage: Lineage, record: T, number_of: impl Fn(&T) -> u64, mut leave: impl FnMut(Lineage, T)) {
-        let number = number_of(&record);
-        if number > self.next {
-            let position = self.waiting.partition_point(|(_, other)| number_of(other) <= number);
-            return self.waiting.insert(position, (lineage, record));
+    fn take(&mut self, rows: &Rows<'_>, key: &[u8], row: Row) -> Result<Line<T>> {
+        if let Some(line) = self.decoded.remove(key) {
+            return Ok(line);
         }
-        self.pass(number);
-        leave(lineage, record);
-        while let Some((lineage, other)) = self.waiting.pop_front_if(|(_, other)| number_of(other) <= self.next) {
-            self.pass(number_of(&other));
-            leave(lineage, other);
+        let stored = self.slot.value(rows, row);
+        let line: Line<T> = decode(stored)?;
+        self.decoded_bytes += if line.waiting.is_empty() { 0 } else { stored.len() };
+        Ok(Line { next: line.next.max(self.first), ..line })
+    }
+
+    #[inline]
+    fn put_back(&mut self, rows: &mut Rows<'_>, key: &[u8], row: Row, line: Line<T>) -> Result<()> {
+        if line.waiting.is_empty() {
+            return self.slot.store(rows, row, &line);
+        }
+        self.decoded.insert(KeyBytes::from_slice(key), line);
+        Ok(())
+    }
+
+    /// The record as a standby would have it: without the fields that serde skips, for instance.
+    fn as_stored(&mut self, record: &T) -> Result<T> {
+        self.buffer.clear();
+        encode(record, &mut self.buffer)?;
+        self.decoded_bytes += self.buffer.len();
+        decode(&self.buffer)
+    }
+
+    /// No stage can tell when this is done, or in which order.
+    fn write_all(&mut self, state: &mut State) -> Result<()> {
+        let (lines, mut handles) = (Vec::from_iter(self.decoded.drain()), Vec::new());
+        self.decoded_bytes = 0;
+        state.resolve(&Vec::from_iter(lines.iter().map(|(key, _)| &key[..])), &mut handles)?;
+        let mut watch = Watch::new(false);
+        let mut rows = Rows::new(state, &mut watch);
+        handles.into_iter().zip(&lines).try_for_each(|(row, (_, line))| self.slot.store(&mut rows, row, line))
+    }
+}
+
+impl<T> Line<T> {
+    /// Gives `leave` the waiting records whose turn has come.
+    #[inline]
+    fn release(&mut self, number_of: impl Fn(&T) -> u64, mut leave: impl FnMut(Lineage, T)) {
+        while let Some((lineage, record)) = self.waiting.pop_front_if(|(_, record)| number_of(record) <= self.next) {
+            self.pass(number_of(&record));
+            leave(lineage, record);
         }
     }
 

@@ -5,7 +5,9 @@
 //! And only on the way to a lookup does each have its lineage behind.
 
 use super::Operator;
-use crate::encoding::{Data, decode, encode, put_field, put_number, take_field, take_number};
+use crate::encoding::{
+    Data, decode_or_escape, encode_measured, measure, put_field, put_number, take_field, take_number,
+};
 use crate::fault::{Fault, Result};
 use crate::graph::Wiring;
 use crate::lineage::Lineage;
@@ -56,7 +58,6 @@ pub(crate) struct Exit<T> {
     consumers: u32,
     own_index: u32,
     key: Vec<u8>,
-    record: Vec<u8>,
 }
 
 impl<T> Exit<T> {
@@ -73,7 +74,6 @@ impl<T> Exit<T> {
             consumers: planned[to.0].shape.parallelism,
             own_index: wiring.setting.index,
             key: Vec::new(),
-            record: Vec::new(),
         }
     }
 }
@@ -94,15 +94,15 @@ impl<T: Data> Operator for Exit<T> {
                 Route::Forward => self.own_index % self.consumers,
                 Route::SameKey | Route::NewKey(_) => partition_of(key, self.consumers),
             };
-            self.record.clear();
-            encode(record, &mut self.record)?;
+            let size_bytes = measure(record)?;
             let frame = &mut step.output.channels[self.first_channel + consumer as usize];
             if let Some(edge) = self.edge {
                 put_number(edge, frame);
                 put_number(tag.rank.0, frame);
             }
             put_field(key, frame);
-            put_field(&self.record, frame);
+            put_number(size_bytes as u64, frame);
+            encode_measured(record, size_bytes, frame)?;
             if self.sends_lineage {
                 frame.extend_from_slice(&tag.lineage.0.to_le_bytes());
             }
@@ -121,7 +121,7 @@ impl<T: Data> Inlet for Rc<Pipe<T>> {
     fn fill(&self, arrivals: &[(Tag, &[u8])]) -> Result<()> {
         let mut output = self.write();
         for (tag, record) in arrivals {
-            output.push(*tag, decode(record)?);
+            output.push(*tag, decode_or_escape(record)?);
         }
         Ok(())
     }
@@ -220,10 +220,17 @@ impl Operator for Entry {
         let mut arrivals: Vec<_> = self.inlets.iter().map(|_| Vec::with_capacity(expected)).collect();
         step.output.records = 0;
         for &(from, frame) in step.input.frames {
+            load(frame);
             let unpacked = self.unpack(step, from, frame, &mut arrivals);
             unpacked.ok_or_else(|| Fault::new("it got a frame that it cannot read; run one binary on every worker"))?;
         }
         self.last_count = step.output.records as usize;
         self.inlets.iter().zip(&arrivals).try_for_each(|(inlet, arrivals)| inlet.fill(arrivals))
     }
+}
+
+/// Brings a frame into the processor's cache, many lines at once. Unpacking it would wait for one record at a time.
+fn load(frame: &[u8]) {
+    const LINE_BYTES: usize = 64;
+    std::hint::black_box(frame.iter().step_by(LINE_BYTES).fold(0, |all, byte| all | byte));
 }

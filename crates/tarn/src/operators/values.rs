@@ -19,8 +19,9 @@ pub(super) struct Values<S> {
     repeated: Vec<(Option<Row>, S)>,
 }
 
+/// Where a stage's values lie in each row.
 #[derive(Default)]
-struct Slot {
+pub(super) struct Slot {
     number: u8,
     /// The encoding of the default value, which is what an empty slot stands for.
     default: Vec<u8>,
@@ -29,24 +30,16 @@ struct Slot {
 
 impl<S: Data + Default> Values<S> {
     pub fn new(slot: u8) -> Result<Self> {
-        let mut slot = Slot { number: slot, ..Slot::default() };
-        encode(&S::default(), &mut slot.default)?;
-        Ok(Values { slot, scratch: None, repeated: Vec::new() })
+        Ok(Values { slot: Slot::new::<S>(slot)?, scratch: None, repeated: Vec::new() })
     }
 
     pub fn check(&self, value: &[u8]) -> Result<()> {
-        decode::<S>(value).map(drop).map_err(|_| {
-            Fault::new(format!(
-                "its saved state is not a {}; say how to convert it with Job::migrate",
-                type_name::<S>()
-            ))
-        })
+        Slot::check::<S>(value)
     }
 
     /// Finds the rows of all the keys that the step has mentioned so far.
     pub fn begin_step(&mut self, step: &mut Step<'_>) -> Result<()> {
-        // Only what has been written can be undone, so with dead letters no value stays decoded.
-        step.keys.resolve(&mut step.rows, step.dead_letters.is_none())?;
+        step.resolve_keys()?;
         // Spare values are kept for their buffers, but not so many that one great step holds memory for good.
         let count = step.keys.repeated_count();
         self.repeated.resize_with(self.repeated.len().clamp(count, 2 * count + 64), Default::default);
@@ -67,6 +60,7 @@ impl<S: Data + Default> Values<S> {
     /// The first half of [`update`](Self::update). Unless [`close`](Self::close) follows, a change may be lost.
     #[inline]
     pub fn open(&mut self, rows: &Rows<'_>, key: Resolved) -> Result<&mut S> {
+        rows.prefetch(key.upcoming);
         let (value, is_decoded) = match key.repeated {
             None => (self.scratch.get_or_insert_default(), false),
             Some(number) => {
@@ -75,7 +69,7 @@ impl<S: Data + Default> Values<S> {
             }
         };
         if !is_decoded {
-            self.slot.load(rows, key.row, value)?;
+            decode_over(self.slot.value(rows, key.row), value)?;
         }
         Ok(value)
     }
@@ -99,17 +93,32 @@ impl<S: Data + Default> Values<S> {
 }
 
 impl Slot {
-    #[inline]
-    fn load<S: Data>(&self, rows: &Rows<'_>, row: Row, value: &mut S) -> Result<()> {
-        decode_over(rows.get(row, self.number).unwrap_or(&self.default), value)
+    pub fn new<S: Data + Default>(number: u8) -> Result<Slot> {
+        let mut slot = Slot { number, ..Slot::default() };
+        encode(&S::default(), &mut slot.default)?;
+        Ok(slot)
+    }
+
+    pub fn check<S: Data>(value: &[u8]) -> Result<()> {
+        decode::<S>(value).map(drop).map_err(|_| {
+            Fault::new(format!(
+                "its saved state is not a {}; say how to convert it with Job::migrate",
+                type_name::<S>()
+            ))
+        })
+    }
+
+    #[inline(always)]
+    pub fn value<'a>(&'a self, rows: &'a Rows<'_>, row: Row) -> &'a [u8] {
+        rows.get(row, self.number).unwrap_or(&self.default)
     }
 
     /// Writes only what has changed, so that a stage which merely reads adds nothing to the next cut.
     #[inline]
-    fn store<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<()> {
+    pub fn store<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<()> {
         self.buffer.clear();
         encode(value, &mut self.buffer)?;
-        if same_bytes(&self.buffer, rows.get(row, self.number).unwrap_or(&self.default)) {
+        if same_bytes(&self.buffer, self.value(rows, row)) {
             return Ok(());
         }
         rows.put(row, self.number, (!same_bytes(&self.buffer, &self.default)).then_some(&self.buffer));

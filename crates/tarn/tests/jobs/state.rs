@@ -75,6 +75,29 @@ fn records_that_wait_for_their_turn_survive_a_crash_and_repeats_are_not_dropped(
 }
 
 #[test]
+fn a_line_too_long_to_stay_decoded_replays_alike_wherever_the_cut_fell() -> Outcome {
+    for cut_after in 1..=5 {
+        let job = Job::new("test");
+        let numbers = job.source("read", "in", Json).key_by(|_: &u64| ());
+        let padded = numbers.map("pad", |number, _| (number, "-".repeat(1_500_000)));
+        padded.reorder("sort", 0, |(number, _)| *number).map("strip", |(number, _), _| number).sink("out", Json);
+
+        let mut run = TestRun::with_faults(job, 1, cut_after)?;
+        for number in (0..=5).rev() {
+            send(&mut run, "in", [number]);
+            run.step()?;
+            if number == cut_after {
+                run.cut()?;
+            }
+        }
+        run.crash()?;
+        run.step_until(|run| run.written("out") == 6)?;
+        assert_eq!(take::<u64>(&mut run, "out"), [0, 1, 2, 3, 4, 5]);
+    }
+    Ok(())
+}
+
+#[test]
 fn state_is_found_by_name_when_new_code_puts_a_stage_in_front() -> Outcome {
     let (dir, runtime) = (tempfile::tempdir()?, tokio::runtime::Builder::new_current_thread().build()?);
     let mut state = State::create(&Pool::new(1 << 26)?, dir.path().join("state"));

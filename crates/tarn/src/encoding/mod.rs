@@ -1,10 +1,14 @@
 //! How records, keys and state become bytes: bincode, with integers at their full width and little-endian.
 
+mod cursors;
+
 use crate::fault::{Fault, Result};
 use bincode::Options;
+use cursors::{Rest, Room};
 use serde::Serialize;
 use serde::de::{Deserialize, DeserializeOwned};
 use std::any::{TypeId, type_name};
+use std::fmt::Display;
 
 /// What a record, a key or a state must be: `#[derive(Clone, Serialize, Deserialize)]` is enough.
 ///
@@ -23,12 +27,36 @@ fn options() -> impl Options {
 /// Appends `value` to `bytes`.
 #[inline]
 pub(crate) fn encode<T: Serialize>(value: &T, bytes: &mut Vec<u8>) -> Result<()> {
-    options().serialize_into(bytes, value).map_err(|error| unfit::<T>("encode", &error))
+    encode_measured(value, measure(value)?, bytes)
+}
+
+/// The length of its encoding. For most types the compiler knows it, or nearly.
+#[inline]
+pub(crate) fn measure<T: Serialize>(value: &T) -> Result<usize> {
+    options().serialized_size(value).map(|size| size as usize).map_err(|error| unfit::<T>("encode", &error))
+}
+
+/// Making all the room first is far cheaper than making it for each field.
+#[inline]
+pub(crate) fn encode_measured<T: Serialize>(value: &T, size_bytes: usize, bytes: &mut Vec<u8>) -> Result<()> {
+    let start = bytes.len();
+    bytes.resize(start + size_bytes, 0);
+    options().serialize_into(Room(&mut bytes[start..]), value).map_err(|error| unfit::<T>("encode", &error))
 }
 
 #[inline]
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     options().deserialize(bytes).map_err(|error| unfit::<T>("decode", &error))
+}
+
+/// A faster [`decode`], for a caller under [`catch`](crate::fault::catch): bytes that end too soon unwind to there.
+#[inline(always)]
+pub(crate) fn decode_or_escape<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T> {
+    let rest = Rest { bytes: &mut bytes, too_short: || unfit::<T>("decode", &"its bytes end too soon") };
+    match T::deserialize(&mut bincode::Deserializer::with_bincode_read(rest, options())) {
+        Ok(_) if !bytes.is_empty() => Err(unfit::<T>("decode", &"bytes are left over")),
+        decoded => decoded.map_err(|error| unfit::<T>("decode", &error)),
+    }
 }
 
 /// Decodes over an old value, whose buffers are used again.
@@ -39,7 +67,8 @@ pub(crate) fn decode_over<T: DeserializeOwned>(bytes: &[u8], value: &mut T) -> R
 }
 
 #[cold]
-fn unfit<T>(verb: &str, error: &bincode::Error) -> Fault {
+#[inline(never)]
+fn unfit<T>(verb: &str, error: &dyn Display) -> Fault {
     Fault::new(format!("cannot {verb} a {} ({error}); see tarn::Data for what its type may hold", type_name::<T>()))
 }
 
@@ -133,6 +162,9 @@ mod tests {
         let huge = (u64::MAX / 2).to_le_bytes();
         assert!(decode::<String>(&huge).is_err());
         assert!(decode::<Vec<u64>>(&huge).is_err());
+        assert!(crate::fault::catch(|| decode_or_escape::<String>(&huge)).is_err());
+        assert!(crate::fault::catch(|| decode_or_escape::<Vec<u64>>(&huge)).is_err());
+        assert!(decode_or_escape::<u32>(&huge).is_err());
         assert!(decode_over(&huge, &mut vec![1u64]).is_err());
         assert_eq!(take_field(&mut &[5, 1, 2][..]), None);
     }
