@@ -22,6 +22,7 @@ const STEP_BYTES_MIN: usize = 256;
 /// tasks downstream drain faster than it fills them.
 const STEP_BYTES_MAX: usize = 192 << 10;
 const SOURCE_STEP_BYTES_MAX: usize = 80 << 10;
+const COPIED_BYTES_MAX: usize = 4 << 10;
 /// This many rows take hardly longer to read than one, so a slow disk is no reason for a step to read fewer.
 const OVERLAPPED_READS: u64 = 48;
 /// The clock of a task that has moved may stand still this long to avoid going back.
@@ -234,20 +235,14 @@ impl Running {
 
     fn take_output(&mut self) -> Made {
         let StepOutput { channels, sink, witnesses, records } = &mut self.output;
-        let take = |buffer: &mut Vec<u8>| {
-            let frame = Bytes::copy_from_slice(buffer);
-            buffer.clear();
-            buffer.shrink_to(4 * STEP_BYTES_MAX);
-            frame
-        };
         let filled = channels.iter_mut().enumerate().filter(|(_, buffer)| !buffer.is_empty());
-        let frames: Vec<_> = filled.map(|(channel, buffer)| (channel, take(buffer))).collect();
+        let frames: Vec<_> = filled.map(|(channel, buffer)| (channel, take_frame(buffer))).collect();
         let counters = &self.process.counters;
         counters.steps.add(1);
         self.records += *records;
         counters.records.add(std::mem::take(records) as usize);
         counters.payload_bytes.add(frames.iter().map(|(_, frame)| frame.len()).sum());
-        Made { frames, sink: take(sink), witnesses: std::mem::take(witnesses) }
+        Made { frames, sink: take_frame(sink), witnesses: std::mem::take(witnesses) }
     }
 
     pub fn cut(&mut self, state: &mut State, wanted: bool) -> Result<Changed, String> {
@@ -271,6 +266,18 @@ impl Running {
              changed, or the ledger lost what it had confirmed"
         )
     }
+}
+
+/// A frame that nearly fills its buffer takes it along. Any other is copied, so that it holds no more than it counts for.
+fn take_frame(buffer: &mut Vec<u8>) -> Bytes {
+    let (size_bytes, next_bytes) = (buffer.len(), (buffer.len() + buffer.len() / 8).min(4 * STEP_BYTES_MAX));
+    if size_bytes < COPIED_BYTES_MAX {
+        let frame = Bytes::copy_from_slice(buffer);
+        buffer.clear();
+        return frame;
+    }
+    let filled = std::mem::replace(buffer, Vec::with_capacity(next_bytes));
+    if filled.capacity() <= size_bytes + size_bytes / 4 { filled.into() } else { Bytes::copy_from_slice(&filled) }
 }
 
 pub(super) fn setting_of(process: &Arc<Process>, instance: &Instance, role: Role) -> TaskSetting {
