@@ -18,8 +18,8 @@ const WAIT_MAX_US: u64 = SECOND_US;
 const GROWTH_MAX_US: u64 = 100_000;
 /// How many seconds of work are kept waiting for a saturated engine, and how many of its own rate that is judged by.
 const BACKLOG_SECONDS: u64 = 4;
-/// Enough writers for about a million payments a second.
-const SATURATING_LANES: u64 = 4;
+/// A writer sends about a quarter of a million payments a second, which is more than one worker takes.
+const SATURATING_LANES_MIN: u64 = 4;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn search(name: &str, options: &Options) -> Result<Report> {
@@ -45,7 +45,7 @@ pub fn search(name: &str, options: &Options) -> Result<Report> {
 
 /// Sends as much as keeps a few seconds of work waiting. The waits of such a run mean nothing.
 pub fn saturate(name: &str, options: &Options) -> Result<Report> {
-    let lanes = options.lanes.or(Some(SATURATING_LANES));
+    let lanes = options.lanes.or(Some(SATURATING_LANES_MIN.max(options.engine.workers.unwrap_or(0).into())));
     Run::conduct(name, &Options { lanes, warm_up: Duration::ZERO, ..options.clone() }, |run| {
         run.excuse_overload();
         let mut feeder = Feeder { counts: VecDeque::new() };

@@ -20,7 +20,11 @@ const HEADLINES: &[&str] = &["achieved_rate", "payments_per_core_second", "p50_w
 #[command(mut_args(|flag| if flag.get_id() == "warm_up" { flag.default_value("40s") } else { flag }))]
 pub struct Flags {
     /// Whom to run
-    #[arg(long, value_delimiter = ',', default_value = "tarn,flink-rocksdb,flink-heap,flink-changelog")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "tarn,flink-rocksdb,flink-rocksdb-seldom,flink-heap,flink-changelog"
+    )]
     engines: Vec<Peer>,
     /// What to measure
     #[arg(long, value_delimiter = ',', default_value = "saturated,steady")]
@@ -39,6 +43,8 @@ enum Peer {
     Tarn,
     /// Checkpoints every second
     FlinkRocksdb,
+    /// Checkpoints as seldom as Tarn does: RocksDB at its cheapest
+    FlinkRocksdbSeldom,
     /// Checkpoints as seldom as Tarn does: Flink at its cheapest
     FlinkHeap,
     /// Checkpoints every 100 ms: Flink at its quickest
@@ -76,6 +82,7 @@ impl Peer {
         let (state, interval) = match self {
             Peer::Tarn => return options,
             Peer::FlinkRocksdb => (FlinkState::Rocksdb, Duration::from_secs(1)),
+            Peer::FlinkRocksdbSeldom => (FlinkState::Rocksdb, options.engine.checkpoint_interval),
             Peer::FlinkHeap => (FlinkState::Heap, options.engine.checkpoint_interval),
             Peer::FlinkChangelog => (FlinkState::Changelog, Duration::from_millis(100)),
         };
