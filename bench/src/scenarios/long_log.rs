@@ -1,10 +1,10 @@
 //! `long-log`: a takeover that must replay a very long log, from the disks of the tasks before it.
 
-use super::campaign::{Victims, expect_no_rollback};
+use super::campaign::expect_no_rollback;
 use super::setup::Setup;
 use crate::rig::{Status, Task, Worker, drop_cached_pages, resident_bytes};
 use crate::run::{Report, Run};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -21,15 +21,18 @@ pub struct Flags {
     /// How many records the sent logs must have on disk before the kill
     #[arg(long, default_value_t = 75_000_000)]
     records: u64,
+    /// Kill a worker that runs this stage. With one task a worker, `reorder` cuts off no other task's input
+    #[arg(long, value_name = "STAGE", default_value = "decode")]
+    victim: String,
     #[command(flatten)]
     setup: Setup,
 }
 
-pub fn run(Flags { records, setup }: Flags) -> Result<bool> {
-    setup.at_full_size().perform(|setup| fill_and_kill(setup, records))
+pub fn run(Flags { records, victim, setup }: Flags) -> Result<bool> {
+    setup.at_full_size().perform(|setup| fill_and_kill(setup, records, &victim))
 }
 
-fn fill_and_kill(setup: &Setup, records: u64) -> Result<Report> {
+fn fill_and_kill(setup: &Setup, records: u64, stage: &str) -> Result<Report> {
     let mut options = setup.options.clone();
     let filling = Duration::from_secs((records + RECORDS_IN_MEMORY) / (SHUFFLES * options.rate()));
     let interval = options.engine.checkpoint_interval.max(2 * (filling + options.warm_up + SAMPLE));
@@ -42,7 +45,9 @@ fn fill_and_kill(setup: &Setup, records: u64) -> Result<Report> {
             run.hold(Duration::from_secs(1))?;
         }
         let usual = Lap::over(run, |run| run.hold(SAMPLE).and_then(|()| run.engine.await_well()))?;
-        let victim = Victims::of(run)?.next(&usual.after)?;
+        let runs_stage = |worker: &&Worker| worker.primaries().any(|task| task.stages.iter().any(|it| it == stage));
+        let victim =
+            usual.after.workers.iter().find(runs_stage).with_context(|| format!("no stage is called {stage}"))?;
         // Waiting for the disk to be written may hold the workers up.
         run.disturb(|run| usual.after.workers.iter().try_for_each(|it| drop_cached_pages(&run.engine.folder(it)?)))?;
         let workers = || usual.after.workers.iter();

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::io::{Read, Write};
 use std::path::PathBuf;
+use std::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 /// Describing a span costs about a fortieth of this, and one changed row costs all of it.
@@ -117,7 +118,10 @@ impl State {
     ///
     /// After an error the files are gone. An [`Error::Disk`] may then only mean that they were damaged.
     pub fn mend(pool: &Pool, dir: PathBuf, stream: &mut (impl Read + Write)) -> Result<State> {
-        let mut state = State::open_leftover(pool, dir)?;
+        let (mut state, as_found) = State::open_leftover(pool, dir)?;
+        // Damage that no scan meets would otherwise end one process after another.
+        let (outcome, checked) = mpsc::sync_channel(1);
+        pool.write_in_background(move || _ = outcome.send(as_found.check()));
         let rocks = state.rocks();
         let mut scan = rocks.scan();
         let mut next = Some(describe(&mut scan)?);
@@ -138,6 +142,7 @@ impl State {
                 }
             }
         }
+        checked.recv().unwrap_or(Err(Error::Abandoned))?;
         state.settle()
     }
 }

@@ -26,14 +26,6 @@ impl Listed {
         Listed { name: name.to_owned(), size_bytes: bytes.len() as u64, checksum: tarn_protocol::wire::checksum(bytes) }
     }
 
-    pub fn of_file(disk: &Disk, dir: &Path, name: &str) -> Result<Listed> {
-        let path = dir.join(name);
-        let mut file = disk.open(&path).at(&path)?;
-        let size_bytes = fs::metadata(&path).at(&path)?.len();
-        let checksum = pump(&mut file, size_bytes, |error| Error::disk(&path, error), |_| Ok(()))?;
-        Ok(Listed { name: name.to_owned(), size_bytes, checksum })
-    }
-
     /// Whether a name that came from elsewhere stays inside the folder that it is joined to.
     pub fn has_plain_name(&self) -> bool {
         self.name.starts_with(|first: char| first.is_ascii_alphanumeric())

@@ -39,6 +39,11 @@ impl Snapshot {
         self.files.iter().map(|file| file.listed.size_bytes).sum()
     }
 
+    /// Reads every byte. Blocks.
+    pub(crate) fn check(&self) -> Result<()> {
+        self.files.iter().try_for_each(|file| file.listed.forward(&self.disk, &self.path_of(file), |_| Ok(())))
+    }
+
     pub(crate) fn files(&self) -> &[SnapshotFile] {
         &self.files
     }

@@ -6,7 +6,7 @@ use crate::checkpoints::Copies;
 use crate::error::{At, Result};
 use crate::pool::Pool;
 use crate::record::Record;
-use crate::snapshot::{SnapshotFile, listing};
+use crate::snapshot::{Snapshot, SnapshotFile, listing};
 use crate::store::{Rocks, is_dump};
 use crate::sweep::Sweeps;
 use std::path::{Path, PathBuf};
@@ -93,21 +93,19 @@ impl State {
         dir.join("CURRENT").exists() && dir.join("IDENTITY").exists()
     }
 
-    /// A state of whatever rows are in `dir`.
-    pub(crate) fn open_leftover(pool: &Pool, dir: PathBuf) -> Result<State> {
+    /// A state of whatever rows are in `dir`, and a snapshot by which to check its files.
+    pub(crate) fn open_leftover(pool: &Pool, dir: PathBuf) -> Result<(State, Snapshot)> {
         let mut state = State::create(pool, dir.clone());
         fs::rename(&dir, state.store.path()).at(&dir)?;
         state.store.adopt_rocks(Vec::new())?;
         (state.sweeps, state.holds_all) = (Sweeps::new(true), false);
-        // A snapshot checks every byte. Damage that no scan meets would otherwise end one process after another.
-        drop(state.snapshot());
-        state.maintain()?;
-        Ok(state)
+        let snapshot = state.store.snapshot_now()?;
+        Ok((state, snapshot))
     }
 
     /// Waits for the store's jobs, and fails if any did.
     pub(crate) fn settle(self) -> Result<State> {
-        while !self.store.is_idle() {
+        while self.store.jobs_queued() > 0 {
             thread::sleep(Duration::from_millis(1));
         }
         self.store.check().map(|()| self)

@@ -9,7 +9,7 @@ use crate::error::{At, Error, Result};
 use crate::folder::{self, Folder};
 use crate::snapshot::listing::Listed;
 use crate::snapshot::{Snapshot, SnapshotFile};
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -77,7 +77,7 @@ impl Dumps {
     }
 }
 
-/// RocksDB's tables as of the last snapshot, so that each is checksummed and uploaded once.
+/// RocksDB's tables as of the last snapshot, so that each is uploaded once.
 #[derive(Default)]
 pub(super) struct Tables(HashMap<String, SnapshotFile>);
 
@@ -98,30 +98,29 @@ impl Tables {
         Ok(())
     }
 
-    /// Makes a snapshot of a folder that RocksDB has been linked into. Reads every table that is new.
+    /// Makes a snapshot of a folder that RocksDB has been linked into.
     pub fn snapshot(&mut self, folder: Folder, disk: &Arc<Disk>) -> Result<Snapshot> {
         let to = folder.path();
-        let mut known = std::mem::take(&mut self.0);
-        let (mut files, mut new_tables, mut as_written) = (Vec::new(), Vec::new(), HashSet::new());
+        let (mut files, mut table_names, mut as_written) = (Vec::new(), Vec::new(), HashMap::new());
         for entry in fs::read_dir(to).at(to)? {
             let name = entry.at(to)?.file_name().to_string_lossy().into_owned();
             // The rest is options, which are set afresh, and an empty write-ahead log.
             if name == "CURRENT" || name.starts_with("MANIFEST-") {
                 let bytes = fs::read(to.join(&name)).at(&to.join(&name))?;
-                as_written.extend(manifest::table_checksums(&bytes));
+                as_written.extend(manifest::tables(&bytes));
                 files.push(SnapshotFile::new(Listed::of_bytes(&name, &bytes)));
             } else if name.ends_with(TABLE_SUFFIX) {
-                let table = match known.remove(&name) {
-                    Some(table) => table,
-                    None => SnapshotFile::new(new_tables.push_mut(Listed::of_file(disk, to, &name)?).clone()),
-                };
-                self.0.insert(name, table.clone());
-                files.push(table);
+                table_names.push(name);
             }
         }
-        match new_tables.iter().find(|table| !as_written.contains(&table.checksum)) {
-            Some(damaged) => Err(Error::corrupt(&to.join(&damaged.name))),
-            None => Ok(Snapshot::new(folder, files, disk)),
+        let mut known = std::mem::take(&mut self.0);
+        for name in table_names {
+            let table = known.remove(&name).or_else(|| as_written.remove(&name).map(SnapshotFile::new));
+            let table =
+                table.ok_or_else(|| Error::disk(&to.join(&name), "RocksDB's manifest has no checksum for it"))?;
+            self.0.insert(name, table);
         }
+        files.extend(self.0.values().cloned());
+        Ok(Snapshot::new(folder, files, disk))
     }
 }

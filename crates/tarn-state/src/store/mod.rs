@@ -65,10 +65,7 @@ struct Shared {
     /// After a failure the files are not to be trusted, so nothing more is written.
     failure: OnceLock<Error>,
     dumps: Mutex<Dumps>,
-    /// Held while a snapshot is checked, so that they are finished in order.
     tables: Mutex<Tables>,
-    /// Snapshots whose tables have been linked, oldest first.
-    unchecked: Mutex<VecDeque<(Folder, Promise)>>,
     rocks: OnceLock<Arc<Rocks>>,
     /// Last, so that RocksDB has closed before its files go.
     folder: Folder,
@@ -93,7 +90,6 @@ impl Store {
             failure: OnceLock::new(),
             dumps: Mutex::default(),
             tables: Mutex::default(),
-            unchecked: Mutex::default(),
             rocks: OnceLock::new(),
             folder,
         })))
@@ -148,10 +144,9 @@ impl Store {
         self.shared().queue.lock().count
     }
 
-    /// Whether every job has been done, and every snapshot checked.
-    pub fn is_idle(&self) -> bool {
-        self.jobs_queued() == 0
-            && self.shared().tables.try_lock().is_some_and(|_held| self.shared().unchecked.lock().is_empty())
+    /// A snapshot of all that has been written, for a store that has no jobs. Blocks.
+    pub fn snapshot_now(&self) -> Result<Snapshot> {
+        self.shared().snapshot()
     }
 
     /// The jobs of all the worker's states together.
@@ -233,16 +228,6 @@ impl Shared {
         if has_spilled { pool.spill_in_background(turn) } else { pool.write_in_background(turn) }
     }
 
-    /// Reading the new tables may take many seconds, and eviction cannot wait so long for the jobs that follow.
-    fn check_later(self: Arc<Shared>, folder: Folder, promise: Promise) {
-        self.unchecked.lock().push_back((folder, promise));
-        self.pool.clone().write_in_background(move || {
-            let mut tables = self.tables.lock();
-            let (folder, promise) = self.unchecked.lock().pop_front().expect("each turn is scheduled for a snapshot");
-            self.fulfil(promise, self.check().and_then(|()| tables.snapshot(folder, self.pool.disk())));
-        });
-    }
-
     fn fulfil(&self, promise: Promise, snapshot: Result<Snapshot>) {
         if let Err(error) = &snapshot {
             let _ = self.failure.set(error.clone());
@@ -251,22 +236,19 @@ impl Shared {
         let _ = promise.send(snapshot);
     }
 
-    fn snapshot(self: &Arc<Shared>, promise: Promise) {
-        let dir = self.folder.path();
-        let Some(rocks) = self.rocks.get() else {
-            return self.fulfil(promise, self.check().and_then(|()| self.dumps.lock().snapshot(dir, self.pool.disk())));
-        };
+    fn snapshot(&self) -> Result<Snapshot> {
+        self.check()?;
+        let (dir, disk) = (self.folder.path(), self.pool.disk());
+        let Some(rocks) = self.rocks.get() else { return self.dumps.lock().snapshot(dir, disk) };
         let folder = files::snapshot_folder(dir);
-        match self.check().and_then(|()| rocks.link_into(folder.path())) {
-            Ok(()) => self.clone().check_later(folder, promise),
-            Err(error) => self.fulfil(promise, Err(error)),
-        }
+        rocks.link_into(folder.path())?;
+        self.tables.lock().snapshot(folder, disk)
     }
 
-    fn perform(self: &Arc<Shared>, job: Job) -> Result<()> {
+    fn perform(&self, job: Job) -> Result<()> {
         let (dir, rocks) = (self.folder.path(), self.rocks.get());
         match (job, self.check()) {
-            (Job::Snapshot(promise), _) => self.snapshot(promise),
+            (Job::Snapshot(promise), _) => self.fulfil(promise, self.snapshot()),
             (_, Err(failure)) => return Err(failure),
             (Job::DropDumps, _) => self.dumps.lock().drop_dumps(dir)?,
             (Job::OpenRocks, _) => {

@@ -3,7 +3,8 @@
 use crate::support::*;
 use std::fs;
 use std::os::unix::fs::FileExt;
-use tarn_state::{Error, Snapshot, State};
+use tarn_protocol::{TaskId, Tick};
+use tarn_state::{Checkpoints, Error, Snapshot, State};
 
 fn filled(worker: &Worker) -> State {
     let mut state = worker.create();
@@ -87,7 +88,7 @@ fn tables_that_are_damaged_under_a_live_state_give_an_error() {
 }
 
 #[test]
-fn a_table_that_is_damaged_before_its_first_snapshot_gets_into_none() {
+fn a_table_that_is_damaged_before_its_first_snapshot_gets_into_no_copy_and_no_checkpoint() {
     let (worker, other) = (Worker::new(CRAMPED), Worker::new(CRAMPED));
     let mut state = filled(&worker);
     let table = eventually(|| {
@@ -98,10 +99,18 @@ fn a_table_that_is_damaged_before_its_first_snapshot_gets_into_none() {
     });
     table.write_all_at(b"damage", 100).unwrap();
     let pending = state.snapshot();
-    match finish(&mut state, pending) {
-        Err(error) => assert!(matches!(error, Error::Disk { .. }), "{error}"),
-        // A compaction had read the table already.
-        Ok(snapshot) => verify(&mut other.seed(&snapshot), 0..400, 1).unwrap(),
+    let is_blamed_on_the_disk = |error: Error| assert!(matches!(error, Error::Disk { .. }), "{error}");
+    // A compaction may meet the damage first.
+    let Ok(snapshot) = finish(&mut state, pending).map_err(is_blamed_on_the_disk) else { return };
+    let store = tempfile::tempdir().unwrap();
+    let checkpoints = Checkpoints::new(store.path().to_str().unwrap(), "job", 1).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let uploaded = runtime.block_on(checkpoints.upload(TaskId(0), Tick::ZERO, &snapshot, "meta".into()));
+    match (other.receive(&snapshot), uploaded) {
+        (Err(sending), Err(uploading)) => [sending, uploading].into_iter().for_each(is_blamed_on_the_disk),
+        // Or it had read the table already.
+        (Ok(()), Ok(())) => verify(&mut other.open().unwrap(), 0..400, 1).unwrap(),
+        outcomes => panic!("only one found the damage: {outcomes:?}"),
     }
 }
 
