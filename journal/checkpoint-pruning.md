@@ -11,12 +11,13 @@ may remove. We settled this by argument and scenario tests; nothing here was tim
 | Each checkpoint owns its files, copied by the store from the one before | Plainly safe, but S3 would copy the whole state every 30 s |
 | A state reuses whatever it once uploaded or downloaded | In between, another primary's checkpoint may have completed without those files, and they are pruned |
 
-**Chosen: parts share objects only within an epoch.** There a task has one primary, and a file that leaves its state
-never returns. So an object that is older than a complete checkpoint, and not in it, is in no later one. In a new epoch
-a file gets a new object, copied by the store (a hard link, in a folder), or sent again if the old one has gone.
+**Chosen: parts share objects only within an incarnation.** Its parts come from one state, and a file that leaves that
+never returns. So an object that is older than a complete checkpoint, and not in it, is in no later one. Under a new
+incarnation a file gets a new object, copied by the store (a hard link, in a folder), or sent again if the old one has gone.
 
-The price is that the first checkpoint of each epoch has S3 copy every task's files. No bytes pass through the workers,
-and an epoch that follows a failure usually has a new primary, which must send all of its files anyway.
+At first the rule was one epoch, which is simpler to argue. But then every change of assignment had S3 copy every task's
+files, and a recovery has a dozen. With 8 GB of state, one kill left 20 GB of discarded copies in MinIO, and the next
+checkpoint took 54 s.
 
 Our first scenario for this rule passed with the rule removed: it used a restored state, which has no uploads of its own
 to count on. `a_state_that_is_primary_for_a_second_time_…` is the one that fails without it.

@@ -64,9 +64,8 @@ pub(super) async fn upload(
     part: Bytes,
 ) {
     let Ok(snapshot) = unless_disk(kept.await) else { return };
-    let upload = || async {
-        sort(instance.checkpoints.of(primary.task).upload(primary.task, cut, &snapshot, part.clone()).await)
-    };
+    let upload =
+        || async { sort(instance.checkpoints.of(primary.task).upload(primary, cut, &snapshot, part.clone()).await) };
     match persist("upload a checkpoint", upload).await {
         Ok(()) => {
             process.tray.lock().uploaded(cut, snapshot.size_bytes() + part.len() as u64);

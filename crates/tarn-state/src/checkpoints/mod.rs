@@ -7,10 +7,11 @@
 //!
 //! # Why pruning needs no lock
 //!
-//! Parts share an object **only within an epoch**. In an epoch a task has one primary, so all those parts come from
-//! one state, and a file that leaves a state never comes back. So if an object is older than a complete checkpoint
-//! and that checkpoint does not use it, no later one ever will, whoever is uploading and however late the pruning
-//! is. In a new epoch a file gets a new object, which the store copies from the old one if that is still there.
+//! Parts share an object **only within an incarnation**. Those parts all come from one state, and a file that leaves a
+//! state never comes back. Nor does an incarnation, once a later one has had a part in a complete checkpoint. So if an
+//! object is older than a complete checkpoint and that checkpoint does not use it, no later one ever will, whoever is
+//! uploading and however late the pruning is. Under a new incarnation a file gets a new object, which the store copies
+//! from the old one if that is still there.
 
 mod download;
 mod layout;

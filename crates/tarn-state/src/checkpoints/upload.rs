@@ -18,14 +18,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
-use tarn_protocol::{Epoch, TaskId, Tick};
+use tarn_protocol::{Role, Tick};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 /// Files up to this size go in the part itself, so that a small task's checkpoint is one request.
 const INLINE_BYTES_MAX: u64 = 16 << 10;
 
-/// The objects that have held one file. Locked while another is made, so that a file has one object in an epoch.
+/// The objects that have held one file. Locked while another is made, so that a file has one object in an incarnation.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Copies(Arc<Mutex<Known>>);
 
@@ -42,8 +42,7 @@ struct Known {
 struct Series {
     origin: Arc<str>,
     root: ObjectPath,
-    task: TaskId,
-    epoch: Epoch,
+    primary: Role,
 }
 
 impl Copies {
@@ -58,19 +57,19 @@ impl Checkpoints {
     /// Stores `snapshot` and `meta` as the task's part of checkpoint `tick`, durably. Files that the store already
     /// has are not sent again, so it is safe and cheap to repeat after a failure.
     ///
-    /// Within an epoch, all of a task's snapshots must come from one state, with later snapshots at later ticks.
-    pub async fn upload(&self, task: TaskId, tick: Tick, snapshot: &Snapshot, meta: Bytes) -> Result<()> {
+    /// All of one primary's snapshots must come from one state, with later snapshots at later ticks.
+    pub async fn upload(&self, primary: Role, tick: Tick, snapshot: &Snapshot, meta: Bytes) -> Result<()> {
         let (files, pace) = (snapshot.files().iter(), &Pace::new(snapshot.size_bytes(), self.upload_time));
-        let uploads: Vec<_> = files.map(|file| self.upload_file(task, tick, snapshot, file, pace)).collect();
+        let uploads: Vec<_> = files.map(|file| self.upload_file(primary, tick, snapshot, file, pace)).collect();
         let files = stream::iter(uploads).buffer_unordered(TRANSFERS_MAX).try_collect().await?;
-        let part = seal(&Part { task, tick, meta, files });
-        self.store.put(&self.part_path(task, tick), part.into()).await.map_err(unavailable)?;
+        let part = seal(&Part { task: primary.task, tick, meta, files });
+        self.store.put(&self.part_path(primary.task, tick), part.into()).await.map_err(unavailable)?;
         Ok(())
     }
 
     async fn upload_file(
         &self,
-        task: TaskId,
+        primary: Role,
         tick: Tick,
         snapshot: &Snapshot,
         file: &SnapshotFile,
@@ -80,14 +79,14 @@ impl Checkpoints {
         if listed.size_bytes <= INLINE_BYTES_MAX {
             return Ok((listed.clone(), Contents::Inline(read_whole(listed, path).await?)));
         }
-        let series = Series { origin: self.origin.clone(), root: self.root.clone(), task, epoch: tick.epoch };
+        let series = Series { origin: self.origin.clone(), root: self.root.clone(), primary };
         let mut known = file.copies.0.lock().await;
         if let Some((_, name)) = known.shared.iter().find(|(other, _)| *other == series) {
             return Ok((listed, Contents::Object(name.clone())));
         }
         pace.wait_to_send(listed.size_bytes).await;
         let _turn = self.uploads.acquire().await;
-        let name = fresh_file_name(task, tick);
+        let name = fresh_file_name(primary.task, tick);
         let object = self.file_path(&name);
         let copied = match &known.latest {
             Some(source) => self.store.copy(source, &object).await.is_ok(),

@@ -8,11 +8,12 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
-use tarn_protocol::{Epoch, TaskId, Tick};
+use tarn_protocol::{Epoch, Role, TaskId, Tick};
 use tarn_state::{Checkpoints, Error, Result, Snapshot, SpreadCheckpoints, State};
 use tempfile::TempDir;
 
 const TASK: TaskId = TaskId(7);
+const FIRST: Role = Role { task: TASK, since: Epoch(1) };
 const META: Bytes = Bytes::from_static(b"meta");
 const BUCKET: &str = "tarn-state-tests";
 
@@ -64,8 +65,9 @@ impl Place {
         self.objects().await.values().sum()
     }
 
+    /// As a primary that was appointed in that tick's epoch.
     async fn upload(&self, tick: Tick, snapshot: &Snapshot) {
-        self.checkpoints.upload(TASK, tick, snapshot, META).await.unwrap();
+        self.checkpoints.upload(Role { since: tick.epoch, ..FIRST }, tick, snapshot, META).await.unwrap();
     }
 
     async fn prune(&self, tick: Tick) {
@@ -166,6 +168,20 @@ async fn late_prunes_harm_neither_later_checkpoints_nor_those_that_use_an_abando
 }
 
 #[tokio::test]
+async fn a_primary_that_outlasts_an_epoch_stores_no_file_again() {
+    for place in Place::all() {
+        let worker = Worker::new(ROOMY);
+        let snapshot = snapshot_of(&mut worker.create(), 400, 1);
+        for now in [tick(1, 1), tick(2, 1), tick(3, 1)] {
+            place.checkpoints.upload(FIRST, now, &snapshot, META).await.unwrap();
+        }
+        assert!(place.size_bytes().await < snapshot.size_bytes() + (32 << 10));
+        place.prune(tick(2, 1)).await;
+        place.verify(tick(3, 1), 400, 1).await;
+    }
+}
+
+#[tokio::test]
 async fn a_state_does_not_count_on_objects_of_an_epoch_before_another_primarys_checkpoint() {
     for prune_first in [true, false] {
         for place in Place::all() {
@@ -252,7 +268,7 @@ async fn a_damaged_snapshot_makes_no_part() {
         let mut state = worker.create();
         let snapshot = snapshot_of(&mut state, 400, 1);
         flip_middle(&files_under(worker.disk.path())[0]);
-        assert!(matches!(place.checkpoints.upload(TASK, tick(1, 1), &snapshot, META).await, Err(Error::Disk { .. })));
+        assert!(matches!(place.checkpoints.upload(FIRST, tick(1, 1), &snapshot, META).await, Err(Error::Disk { .. })));
         assert!(matches!(place.restore(tick(1, 1), &worker).await, Err(Error::Checkpoint { .. })));
     }
 }
@@ -289,7 +305,7 @@ fn useless_addresses_are_refused() {
 fn transfers_can_be_spawned() {
     fn is_send(_: impl Send) {}
     let (place, worker) = (Place::folder(), Worker::new(ROOMY));
-    is_send(place.checkpoints.upload(TASK, tick(1, 1), &snapshot(&mut worker.create()), META));
+    is_send(place.checkpoints.upload(FIRST, tick(1, 1), &snapshot(&mut worker.create()), META));
     is_send(place.checkpoints.download(TASK, tick(1, 1), &worker.dir()));
     is_send(place.checkpoints.prune(tick(1, 1)));
     is_send((worker.create().snapshot().ready(), worker.create(), worker.pool));
@@ -302,7 +318,11 @@ async fn tasks_that_are_spread_over_two_stores_are_pruned_in_both() {
     let (spread, snapshot) =
         (SpreadCheckpoints::new(&urls, "job", 1).unwrap(), snapshot_of(&mut worker.create(), 10, 1));
     for (task, span) in [(0, 1), (1, 1), (0, 2), (1, 2)] {
-        spread.of(TaskId(task)).upload(TaskId(task), tick(1, span), &snapshot, META).await.unwrap();
+        spread
+            .of(TaskId(task))
+            .upload(Role { task: TaskId(task), ..FIRST }, tick(1, span), &snapshot, META)
+            .await
+            .unwrap();
     }
     spread.prune(tick(1, 2), u32::MAX).await.unwrap();
     for place in places {
