@@ -13,8 +13,17 @@ use serde_json::json;
 const PARALLELISM: u32 = 2;
 const HEADLINES: &[&str] = &["achieved_rate", "payments_per_core_second", "peak_worker_rss_bytes", "worker_restarts"];
 
+#[derive(Clone, Copy, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+enum Peer {
+    Tarn,
+    FlinkRocksdb,
+}
+
 #[derive(clap::Args)]
 #[group(skip)]
+// A JVM is slow until it has compiled its code, and both engines' caches must fill with what is hot.
+#[command(mut_args(|flag| if flag.get_id() == "warm_up" { flag.default_value("40s") } else { flag }))]
 pub struct Flags {
     /// For all of Tarn's workers together, or for Flink's TaskManager, page cache included
     #[arg(long, default_value_t = 1200, value_parser = clap::value_parser!(u64).range(1000..=1_000_000))]
@@ -22,6 +31,9 @@ pub struct Flags {
     /// How many times that the state is. Tarn's standbys hold as much again, and the disk needs ten times as much
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=1000))]
     times_memory: u64,
+    /// Whom to run
+    #[arg(long, value_delimiter = ',', default_value = "tarn,flink-rocksdb")]
+    engines: Vec<Peer>,
     /// How often to run each engine
     #[arg(long, default_value_t = 3)]
     rounds: u32,
@@ -29,16 +41,18 @@ pub struct Flags {
     setup: Setup,
 }
 
-pub fn run(Flags { memory_mb, times_memory, rounds, mut setup }: Flags) -> Result<bool> {
+pub fn run(Flags { memory_mb, times_memory, engines, rounds, mut setup }: Flags) -> Result<bool> {
     (setup.options.engine.workers, setup.options.engine.parallelism) = (Some(PARALLELISM), Some(PARALLELISM));
     setup.options.rate.get_or_insert(20_000);
     fill(&mut setup.options, memory_mb * MB * times_memory);
     let mut series = Series::start("cramped", setup.through_kafka(), HEADLINES)?;
     for _ in 0..rounds {
-        let (mut tarn, mut flink) = (series.options(), series.options());
-        limit(&mut tarn, memory_mb * MB / u64::from(PARALLELISM));
-        limit_flink(&mut flink, memory_mb);
-        for (engine, options) in [("tarn", tarn), ("flink-rocksdb", flink)] {
+        for &engine in &engines {
+            let mut options = series.options();
+            match engine {
+                Peer::Tarn => limit(&mut options, memory_mb * MB / u64::from(PARALLELISM)),
+                Peer::FlinkRocksdb => limit_flink(&mut options, memory_mb),
+            }
             let labels = json!({ "engine": engine, "memory_mb": memory_mb, "times_memory": times_memory });
             series.run(labels, || peak::saturate("cramped", &options))?;
         }

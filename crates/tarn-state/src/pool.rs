@@ -69,7 +69,7 @@ impl Pool {
             spares: Spares::default(),
             writers: Threads::patient("state-write", WRITERS_MAX)?,
             spillers: Threads::urgent("state-spill", WRITERS_MAX)?,
-            readers: Threads::urgent("state-read", READERS_MAX)?,
+            readers: Threads::crowd("state-read", READERS_MAX)?,
         })))
     }
 

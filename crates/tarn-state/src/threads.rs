@@ -4,8 +4,12 @@
 
 use crate::error::{At, Result};
 use crate::priority::{give_way, gives_way};
+use rustix::process::{getpriority_process, setpriority_process};
 use std::path::Path;
 use tokio::runtime::{Builder, Runtime};
+
+/// Six such threads weigh as much as one ordinary one.
+const CROWD_NICENESS: i32 = 8;
 
 /// Tokio's blocking pool: its threads start when there is work and end when there has been none.
 pub(crate) struct Threads {
@@ -26,8 +30,22 @@ impl Threads {
 
     /// For work that steps wait for. One idle thread is kept, to start the others for callers that give way.
     pub fn urgent(name: &str, count_max: usize) -> Result<Threads> {
-        let runtime =
-            Builder::new_multi_thread().worker_threads(1).thread_name(name).max_blocking_threads(count_max).build();
+        Threads::nicer_by(0, name, count_max)
+    }
+
+    /// The same, for so many threads that on equal terms they would starve the loop, and the compactions that they need.
+    pub fn crowd(name: &str, count_max: usize) -> Result<Threads> {
+        Threads::nicer_by(CROWD_NICENESS, name, count_max)
+    }
+
+    fn nicer_by(steps: i32, name: &str, count_max: usize) -> Result<Threads> {
+        let niceness = getpriority_process(None).unwrap_or(0) + steps;
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name(name)
+            .max_blocking_threads(count_max)
+            .on_thread_start(move || _ = setpriority_process(None, niceness))
+            .build();
         Ok(Threads { runtime: Some(runtime.at(Path::new(name))?), is_urgent: true })
     }
 
@@ -56,7 +74,7 @@ mod tests {
     use std::sync::mpsc;
 
     fn niceness() -> i32 {
-        rustix::process::getpriority_process(None).unwrap()
+        getpriority_process(None).unwrap()
     }
 
     #[test]

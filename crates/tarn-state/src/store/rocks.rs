@@ -7,6 +7,7 @@ use super::manifest;
 use crate::error::{At, Error, Result};
 use crate::folder::sibling;
 use crate::pool::Pool;
+use crate::priority::gives_way;
 use crate::record::Record;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
@@ -14,7 +15,7 @@ use rocksdb::{
     IngestExternalFileOptions, LogLevel, Options, ReadOptions, SstFileWriter, UniversalCompactOptions, properties,
 };
 use std::path::Path;
-use std::sync::{Once, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -136,24 +137,26 @@ fn sort_prefix(key: &[u8]) -> u64 {
 /// The process's databases share these threads. The first to open would start them, but it may be on a thread that gives
 /// way, and when compaction starves every read has to look at a hundred tables.
 fn start_compactors(pool: &Pool) {
-    static STARTED: Once = Once::new();
-    STARTED.call_once(|| {
-        let (reply, done) = mpsc::sync_channel(1);
-        pool.read_in_background(move || {
-            let _ = reply.send(Env::new().map(|mut shared| shared.set_background_threads(COMPACTORS)));
-        });
-        // If that failed, opening starts them after all.
-        let _ = done.recv();
+    // If it fails, opening starts them after all.
+    let start = || _ = Env::new().map(|mut shared| shared.set_background_threads(COMPACTORS));
+    if !gives_way() {
+        return start();
+    }
+    let (reply, done) = mpsc::sync_channel(1);
+    pool.spill_in_background(move || {
+        start();
+        let _ = reply.send(());
     });
+    let _ = done.recv();
 }
 
 /// Ingestion takes a table's checksum anyway, so these are without, and that is how tables are written for it.
 fn table_options(pool: &Pool) -> Options {
-    start_compactors(pool);
     pool.rocks_options(shared_options).clone()
 }
 
 fn options(pool: &Pool) -> Options {
+    start_compactors(pool);
     table_options(pool).get_options_from_string(manifest::OPTION).expect("RocksDB has this option")
 }
 
