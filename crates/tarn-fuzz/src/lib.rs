@@ -59,9 +59,9 @@ impl Fuzz {
         Fuzz { allowance_bytes, ..self }
     }
 
-    /// For a target that makes files or runs a job, and whose decoders also have targets of their own.
+    /// For a target that makes files or runs a job: it gets fewer inputs, unless `FUZZ_INPUTS` says how many.
     pub fn slower_by(self, factor: u64) -> Fuzz {
-        Fuzz { inputs: self.inputs.div_ceil(factor), ..self }
+        Fuzz { inputs: variable("FUZZ_INPUTS").unwrap_or(INPUTS / factor), ..self }
     }
 
     /// Gives `target` each input. It returns whether the input was accepted, which some must be.

@@ -33,6 +33,14 @@ pub(crate) struct Tail {
     pub frames: VecDeque<Bytes>,
 }
 
+impl Tail {
+    fn follows(&self, older: Option<&Tail>) -> bool {
+        let Some(own_first) = self.end.checked_sub(self.frames.len() as u64) else { return false };
+        let has_the_rest = |older: &Tail| older.first <= self.first && self.first < own_first && older.end == own_first;
+        own_first == self.first || older.is_some_and(has_the_rest)
+    }
+}
+
 impl Cut {
     /// The cut in pieces of about `piece_bytes`.
     pub fn into_pieces(mut self, piece_bytes: usize) -> Vec<Piece> {
@@ -50,11 +58,24 @@ impl Cut {
         pieces
     }
 
+    /// Puts one together from its pieces: its encoding, and `frames` of its tails. It may leave out no frames but those
+    /// that `previous` has, or will have once it is completed.
+    pub fn assemble(bytes: &[u8], frames: Vec<(usize, Vec<Bytes>)>, previous: Option<&Cut>) -> Result<Cut, String> {
+        let mut cut: Cut = wire::decode(bytes).map_err(|error| error.to_string())?;
+        for (channel, frames) in frames {
+            cut.tails.get_mut(channel).ok_or_else(|| format!("it has no channel {channel}"))?.frames.extend(frames);
+        }
+        let older = |channel| previous.and_then(|previous| previous.tails.get(channel));
+        match cut.tails.iter().enumerate().find(|(channel, tail)| !tail.follows(older(*channel))) {
+            Some((channel, _)) => Err(format!("cut {} skips frames of channel {channel}", cut.tick)),
+            None => Ok(cut),
+        }
+    }
+
     /// Fills in the frames that were left out because `previous` had them.
     pub fn complete_from(&mut self, previous: Cut) {
         for (tail, mut older) in self.tails.iter_mut().zip(previous.tails) {
             let missing = (tail.end - tail.first) as usize - tail.frames.len();
-            assert!(missing == 0 || older.end == tail.first + missing as u64, "cut {} skips frames", self.tick);
             for _ in 0..missing {
                 tail.frames.push_front(older.frames.pop_back().expect("the previous cut's tail is whole"));
             }

@@ -1,6 +1,6 @@
 //! Any bytes at all, as each thing that the protocol sends or stores.
 
-use crate::cut::Cut;
+use crate::cut::{Cut, Tail};
 use crate::message::{Message, Order, Report, Steps};
 use crate::{Record, wire};
 use serde::Serialize;
@@ -51,6 +51,20 @@ fn records() {
 #[test]
 fn cuts() {
     packets_of::<Cut>("cuts");
+}
+
+#[test]
+fn cuts_that_leave_out_frames() {
+    let cut =
+        |first, end| Cut { tails: vec![Tail { first, end, frames: vec!["frame".into(); 2].into() }], ..Cut::default() };
+    Fuzz::new("cuts, each completed from the last").value(&[cut(1, 3), cut(2, 5)]).run(|input| {
+        let Ok([older, newer]) = postcard::from_bytes::<[Cut; 2]>(input) else { return false };
+        let Ok(older) = Cut::assemble(&wire::encode(&older), Vec::new(), None) else { return false };
+        let Ok(mut newer) = Cut::assemble(&wire::encode(&newer), Vec::new(), Some(&older)) else { return false };
+        newer.complete_from(older);
+        assert!(newer.tails.iter().all(|tail| tail.end - tail.first == tail.frames.len() as u64));
+        true
+    });
 }
 
 #[test]

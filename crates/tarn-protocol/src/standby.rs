@@ -6,7 +6,7 @@ use crate::flow::{Inflow, Receipt};
 use crate::log::Fragments;
 use crate::message::{Body, FromStandby, ToStandby};
 use crate::worker::{Backlog, Cx};
-use crate::{Epoch, Role, Tick, wire};
+use crate::{Epoch, Role, Tick};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::mem::take;
@@ -95,7 +95,8 @@ impl Standby {
         Backlog { steps: self.log.len(), cut_bytes: held_bytes + self.feed.change_bytes, ..Backlog::default() }
     }
 
-    pub fn handle(&mut self, cx: &mut Cx, message: ToStandby) {
+    /// An error stops the job: the packets were sound, so the primary itself is not.
+    pub fn handle(&mut self, cx: &mut Cx, message: ToStandby) -> Result<(), String> {
         let reply = match message {
             ToStandby::Steps { floor, steps } => {
                 let flow = &mut self.feed.steps;
@@ -109,7 +110,7 @@ impl Standby {
                 let flow = &mut self.feed.pieces;
                 flow.received = flow.received.max(floor);
                 if let Some(repeats) = flow.accept(first, pieces.len()) {
-                    pieces.into_iter().skip(repeats).for_each(|piece| self.take_piece(cx, piece));
+                    pieces.into_iter().skip(repeats).try_for_each(|piece| self.take_piece(cx, piece))?;
                     // One that is joining holds up no cut, so this one may be complete already.
                     self.follow(cx);
                 }
@@ -118,6 +119,7 @@ impl Standby {
             ToStandby::Ask => FromStandby::Answer(self.log.clone()),
         };
         self.reply(cx, reply);
+        Ok(())
     }
 
     fn reply(&self, cx: &mut Cx, reply: FromStandby) {
@@ -125,7 +127,7 @@ impl Standby {
         cx.send(cx.placement(task).primary, task, task, Body::FromStandby(reply));
     }
 
-    fn take_piece(&mut self, cx: &mut Cx, piece: Piece) {
+    fn take_piece(&mut self, cx: &mut Cx, piece: Piece) -> Result<(), String> {
         match piece {
             Piece::Changes(chunk) => {
                 self.feed.change_bytes += chunk.len();
@@ -135,13 +137,17 @@ impl Standby {
             Piece::Cut { bytes, last } => {
                 self.feed.slices.extend_from_slice(&bytes);
                 if last {
-                    let mut cut: Cut =
-                        wire::decode(&take(&mut self.feed.slices)).expect("each slice came in a checked packet");
-                    self.feed.tails.drain(..).for_each(|(index, frames)| cut.tails[index].frames.extend(frames));
+                    let previous = self.feed.held.back().map(|(_, cut)| cut).or(self.applied.as_ref());
+                    let (bytes, frames) = (take(&mut self.feed.slices), take(&mut self.feed.tails));
+                    let cut = Cut::assemble(&bytes, frames, previous).map_err(|error| {
+                        let task = self.role.task;
+                        format!("task {task} sent its standby a bad cut ({error}); run one build of the job everywhere")
+                    })?;
                     self.hold(cx, cut);
                 }
             }
         }
+        Ok(())
     }
 
     fn hold(&mut self, cx: &mut Cx, cut: Cut) {

@@ -5,7 +5,8 @@ use crate::{Setup, Sim};
 use bytes::Bytes;
 use std::time::Duration;
 use tarn_fuzz::Fuzz;
-use tarn_protocol::message::{Body, Effort, Letter, Message, Report, ToStandby};
+
+use tarn_protocol::message::{Body, Effort, Letter, Message, Piece, Report, ToStandby};
 
 const INPUTS_PER_SIM: u32 = 200;
 const NO_RECORDS: Bytes = Bytes::from_static(&[0]);
@@ -34,7 +35,9 @@ fn attack(fuzz: Fuzz, forge: impl Fn(&mut Sim, &[u8]) -> Option<()>) {
 fn without_contents(sim: &Sim, mut message: Message) -> Message {
     match &mut message {
         Message::Letter(Letter { body: Body::Frames(frames), .. }) => frames.payloads.fill(NO_RECORDS),
-        Message::Letter(Letter { body: Body::ToStandby(ToStandby::Pieces { pieces, .. }), .. }) => pieces.clear(),
+        Message::Letter(Letter { body: Body::ToStandby(ToStandby::Pieces { pieces, .. }), .. }) => {
+            pieces.retain(|piece| !matches!(piece, Piece::Changes(_)));
+        }
         // The simulated network, unlike the real one, has no way to lose a message for a worker that never was.
         Message::Ping(path) | Message::Pong(path) => {
             [path.from, path.to] = [path.from, path.to].map(|id| sim.workers[id.0 as usize % 3].member.id);

@@ -82,11 +82,12 @@ impl Primary {
 
     /// Rule 9: starts from a checkpoint, to replay the ledger through the target. Nobody has anything to be asked for.
     pub fn roll_back(cx: &mut Cx, role: Role, part: Option<Bytes>, ledger: Vec<Bytes>) -> Result<Primary, String> {
-        let damaged = |what: &str, error| format!("task {}'s {what} is damaged: {error}", role.task);
-        let cut = part.map(|part| wire::decode(&part)).transpose().map_err(|error| damaged("checkpoint", error))?;
+        let damaged = |what: &str, error: String| format!("task {}'s {what} is damaged: {error}", role.task);
+        let cut = part.map(|part| Cut::assemble(&part, Vec::new(), None));
+        let cut = cut.transpose().map_err(|error| damaged("checkpoint", error))?;
         let (mut steps, mut is_contested) = (Fragments::default(), false);
         for entry in ledger {
-            let written = wire::decode(&entry).map_err(|error| damaged("ledger", error))?;
+            let written = wire::decode(&entry).map_err(|error| damaged("ledger", error.to_string()))?;
             is_contested |= steps.contradicts(&written);
             steps.add(written);
         }

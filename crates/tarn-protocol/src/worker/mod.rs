@@ -328,7 +328,12 @@ impl Worker {
         }
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         match (self.roles.0.get_mut(&letter.to), letter.body) {
-            (Some(Duty::Standby(standby)), Body::ToStandby(message)) => standby.handle(cx, message),
+            (Some(Duty::Standby(standby)), Body::ToStandby(message)) => {
+                if let Err(reason) = standby.handle(cx, message) {
+                    let role = standby.role;
+                    self.roles.0.insert(role.task, Duty::Halted(role, reason));
+                }
+            }
             (Some(Duty::Primary(primary)), body) => primary.handle(cx, sender, letter.from, body),
             // One that is still restoring will speak first when it is done.
             _ => {}

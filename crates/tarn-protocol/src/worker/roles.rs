@@ -16,7 +16,7 @@ pub(super) enum Duty {
     Standby(Box<Standby>),
     /// Promoted without the cut that the assignment names. Only a rollback can help.
     Stranded(Role),
-    /// A primary that has found a reason to stop the job. The reason ends with the role, so a zombie's never counts.
+    /// One that has found a reason to stop the job. The reason ends with the role, so a zombie's never counts.
     Halted(Role, String),
 }
 

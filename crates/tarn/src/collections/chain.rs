@@ -40,8 +40,14 @@ struct Head {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Links {
     previous: Option<KeyBytes>,
-    pub next: Option<KeyBytes>,
+    next: Option<KeyBytes>,
     expires_us: u64,
+}
+
+/// A place in a walk along a chain.
+pub(crate) struct Cursor {
+    last: Option<KeyBytes>,
+    next: Option<KeyBytes>,
 }
 
 /// The name of one of the chains that the stage with `slot` has for `key`. No name is the start of another.
@@ -87,8 +93,23 @@ impl<'a> Chain<'a> {
         Ok(self.rows.get(row, ENGINE_SLOT).map(postcard::take_from_bytes).transpose()?)
     }
 
+    pub fn cursor(&self) -> Cursor {
+        Cursor { last: None, next: self.first() }
+    }
+
+    /// The id and value of the next entry. Each must link back to the one before, so damaged links cannot make a loop.
+    pub fn advance(&mut self, cursor: &mut Cursor) -> Result<Option<(KeyBytes, &[u8])>> {
+        let Some(id) = cursor.next.take() else { return Ok(None) };
+        let (links, value) = self.follow(&id)?;
+        if links.previous != cursor.last {
+            return Err(Fault::new("one of its stored collections is damaged"));
+        }
+        *cursor = Cursor { last: Some(id.clone()), next: links.next };
+        Ok(Some((id, value)))
+    }
+
     /// An entry that the head or another entry leads to.
-    pub fn follow(&mut self, id: &[u8]) -> Result<(Links, &[u8])> {
+    fn follow(&mut self, id: &[u8]) -> Result<(Links, &[u8])> {
         self.get(id)?.ok_or_else(|| Fault::new("one of its stored collections has lost an entry"))
     }
 

@@ -168,13 +168,8 @@ impl Opened<'_> {
     }
 
     fn entries<E>(&mut self, decode: impl Fn(&[u8], &[u8]) -> Result<E>) -> impl Iterator<Item = E> {
-        let mut next = self.chain.first();
-        std::iter::from_fn(move || {
-            let id = next.take()?;
-            let (links, value) = sure(self.chain.follow(&id));
-            next = links.next;
-            Some(sure(decode(&id, value)))
-        })
+        let mut cursor = self.chain.cursor();
+        std::iter::from_fn(move || sure(self.chain.advance(&mut cursor)).map(|(id, value)| sure(decode(&id, value))))
     }
 }
 

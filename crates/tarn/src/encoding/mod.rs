@@ -69,7 +69,12 @@ pub(crate) fn decode_over<T: DeserializeOwned>(bytes: &[u8], value: &mut T) -> R
 #[cold]
 #[inline(never)]
 fn unfit<T>(verb: &str, error: &dyn Display) -> Fault {
-    Fault::new(format!("cannot {verb} a {} ({error}); see tarn::Data for what its type may hold", type_name::<T>()))
+    Fault::new(format!(
+        "cannot {verb} a {} ({error}). What is stored, or crosses a key_by, has no field names, so its type must do \
+         without serde's skip_serializing_if, flatten, tag and untagged, and without serde_json::Value; map it to a \
+         plainer type first",
+        type_name::<T>()
+    ))
 }
 
 /// Text and bytes are keys as they are, with no length in front. So they go to the task whose number is that of their

@@ -59,14 +59,12 @@ impl Buckets {
         let within = time_us.saturating_sub(self.reach_us[other_side])..=time_us + self.reach_us[side];
         for bucket in within.start() / width_us..=within.end() / width_us {
             let mut chain = self.open(step, tag, other_side, bucket)?;
-            let mut next = chain.first();
-            while let Some(id) = next {
-                let (links, entry) = chain.follow(&id)?;
+            let mut cursor = chain.cursor();
+            while let Some((_, entry)) = chain.advance(&mut cursor)? {
                 let ((other_us, lineage), other) = postcard::take_from_bytes::<(u64, Lineage)>(entry)?;
                 if within.contains(&other_us) {
                     matched(lineage, decode(other)?);
                 }
-                next = links.next;
             }
         }
 

@@ -19,6 +19,10 @@ use tarn_state::{Row, State};
 /// The size at which a run is closed.
 const RUN_BYTES: usize = 32 * 1024;
 
+/// What a run's row holds from when it has fired out until its number is used again. So a restore can tell a row that
+/// is missing, and does no more work than there are rows.
+const VACANT: &[u8] = &[0];
+
 /// A step fires this many timers at most, and one more for each of its records, so that firing keeps up with setting.
 /// It keeps a step short when a great many timers fall due together.
 pub(super) const STEP_TIMERS_MAX: usize = 16_384;
@@ -56,7 +60,7 @@ pub(crate) struct Timers {
     closed: BTreeMap<Turn, Run>,
     /// The numbers of the stored runs that have fired out since the last cut.
     spent: Vec<u32>,
-    /// The numbers below `counts.runs` that have no rows.
+    /// The numbers below `counts.runs` whose rows are [`VACANT`].
     free: Vec<u32>,
 }
 
@@ -105,13 +109,13 @@ impl Timers {
         while limit > 0 {
             let [open, stray, closed] = self.next_turns().map(|turn| turn.map_or(end, |turn| turn.min(end)));
             if open < stray.min(closed) {
-                self.open.fire_before(stray.min(closed), &mut limit, &mut fired);
+                self.open.fire_through(stray.min(closed), &mut limit, &mut fired);
             } else if stray < closed {
                 self.strays.pop().inspect(|Reverse((_, key))| fired(key));
                 limit -= 1;
             } else if let Some(mut run) = (closed < end).then(|| self.closed.remove(&closed)).flatten() {
                 let next_closed = self.closed.keys().next().map_or(end, |turn| *turn);
-                run.fire_before(next_closed.min(open).min(stray), &mut limit, &mut fired);
+                run.fire_through(next_closed.min(open).min(stray), &mut limit, &mut fired);
                 self.shelve(run);
             } else {
                 break;
@@ -166,10 +170,10 @@ impl Timers {
         self.close();
 
         for number in self.spent.drain(..) {
-            for part in [Part::Timers, Part::FiredBytes] {
-                let row = part.row(self.owner, number, state)?;
-                state.clear(row, ENGINE_SLOT);
-            }
+            let timers = Part::Timers.row(self.owner, number, state)?;
+            state.set(timers, ENGINE_SLOT, VACANT);
+            let fired = Part::FiredBytes.row(self.owner, number, state)?;
+            state.clear(fired, ENGINE_SLOT);
             self.free.push(number);
         }
         for run in self.closed.values_mut() {
@@ -181,6 +185,10 @@ impl Timers {
             })?;
         }
         if self.closed.is_empty() {
+            for &number in &self.free {
+                let row = Part::Timers.row(self.owner, number, state)?;
+                state.clear(row, ENGINE_SLOT);
+            }
             // Serials only order the timers that exist together, so with none left they may start again.
             (self.counts, self.free) = Default::default();
             return Ok(Vec::new());
@@ -212,8 +220,8 @@ impl Run {
         Some((turn, take_field(&mut rest)?, rest))
     }
 
-    fn fire_before(&mut self, end: Turn, limit: &mut usize, fired: &mut impl FnMut(&[u8])) {
-        while let Some((_, key, rest)) = self.peek().filter(|(turn, ..)| *turn < end && *limit > 0) {
+    fn fire_through(&mut self, end: Turn, limit: &mut usize, fired: &mut impl FnMut(&[u8])) {
+        while let Some((_, key, rest)) = self.peek().filter(|(turn, ..)| *turn <= end && *limit > 0) {
             fired(key);
             self.fired_bytes = self.bytes.len() - rest.len();
             *limit -= 1;
@@ -236,7 +244,11 @@ impl Run {
 
     fn load(owner: Owner, number: u32, state: &mut State) -> Result<Option<Run>> {
         let (timers, fired) = (Part::Timers.row(owner, number, state)?, Part::FiredBytes.row(owner, number, state)?);
-        let Some(bytes) = state.get(timers, ENGINE_SLOT) else { return Ok(None) };
+        let bytes =
+            state.get(timers, ENGINE_SLOT).ok_or_else(|| Fault::new("some of its stored timers are missing"))?;
+        if bytes == VACANT {
+            return Ok(None);
+        }
         let fired_bytes = state.get(fired, ENGINE_SLOT).map_or(Ok(0), postcard::from_bytes)?;
         let run = Run { bytes: bytes.to_vec(), fired_bytes, stored: Some((number, fired_bytes)) };
         run.peek().ok_or_else(|| Fault::new("its stored timers are damaged"))?;

@@ -1,5 +1,7 @@
 //! Any bytes at all, as a frame from another task, as logged answers, and as the memo of a cut.
 
+mod rows;
+
 use crate::format::Json;
 use crate::{CallId, Job, Lookup, Service};
 use std::collections::BTreeMap;
@@ -12,6 +14,7 @@ use tarn_state::{Pool, State};
 
 type Record = (String, Vec<u32>, Option<BTreeMap<u8, char>>);
 
+const RECORD: &[u8] = br#"["key", [1, 2], {"3": "x"}]"#;
 /// A state takes memory in large pieces.
 const ALLOWANCE_BYTES: usize = 32 << 20;
 const INPUTS_PER_STATE: u32 = 1000;
@@ -28,7 +31,7 @@ impl Service for Echo {
     }
 }
 
-/// Makes the second task of a job whose frames have all that a frame can: edges, keys and lineages.
+/// Makes the tasks of a job.
 struct Bench {
     program: Arc<dyn Program>,
     runtime: tokio::runtime::Runtime,
@@ -37,6 +40,7 @@ struct Bench {
 }
 
 impl Bench {
+    /// With a job whose frames have all that a frame can: edges, keys and lineages.
     fn new() -> Bench {
         let job = Job::new("fuzz");
         let records = job.source("read", "in", Json);
@@ -46,6 +50,10 @@ impl Bench {
             .union(keyed())
             .lookup("ask", lookup, |record| Some(record.1.len()), |record, _| record)
             .sink("out", Json);
+        Bench::of(job)
+    }
+
+    fn of(job: Job) -> Bench {
         Bench {
             program: job.build().unwrap(),
             runtime: tokio::runtime::Builder::new_current_thread().build().unwrap(),
@@ -66,10 +74,10 @@ impl Bench {
         stages.restore(memo, state).map(|()| stages)
     }
 
-    fn frame(&self) -> Vec<u8> {
+    fn frame(&self, value: &[u8]) -> Vec<u8> {
         let (mut state, mut output) =
             (self.state(), StepOutput { channels: vec![Vec::new()], ..StepOutput::default() });
-        let message = tarn_connectors::Message { key: None, value: br#"["key", [1, 2], {"3": "x"}]"# };
+        let message = tarn_connectors::Message { key: None, value };
         let input = StepInput { messages: &[Fetched { partition: 0, offset: 0, message }], ..nothing() };
         self.task(0, &[], &mut state).unwrap().run(input, &mut state, &mut output).unwrap();
         output.channels.remove(0)
@@ -79,7 +87,7 @@ impl Bench {
     fn memo(&self) -> Vec<u8> {
         let mut state = self.state();
         let mut task = self.task(1, &[], &mut state).unwrap();
-        assert!(step(&mut *task, &mut state, &self.frame(), &[]));
+        assert!(step(&mut *task, &mut state, &self.frame(RECORD), &[]));
         task.cut(&mut state).unwrap()
     }
 
@@ -110,7 +118,7 @@ fn step(task: &mut dyn Stages, state: &mut State, frame: &[u8], answers: &[u8]) 
 #[test]
 fn frames() {
     let bench = Bench::new();
-    bench.run(Fuzz::new("frames between tasks").examples([bench.frame()]), |frame, state| {
+    bench.run(Fuzz::new("frames between tasks").examples([bench.frame(RECORD)]), |frame, state| {
         step(&mut *bench.task(1, &[], state).unwrap(), state, frame, &[])
     });
 }

@@ -1,0 +1,89 @@
+//! Any bytes at all, as a row or the memo of a task that has every kind of timer, window and collection.
+
+use super::{Bench, nothing};
+use crate::collections::{ListState, MapState};
+use crate::format::Json;
+use crate::{Job, Timed, Watermarks, Windows};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tarn_fuzz::Fuzz;
+use tarn_protocol::{VertexId, Watermark};
+use tarn_runtime::program::{Failure, StepInput, StepOutput};
+use tarn_state::State;
+
+const SPAN: Duration = Duration::from_micros(10);
+const LIST: ListState<u8> = ListState::new("list").time_to_live(SPAN);
+const MAP: MapState<u8, u8> = MapState::new("map");
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Moment(u64);
+
+impl Timed for Moment {
+    fn event_time_us(&self) -> u64 {
+        self.0
+    }
+}
+
+fn job() -> Job {
+    let job = Job::new("fuzz");
+    let moments = job.timed_source::<Moment>("read", "in", Json, Watermarks::lagging(SPAN)).key_by(|_| 0u8);
+    let count = |count: &mut u8, _: &Moment| *count = count.wrapping_add(1);
+    let collected = moments.clone().process_with_timers(
+        "collect",
+        |moment, (): &mut (), cx| {
+            cx.set_timer(SPAN);
+            cx.list(LIST).push(&1);
+            cx.map(MAP).insert(&(moment.0 as u8), &2);
+            None
+        },
+        |(), cx| Some((cx.list(LIST).iter().count(), cx.map(MAP).iter().count(), cx.map(MAP).remove(&21))),
+    );
+    collected.sink("collected", Json);
+    moments.clone().window("window", Windows::tumbling(SPAN), count).0.sink("windows", Json);
+    moments.clone().session_window("session", SPAN, count, |_, _| ()).0.sink("sessions", Json);
+    moments.clone().interval_join("join", moments.clone(), SPAN, SPAN).0.sink("pairs", Json);
+    moments.reorder("reorder", 19, |moment| moment.0).sink("in-order", Json);
+    job
+}
+
+/// Restores the task, gives it `frame` at `time_us` by both the clock and the watermark, and makes a cut.
+fn go_on(bench: &Bench, memo: &[u8], state: &mut State, frame: &[u8], time_us: u64) -> Result<Vec<u8>, Failure> {
+    let (frames, watermark) = (&[(VertexId(0), frame)], Watermark::at(time_us));
+    let outcome = bench.task(1, memo, state).and_then(|mut task| {
+        task.run(StepInput { frames, clock_us: time_us, watermark, ..nothing() }, state, &mut StepOutput::default())?;
+        task.cut(state)
+    });
+    state.end_step();
+    outcome
+}
+
+#[test]
+fn rows() {
+    let bench = Bench::of(job());
+    let (mut state, mut memo, mut rows) = (bench.state(), Vec::new(), Vec::new());
+    for (message, time_us) in [(b"20", 1), (b"21", 5)] {
+        memo = go_on(&bench, &memo, &mut state, &bench.frame(message), time_us).unwrap();
+    }
+    let keep = |key: &[u8], slot, value: &[u8]| {
+        rows.push((key.to_vec(), slot, value.to_vec()));
+        Ok::<_, tarn_state::Error>(())
+    };
+    state.scan(keep).unwrap();
+    drop(state);
+
+    // An input's first byte says which row the rest replaces. The memo comes after the last.
+    let values = rows.iter().map(|(.., value)| value).chain([&memo]);
+    let examples = (0..).zip(values).map(|(index, value)| [&[index], &value[..]].concat());
+    let (keys, frame): (Vec<_>, _) = (rows.iter().map(|(key, ..)| &key[..]).collect(), bench.frame(b"22"));
+    bench.run(Fuzz::new("rows of timers, windows, joins and collections").examples(examples), |input, state| {
+        let Some((&choice, forged)) = input.split_first() else { return false };
+        let (index, mut resolved) = (usize::from(choice) % (rows.len() + 1), Vec::new());
+        state.resolve(&keys, &mut resolved).unwrap();
+        for (at, (row, (_, slot, value))) in resolved.into_iter().zip(&rows).enumerate() {
+            state.set(row, *slot, if at == index { forged } else { value });
+        }
+        // At the earlier time only some timers are due and some elements expired.
+        let time_us = if input.len() % 2 == 0 { 12 } else { 100 };
+        go_on(&bench, if index == rows.len() { forged } else { &memo }, state, &frame, time_us).is_ok()
+    });
+}
