@@ -16,6 +16,7 @@ build:
 test: lint build
 	scripts/servers install
 	$(CARGO) test $(WHOLE)
+	$(CARGO) test $(WHOLE) --test cli a_new_project_builds -- --ignored
 	target/release/tarn-bench faults --short
 
 lint:
@@ -34,6 +35,6 @@ bench: build
 faults: build
 	@target/release/tarn-bench faults $(ARGS)
 
-# Gives each decoder ten million inputs, and prints a line for it.
+# Gives each decoder ten million inputs, and prints a line for it. Some make files, which is far quicker in memory.
 fuzz:
-	FUZZ_INPUTS=$${FUZZ_INPUTS:-10000000} $(CARGO) test $(WHOLE) --lib --bins fuzz:: -- --nocapture
+	TMPDIR=/dev/shm FUZZ_INPUTS=$${FUZZ_INPUTS:-10000000} $(CARGO) test $(WHOLE) --lib --bins fuzz:: -- --nocapture

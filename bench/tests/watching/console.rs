@@ -124,6 +124,7 @@ fn a_reader_sees_a_locked_job_and_is_asked_for_the_admin_token_to_kill_a_worker(
     let browser = Browser::start()?;
     // This is remembered, as if it had been typed into the browser's own dialog.
     browser.open(&url.trim().replace("//", &format!("//anyone:{reader}@")))?;
+    browser.await_text("#condition", "protected against")?;
     browser.open("about:blank")?;
     browser.open(url.trim())?;
     browser.await_text("#condition", "protected against")?;

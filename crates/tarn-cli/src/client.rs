@@ -7,8 +7,8 @@ use axum::http::{HeaderValue, Method, Request, StatusCode, Uri};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
 use serde::de::DeserializeOwned;
-use std::fmt;
 use std::time::Duration;
+use std::{env, fmt};
 use tarn_runtime::settings::Secret;
 
 /// How long a server may take to start its answer.
@@ -21,9 +21,17 @@ pub struct Target {
     /// Where the job serves HTTP
     #[arg(long, env = "TARN_URL", value_parser = base_url, default_value = "http://127.0.0.1:7070")]
     pub url: String,
-    /// The job's read or admin token, if it has any; the variable keeps it from the machine's other users
+    /// The job's read or admin token, if it has any; by default TARN_ADMIN_TOKEN or TARN_READ_TOKEN
     #[arg(long, env = "TARN_TOKEN", hide_env_values = true)]
-    pub token: Option<Secret>,
+    token: Option<Secret>,
+}
+
+impl Target {
+    pub fn client(&self) -> Client {
+        let of_the_job =
+            || ["TARN_ADMIN_TOKEN", "TARN_READ_TOKEN"].iter().find_map(|name| env::var(name).ok()?.parse().ok());
+        Client::new(self.token.clone().or_else(of_the_job).as_ref())
+    }
 }
 
 fn base_url(text: &str) -> Result<String, &'static str> {

@@ -30,6 +30,11 @@ pub trait Input: Send + Sync {
     async fn publish_offsets(&self, _stream: &str, _offsets: &[(u32, u64)]) -> Result<()> {
         Ok(())
     }
+
+    /// Says that the job will never again read before these, as `(partition, offset)`, so the store may delete that.
+    async fn release(&self, _stream: &str, _offsets: &[(u32, u64)]) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// A place in one partition. It reads ahead by a bounded amount at most, and may be dropped at any moment.

@@ -83,6 +83,11 @@ impl Cut {
     }
 }
 
+/// The driver's memo, out of the `part` that a task uploaded for a checkpoint.
+pub fn memo_of_part(part: &[u8]) -> Result<Bytes, String> {
+    Cut::assemble(part, Vec::new(), None).map(|cut| cut.memo)
+}
+
 /// An item in the flow of cuts from a primary to its standbys.
 ///
 /// The flow never restarts, so an abandoned cut's changes simply come before the next one's (rule 6).

@@ -43,6 +43,7 @@ pub use assignment::{Assignment, Member, Move, Placement, Progress, Record, Seat
 pub use config::{Carry, Config, Limits, Safeguard};
 pub use coordinator::Coordinator;
 pub use course::{Course, memo_at_rest};
+pub use cut::memo_of_part;
 pub use grid::Grid;
 pub use mark::Mark;
 pub use topology::{Topology, Vertex, VertexId};

@@ -1,7 +1,7 @@
 //! `tarn checkpoint`, `stop`, `cancel`, `drain` and `scale`. Each repeats one request until it is done, so it outlasts
 //! any failure that the job does.
 
-use crate::client::{Client, Failure, Target, escape};
+use crate::client::{Failure, Target, escape};
 use anyhow::Result;
 use axum::http::{Method, StatusCode};
 use std::io::{self, Write};
@@ -50,7 +50,7 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 async fn see_through(target: &Target, mut path: String) -> Result<()> {
-    let (client, started) = (Client::new(target.token.as_ref()), Instant::now());
+    let (client, started) = (target.client(), Instant::now());
     let (mut answered_at, mut told, mut told_at) = (None, String::new(), started);
     loop {
         let news = match client.ask_leader::<Answer>(Method::POST, &target.url, &path).await {

@@ -35,7 +35,7 @@ pub fn run(Options { dir }: Options) -> Result<()> {
         io::stdout(),
         "Copy {dir} to each machine, keep it private, and start every process with:\n\n    \
          export TARN_TLS={dir} TARN_ADMIN_TOKEN=$(cat {dir}/admin-token) TARN_READ_TOKEN=$(cat {dir}/read-token)\n\n\
-         `tarn status` and the other commands take either token from TARN_TOKEN. These certificates never expire;\n\
+         `tarn status` and the other commands use those variables too, or TARN_TOKEN. These certificates never expire;\n\
          in production, use ones from your own authority."
     )?)
 }

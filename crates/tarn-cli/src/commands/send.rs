@@ -42,7 +42,7 @@ pub struct Options {
 
 pub async fn run(options: Options) -> Result<()> {
     let mut sender = Sender {
-        client: Client::new(options.target.token.as_ref()),
+        client: options.target.client(),
         url: messages_url(&options.target, &options.stream),
         id: uuid::Uuid::new_v4().to_string(),
         sequence: 0,

@@ -1,7 +1,7 @@
 //! `tarn status`.
 
 use super::counted;
-use crate::client::{Client, Target};
+use crate::client::Target;
 use anyhow::{Context, Result};
 use axum::http::Method;
 use std::io::{self, Write};
@@ -21,8 +21,7 @@ pub struct Options {
 
 pub async fn run(options: Options) -> Result<()> {
     let url = &options.target.url;
-    let json: serde_json::Value =
-        Client::new(options.target.token.as_ref()).ask_leader(Method::GET, url, "/status").await?;
+    let json: serde_json::Value = options.target.client().ask_leader(Method::GET, url, "/status").await?;
     if options.json {
         return Ok(writeln!(io::stdout(), "{json}")?);
     }

@@ -22,7 +22,7 @@ pub fn routes() -> Router<Arc<Api>> {
         .route("/checkpoint", post(pass_on))
         .route("/stop", post(pass_on))
         .route("/cancel", post(pass_on))
-        .route("/drain/{worker}", post(pass_on))
+        .route("/drain/{worker}", post(drain))
 }
 
 async fn pass_on(State(api): State<Arc<Api>>, OriginalUri(uri): OriginalUri) -> Outcome {
@@ -33,6 +33,13 @@ async fn pass_on(State(api): State<Arc<Api>>, OriginalUri(uri): OriginalUri) -> 
     }
 }
 
+async fn drain(State(api): State<Arc<Api>>, name: Result<Path<String>, PathRejection>, uri: OriginalUri) -> Outcome {
+    let Path(name) = name?;
+    let answer = pass_on(State(api.clone()), uri).await?;
+    api.leader.note_drained(&name);
+    Ok(answer)
+}
+
 async fn scale(State(api): State<Arc<Api>>, count: Result<Path<u32>, PathRejection>) -> Outcome {
     let (Path(count), least) = (count?, api.tolerate + 1);
     if !(least..=WORKERS_MAX).contains(&count) {
@@ -41,6 +48,8 @@ async fn scale(State(api): State<Arc<Api>>, count: Result<Path<u32>, PathRejecti
         return Err(Problem::bad_request(why));
     }
     api.workers.send_if_modified(|wanted| *wanted > 0 && std::mem::replace(wanted, count) != count);
+    // A drained worker takes no task until it is restarted, so the job would never have that many.
+    api.leader.end_drained(count);
     let status = api.leader.status().await;
     let has_settled = status.state == JobState::Running && !status.workers.iter().any(|worker| worker.leaving);
     let (members, up) = (status.workers.len(), api.leader.workers_up());

@@ -69,6 +69,7 @@ struct Listed {
     name: String,
     direction: &'static str,
     partitions: u32,
+    starts: Vec<u64>,
     ends: Vec<u64>,
 }
 
@@ -77,7 +78,8 @@ async fn streams(State(api): State<Arc<Api>>) -> Result<Json<Vec<Listed>>, Probl
     for name in api.stream_names() {
         let stream = api.stream(name).await?;
         let direction = if api.is_input(name) { "input" } else { "output" };
-        listed.push(Listed { name: name.into(), direction, partitions: stream.partitions(), ends: stream.ends() });
+        let (partitions, starts, ends) = (stream.partitions(), stream.starts(), stream.ends());
+        listed.push(Listed { name: name.into(), direction, partitions, starts, ends });
     }
     Ok(Json(listed))
 }

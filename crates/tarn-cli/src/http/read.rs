@@ -30,6 +30,7 @@ pub struct Parameters {
 /// Where a read begins.
 #[derive(Clone, Copy)]
 pub enum Place {
+    Start,
     Offset(u64),
     End,
 }
@@ -39,7 +40,7 @@ impl FromStr for Place {
 
     fn from_str(text: &str) -> Result<Place, String> {
         match text {
-            "start" => Ok(Place::Offset(0)),
+            "start" => Ok(Place::Start),
             "end" => Ok(Place::End),
             _ => text.parse().map(Place::Offset).map_err(|_| format!("from is {text:?}; use start, end or an offset")),
         }
@@ -79,7 +80,7 @@ pub async fn messages(
 
 fn cursors(stream: Arc<Stream>, parameters: &Parameters) -> Result<Vec<Cursor>, Problem> {
     let from = parameters.from.as_deref().unwrap_or("start").parse().map_err(Problem::bad_request)?;
-    let (name, ends, count) = (stream.name(), stream.ends(), stream.partitions());
+    let (name, starts, ends, count) = (stream.name(), stream.starts(), stream.ends(), stream.partitions());
     let partitions = match (parameters.partition, from) {
         (Some(partition), _) if partition < count => partition..partition + 1,
         (Some(partition), _) => {
@@ -92,8 +93,16 @@ fn cursors(stream: Arc<Stream>, parameters: &Parameters) -> Result<Vec<Cursor>, 
         (None, _) => 0..count,
     };
     let cursor = |partition: u32| {
-        let end = ends[partition as usize];
-        let offset = if let Place::Offset(offset) = from { offset } else { end };
+        let (start, end) = (starts[partition as usize], ends[partition as usize]);
+        let offset = match from {
+            Place::Start => start,
+            Place::Offset(offset) => offset,
+            Place::End => end,
+        };
+        if offset < start {
+            let error = format!("retention has deleted partition {partition} of stream {name:?} up to offset {start}");
+            return Err(Problem::new(StatusCode::GONE, error));
+        }
         if offset > end {
             let error = format!("partition {partition} of stream {name:?} ends at offset {end}, short of {offset}");
             return Err(Problem::new(StatusCode::RANGE_NOT_SATISFIABLE, error));

@@ -6,6 +6,7 @@ use axum::body::Body;
 use axum::http::Method;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
 use std::time::Duration;
 use tarn_runtime::status::{Answer, CoordinatorStatus, JobState, Status, WorkerStatus};
 
@@ -50,6 +51,19 @@ impl Leader {
     /// The process id of a worker that is up.
     pub fn worker_pid(&self, name: &str) -> Option<u32> {
         self.members(Kind::Worker).into_iter().find(|member| member.name == name).map(|member| member.pid)
+    }
+
+    pub fn note_drained(&self, worker: &str) {
+        self.roster.lock().values_mut().filter(|member| member.name == worker).for_each(|it| it.is_drained = true);
+    }
+
+    /// Asks each drained worker among the `wanted` to exit, once, so that its keeper starts another.
+    pub fn end_drained(&self, wanted: u32) {
+        for (_, member) in self.roster.lock().range_mut((Kind::Worker, 0)..=(Kind::Worker, wanted)) {
+            if std::mem::take(&mut member.is_drained) {
+                let _ = Pid::from_raw(member.pid as i32).map(|pid| kill_process(pid, Signal::TERM));
+            }
+        }
     }
 
     /// Whether any coordinator has answered as the leader since the launcher started.

@@ -18,9 +18,9 @@ use job::Job;
 use narrator::say;
 use std::ffi::OsString;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use supervisor::Supervisor;
-use tarn_connectors::local::{self, Limits, Store};
+use tarn_connectors::local::{self, Limits, Retention, Store};
 use tarn_runtime::Settings;
 use tarn_runtime::settings::Given;
 use tarn_runtime::status::JobState;
@@ -31,6 +31,7 @@ use tokio::signal::unix::{SignalKind, signal};
 const QUEUE_BYTES: usize = 64 << 20;
 /// Whoever stopped or cancelled the job gets this long to hear that it is done.
 const LINGER: Duration = Duration::from_secs(1);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
 const RESUMABLE: &str = "ended; the same command resumes the job";
 const CHANGEABLE: &str = "ended at a stopping point; the job may go on with new code or another --parallelism";
@@ -75,6 +76,10 @@ pub async fn run(options: Options) -> Result<()> {
         folder.remember(&plan.name, &settings)?;
     }
     folder.announce(&url)?;
+    if let Some(retention) = settings.retention() {
+        let unread = plan.outputs.iter().filter(|output| plan.inputs().all(|input| input != *output));
+        tokio::spawn(keep_expiring(store.clone(), retention, unread.cloned().collect()));
+    }
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     introduce(&plan.name, &settings, is_resumed, &url);
@@ -91,6 +96,14 @@ pub async fn run(options: Options) -> Result<()> {
     };
     supervisor.stop().await;
     farewell.map(say)
+}
+
+async fn keep_expiring(store: Store, retention: Retention, unread: Vec<String>) {
+    loop {
+        // It fails only while the store cannot write, which the store reports itself.
+        let _ = store.expire(retention, SystemTime::now(), &unread).await;
+        tokio::time::sleep(EXPIRY_INTERVAL).await;
+    }
 }
 
 async fn see_to_the_end(leader: &Leader) -> &'static str {

@@ -49,6 +49,7 @@ pub struct Member {
     pub pid: u32,
     /// Where it serves its status. Coordinators have one, and workers do not.
     pub http: Option<SocketAddr>,
+    pub is_drained: bool,
 }
 
 /// The processes that are up, by kind and number.
@@ -166,7 +167,9 @@ impl Keeper {
         // The process exits when this closes, and waiting for it would close it.
         let _lifeline = child.stdin.take();
         let pid = child.id().context("it has no process id")?;
-        self.roster.lock().insert((self.kind, self.number), Member { name: self.name.clone(), pid, http });
+        self.roster
+            .lock()
+            .insert((self.kind, self.number), Member { name: self.name.clone(), pid, http, is_drained: false });
         let dismiss = async {
             if wanted.wait_for(|count| *count < self.number).await.is_ok_and(|count| *count > 0) {
                 // It has not been waited for, so the id is still its own.

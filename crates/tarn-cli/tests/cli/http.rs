@@ -41,8 +41,8 @@ fn what_was_confirmed_survives_a_kill_and_its_retry_is_not_appended() {
     let (partition, mut ends) = (partition_of(b"k", 2), [0, 0]);
     ends[partition as usize] = 3;
     let listed = json!([
-        {"name": "in", "direction": "input", "partitions": 2, "ends": ends},
-        {"name": "out", "direction": "output", "partitions": 2, "ends": [0, 0]},
+        {"name": "in", "direction": "input", "partitions": 2, "starts": [0, 0], "ends": ends},
+        {"name": "out", "direction": "output", "partitions": 2, "starts": [0, 0], "ends": [0, 0]},
     ]);
     assert_eq!(document(launcher.request("GET /streams", &[], b"")), (200, listed));
     let read = format!("GET /streams/in/messages?partition={partition}&from=1");

@@ -50,6 +50,17 @@ impl Launcher {
         assert_eq!(echoes, (0..KEYS).map(|key| (key, count / KEYS)).collect());
     }
 
+    /// How many of the stream's messages retention has deleted.
+    fn deleted(&self, name: &str) -> u64 {
+        let streams: Vec<Value> = serde_json::from_slice(&self.request("GET /streams", &[], b"").1).unwrap();
+        let stream = streams.iter().find(|stream| stream["name"] == name).unwrap();
+        stream["starts"].as_array().unwrap().iter().filter_map(Value::as_u64).sum()
+    }
+
+    fn await_deletion(&self, stream: &str, count: u64) {
+        eventually(&format!("{count} messages of {stream} are gone"), || (self.deleted(stream) == count).then_some(()));
+    }
+
     fn end(mut self, how: &str) {
         outcome(&mut self.tarn(how), "").unwrap();
         assert!(self.child.wait().unwrap().success());
@@ -145,6 +156,36 @@ fn a_drain_needs_a_worker_to_spare_and_a_spare_coordinator_names_the_leader() {
 }
 
 #[test]
+fn scaling_after_a_drain_brings_the_drained_worker_back() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start_as(&dir, &mut tally(&dir, "--workers 3", ""));
+    launcher.await_state("running");
+    outcome(&mut launcher.tarn("drain worker-2"), "").unwrap();
+    assert!(outcome(&mut launcher.tarn("scale --workers 4"), "").unwrap().contains("has 4 workers"));
+    assert_eq!(launcher.status()["takeovers"], 0);
+}
+
+#[test]
+fn retention_spares_the_input_that_a_rollback_reads_again() {
+    let dir = TempDir::new().unwrap();
+    let first = Launcher::start_as(&dir, &mut tally(&dir, "--retention 1ms --checkpoint-interval 1h", ""));
+    first.send(0..500);
+    first.await_deletion("out", 1000);
+    outcome(&mut first.tarn("checkpoint"), "").unwrap();
+    first.await_deletion("in", 500);
+    first.send(500..1000);
+    first.await_deletion("out", 2000);
+    assert_eq!(first.deleted("in"), 500, "the rest has been read, but is in no checkpoint");
+    assert_eq!(first.request("GET /streams/in/messages?partition=0&from=0", &[], b"").0, 410);
+    drop(first);
+
+    let second = Launcher::start_as(&dir, &mut tally(&dir, "", ""));
+    second.send(1000..1001);
+    assert_eq!(second.await_output("out", |values| !values.is_empty())[0], serde_json::json!([0, 1000, 21]));
+    assert_eq!(second.deleted("in"), 500);
+}
+
+#[test]
 fn a_store_that_never_answers_shows_as_a_warning() {
     for (flags, warning) in
         [("--etcd 127.0.0.1:1", "cannot reach the control store"), ("--kafka 127.0.0.1:1", "cannot claim")]
@@ -175,14 +216,17 @@ fn a_new_project_is_the_template_under_its_own_name_and_the_template_runs() {
 }
 
 #[test]
-#[ignore = "compiles RocksDB once more, which takes minutes"]
+#[ignore = "compiling would starve the other tests, so `make test` runs it by itself"]
 fn a_new_project_builds_passes_its_test_and_runs() {
     let parent = TempDir::new().unwrap();
     outcome(tarn("new clicks").current_dir(&parent), "").unwrap();
     let project = parent.path().join("clicks");
+    // In the same folder, the project finds RocksDB compiled already.
+    let built = Path::new(env!("CARGO_BIN_EXE_tarn")).parent().unwrap();
     for step in ["build", "test"] {
         let mut cargo = Command::new("cargo");
-        assert!(cargo.args([step, "--release"]).current_dir(&project).status().unwrap().success());
+        cargo.args([step, "--release", "--offline", "--target-dir"]).arg(built.parent().unwrap());
+        assert!(cargo.current_dir(&project).status().unwrap().success());
     }
-    assert_counts_visits(&project.join("target/release/clicks"));
+    assert_counts_visits(&built.join("clicks"));
 }

@@ -57,9 +57,8 @@ impl Input for Client {
         call!(self.input, Request::Partitions { stream: stream.into() }, Reply::Partitions(count) => count)
     }
 
-    async fn first_offset(&self, _stream: &str, _partition: u32) -> Result<u64> {
-        // The store deletes no message.
-        Ok(0)
+    async fn first_offset(&self, stream: &str, partition: u32) -> Result<u64> {
+        call!(self.input, Request::FirstOffset { stream: stream.into(), partition }, Reply::Offset(offset) => offset)
     }
 
     fn read(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader> {
@@ -69,6 +68,10 @@ impl Input for Client {
 
     async fn publish_offsets(&self, stream: &str, offsets: &[(u32, u64)]) -> Result<()> {
         call!(self.input, Request::PublishOffsets { stream: stream.into(), offsets: offsets.to_vec() })
+    }
+
+    async fn release(&self, stream: &str, offsets: &[(u32, u64)]) -> Result<()> {
+        call!(self.input, Request::Release { stream: stream.into(), offsets: offsets.to_vec() })
     }
 }
 

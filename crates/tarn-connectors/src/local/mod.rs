@@ -14,4 +14,4 @@ mod wire;
 
 pub use client::{Client, ControlClient};
 pub use server::serve;
-pub use store::{Admission, Appended, Limits, Receipt, Refusal, Run, Store, Stream};
+pub use store::{Admission, Appended, Limits, Receipt, Refusal, Retention, Run, Store, Stream};

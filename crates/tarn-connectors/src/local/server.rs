@@ -96,6 +96,8 @@ async fn answer(store: &Store, request: Request) -> Result<Reply> {
             stream.read(partition, offset).await.map(Reply::Messages)
         }
         Request::PublishOffsets { stream, offsets } => store.stream(&stream).await?.note_read(&offsets).map(done),
+        Request::FirstOffset { stream, partition } => store.stream(&stream).await?.start(partition).map(Reply::Offset),
+        Request::Release { stream, offsets } => store.stream(&stream).await?.release(&offsets).map(done),
         Request::Claim { job, new } => store.claim(job, new).await.map(done),
         Request::Open { instance, sink } => {
             store.open_sink(instance, sink).await.map(|(opening, position)| Reply::Opened { opening, position })

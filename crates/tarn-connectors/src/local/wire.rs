@@ -40,6 +40,8 @@ pub enum Request {
     ControlSwap { job: String, version: u64, assignment: Option<Bytes>, progress: Bytes },
     Announce { job: String, name: String, notice: Bytes },
     Notices { job: String },
+    FirstOffset { stream: String, partition: u32 },
+    Release { stream: String, offsets: Vec<(u32, u64)> },
 }
 
 /// The answer to a call that succeeded.
@@ -54,6 +56,7 @@ pub enum Reply {
     Stored(Stored),
     Swapped(bool),
     Notices(Vec<Bytes>),
+    Offset(u64),
 }
 
 /// Makes a frame, unless the payload is too long for one.

@@ -5,6 +5,7 @@ mod appends;
 mod conformance;
 mod connections;
 mod durability;
+mod retention;
 
 use conformance::{Clients, Controls, Streams};
 use std::convert::Infallible;

@@ -1,5 +1,6 @@
 //! A coordinator's dealings with the stores.
 
+use super::release::release_input;
 use super::{Note, Process};
 use crate::command::Refusal;
 use crate::job::{Instance, Job};
@@ -9,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::{Error, LedgerMark};
-use tarn_protocol::{Epoch, Record, Role, Tick, wire};
+use tarn_protocol::{Course, Epoch, Record, Role, Tick, wire};
 
 const NOTICES_INTERVAL: Duration = Duration::from_millis(250);
 const FENCES_AT_ONCE: usize = 64;
@@ -78,13 +79,27 @@ pub(super) async fn mark(process: Arc<Process>, instance: Instance) {
 }
 
 /// Rule 6: what a complete checkpoint has made needless.
-pub(super) async fn tidy(instance: Instance, checkpoint: Tick, mark: Option<Vec<u64>>, tasks: u32) {
+pub(super) async fn tidy(
+    process: Arc<Process>,
+    instance: Instance,
+    checkpoint: Tick,
+    mark: Option<Vec<u64>>,
+    course: Course,
+) {
+    let job = &process.job;
     if let Some(mark) = mark
         && let Err(error) = instance.stores.ledger.trim(&LedgerMark(mark)).await
     {
         tracing::warn!("cannot trim the ledger until the next checkpoint: {error}");
     }
-    if let Err(error) = instance.checkpoints.prune(checkpoint, tasks).await {
+    if let Err(error) = instance.checkpoints.prune(checkpoint, job.topology.task_count() as u32).await {
         tracing::warn!("cannot remove old checkpoints until the next one: {error}");
+    }
+    // A stopping point may be another job's, with other sources.
+    if job.settings.retention().is_some()
+        && !course.is_at_stopping_point()
+        && let Err(error) = release_input(job, &instance, checkpoint).await
+    {
+        tracing::warn!("cannot let old input be deleted until the next checkpoint: {error}");
     }
 }

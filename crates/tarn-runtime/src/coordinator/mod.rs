@@ -5,6 +5,7 @@ mod attendance;
 mod chores;
 mod chronicle;
 mod http;
+mod release;
 mod timeline;
 mod view;
 
@@ -280,7 +281,8 @@ impl Desk {
                 self.marking = Some(Errand::start(&here, chores::mark(process, instance())));
             }
             Action::Tidy { checkpoint, mark } if is_idle(&self.tidying) => {
-                let tidy = chores::tidy(instance(), checkpoint, mark, process.job.topology.task_count() as u32);
+                let tidy =
+                    chores::tidy(process, instance(), checkpoint, mark, self.coordinator.record().progress.course);
                 self.tidying = Some(Errand::start(&self.bulk, tidy));
             }
             // The next one does this one's work too.

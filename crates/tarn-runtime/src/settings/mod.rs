@@ -20,6 +20,7 @@ use clap::{Parser, ValueEnum, value_parser};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
+use tarn_connectors::local::Retention;
 
 /// The settings of one process, each within its range and all consistent. [`Given::resolve`] makes them.
 #[derive(Clone, Debug, Parser)]
@@ -129,6 +130,14 @@ pub struct Settings {
     #[arg(long = "disk-reserve", value_name = "SIZE", value_parser = values::size, default_value = "512MiB")]
     pub disk_reserve_bytes: u64,
 
+    /// For `tarn run`: delete messages this old, but never input that the job may read again; by default none
+    #[arg(long, value_name = "TIME", value_parser = values::duration)]
+    pub retention: Option<Duration>,
+
+    /// For `tarn run`: delete the oldest messages beyond this much in all streams together, on the same terms
+    #[arg(long = "retention-size", value_name = "SIZE", value_parser = values::size)]
+    pub retention_bytes: Option<u64>,
+
     /// This process's name; by default the machine's name and the process id
     #[arg(long, value_parser = NonEmptyStringValueParser::new(), default_value = default_name())]
     #[arg(hide_default_value = true)]
@@ -203,6 +212,12 @@ impl Settings {
         }
     }
 
+    /// What the launcher's store keeps, unless that is everything.
+    pub fn retention(&self) -> Option<Retention> {
+        Some(Retention { time: self.retention, size_bytes: self.retention_bytes })
+            .filter(|it| *it != Retention::default())
+    }
+
     /// Checks what no single value can show.
     fn checked(mut self) -> Result<Settings> {
         let Settings { workers, tolerate, silence, tick_interval, flush_interval, listen, .. } = self;
@@ -230,6 +245,10 @@ impl Settings {
         ensure!(
             self.kafka_options.is_empty() || self.kafka.is_some(),
             "kafka-option is set but kafka is not; name the brokers with --kafka"
+        );
+        ensure!(
+            self.retention().is_none() || self.kafka.is_none(),
+            "retention is for the launcher's own log; with --kafka, set retention.ms on the topics instead"
         );
         self.check_security()?;
         // A checkpoint is a cut too.

@@ -29,6 +29,8 @@ mod sink;
 mod source;
 mod steward;
 
+pub(crate) use running::Memo;
+
 use crate::clock::Clock;
 use crate::job::Job;
 use crate::program::Program;

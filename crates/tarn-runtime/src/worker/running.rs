@@ -46,7 +46,7 @@ struct Timing {
 
 /// What a task needs, beside its keyed state, to go on from a cut.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Memo {
+pub(crate) struct Memo {
     pub positions: Positions,
     pub clock_us: u64,
     pub stages: Bytes,

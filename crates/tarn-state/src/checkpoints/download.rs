@@ -15,6 +15,11 @@ use std::path::{Path, PathBuf};
 use tarn_protocol::{TaskId, Tick};
 
 impl Checkpoints {
+    /// Only the meta of the task's part of checkpoint `tick`.
+    pub async fn meta(&self, task: TaskId, tick: Tick) -> Result<Bytes> {
+        Ok(self.read_part(task, tick).await?.meta)
+    }
+
     /// Fetches and checks the task's part of checkpoint `tick`, and returns its meta. The snapshot replaces whatever
     /// was in `dir`, ready for [`State::open`](crate::State::open).
     pub async fn download(&self, task: TaskId, tick: Tick, dir: &Path) -> Result<Bytes> {

@@ -26,7 +26,7 @@ async fn coordinator(roster: &Roster, number: u32, mood: Mood) -> Arc<Mutex<Mood
         }
     };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let member = Member { name: number.to_string(), pid: number, http: listener.local_addr().ok() };
+    let member = Member { name: number.to_string(), pid: number, http: listener.local_addr().ok(), is_drained: false };
     roster.lock().insert((Kind::Coordinator, number), member);
     tokio::spawn(axum::serve(listener, Router::new().route("/status", get(answer))).into_future());
     mood

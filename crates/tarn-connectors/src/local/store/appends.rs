@@ -44,7 +44,7 @@ pub enum Refusal {
     #[error("the job has {0} messages of this stream yet to read; try again later, or raise --backlog-limit")]
     Backlog(u64),
     /// What is left of the disk is kept for the job's own writes.
-    #[error("the disk has only {} MiB free, which is under --disk-reserve; make room and try again", .0 >> 20)]
+    #[error("the disk has only {} MiB free, which is under --disk-reserve; make room, or lower --retention, and try again", .0 >> 20)]
     DiskFull(u64),
     /// The packed messages end in the middle of one.
     #[error("message {index}, at byte {at}, is cut short; each is key_len:u32le, value_len:u32le, key, value")]

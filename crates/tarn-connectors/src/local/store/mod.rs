@@ -8,11 +8,13 @@ mod committer;
 mod control;
 mod database;
 mod ledger;
+mod retention;
 mod sinks;
 mod stream;
 mod table;
 
 pub use appends::{Admission, Appended, Receipt, Refusal};
+pub use retention::Retention;
 pub use stream::{Run, Stream};
 
 use crate::{Error, Result};
@@ -65,6 +67,7 @@ struct Tables {
     layouts: Table<String, Layout>,
     /// The next offset of each partition, by stream number.
     ends: BTreeMap<u32, Vec<u64>>,
+    marks: retention::Marks,
     clients: appends::Clients,
     sinks: sinks::Sinks,
     ledger_end: Table<(), u64>,
@@ -80,6 +83,7 @@ impl Store {
         let mut tables = Tables {
             layouts: Table::load(&database, "layouts")?,
             ends: BTreeMap::new(),
+            marks: retention::Marks::load(&database)?,
             clients: appends::Clients::load(&database)?,
             sinks: sinks::Sinks::load(&database)?,
             ledger_end: Table::load(&database, "ledger-end")?,
@@ -87,7 +91,7 @@ impl Store {
         };
         let mut streams = BTreeMap::new();
         for (name, layout) in tables.layouts.rows() {
-            let stream = Stream::load(database.clone(), name, *layout)?;
+            let stream = Stream::load(database.clone(), name, *layout, tables.marks.starts(layout.number))?;
             tables.ends.insert(layout.number, stream.ends());
             streams.insert(name.clone(), Arc::new(stream));
         }

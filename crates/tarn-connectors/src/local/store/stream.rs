@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rocksdb::ReadOptions;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::watch;
@@ -74,6 +75,10 @@ pub struct Stream {
 }
 
 struct Partition {
+    /// Messages before this are deleted, or about to be.
+    start: AtomicU64,
+    /// The job will never read those before this again.
+    released: AtomicU64,
     end: watch::Sender<u64>,
     recent: Mutex<Recent>,
     /// How far the job last said that it had read. Until it says, only what is appended from now on is backlog.
@@ -88,18 +93,26 @@ struct Recent {
 
 impl Stream {
     pub(super) fn empty(database: Arc<Database>, name: &str, layout: Layout) -> Stream {
-        let partition = |_| Partition { end: watch::Sender::new(0), recent: Mutex::default(), read_by_job: 0.into() };
+        let partition = |_| Partition {
+            start: 0.into(),
+            released: 0.into(),
+            end: watch::Sender::new(0),
+            recent: Mutex::default(),
+            read_by_job: 0.into(),
+        };
         let partitions = (0..layout.partitions).map(partition).collect();
         Stream { name: name.into(), number: layout.number, database, partitions }
     }
 
-    pub(super) fn load(database: Arc<Database>, name: &str, layout: Layout) -> Result<Stream> {
+    pub(super) fn load(database: Arc<Database>, name: &str, layout: Layout, starts: &[u64]) -> Result<Stream> {
         let stream = Stream::empty(database.clone(), name, layout);
         let mut runs = database.rocks.raw_iterator_cf(database.messages());
         for (index, partition) in (0..).zip(&stream.partitions) {
             runs.seek_for_prev(stream.key(index, u64::MAX, u64::MAX));
             runs.status().map_err(|error| database.unreadable(error))?;
-            let end = runs.key().and_then(|key| stream.offsets_in(key, index)).map_or(0, |(_, end)| end);
+            let start = starts.get(index as usize).copied().unwrap_or(0);
+            let end = runs.key().and_then(|key| stream.offsets_in(key, index)).map_or(start, |(_, end)| end);
+            partition.start.store(start, Ordering::Relaxed);
             partition.end.send_replace(end);
             partition.read_by_job.store(end, Ordering::Relaxed);
         }
@@ -114,6 +127,11 @@ impl Stream {
     /// How many partitions it has.
     pub fn partitions(&self) -> u32 {
         self.partitions.len() as u32
+    }
+
+    /// The oldest offset that each partition keeps.
+    pub fn starts(&self) -> Vec<u64> {
+        self.partitions.iter().map(|partition| partition.start.load(Ordering::Acquire)).collect()
     }
 
     /// The next offset of each partition.
@@ -131,6 +149,7 @@ impl Stream {
     pub async fn read(self: &Arc<Self>, partition: u32, offset: u64) -> Result<Run> {
         let found = self.partition_with(partition, offset)?;
         let end = *found.end.borrow();
+        self.check_kept(partition, offset)?;
         if offset == end {
             return Ok(Run::empty(offset));
         }
@@ -139,7 +158,47 @@ impl Stream {
             return Ok(Run::join(runs, offset));
         }
         let stream = self.clone();
-        blocking(move || Ok(Run::join(stream.read_disk(partition, offset, end)?, offset))).await
+        let read = blocking(move || Ok(Run::join(stream.read_disk(partition, offset, end)?, offset))).await;
+        // What was deleted meanwhile would look like damage.
+        self.check_kept(partition, offset).and(read)
+    }
+
+    pub(crate) fn start(&self, partition: u32) -> Result<u64> {
+        Ok(self.partition_with(partition, 0)?.start.load(Ordering::Acquire))
+    }
+
+    fn check_kept(&self, partition: u32, offset: u64) -> Result<()> {
+        match self.start(partition)? {
+            start if offset < start => Err(Error::Fatal(format!(
+                "retention has deleted everything before offset {start} of partition {partition} of stream {:?}, and \
+                 so offset {offset}",
+                self.name
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes note that the job will never read before these, as `(partition, offset)`.
+    pub(crate) fn release(&self, offsets: &[(u32, u64)]) -> Result<()> {
+        for &(partition, offset) in offsets {
+            self.partition_with(partition, offset)?.released.store(offset, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    pub(super) fn number(&self) -> u32 {
+        self.number
+    }
+
+    /// Moves each partition's start up to its offset in `limits`, or if the job reads the stream, as far towards that as
+    /// it has released. Gives the keys of the runs that are now wholly before a start.
+    pub(super) fn forget_before(&self, limits: &[u64], is_unread: bool) -> Vec<Range<Vec<u8>>> {
+        let forget = |((index, partition), &limit): ((u32, &Partition), &u64)| {
+            let start = if is_unread { limit } else { limit.min(partition.released.load(Ordering::Relaxed)) };
+            let before = partition.start.fetch_max(start, Ordering::AcqRel);
+            (start > before).then(|| self.key(index, before + 1, 0)..self.key(index, start + 1, 0))
+        };
+        (0..).zip(&self.partitions).zip(limits).filter_map(forget).collect()
     }
 
     /// Takes note of how far the job has read, as `(partition, next offset)`.
@@ -282,6 +341,7 @@ impl Sorted {
                 // Boxing gives back spare capacity, which the bound on recent runs would not see.
                 let run = Run { first: *end, end: *end + count, packed: packed.into_boxed_slice().into() };
                 *end = run.end;
+                tables.marks.unmarked_bytes += run.packed.len() as u64;
                 let key = self.stream.key(partition, run.end, run.first);
                 group.batch.put_cf(group.database.messages(), key, &run.packed);
                 let stream = self.stream.clone();

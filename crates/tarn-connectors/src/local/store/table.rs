@@ -44,6 +44,12 @@ impl<K: Ord + Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Tab
         self.rows.insert(key, value);
     }
 
+    pub fn remove_before(&mut self, batch: &mut WriteBatch, first_kept: &K) {
+        for (key, _) in self.rows.extract_if(..first_kept, |_, _| true) {
+            batch.delete(encode(&(self.name, &key)));
+        }
+    }
+
     pub fn remove_where(&mut self, batch: &mut WriteBatch, is_unwanted: impl Fn(&V) -> bool) {
         for (key, _) in self.rows.extract_if(.., |_, value| is_unwanted(value)) {
             batch.delete(encode(&(self.name, &key)));
