@@ -4,7 +4,7 @@
 mod servers;
 
 use super::*;
-use servers::Servers;
+use servers::{Broker, Servers};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
@@ -19,6 +19,8 @@ type Row = [u64; 4];
 struct Site {
     launcher: Launcher,
     postgres: Servers,
+    /// It has the streams and the ledger, if the launcher does not.
+    kafka: Option<Broker>,
     dir: TempDir,
     sent: AtomicU32,
 }
@@ -30,7 +32,7 @@ fn query(postgres: &Servers, sql: &str) -> Vec<Row> {
 }
 
 impl Site {
-    fn start() -> Site {
+    fn start(kafka: Option<Broker>) -> Site {
         let (postgres, dir) = (Servers::start("postgres", &["--secure"]), TempDir::new().unwrap());
         query(&postgres, TABLES);
         outcome(tarn("certs").arg(dir.path().join("certs")), "").unwrap();
@@ -42,8 +44,9 @@ impl Site {
             .env("TARN_POSTGRES", format!("postgres://tarn:tarn-secret@{}/tarn?sslmode=require", postgres.endpoints));
         command.env("PGSSLROOTCERT", postgres.dir.join("postgres-tls/ca.pem"));
         command.env("TARN_TLS", dir.path().join("certs")).envs([("TARN_ADMIN_TOKEN", TOKEN), ("TARN_LOG", "trace")]);
+        command.envs(kafka.iter().map(|kafka| ("TARN_KAFKA", &kafka.0.endpoints)));
         command.stderr(std::fs::File::create(dir.path().join("launcher.log")).unwrap());
-        Site { launcher: Launcher::start_as(&dir, &mut command), postgres, dir, sent: 0.into() }
+        Site { launcher: Launcher::start_as(&dir, &mut command), postgres, kafka, dir, sent: 0.into() }
     }
 
     fn tarn(&self, words: &str, input: &str) -> String {
@@ -52,7 +55,11 @@ impl Site {
 
     fn send(&self) {
         let ids = self.sent.load(Relaxed)..self.sent.load(Relaxed) + 100;
-        self.tarn("send ids", &ids.map(|id| format!("{{\"key\": {id}, \"value\": {id}}}\n")).collect::<String>());
+        let lines: String = ids.map(|id| format!("{{\"key\": {id}, \"value\": {id}}}\n")).collect();
+        match &self.kafka {
+            Some(kafka) => kafka.send("ids", &lines),
+            None => drop(self.tarn("send ids", &lines)),
+        }
         self.sent.fetch_add(100, Relaxed);
     }
 
@@ -123,11 +130,12 @@ impl Site {
     }
 
     fn stream(&self) -> Vec<Row> {
-        let row = |line| {
-            let value = &serde_json::from_str::<Value>(line).unwrap()["value"];
-            ["id", "key", "draw", "previous"].map(|field| value[field].as_u64().unwrap())
+        let value = |line| serde_json::from_str::<Value>(line).unwrap()["value"].take();
+        let values = match &self.kafka {
+            Some(kafka) => kafka.read("draws"),
+            None => self.tarn("tail draws --no-follow", "").lines().map(value).collect(),
         };
-        self.tarn("tail draws --no-follow", "").lines().map(row).collect()
+        values.iter().map(|value| ["id", "key", "draw", "previous"].map(|it| value[it].as_u64().unwrap())).collect()
     }
 
     fn assert_no_secret_is_in_a_log(&self) {
@@ -145,7 +153,16 @@ impl Site {
 
 #[test]
 fn tables_and_a_stream_agree_exactly_through_kills_pauses_server_crashes_and_rollbacks() {
-    let (site, is_over, mut rows) = (Site::start(), AtomicBool::new(false), Vec::new());
+    injure_and_compare(Site::start(None));
+}
+
+#[test]
+fn so_do_tables_and_a_kafka_topic() {
+    injure_and_compare(Site::start(Some(Broker::with_topic("ids", 3))));
+}
+
+fn injure_and_compare(site: Site) {
+    let (is_over, mut rows) = (AtomicBool::new(false), Vec::new());
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_over.load(Relaxed) {

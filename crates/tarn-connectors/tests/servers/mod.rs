@@ -3,6 +3,7 @@
 // Each test binary uses only part of this.
 #![allow(dead_code)]
 
+use std::io::Write;
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -56,6 +57,43 @@ impl Drop for Servers {
     fn drop(&mut self) {
         // Waiting closes its standard input, which is its cue.
         let _ = self.janitor.wait();
+    }
+}
+
+/// A Kafka broker, as a job's neighbours see it: through kcat, which shares no code with Tarn.
+pub struct Broker(pub Servers);
+
+impl Broker {
+    pub fn with_topic(topic: &str, partitions: u32) -> Broker {
+        script(&["install", "kcat"]);
+        let kafka = Servers::start("kafka", &["--heap", "512m"]);
+        let shape = ["--create", "--topic", topic, "--partitions", &partitions.to_string()];
+        script(&[&["tool", "TopicCommand", "--bootstrap-server", &kafka.endpoints], &shape[..]].concat());
+        Broker(kafka)
+    }
+
+    /// Takes JSON lines as `tarn send` would, and returns once Kafka has them.
+    pub fn send(&self, topic: &str, lines: &str) {
+        let text = |json: &serde_json::Value| json.as_str().map_or_else(|| json.to_string(), str::to_owned);
+        let mut kcat =
+            self.kcat(topic).args(["-P", "-K\t", "-Xmax.in.flight=1"]).stdin(Stdio::piped()).spawn().unwrap();
+        for line in lines.lines() {
+            let message: serde_json::Value = serde_json::from_str(line).unwrap();
+            writeln!(kcat.stdin.as_ref().unwrap(), "{}\t{}", text(&message["key"]), text(&message["value"])).unwrap();
+        }
+        assert!(kcat.wait().unwrap().success(), "kcat could not write to {topic}");
+    }
+
+    /// The committed values, which must be JSON.
+    pub fn read(&self, topic: &str) -> Vec<serde_json::Value> {
+        let values = run(self.kcat(topic).args(["-C", "-eq", "-Xisolation.level=read_committed"]));
+        values.lines().map(|value| serde_json::from_str(value).unwrap()).collect()
+    }
+
+    fn kcat(&self, topic: &str) -> Command {
+        let mut kcat = Command::new("kcat");
+        kcat.args(["-b", &self.0.endpoints, "-t", topic]);
+        kcat
     }
 }
 

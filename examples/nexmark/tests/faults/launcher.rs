@@ -1,5 +1,6 @@
-//! The job under `tarn run`, seen over HTTP.
+//! The job under `tarn run`, seen over HTTP, or with its streams in Kafka.
 
+use crate::servers::Broker;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -17,14 +18,16 @@ pub struct Launcher {
     child: Child,
     url: String,
     dir: TempDir,
+    kafka: Option<Broker>,
 }
 
 impl Launcher {
-    pub fn start() -> Result<Launcher> {
+    pub fn start(kafka: Option<Broker>) -> Result<Launcher> {
         let (dir, mut command) = (tempfile::tempdir()?, Command::new(Path::new(JOB).with_file_name("tarn")));
         command.arg("run").args(FLAGS.split(' ')).arg("--dir").arg(dir.path()).args(["--", JOB]).stdout(Stdio::null());
+        command.envs(kafka.iter().map(|kafka| ("TARN_KAFKA", &kafka.0.endpoints)));
         let child = command.spawn().context("cannot start the tarn command; build it first, with `make build`")?;
-        let mut launcher = Launcher { child, url: String::new(), dir };
+        let mut launcher = Launcher { child, url: String::new(), dir, kafka };
         let url = || Ok(std::fs::read_to_string(launcher.dir.path().join("url")).ok().filter(|url| !url.is_empty()));
         launcher.url = eventually("it serves", url)?.trim().to_owned();
         Ok(launcher)
@@ -45,12 +48,19 @@ impl Launcher {
 
     /// Appends JSON lines to the job's input.
     pub fn send(&self, lines: &str) -> Result<()> {
-        ureq::post(format!("{}/streams/events/messages", self.url)).content_type("application/x-ndjson").send(lines)?;
+        let url = format!("{}/streams/events/messages", self.url);
+        match &self.kafka {
+            Some(kafka) => kafka.send("events", lines),
+            None => drop(ureq::post(url).content_type("application/x-ndjson").send(lines)?),
+        }
         Ok(())
     }
 
     /// The values that have been committed to `stream`.
     pub fn read(&self, stream: &str) -> Result<Vec<Value>> {
+        if let Some(kafka) = &self.kafka {
+            return Ok(kafka.read(stream));
+        }
         let value = |line| Ok(serde_json::from_str::<Value>(line)?["value"].take());
         self.get(&format!("/streams/{stream}/messages"))?.lines().map(value).collect()
     }

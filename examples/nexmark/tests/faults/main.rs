@@ -2,6 +2,8 @@
 
 mod batch;
 mod launcher;
+#[path = "../../../../crates/tarn-connectors/tests/servers/mod.rs"]
+mod servers;
 
 use anyhow::{Context, Result, ensure};
 use batch::{BIDS_OF_EACH_BIDDER, Batch, POISON_PRICE, QUERIES};
@@ -10,6 +12,7 @@ use nexmark::EventGenerator;
 use nexmark::config::NexmarkConfig;
 use nexmark::event::Event;
 use serde_json::{Value, json};
+use servers::Broker;
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread::{scope, sleep};
 use std::time::Duration;
@@ -29,17 +32,22 @@ const ROUND: [Fault; 4] = [Fault::Worker, Fault::WorkerAndLeader, Fault::AllWork
 
 #[test]
 fn every_query_matches_sql_through_takeovers_and_a_rollback() -> Result<()> {
-    run(ROUND.len())
+    run(ROUND.len(), None)
+}
+
+#[test]
+fn so_they_do_through_kafka() -> Result<()> {
+    run(ROUND.len(), Some(Broker::with_topic("events", 3)))
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn every_query_matches_sql_through_forty_faults() -> Result<()> {
-    run(40)
+    run(40, None)
 }
 
-fn run(fault_count: usize) -> Result<()> {
-    let launcher = Launcher::start()?;
+fn run(fault_count: usize, kafka: Option<Broker>) -> Result<()> {
+    let launcher = Launcher::start(kafka)?;
     let (status, event_count) = scope(|scope| {
         let injuries = scope.spawn(|| injure(&launcher, fault_count));
         let event_count = feed(&launcher, || injuries.is_finished());
