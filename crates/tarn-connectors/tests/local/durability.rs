@@ -91,11 +91,11 @@ async fn a_damaged_store_is_refused_or_still_has_everything() {
         |bytes| Some(bytes[..bytes.len() / 2].to_vec()),
         |bytes| Some(bytes.iter().enumerate().map(|(at, byte)| byte ^ u8::from(at == bytes.len() / 2)).collect()),
     ];
-    let (files, mut refusals) = (files_in(original), 0);
-    for (victim, damage) in files.iter().flat_map(|file| damages.map(|damage| (file, damage))) {
+    let (files, mut refusals) = (moment_of(original), 0);
+    for (victim, damage) in files.iter().flat_map(|(file, _)| damages.map(|damage| (file, damage))) {
         let copy = TempDir::new().unwrap();
-        for file in &files {
-            let (bytes, path) = (fs::read(file).unwrap(), copy.path().join(file.strip_prefix(original).unwrap()));
+        for (file, bytes) in &files {
+            let (bytes, path) = (bytes.clone(), copy.path().join(file.strip_prefix(original).unwrap()));
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             if let Some(bytes) = if file == victim { damage(bytes) } else { Some(bytes) } {
                 fs::write(path, bytes).unwrap();
@@ -122,6 +122,13 @@ async fn read_everything(dir: &Path) -> Result<bool> {
         never = serve(listener, Transport::PLAIN, store) => match never {},
     };
     Ok(values.eq((0..20).map(|value| [value; 2000])) && stored.version == 20)
+}
+
+/// Every file as it was at one moment. RocksDB may still be compacting, so they are read until twice they are the same.
+fn moment_of(dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let read_one = |file: PathBuf| fs::read(&file).ok().map(|bytes| (file, bytes));
+    let read_all = || files_in(dir).into_iter().map(read_one).collect::<Option<Vec<_>>>();
+    std::iter::repeat_with(read_all).flatten().find(|files| read_all().as_ref() == Some(files)).unwrap()
 }
 
 fn files_in(dir: &Path) -> Vec<PathBuf> {
