@@ -54,6 +54,18 @@ figure is from one run: two runs of the first build differed by up to a quarter.
   cost follows requests and syncs, not messages. Between 100,000 and 400,000/s each further message costs 1.1 µs.
   Answering all of a worker's partitions in one reply is the next thing to try.
 
+## Retention
+
+It is off unless asked for, since it deletes output that nobody may have read. These choices were reasoned out too.
+
+- **What input may go is read back from a complete checkpoint**, by the leader, as a rollback would read it. The offsets that
+  sources publish every second are ahead of that, and so unsafe. The store forgets what was released when it restarts, because
+  new code may bring a new source, which starts at the start.
+- **Marks, not timestamps.** About 32 times in each limit the store notes where all partitions end, and it later deletes up to
+  such a mark. Messages and their write path stay as they were.
+- **The size is of all streams together.** They share blob files, and a file goes only when all that is in it has. With a limit
+  for each stream, a trickle of dead letters would keep every file.
+
 ## What it does not do
 
-It deletes no message, so the folder grows for as long as the job runs, and it has one copy of everything, on one disk.
+It has one copy of everything, on one disk.

@@ -14,7 +14,8 @@ use std::fmt::Display;
 ///
 /// Between tasks and in state, values are kept in a compact form that has no field names. So whatever crosses a
 /// [`key_by`](crate::Stream::key_by) or is stored must do without serde's `flatten`, `tag`, `untagged` and
-/// `skip_serializing_if`, and without `serde_json::Value`.
+/// `skip_serializing_if`, and without `serde_json::Value`. A source's or a sink's own records may use them all, so
+/// [`map`](crate::Stream::map) to a plainer type in between.
 pub trait Data: Clone + Serialize + DeserializeOwned + 'static {}
 
 impl<T: Clone + Serialize + DeserializeOwned + 'static> Data for T {}
@@ -71,8 +72,8 @@ pub(crate) fn decode_over<T: DeserializeOwned>(bytes: &[u8], value: &mut T) -> R
 fn unfit<T>(verb: &str, error: &dyn Display) -> Fault {
     Fault::new(format!(
         "cannot {verb} a {} ({error}). What is stored, or crosses a key_by, has no field names, so its type must do \
-         without serde's skip_serializing_if, flatten, tag and untagged, and without serde_json::Value; map it to a \
-         plainer type first",
+         without serde's skip_serializing_if, flatten, tag and untagged, and without serde_json::Value; see \
+         tarn::Data",
         type_name::<T>()
     ))
 }
