@@ -90,10 +90,15 @@ struct Desk {
 /// close and tell the spares, one of which takes the lead at once.
 pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let mut terminate = signal(SignalKind::terminate())?;
+        let (mut terminate, silence) = (signal(SignalKind::terminate())?, settings.silence);
+        let dismissal = async {
+            terminate.recv().await;
+            // In a rolling restart the spare may have just started, and it bids for nothing in its first silence.
+            let _ = tokio::time::timeout(silence, terminate.recv()).await;
+        };
         tokio::select! {
             ended = serve(settings, program) => ended,
-            _ = terminate.recv() => threads::exit("it was asked to"),
+            () = dismissal => threads::exit("it was asked to"),
         }
     })
 }
