@@ -1,6 +1,7 @@
 //! Where the rounds' time goes: to each task, to waiting for work, or to something outside Tarn's control.
 
 use rustix::time::{ClockId, clock_gettime};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 use tarn_protocol::TaskId;
 use tarn_protocol::message::Effort;
@@ -8,17 +9,22 @@ use tarn_protocol::message::Effort;
 /// Waiting this long for a row is what any sound disk costs, and a standby would do no better.
 const READ_TIME: Duration = Duration::from_micros(500);
 
+/// Between these shares of lost time, a worker goes from having a core of its own to being crowded.
+const CROWDED_LOSS: Range<f32> = 0.15..0.3;
+
 /// Measures the thread that made it.
 pub(super) struct Meter {
     since: Instant,
     cpu_then: Duration,
     /// Time spent waiting by choice. Oversleeping is not.
     idle: Duration,
+    /// The share of recent periods that was lost.
+    usual_loss: f32,
 }
 
 impl Meter {
     pub fn start() -> Meter {
-        Meter { since: Instant::now(), cpu_then: thread_cpu(), idle: Duration::ZERO }
+        Meter { since: Instant::now(), cpu_then: thread_cpu(), idle: Duration::ZERO, usual_loss: 0.0 }
     }
 
     pub fn elapsed(&self) -> Duration {
@@ -28,6 +34,11 @@ impl Meter {
     /// The share of the period so far that was not spent waiting by choice.
     pub fn busy(&self) -> f64 {
         (1.0 - self.idle.div_duration_f64(self.elapsed())).max(0.0)
+    }
+
+    /// From 0 to 1: how much it has lately had to wait for a core.
+    pub fn crowding(&self) -> f32 {
+        ((self.usual_loss - CROWDED_LOSS.start) / (CROWDED_LOSS.end - CROWDED_LOSS.start)).clamp(0.0, 1.0)
     }
 
     /// Runs something that waits for `at_most`.
@@ -49,8 +60,10 @@ impl Meter {
         let all_steps = stepping.iter().map(|(_, time)| *time).sum::<Duration>().max(Duration::from_nanos(1));
         let permille =
             |time: Duration| (1000.0 * cpu.div_duration_f32(period) * time.div_duration_f32(all_steps)) as u16;
+        let loss = period.saturating_sub(cpu + ended.idle).div_duration_f32(period);
+        self.usual_loss = (ended.usual_loss * 3.0 + loss) / 4.0;
         Effort {
-            lost_percent: (100.0 * period.saturating_sub(cpu + ended.idle).div_duration_f32(period)) as u8,
+            lost_percent: (100.0 * loss) as u8,
             is_behind,
             tasks: stepping.into_iter().map(|(task, time)| (task, permille(time))).collect(),
         }
