@@ -148,9 +148,7 @@ async fn copy_once(
             // Damage to it says little about the disk as it is now, and the next try does without it.
             return State::mend(&pool, leftover.await_path(), &mut stream);
         }
-        let received = Snapshot::receive_watched(&mut BufReader::with_capacity(BUFFER_BYTES, stream), &dir, &transfer);
-        let opened = received.and_then(|()| State::open(&pool, dir.clone()));
-        unless_disk(opened.inspect_err(|_| drop(std::fs::remove_dir_all(&dir))))
+        unless_disk(State::receive(&pool, dir, &mut BufReader::with_capacity(BUFFER_BYTES, stream), &transfer))
     };
     Ok(tokio::task::spawn_blocking(receive).await??)
 }

@@ -3,6 +3,8 @@
 pub(crate) mod listing;
 mod transfer;
 
+pub(crate) use transfer::Arrival;
+
 use crate::checkpoints::Copies;
 use crate::disk::Disk;
 use crate::error::{Error, Result};

@@ -23,28 +23,59 @@ impl Snapshot {
     /// Reads exactly what [`send`](Snapshot::send) wrote into `dir`, replacing whatever was there, ready for
     /// [`State::open`](crate::State::open). Blocks.
     pub fn receive(from: &mut impl Read, dir: &Path) -> Result<()> {
-        Snapshot::receive_watched(from, dir, &Transfer::default())
+        Arrival::begin(from, &Transfer::default())?.into_folder(dir)
     }
+}
 
-    /// As [`receive`](Snapshot::receive), and keeps `transfer` up to date.
-    pub fn receive_watched(from: &mut impl Read, dir: &Path, transfer: &Transfer) -> Result<()> {
+/// A snapshot that is coming from a stream.
+pub(crate) struct Arrival<'a, R> {
+    from: &'a mut R,
+    files: Vec<Listed>,
+    transfer: &'a Transfer,
+}
+
+impl<'a, R: Read> Arrival<'a, R> {
+    pub fn begin(from: &'a mut R, transfer: &'a Transfer) -> Result<Arrival<'a, R>> {
         let files = receive_list(from)?;
         transfer.begin(files.iter().map(|listed| listed.size_bytes).fold(0, u64::saturating_add));
+        Ok(Arrival { from, files, transfer })
+    }
+
+    pub fn has_only_dumps(&self) -> bool {
+        self.files.iter().all(|listed| is_dump(&listed.name)) && self.files.is_sorted_by_key(|listed| &listed.name)
+    }
+
+    /// Gives each file to `take`, whole and checked.
+    pub fn for_each(mut self, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let mut bytes = Vec::new();
+        for listed in std::mem::take(&mut self.files) {
+            bytes.clear();
+            self.pass(&listed, |piece| bytes.write_all(piece).map_err(Error::transfer))?;
+            take(&bytes)?;
+        }
+        Ok(())
+    }
+
+    pub fn into_folder(mut self, dir: &Path) -> Result<()> {
         folder::create_empty(dir)?;
+        let files = std::mem::take(&mut self.files);
         for listed in &files {
             let path = dir.join(&listed.name);
             let mut to = BulkWriter::create(&path).at(&path)?;
-            let checksum = pump(from, listed.size_bytes, Error::transfer, |piece| {
-                to.write_all(piece).at(&path).inspect(|()| transfer.advance(piece.len()))
-            })?;
+            self.pass(listed, |piece| to.write_all(piece).at(&path))?;
             if !is_dump(&listed.name) {
                 to.flush().at(&path)?;
             }
-            if checksum != listed.checksum {
-                return Err(Error::transfer(format!("file {} does not match its checksum", listed.name)));
-            }
         }
         listing::write(dir, &files.into_iter().map(|listed| (listed, None)).collect())
+    }
+
+    fn pass(&mut self, listed: &Listed, mut sink: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let watched = |piece: &[u8]| sink(piece).inspect(|()| self.transfer.advance(piece.len()));
+        match pump(self.from, listed.size_bytes, Error::transfer, watched)? == listed.checksum {
+            true => Ok(()),
+            false => Err(Error::transfer(format!("file {} does not match its checksum", listed.name))),
+        }
     }
 }
 

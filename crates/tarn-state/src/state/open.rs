@@ -2,13 +2,15 @@
 
 use super::State;
 use super::standby::Stored;
+use crate::Transfer;
 use crate::checkpoints::Copies;
 use crate::error::{At, Result};
 use crate::pool::Pool;
 use crate::record::Record;
-use crate::snapshot::{Snapshot, SnapshotFile, listing};
+use crate::snapshot::{Arrival, Snapshot, SnapshotFile, listing};
 use crate::store::{Rocks, is_dump};
 use crate::sweep::Sweeps;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +35,20 @@ impl State {
             state.holds_all = state.load_tables()?;
         }
         state.report_memory();
+        Ok(state)
+    }
+
+    /// Makes a state of what [`Snapshot::send`] wrote, and keeps `transfer` up to date. Blocks.
+    ///
+    /// Dumps go straight into memory. Keeping them would only spare the first sweep the rows that have not changed since.
+    pub fn receive(pool: &Pool, dir: PathBuf, from: &mut impl Read, transfer: &Transfer) -> Result<State> {
+        let arrival = Arrival::begin(from, transfer)?;
+        if !arrival.has_only_dumps() {
+            let opened = arrival.into_folder(&dir).and_then(|()| State::open(pool, dir.clone()));
+            return opened.inspect_err(|_| drop(fs::remove_dir_all(&dir)));
+        }
+        let mut state = State::create(pool, dir);
+        arrival.for_each(|records| state.overwrite(records))?;
         Ok(state)
     }
 

@@ -36,6 +36,8 @@ fn a_stream_that_is_damaged_or_broken_off_leaves_nothing_that_opens() {
         let mut flipped = stream.clone();
         flipped[place] ^= 0x80;
         for mut damaged in [&flipped[..], &stream[..place]] {
+            let copied = State::receive(&other.pool, other.dir(), &mut { damaged }, &Default::default());
+            assert!(matches!(copied, Err(Error::Transfer(_))));
             assert!(matches!(Snapshot::receive(&mut damaged, &other.dir()), Err(Error::Transfer(_))));
             assert!(other.open().is_err());
         }

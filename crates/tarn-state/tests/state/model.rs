@@ -198,7 +198,7 @@ impl World {
         self.standby = match mended {
             Some(Ok((state, _))) => state,
             // The new primary's state may fit in its memory.
-            None | Some(Err(Error::Transfer(_))) => worker.seed(&snapshot),
+            None | Some(Err(Error::Transfer(_))) => worker.copy(&snapshot),
             Some(Err(error)) => panic!("{error}"),
         };
     }

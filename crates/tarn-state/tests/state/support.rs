@@ -49,6 +49,13 @@ impl Worker {
         self.receive(snapshot).and_then(|()| self.open()).unwrap()
     }
 
+    /// As [`seed`](Worker::seed), in the way that a new standby does it.
+    pub fn copy(&self, snapshot: &Snapshot) -> State {
+        let mut stream = Vec::new();
+        snapshot.send(&mut stream).unwrap();
+        State::receive(&self.pool, self.dir(), &mut &stream[..], &Default::default()).unwrap()
+    }
+
     /// Retires a state, and says whether it has left files in [`dir`](Worker::dir).
     pub fn leave(&self, state: State) -> bool {
         state.leave(self.dir()) && eventually(|| State::is_leftover(&self.dir()).then_some(true))
