@@ -6,7 +6,7 @@
 use super::values::Slot;
 use super::{Operator, Restore};
 use crate::encoding::{Data, decode, encode};
-use crate::fault::Result;
+use crate::fault::{Result, catch};
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Reader, Tag};
 use crate::rows::{Rows, Watch};
@@ -71,7 +71,11 @@ impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
             let mut line = lines.take(&step.rows, key, row)?;
             if number > line.next {
                 let position = line.waiting.partition_point(|(_, other)| number_of(other) <= number);
-                line.waiting.insert(position, (tag.lineage, lines.as_stored(&record)?));
+                match catch(|| lines.as_stored(&record)) {
+                    Ok(stored) => line.waiting.insert(position, (tag.lineage, stored)),
+                    // Those that wait must not be set aside with it.
+                    Err(fault) => return lines.put_back(&mut step.rows, key, row, line).and(Err(fault)),
+                }
             } else {
                 line.pass(number);
                 output.push(tag, record);

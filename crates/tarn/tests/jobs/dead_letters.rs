@@ -123,6 +123,30 @@ fn an_error_is_the_reason_and_undoes_the_state() -> Outcome {
     Ok(())
 }
 
+/// A 3 panics when it is read back.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+#[serde(from = "u64")]
+struct Touchy(u64);
+
+impl From<u64> for Touchy {
+    fn from(number: u64) -> Touchy {
+        Touchy(unless(3, number))
+    }
+}
+
+#[test]
+fn a_record_that_cannot_be_kept_waiting_takes_none_of_its_line_with_it() -> Outcome {
+    let mut run = start(0, |job| {
+        let touchy = numbers(job).key_by(|_| ()).map("wrap", |number, _| Touchy(number));
+        touchy.reorder("sort", 1, |number| number.0).sink("out", Json);
+    })?;
+    send(&mut run, "in", [2, 3, 1]);
+    run.step()?;
+    assert_eq!(take::<u64>(&mut run, "out"), [1, 2]);
+    assert_eq!(letters(&mut run), [("sort".to_owned(), json!(3))]);
+    Ok(())
+}
+
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 struct At(u64);
 
