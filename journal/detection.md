@@ -38,3 +38,8 @@ logs: the eviction came 0.3 s after the dead broker's partitions had new leaders
 worker behind for longer than a silence, so after an outage that several hosts shared, nobody is blamed for ten seconds.
 
 The simulator found several more, all in choosing which end of a broken link to evict: see [simulator.md](simulator.md).
+
+Deep in overload, with state that had outgrown memory, four sound workers were evicted in four minutes for late answers. Each
+eviction cost more copies and made the overload worse. Workers now say whether input is piling up, and once it has for five
+seconds, an eviction for lateness or slowness waits four seconds longer. Five seconds is more than any single failure takes
+to be answered, so the backlog that a real failure makes does not delay its own cure. Death and silence are answered as ever.
