@@ -4,7 +4,7 @@
 //! anyway, and the fingerprints prove that what it judges is what the reader saw.
 
 use crate::clock::Span;
-use crate::contract::Stream;
+use crate::contract::{Stream, partition_of};
 use crate::transport::Message;
 use crate::workload::Workload;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -42,14 +42,18 @@ impl Lanes {
         if lane < self.for_payments { Stream::Payments } else { Stream::Flags }
     }
 
-    /// Whether input `number` takes `lane`.
-    pub fn carries(self, lane: usize, workload: &Workload, number: u64) -> bool {
-        workload.stream_of(number) == self.stream(lane)
-            && (lane == self.for_payments || self.for_payments == 1 || lane == self.of_card(workload.card_of(number)))
+    /// The lane that input `number` takes.
+    pub fn of_input(self, workload: &Workload, number: u64) -> usize {
+        match workload.stream_of(number) {
+            Stream::Payments if self.for_payments == 1 => 0,
+            Stream::Payments => self.of_card(workload.card_of(number)),
+            _ => self.for_payments,
+        }
     }
 
+    /// If the lanes divide the partitions, each writes only its own few, and so makes few requests of a broker.
     fn of_card(self, card: u64) -> usize {
-        (card % self.for_payments as u64) as usize
+        partition_of(&card.to_le_bytes(), self.for_payments as u32) as usize
     }
 }
 
@@ -83,10 +87,7 @@ impl Receipts {
         if number >= self.end() {
             return None;
         }
-        let receipts = match workload.stream_of(number) {
-            Stream::Payments => &self.by_lane[self.lanes.of_card(workload.card_of(number))],
-            _ => &self.by_lane[self.lanes.for_payments],
-        };
+        let receipts = &self.by_lane[self.lanes.of_input(workload, number)];
         receipts.get(receipts.partition_point(|receipt| receipt.below <= number)).copied()
     }
 }

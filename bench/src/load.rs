@@ -10,12 +10,14 @@ use crate::workload::{Input, Workload};
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
 /// A lane starts a request at most this often, which adds half as much to the mean wait.
 const PACE: Duration = Duration::from_millis(2);
 const REQUEST_BYTES_MAX: usize = 512 << 10;
+const RECENT_INPUTS: u64 = 1 << 20;
 
 /// Sends a workload as it falls due, until dropped.
 pub struct Load {
@@ -27,6 +29,9 @@ struct Shared {
     /// Whoever uses or changes the schedule reads the clock under this lock, so that what was once due stays so.
     workload: Mutex<Arc<Workload>>,
     lanes: Lanes,
+    /// Every lane asks which lane each input takes, and drawing its card is slow. So the first to ask leaves the
+    /// answer here, as `(number + 1) * lanes + lane`.
+    recent_lanes: Vec<AtomicU64>,
     progress: Vec<Mutex<Progress>>,
 }
 
@@ -52,7 +57,8 @@ impl Load {
     /// Connects a writer for each lane. They send what `workload`, and later changes to it, make due.
     pub fn start(transport: &dyn Transport, workload: Workload, lanes: Lanes) -> Result<Load> {
         let progress = (0..lanes.count()).map(|_| Mutex::default()).collect();
-        let shared = Arc::new(Shared { workload: Mutex::new(Arc::new(workload)), lanes, progress });
+        let recent_lanes = (0..RECENT_INPUTS).map(|_| AtomicU64::default()).collect();
+        let shared = Arc::new(Shared { workload: Mutex::new(Arc::new(workload)), lanes, recent_lanes, progress });
         let load = Load { shared, stop: Stop::default() };
         for lane in 0..lanes.count() {
             let mut writer = transport.writer(lanes.stream(lane).name(), load.stop.clone())?;
@@ -121,6 +127,18 @@ impl Shared {
         (workload.clone(), workload.due_count(now_us()))
     }
 
+    /// The input must be due, so that no change of schedule can alter it.
+    fn lane_of(&self, workload: &Workload, number: u64) -> usize {
+        let (recent, count) = (&self.recent_lanes[(number % RECENT_INPUTS) as usize], self.lanes.count() as u64);
+        let base = (number + 1) * count;
+        let known = recent.load(Relaxed).checked_sub(base).filter(|lane| *lane < count);
+        known.map(|lane| lane as usize).unwrap_or_else(|| {
+            let lane = self.lanes.of_input(workload, number);
+            recent.store(base + lane as u64, Relaxed);
+            lane
+        })
+    }
+
     fn send(&self, lane: usize, writer: &mut dyn Writer, stop: &Stop) -> Result<()> {
         let (mut next, mut owed, mut batch) = (0, Owed::default(), Batch::default());
         loop {
@@ -128,7 +146,7 @@ impl Shared {
             let (workload, due) = self.due();
             batch.clear();
             while next < due && batch.as_bytes().len() < REQUEST_BYTES_MAX {
-                if self.lanes.carries(lane, &workload, next) {
+                if self.lane_of(&workload, next) == lane {
                     let input = workload.input(next);
                     owed.verdicts += u64::from(matches!(input, Input::Payment(_)));
                     owed.rejects += u64::from(matches!(input, Input::Invalid(_)));

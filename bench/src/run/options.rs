@@ -74,7 +74,8 @@ impl Options {
 
     pub(super) fn lanes(&self) -> Lanes {
         let rate_per_lane = if self.kafka.is_some() { 200_000 } else { 400_000 };
-        let needed = self.rate().max(self.preload.unwrap_or(0)).div_ceil(rate_per_lane).clamp(1, 8);
+        let needed =
+            self.rate().max(self.preload.unwrap_or(0)).div_ceil(rate_per_lane).clamp(1, 16).next_power_of_two();
         Lanes { for_payments: self.lanes.unwrap_or(needed) as usize }
     }
 

@@ -57,7 +57,7 @@ impl Story {
         let mut inputs = Vec::new();
         for number in 0..workload.due_count(u64::MAX) {
             let handed_us = workload.due_us(number) + HOP_US;
-            let lane = (0..lanes.count()).find(|&lane| lanes.carries(lane, &workload, number)).unwrap();
+            let lane = lanes.of_input(&workload, number);
             receipts.by_lane[lane].push(Receipt { below: number + 1, handed_us, acknowledged_us: Some(handed_us) });
             inputs.push((handed_us + HOP_US, workload.input(number)));
         }
