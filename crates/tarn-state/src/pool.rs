@@ -17,6 +17,9 @@ const BLOCK_CACHE_PERCENT: usize = 8;
 /// A small budget is what is left of a larger memory, and so has more state for its size. Every read needs several
 /// filters and only some need a given row, so up to this much is taken from the rows, within a quarter of the budget.
 const BLOCK_CACHE_BYTES_WANTED: usize = 24 << 20;
+/// RocksDB maps address space in proportion, and aborts if that is nothing or more than it can have.
+const BLOCK_CACHE_BYTES_MIN: usize = 4 << 10;
+const BLOCK_CACHE_BYTES_MAX: usize = 2 << 30;
 
 const WRITERS_MAX: usize = 4;
 /// Readers mostly wait for the disk, so there may be more of them than cores.
@@ -39,8 +42,8 @@ struct Shared {
     /// Jobs that all its states' stores have yet to finish.
     jobs_queued: AtomicUsize,
     usages: Mutex<Vec<Arc<Usage>>>,
-    /// Made when the first state spills, and with them the block cache.
-    rocks_options: OnceLock<rocksdb::Options>,
+    /// Made when the first state spills.
+    block_cache: OnceLock<rocksdb::Cache>,
     spares: Spares,
     writers: Threads,
     spillers: Threads,
@@ -65,7 +68,7 @@ impl Pool {
             waker: OnceLock::new(),
             jobs_queued: AtomicUsize::new(0),
             usages: Mutex::default(),
-            rocks_options: OnceLock::new(),
+            block_cache: OnceLock::new(),
             spares: Spares::default(),
             writers: Threads::patient("state-write", WRITERS_MAX)?,
             spillers: Threads::urgent("state-spill", WRITERS_MAX)?,
@@ -77,7 +80,7 @@ impl Pool {
     pub fn used_bytes(&self) -> usize {
         let in_transit_bytes: usize =
             self.0.usages.lock().iter().map(|usage| usage.in_transit_bytes.load(Relaxed)).sum();
-        let block_bytes = self.0.rocks_options.get().map_or(0, |_| self.block_cache_bytes());
+        let block_bytes = self.0.block_cache.get().map_or(0, rocksdb::Cache::get_usage);
         self.0.cached_bytes.load(Relaxed) + in_transit_bytes + block_bytes + self.0.spares.size_bytes()
     }
 
@@ -131,7 +134,7 @@ impl Pool {
     /// That share of the budget, less what the block cache has beyond its own.
     fn rows_bytes(&self, percent: usize) -> usize {
         let taken_bytes = |_| self.block_cache_bytes() - self.share_bytes(BLOCK_CACHE_PERCENT);
-        self.share_bytes(percent) - self.0.rocks_options.get().map_or(0, taken_bytes)
+        self.share_bytes(percent) - self.0.block_cache.get().map_or(0, taken_bytes)
     }
 
     /// How much more could be cached before anything is evicted.
@@ -150,9 +153,10 @@ impl Pool {
         }
     }
 
-    /// What all its states' databases are opened with. `make` is given the size of their block cache.
-    pub(crate) fn rocks_options(&self, make: impl FnOnce(usize) -> rocksdb::Options) -> &rocksdb::Options {
-        self.0.rocks_options.get_or_init(|| make(self.block_cache_bytes()))
+    /// It takes no locks, since all the readers look at the same few filters. Its table grows to suit the blocks.
+    pub(crate) fn block_cache(&self) -> &rocksdb::Cache {
+        let size_bytes = self.block_cache_bytes().clamp(BLOCK_CACHE_BYTES_MIN, BLOCK_CACHE_BYTES_MAX);
+        self.0.block_cache.get_or_init(|| rocksdb::Cache::new_hyper_clock_cache(size_bytes, 0))
     }
 
     pub(crate) fn write_in_background(&self, work: impl FnOnce() + Send + 'static) {

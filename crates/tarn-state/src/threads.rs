@@ -8,8 +8,8 @@ use rustix::process::{getpriority_process, setpriority_process};
 use std::path::Path;
 use tokio::runtime::{Builder, Runtime};
 
-/// Six such threads weigh as much as one ordinary one.
-const CROWD_NICENESS: i32 = 8;
+/// Nine such threads weigh as much as one ordinary one.
+const CROWD_NICENESS: i32 = 10;
 
 /// Tokio's blocking pool: its threads start when there is work and end when there has been none.
 pub(crate) struct Threads {

@@ -84,7 +84,7 @@ impl Checkpoints {
         if let Some((_, name)) = known.shared.iter().find(|(other, _)| *other == series) {
             return Ok((listed, Contents::Object(name.clone())));
         }
-        pace.wait_to_send(listed.size_bytes).await;
+        pace.wait_to_send(listed.size_bytes.min(PIECE_BYTES)).await;
         let _turn = self.uploads.acquire().await;
         let name = fresh_file_name(primary.task, tick);
         let object = self.file_path(&name);
@@ -96,16 +96,24 @@ impl Checkpoints {
             _ if copied => {}
             Some(folder) => {
                 let (disk, listed, to) = (snapshot.disk.clone(), listed.clone(), folder.join(FILES).join(&name));
+                pace.wait_to_send(listed.size_bytes.saturating_sub(PIECE_BYTES)).await;
                 blocking(move || copy_file(&disk, &listed, &path, &to)).await?;
             }
-            None => self.send_file(&snapshot.disk, &listed, path, &object).await?,
+            None => self.send_file(&snapshot.disk, &listed, path, &object, pace).await?,
         }
         known.shared.push((series, name.clone()));
         known.latest = Some(object);
         Ok((listed, Contents::Object(name)))
     }
 
-    async fn send_file(&self, disk: &Arc<Disk>, listed: &Listed, path: PathBuf, object: &ObjectPath) -> Result<()> {
+    async fn send_file(
+        &self,
+        disk: &Arc<Disk>,
+        listed: &Listed,
+        path: PathBuf,
+        object: &ObjectPath,
+        pace: &Pace,
+    ) -> Result<()> {
         let _room = self.upload_memory.acquire_many(listed.size_bytes.min(PIECE_BYTES) as u32).await;
         let mut checksum = 0;
         let mut read = async |range: Range<u64>| {
@@ -120,6 +128,9 @@ impl Checkpoints {
         }
         let mut upload = Unfinished(Some(self.store.put_multipart(object).await.map_err(unavailable)?));
         for range in pieces(listed.size_bytes) {
+            if range.start > 0 {
+                pace.wait_to_send(range.end - range.start).await;
+            }
             let piece = read(range).await?;
             upload.get().put_part(piece.into()).await.map_err(unavailable)?;
         }
@@ -160,9 +171,13 @@ struct Pace {
 impl Pace {
     /// Anything this slow disturbs nobody, so a small upload is not drawn out.
     const BYTES_PER_SECOND_MIN: f64 = 8e6;
+    /// A new primary must send gigabytes, and records and heartbeats would queue behind them on the network.
+    const BYTES_PER_SECOND_MAX: f64 = 80e6;
 
     fn new(size_bytes: u64, time: Duration) -> Pace {
-        let seconds_per_byte = (time.as_secs_f64() / size_bytes.max(1) as f64).min(1.0 / Pace::BYTES_PER_SECOND_MIN);
+        let wanted = size_bytes as f64 / time.as_secs_f64();
+        let rate = wanted.clamp(Pace::BYTES_PER_SECOND_MIN, Pace::BYTES_PER_SECOND_MAX);
+        let seconds_per_byte = if time.is_zero() { 0.0 } else { 1.0 / rate };
         Pace { began: Instant::now(), seconds_per_byte, sent_bytes: AtomicU64::new(0) }
     }
 

@@ -15,6 +15,7 @@ use rocksdb::{
     IngestExternalFileOptions, LogLevel, Options, ReadOptions, SstFileWriter, UniversalCompactOptions, properties,
 };
 use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
@@ -25,29 +26,38 @@ const RUNS_BEFORE_COMPACTION: i32 = 16;
 const YOUNG_TABLES_MAX: u64 = 96;
 /// A scan has this much memory for each sorted run. Left alone, it asks the disk for a block or two at a time.
 const SCAN_READAHEAD_BYTES: usize = 256 << 10;
-const COMPACTORS: i32 = 4;
+/// Merging old tables takes minutes, and young ones pile up unless some thread is free for them meanwhile.
+const COMPACTORS: i32 = 12;
+const COMPACTORS_OF_A_STATE: i32 = 4;
+/// Between the loop and the readers.
+const COMPACTOR_NICENESS: i32 = 4;
+/// Only one read in this many leaves its blocks in the cache. Filters and indexes, which many reads share, soon get in
+/// all the same, and are not pushed out by blocks of rows that the state now has itself.
+const READS_PER_FILL: u32 = 8;
 
 pub(crate) struct Rocks {
     db: DB,
     table_options: Options,
+    reads: AtomicU32,
 }
 
 impl Rocks {
+    fn new(pool: &Pool, db: DB) -> Rocks {
+        Rocks { db, table_options: table_options(pool), reads: 0.into() }
+    }
+
     pub(super) fn create(pool: &Pool, dir: &Path) -> Result<Rocks> {
         let mut options = options(pool);
         options.create_if_missing(true);
-        Ok(Rocks { db: DB::open(&options, dir).at(dir)?, table_options: table_options(pool) })
+        Ok(Rocks::new(pool, DB::open(&options, dir).at(dir)?))
     }
 
     pub(super) fn open(pool: &Pool, dir: &Path) -> Result<Rocks> {
-        Ok(Rocks { db: DB::open(&options(pool), dir).at(dir)?, table_options: table_options(pool) })
+        Ok(Rocks::new(pool, DB::open(&options(pool), dir).at(dir)?))
     }
 
     pub(super) fn open_to_read(pool: &Pool, dir: &Path) -> Result<Rocks> {
-        Ok(Rocks {
-            db: DB::open_for_read_only(&options(pool), dir, false).at(dir)?,
-            table_options: table_options(pool),
-        })
+        Ok(Rocks::new(pool, DB::open_for_read_only(&options(pool), dir, false).at(dir)?))
     }
 
     /// Adds a batch of whole records, unless `check` fails while it waits for its turn.
@@ -99,7 +109,9 @@ impl Rocks {
 
     /// A key's body, if it has one. Blocks.
     pub(super) fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        self.db.get(key).at(self.db.path())
+        let mut options = ReadOptions::default();
+        options.fill_cache(self.reads.fetch_add(1, Relaxed).is_multiple_of(READS_PER_FILL));
+        self.db.get_opt(key, &options).at(self.db.path())
     }
 
     /// Every row as of now, in order of key.
@@ -138,7 +150,11 @@ fn sort_prefix(key: &[u8]) -> u64 {
 /// way, and when compaction starves every read has to look at a hundred tables.
 fn start_compactors(pool: &Pool) {
     // If it fails, opening starts them after all.
-    let start = || _ = Env::new().map(|mut shared| shared.set_background_threads(COMPACTORS));
+    let beget = || {
+        let _ = rustix::process::nice(COMPACTOR_NICENESS);
+        let _ = Env::new().map(|mut shared| shared.set_background_threads(COMPACTORS));
+    };
+    let start = move || _ = thread::Builder::new().spawn(beget).map(thread::JoinHandle::join);
     if !gives_way() {
         return start();
     }
@@ -150,19 +166,16 @@ fn start_compactors(pool: &Pool) {
     let _ = done.recv();
 }
 
-/// Ingestion takes a table's checksum anyway, so these are without, and that is how tables are written for it.
-fn table_options(pool: &Pool) -> Options {
-    pool.rocks_options(shared_options).clone()
-}
-
 fn options(pool: &Pool) -> Options {
     start_compactors(pool);
     table_options(pool).get_options_from_string(manifest::OPTION).expect("RocksDB has this option")
 }
 
-fn shared_options(block_cache_bytes: usize) -> Options {
+/// Ingestion takes a table's checksum anyway, so these are without, and that is how tables are written for it.
+fn table_options(pool: &Pool) -> Options {
     // Indexes and filters are partitioned and live in the block cache, so they stay within the budget at any size.
     let mut tables = BlockBasedOptions::default();
+    tables.set_block_cache(pool.block_cache());
     tables.set_bloom_filter(12.0, false);
     tables.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     // Lets index entries be stored as differences, so that more of them fit in the cache.
@@ -177,12 +190,8 @@ fn shared_options(block_cache_bytes: usize) -> Options {
     compaction.set_size_ratio(20);
     compaction.set_min_merge_width(4);
 
-    // Rows have a cache of their own, so here they get only what indexes and filters leave. The bindings cannot say so.
-    let block_cache = format!("capacity={block_cache_bytes};num_shard_bits=4;high_pri_pool_ratio=0.95");
     let mut options = Options::default();
     options.set_block_based_table_factory(&tables);
-    let in_words = format!("block_based_table_factory={{block_cache={{{block_cache}}}}}");
-    let mut options = options.get_options_from_string(in_words).expect("RocksDB has these options");
     options.set_compaction_style(DBCompactionStyle::Universal);
     options.set_universal_compaction_options(&compaction);
     options.set_level_zero_file_num_compaction_trigger(RUNS_BEFORE_COMPACTION);
@@ -192,7 +201,7 @@ fn shared_options(block_cache_bytes: usize) -> Options {
     options.set_soft_pending_compaction_bytes_limit(0);
     options.set_compression_type(DBCompressionType::None);
     // One job is set aside for flushes, of which there are none.
-    options.set_max_background_jobs(COMPACTORS + 1);
+    options.set_max_background_jobs(COMPACTORS_OF_A_STATE + 1);
     // Pages that wait to be written cannot be reclaimed, and the loop's reads would queue behind a burst of them.
     options.set_bytes_per_sync(1 << 20);
     options.set_writable_file_max_buffer_size(256 << 10);
