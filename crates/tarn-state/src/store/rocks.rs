@@ -186,7 +186,8 @@ fn table_options(pool: &Pool) -> Options {
 
     // Every batch spans the whole range of keys, so levelled compaction would rewrite, and upload, far more.
     let mut compaction = UniversalCompactOptions::default();
-    compaction.set_max_size_amplification_percent(100);
+    // What is overwritten takes room on two disks and in two checkpoints, and goes into every copy.
+    compaction.set_max_size_amplification_percent(50);
     compaction.set_size_ratio(20);
     compaction.set_min_merge_width(4);
 
