@@ -223,7 +223,9 @@ impl Coordinator {
 
     /// When [`poll`](Coordinator::poll) is next due.
     pub fn next_poll_at(&self) -> Time {
-        if self.is_leader() { self.pulse.next_beat_at() } else { self.polled_at + self.config.tick_interval * 2 }
+        // A spare that looked too seldom would take each gap for a stall of its own, and never bid.
+        let spare_interval = (self.config.tick_interval * 2).min(self.config.silence / 4);
+        if self.is_leader() { self.pulse.next_beat_at() } else { self.polled_at + spare_interval }
     }
 
     /// Acts on the time, and on what has arrived.

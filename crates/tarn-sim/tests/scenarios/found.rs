@@ -318,3 +318,13 @@ fn a_ledger_that_lost_a_step_which_only_raised_the_watermark_stops_the_job() {
     sim.lose_ledger_from(SOURCE, first_lost);
     assert!(sim.finish_halted().starts_with("the ledger has lost decisions"));
 }
+
+#[test]
+fn a_spare_takes_the_lead_even_if_ticks_are_nearly_as_rare_as_the_settings_allow() {
+    let mut setup = chain(1);
+    setup.config.tick_interval = setup.config.silence / 3;
+    let mut sim = Sim::protected(setup);
+    sim.crash(sim.leader());
+    sim.run_until_next(Moment::NewLeader);
+    sim.finish();
+}
