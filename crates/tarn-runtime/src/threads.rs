@@ -21,6 +21,13 @@ fn start(builder: &mut Builder) -> Result<Handle> {
     Ok(Box::leak(Box::new(runtime.context("cannot start a thread")?)).handle().clone())
 }
 
+/// Awaits `work` on another runtime. A connection stays with the runtime that opens it, and so with that one's priority.
+pub(crate) async fn run_on<T: Send + 'static>(runtime: &Handle, work: impl Future<Output = T> + Send + 'static) -> T {
+    let (reply, outcome) = tokio::sync::oneshot::channel();
+    let _errand = Errand::start(runtime, async { drop(reply.send(work.await)) });
+    outcome.await.expect("an errand that fails ends the process")
+}
+
 /// Background work that ends when its owner is dropped.
 pub(crate) struct Errand(AbortHandle);
 

@@ -7,7 +7,7 @@ use super::seeding::{Kept, unless_disk};
 use crate::job::Instance;
 use crate::retry::persist;
 use crate::status::Work;
-use crate::threads::die;
+use crate::threads::{die, run_on};
 use bytes::Bytes;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,7 +19,9 @@ use tarn_state::{State, Transfer};
 /// Rule 9: loads the checkpoint and the ledger side by side.
 pub(super) async fn restore(process: Arc<Process>, instance: Instance, primary: Role, checkpoint: Tick) {
     let transfer = process.tray.lock().begin(Work::Restore);
-    let ledger = persist("read the ledger", || instance.stores.ledger.read(primary.task));
+    let store = instance.stores.ledger.clone();
+    // Every commit will wait for the connection that this opens.
+    let ledger = run_on(&process.stores, async move { persist("read the ledger", || store.read(primary.task)).await });
     let dir = state_dir(&process, primary);
     let loaded = async {
         if checkpoint == Tick::ZERO {
