@@ -65,11 +65,12 @@ impl Steps {
 pub(crate) struct Log {
     first: u64,
     steps: VecDeque<Arc<Step>>,
+    size_bytes: usize,
 }
 
 impl Log {
     pub fn starting_at(first: u64) -> Log {
-        Log { first, steps: VecDeque::new() }
+        Log { first, ..Log::default() }
     }
 
     pub fn first(&self) -> u64 {
@@ -100,12 +101,20 @@ impl Log {
         Steps { first: from.max(self.first), steps: steps.cloned().collect() }
     }
 
-    pub fn push(&mut self, step: Step) {
-        self.steps.push_back(Arc::new(step));
+    /// Roughly the memory that it takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.size_bytes + self.steps.len() * size_of::<Step>()
+    }
+
+    pub fn push(&mut self, step: impl Into<Arc<Step>>) {
+        let step = step.into();
+        self.size_bytes += step.size_bytes();
+        self.steps.push_back(step);
     }
 
     pub fn drop_before(&mut self, offset: u64) {
-        self.steps.drain(..(offset - self.first) as usize);
+        let dropped = self.steps.drain(..(offset - self.first) as usize);
+        self.size_bytes -= dropped.map(|step| step.size_bytes()).sum::<usize>();
         self.first = offset;
     }
 }
@@ -170,7 +179,7 @@ impl Fragments {
                 return (log, true);
             }
             by = step.by;
-            log.steps.push_back(step);
+            log.push(step);
         }
         (log, false)
     }

@@ -22,6 +22,10 @@ impl Primary {
         self.log.end() > self.log.first()
     }
 
+    pub fn log_bytes(&self) -> usize {
+        self.log.memory_bytes()
+    }
+
     pub fn awaits_frontier(&self, frontier: Tick) -> bool {
         self.sink.as_ref().is_some_and(|sink| sink.log().last_tick() > frontier)
     }

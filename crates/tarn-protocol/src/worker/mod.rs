@@ -82,6 +82,12 @@ impl Worker {
         })
     }
 
+    /// The memory that its primaries' decisions take. Only a complete cut frees it, so the driver must bound it.
+    pub fn log_bytes(&self) -> usize {
+        let of = |duty: &Duty| if let Duty::Primary(primary) = duty { primary.log_bytes() } else { 0 };
+        self.roles.0.values().map(of).sum()
+    }
+
     /// What each running primary is doing.
     pub fn activities(&self) -> impl Iterator<Item = (Role, Activity)> {
         self.roles.0.values().filter_map(|duty| match duty {
@@ -91,7 +97,10 @@ impl Worker {
     }
 
     /// Asks for the job to be stopped, because something that `primary` cannot do without is gone.
-    pub fn halt(&mut self, primary: Role, reason: String) {
+    pub fn halt(&mut self, primary: Role, mut reason: String) {
+        // It goes into the control store's record, and may quote a record of any size.
+        const REASON_BYTES_MAX: usize = 8 << 10;
+        reason.truncate(reason.floor_char_boundary(REASON_BYTES_MAX));
         let duty = self.roles.0.get_mut(&primary.task).filter(|duty| duty.role() == primary);
         if let Some(duty @ (Duty::Restoring(_) | Duty::Primary(_))) = duty {
             *duty = Duty::Halted(primary, reason);

@@ -35,7 +35,7 @@ pub(super) struct Hands {
     /// What this round has done, which decides when the next one starts.
     pub stepped: bool,
     pub has_backlog: bool,
-    /// Whether so many changes wait for a cut, as when the control store is away, that no more may be made.
+    /// Whether so many changes and decisions wait for a cut, as when the control store is away, that no more may be made.
     pub needs_cut: bool,
 }
 
