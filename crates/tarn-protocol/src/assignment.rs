@@ -202,6 +202,16 @@ impl Seat {
         Seat { worker, since, listed: None }
     }
 
+    /// For a primary that has stood still since a cut of `epoch`. It counts as having been listed in time for that cut.
+    pub(crate) fn by_trade(worker: WorkerId, epoch: Epoch) -> Seat {
+        Seat { worker, since: epoch, listed: Some(epoch) }
+    }
+
+    /// Any other is listed only after it has begun.
+    pub(crate) fn is_by_trade(&self) -> bool {
+        self.listed == Some(self.since)
+    }
+
     /// Rule 11: a standby is promotable once a cut completes in the epoch that lists it, or a later one.
     pub fn is_promotable(&self, cut: Tick) -> bool {
         self.listed.is_some_and(|listed| listed <= cut.epoch)

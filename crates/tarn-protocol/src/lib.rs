@@ -17,6 +17,7 @@
 //! | 10. The ledger is fenced by seals | `log.rs` |
 //! | 11. Standbys join and leave in order | `coordinator/standbys.rs` |
 //! | 12. A replay that differs stops the job | `primary/stepping.rs` |
+//! | A primary trades places only from a standstill | `primary/trade.rs` |
 //! | Watermarks never overtake records | `primary/promises.rs` |
 
 mod assignment;

@@ -4,7 +4,7 @@ use super::failures::Verdict;
 use super::pulse::Pulse;
 use super::{Action, Change, Coordinator, balance, drain, standbys};
 use crate::message::{Beat, Order};
-use crate::{Assignment, Config, Member, Record, Role, Tick, Time};
+use crate::{Assignment, Config, Member, Placement, Progress, Record, Role, Tick, Time};
 use std::sync::Arc;
 
 /// How long an assignment must have stood before tasks are moved for the sake of their measured work.
@@ -53,6 +53,7 @@ impl Coordinator {
         let is_idle = self.pulse.is_settled() && progress.cut.epoch == self.record.assignment.epoch;
         let may_plan = cut_completes || is_idle && now >= self.planned_at + self.config.sweep_interval();
         let assignment = if is_healthy && may_plan { self.improve(now, cut_completes, progress.cut) } else { None };
+        let assignment = assignment.or_else(|| self.finish_trades(&progress));
         let changed = assignment.is_some() || progress != self.record.progress || self.should_renew(now);
         changed.then_some(Change { assignment: assignment.map(Arc::new), progress, cause: None })
     }
@@ -67,6 +68,14 @@ impl Coordinator {
             self.actions.push_back(Action::FenceSinks { rollback, sinks, is_new: !self.record.progress.started });
         }
         self.fencing?.1
+    }
+
+    /// A primary stands still for its trade, so that does not wait for the job to be healthy.
+    fn finish_trades(&self, progress: &Progress) -> Option<Assignment> {
+        let Assignment { epoch, tasks, .. } = &*self.record.assignment;
+        let is_due = !progress.has_ended() && progress.cut.epoch == *epoch && tasks.iter().any(Placement::is_trading);
+        let mut next = is_due.then(|| self.next_assignment())?;
+        balance::finish_trades(&mut next, *epoch, progress.cut).then_some(next)
     }
 
     /// The changes that can wait, gathered into one epoch: new members, new standbys, and moves.

@@ -48,9 +48,9 @@ pub(super) fn promote(placement: &mut Placement, worker: WorkerId, epoch: Epoch,
     appoint(placement, worker, epoch);
 }
 
-/// The primary has taken no step since `cut`, so it is as good a standby as one that was listed in time for that cut.
+/// The primary has taken no step since `cut`, so it stays on as a standby.
 pub(super) fn trade(placement: &mut Placement, worker: WorkerId, epoch: Epoch, cut: Tick) {
-    let former = Seat { worker: placement.primary, since: cut.epoch, listed: Some(cut.epoch) };
+    let former = Seat::by_trade(placement.primary, cut.epoch);
     promote(placement, worker, epoch, cut);
     placement.standbys.push(former);
 }

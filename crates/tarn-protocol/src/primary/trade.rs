@@ -6,7 +6,7 @@
 use super::Primary;
 use crate::cut::Cut;
 use crate::worker::Cx;
-use crate::{Epoch, Tick};
+use crate::{Epoch, Seat, Tick};
 
 /// The cuts that have been recorded for a trade, with no step since. Any of them may be the one that it is made at.
 #[derive(Default)]
@@ -38,7 +38,7 @@ impl Primary {
         let (complete, placement) = (cx.progress().cut, cx.placement(self.role.task));
         // It may have slept through its time as a standby, and be the primary again.
         let is_promoted = placement.primary == cx.shared.me && placement.incarnation > self.role.since;
-        let is_seated = placement.seat(cx.shared.me).is_some_and(|seat| seat.since == complete.epoch);
+        let is_seated = placement.seat(cx.shared.me) == Some(&Seat::by_trade(cx.shared.me, complete.epoch));
         let stands = (is_seated || is_promoted) && cx.assignment().rollback <= self.role.since;
         let index = self.standstill.0.iter().position(|cut| stands && cut.tick == complete)?;
         Some(self.standstill.0.remove(index))

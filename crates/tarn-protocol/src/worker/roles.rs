@@ -111,7 +111,17 @@ fn appoint(cx: &Cx, role: Role, is_primary: bool) -> Duty {
 
 /// Makes a standby of a primary that has traded places.
 fn follow_trade(cx: &mut Cx, mut duty: Duty) -> Duty {
-    let Duty::Primary(primary) = &mut duty else { return duty };
+    let primary = match &mut duty {
+        Duty::Primary(primary) => primary,
+        Duty::Halted(role, _) => {
+            // Its seat counts on a state that it no longer has, so the reason must outlive the role.
+            if let Some(seat) = cx.placement(role.task).seat(cx.shared.me).filter(|seat| seat.is_by_trade()) {
+                cx.driver.retire(std::mem::replace(role, Role { task: role.task, since: seat.since }));
+            }
+            return duty;
+        }
+        _ => return duty,
+    };
     let Some(cut) = primary.take_traded_cut(cx) else { return duty };
     let role = Role { task: primary.role.task, since: cut.tick.epoch };
     cx.driver.demote(primary.role, role);
