@@ -6,7 +6,7 @@
 use super::values::Slot;
 use super::{Operator, Restore};
 use crate::encoding::{Data, decode, encode};
-use crate::fault::{Result, catch};
+use crate::fault::{Fault, Result, catch};
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Reader, Tag};
 use crate::rows::{Rows, Watch};
@@ -69,18 +69,18 @@ impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
             // If the job's code fails on this record, it does so before the line is touched.
             let number = number_of(&record);
             let mut line = lines.take(&step.rows, key, row)?;
-            if number > line.next {
-                let position = line.waiting.partition_point(|(_, other)| number_of(other) <= number);
-                match catch(|| lines.as_stored(&record)) {
-                    Ok(stored) => line.waiting.insert(position, (tag.lineage, stored)),
-                    // Those that wait must not be set aside with it.
-                    Err(fault) => return lines.put_back(&mut step.rows, key, row, line).and(Err(fault)),
-                }
-            } else {
-                line.pass(number);
-                output.push(tag, record);
-                line.release(number_of, |lineage, other| output.push(Tag { lineage, ..tag }, other));
-            }
+            let record = match if number > line.next { catch(|| lines.as_stored(&record)) } else { Ok(record) } {
+                Ok(record) => record,
+                // Those that wait must not be set aside with it.
+                Err(fault) => return lines.put_back(&mut step.rows, key, row, line).and(Err(fault)),
+            };
+            let leave = |lineage, record| output.push(Tag { lineage, ..tag }, record);
+            // A line that is half changed cannot be put back, so this is no matter for a dead letter.
+            catch(|| {
+                line.admit(number, (tag.lineage, record), number_of, leave);
+                Ok(())
+            })
+            .map_err(|_| Fault::new("it panicked on a record that was waiting; mend the function that numbers them"))?;
             lines.put_back(&mut step.rows, key, row, line)
         })?;
         if lines.decoded_bytes > DECODED_BYTES_MAX {
@@ -144,9 +144,21 @@ impl<T: Data> Lines<T> {
 }
 
 impl<T> Line<T> {
-    /// Gives `leave` the waiting records whose turn has come.
+    /// Gives `leave` the record if its turn has come, and then those that were waiting for it.
     #[inline]
-    fn release(&mut self, number_of: impl Fn(&T) -> u64, mut leave: impl FnMut(Lineage, T)) {
+    fn admit(
+        &mut self,
+        number: u64,
+        (lineage, record): (Lineage, T),
+        number_of: impl Fn(&T) -> u64,
+        mut leave: impl FnMut(Lineage, T),
+    ) {
+        if number > self.next {
+            let position = self.waiting.partition_point(|(_, other)| number_of(other) <= number);
+            return self.waiting.insert(position, (lineage, record));
+        }
+        self.pass(number);
+        leave(lineage, record);
         while let Some((lineage, record)) = self.waiting.pop_front_if(|(_, record)| number_of(record) <= self.next) {
             self.pass(number_of(&record));
             leave(lineage, record);

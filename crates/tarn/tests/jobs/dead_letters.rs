@@ -147,6 +147,21 @@ fn a_record_that_cannot_be_kept_waiting_takes_none_of_its_line_with_it() -> Outc
     Ok(())
 }
 
+#[test]
+fn a_panic_on_a_record_that_is_already_waiting_stops_the_job_and_drops_no_line() -> Outcome {
+    /// Its second field is lost when it waits.
+    #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    struct Fading(u64, #[serde(skip)] Option<()>);
+
+    let mut run = start(0, |job| {
+        let fading = numbers(job).key_by(|_| ()).map("wrap", |number, _| Fading(number, Some(())));
+        fading.reorder("sort", 1, |Fading(number, fresh)| fresh.map(|()| *number).unwrap()).sink("out", Json);
+    })?;
+    send(&mut run, "in", [2, 1]);
+    assert!(run.step().is_err_and(|error| error.to_string().contains("a record that was waiting")));
+    Ok(())
+}
+
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 struct At(u64);
 
