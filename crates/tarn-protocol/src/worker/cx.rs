@@ -77,12 +77,12 @@ impl<'a> Cx<'a> {
     pub fn doubt(&mut self, task: TaskId) {
         let worker = self.placement(task).primary;
         if worker != self.shared.me {
-            self.post.links.doubt(self.now, worker, self.post.links.hop(worker));
+            self.post.links.doubt_way(self.now, worker);
         }
     }
 
     /// The same for a standby, which is always spoken to directly.
     pub fn doubt_standby(&mut self, worker: WorkerId) {
-        self.post.links.doubt(self.now, worker, worker);
+        self.post.links.doubt_neighbour(self.now, worker);
     }
 }

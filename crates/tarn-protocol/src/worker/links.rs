@@ -2,11 +2,14 @@
 //!
 //! The coordinator hears every worker, yet two of them may not hear each other, and a worker whose heartbeats flow may
 //! be too stuck to work. Only its peers can tell. A way is tested only when something on it is overdue.
+//!
+//! By way of relays a ping and its answer cross up to four links, and the two ends cannot tell which has failed. So each
+//! worker that sends one on tests its own next link, and only a neighbour is ever accused.
 
 use super::Driver;
 use crate::message::{Message, Path};
 use crate::{Assignment, Time, WorkerId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// In silences: how long a worker may talk without answering. Its answers may be queued behind its other traffic, or it
@@ -17,8 +20,8 @@ const UNANSWERED_SILENCES: u32 = 8;
 pub(crate) struct Links {
     relays: BTreeMap<WorkerId, WorkerId>,
     former_relays: BTreeMap<WorkerId, WorkerId>,
-    /// Each doubted worker, and whether the way in doubt is through a relay.
-    doubted: BTreeMap<(WorkerId, bool), Doubt>,
+    doubted_neighbours: BTreeMap<WorkerId, Doubt>,
+    doubted_beyond_relays: BTreeSet<WorkerId>,
 }
 
 struct Doubt {
@@ -30,7 +33,7 @@ impl Links {
     pub fn follow_assignment(&mut self, assignment: &Assignment, me: WorkerId) {
         self.former_relays = std::mem::replace(&mut self.relays, assignment.grid.relays_from(me));
         // Silence by way of a relay may have been the fault of one that has now gone.
-        self.doubted.retain(|(worker, relayed), _| !relayed && assignment.member(*worker).is_some());
+        self.doubted_beyond_relays.clear();
     }
 
     /// Whom to hand a letter for a primary on `worker`.
@@ -43,52 +46,62 @@ impl Links {
         self.relays.get(&worker) != self.former_relays.get(&worker)
     }
 
-    /// `hop` is the worker that was handed what is overdue. If that is a relay, it is doubted too.
-    pub fn doubt(&mut self, now: Time, worker: WorkerId, hop: WorkerId) {
-        for way in [(hop, false), (worker, hop != worker)] {
-            self.doubted.entry(way).or_insert(Doubt { unanswered_since: now, silent_since: now });
+    /// Tests the whole way to a worker, with whatever relays are on it.
+    pub fn doubt_way(&mut self, now: Time, worker: WorkerId) {
+        self.doubt_neighbour(now, self.hop(worker));
+        if self.hop(worker) != worker {
+            self.doubted_beyond_relays.insert(worker);
         }
+    }
+
+    /// Tests the direct link to a worker.
+    pub fn doubt_neighbour(&mut self, now: Time, worker: WorkerId) {
+        self.doubted_neighbours.entry(worker).or_insert(Doubt { unanswered_since: now, silent_since: now });
     }
 
     /// Only an answer shows that the way works in both directions.
     pub fn heard_from(&mut self, now: Time, worker: WorkerId, relayed: bool, is_answer: bool) {
-        if is_answer {
-            self.doubted.remove(&(worker, relayed));
-        } else if let Some(doubt) = self.doubted.get_mut(&(worker, relayed)) {
-            doubt.silent_since = now;
+        match (relayed, is_answer) {
+            (true, true) => _ = self.doubted_beyond_relays.remove(&worker),
+            (true, false) => {}
+            (false, true) => _ = self.doubted_neighbours.remove(&worker),
+            (false, false) => _ = self.doubted_neighbours.entry(worker).and_modify(|doubt| doubt.silent_since = now),
         }
     }
 
     /// A worker that was itself stalled accuses nobody.
     pub fn forgive_all(&mut self) {
-        self.doubted.clear();
+        self.doubted_neighbours.clear();
+        self.doubted_beyond_relays.clear();
     }
 
-    pub fn ping(&self, driver: &mut dyn Driver, me: WorkerId) {
-        for &(to, relayed) in self.doubted.keys() {
-            driver.send(if relayed { self.hop(to) } else { to }, Message::Ping(Path { from: me, to, relayed }));
+    pub fn ping(&mut self, driver: &mut dyn Driver, assignment: &Assignment, me: WorkerId) {
+        // A relayed ping can name a worker that has been evicted.
+        self.doubted_neighbours.retain(|worker, _| assignment.member(*worker).is_some());
+        for &to in self.doubted_neighbours.keys() {
+            driver.send(to, Message::Ping(Path { from: me, to, relayed: false }));
+        }
+        for &to in &self.doubted_beyond_relays {
+            driver.send(self.hop(to), Message::Ping(Path { from: me, to, relayed: true }));
         }
     }
 
     /// Answers by the way that acknowledgements would take.
-    pub fn pong(&self, driver: &mut dyn Driver, Path { from, to: me, relayed }: Path) {
-        driver.send(if relayed { self.hop(from) } else { from }, Message::Pong(Path { from: me, to: from, relayed }));
+    pub fn pong(&mut self, now: Time, driver: &mut dyn Driver, Path { from, to: me, relayed }: Path) {
+        let pong = Message::Pong(Path { from: me, to: from, relayed });
+        if relayed { self.pass_on(now, driver, self.hop(from), pong) } else { driver.send(from, pong) }
+    }
+
+    /// Sends a relayed ping or pong over its next link, which may be the one that is broken.
+    pub fn pass_on(&mut self, now: Time, driver: &mut dyn Driver, neighbour: WorkerId, message: Message) {
+        self.doubt_neighbour(now, neighbour);
+        driver.send(neighbour, message);
     }
 
     pub fn unreachable(&self, now: Time, silence: Duration) -> Vec<WorkerId> {
         let is_overdue = |doubt: &Doubt| {
             now >= doubt.silent_since + silence || now >= doubt.unanswered_since + silence * UNANSWERED_SILENCES
         };
-        // Nothing is known of a worker beyond a relay that is itself not answering.
-        let is_hidden = |worker| {
-            self.doubted
-                .get(&(self.hop(worker), false))
-                .is_some_and(|relay| now >= relay.unanswered_since + silence / 2)
-        };
-        let overdue =
-            self.doubted.iter().filter(|((to, relayed), doubt)| is_overdue(doubt) && !(*relayed && is_hidden(*to)));
-        let mut workers: Vec<WorkerId> = overdue.map(|((worker, _), _)| *worker).collect();
-        workers.dedup();
-        workers
+        self.doubted_neighbours.iter().filter(|(_, doubt)| is_overdue(doubt)).map(|(worker, _)| *worker).collect()
     }
 }

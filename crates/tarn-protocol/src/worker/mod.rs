@@ -130,8 +130,10 @@ impl Worker {
         let me = self.shared.me;
         match message {
             Message::Letter(letter) => self.open(now, driver, sender, letter),
-            Message::Ping(path) | Message::Pong(path) if path.to != me => driver.send(path.to, message),
-            Message::Ping(path) => self.post.links.pong(driver, path),
+            Message::Ping(path) | Message::Pong(path) if path.to != me => {
+                self.post.links.pass_on(now, driver, path.to, message)
+            }
+            Message::Ping(path) => self.post.links.pong(now, driver, path),
             Message::Pong(path) => self.post.links.heard_from(now, path.from, path.relayed, true),
             Message::Beat(beat) => self.on_beat(now, driver, *beat),
             Message::Standing(epoch, standing) => self.tree.on_standing(sender, epoch, standing),
@@ -358,6 +360,6 @@ impl Worker {
         self.ledger.sweep();
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         self.roles.primaries_mut().for_each(|primary| primary.sweep(cx));
-        self.post.links.ping(driver, self.shared.me);
+        self.post.links.ping(driver, &self.shared.record.assignment, self.shared.me);
     }
 }

@@ -186,6 +186,25 @@ fn a_relay_that_is_cut_off_is_evicted_and_not_the_workers_at_either_end() {
     sim.finish();
 }
 
+/// Nothing that the receiver sends is ever overdue, and the sender's frames take another way.
+#[test]
+fn a_relay_that_only_answers_pass_through_is_evicted_when_it_is_cut_off() {
+    // The grid is laid out by host, so this puts workers with no roles at the corners between the two primaries.
+    let mut setup = Setup { hosts: vec![0, 3, 1, 2], ..Setup::chain(&[1, 1], 0) };
+    (setup.config.workers, setup.config.relays_from) = (4, 0);
+    let mut sim = Sim::protected(setup);
+    let (sender, receiver) = (sim.primary(SOURCE), sim.primary(MIDDLE));
+    let is_ack = |packet: &Packet| matches!(packet.body(), Some(Body::Ack(_)));
+    let (_, relay) = sim.run_until_sent(move |packet| packet.from == receiver && is_ack(packet));
+    assert_ne!(relay, sender);
+    sim.lose(move |&Packet { from, to, .. }| from.is_worker() && to.is_worker() && [from, to].contains(&relay));
+    sim.run_for_millis(5000);
+    assert_eq!((sim.primary(SOURCE), sim.primary(MIDDLE)), (sender, receiver));
+    assert!(sim.count(Moment::Eviction) > 0);
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
+
 #[test]
 fn nobody_is_evicted_for_the_answers_that_a_dead_relay_did_not_pass_on() {
     // The grid is laid out by host, so this puts workers with no roles at the corners between the two primaries.
