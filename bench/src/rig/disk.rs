@@ -16,16 +16,6 @@ const FILLER: &str = "filler";
 pub struct Disk {
     image: PathBuf,
     mount_point: PathBuf,
-    syncs: Syncs,
-}
-
-/// How long a sync takes. Either way it is what survives: power is lost above the device, which keeps all it was given.
-#[derive(Clone, Copy)]
-pub enum Syncs {
-    /// As long as the host's disk does, which gives a power cut time to fall within one.
-    Real,
-    /// Next to no time, so that it does not wait for all that Kafka is writing to the host's disk.
-    Quick,
 }
 
 /// Holds up every write to a disk, until dropped.
@@ -33,9 +23,9 @@ pub struct Stall(#[expect(dead_code, reason = "it is held for its drop")] Undert
 
 impl Disk {
     /// Makes an empty one in the sparse file `image`, and mounts it.
-    pub fn create(image: PathBuf, syncs: Syncs) -> Result<Disk> {
+    pub fn create(image: PathBuf) -> Result<Disk> {
         let mount_point = tempfile::Builder::new().prefix("disk-").tempdir_in("/run")?.keep();
-        let disk = Disk { image, mount_point, syncs };
+        let disk = Disk { image, mount_point };
         disk.format_and_mount()?;
         Ok(disk)
     }
@@ -136,10 +126,7 @@ impl Disk {
 
     fn mount(&self) -> Result<()> {
         // With `discard`, the image shrinks when files are removed.
-        let options = match self.syncs {
-            Syncs::Real => "loop,discard,noinit_itable",
-            Syncs::Quick => "loop,discard,noinit_itable,nobarrier",
-        };
+        let options = "loop,discard,noinit_itable";
         execute(Command::new("mount").args(["-t", "ext4", "-o", options]).arg(&self.image).arg(self.path())).map(drop)
     }
 

@@ -18,7 +18,7 @@ mod watch;
 
 pub use bucket::Bucket;
 pub use cluster::{Cluster, Cut, Machine};
-pub use disk::{Disk, Syncs};
+pub use disk::Disk;
 pub use engine::Engine;
 pub use flink::FlinkState;
 pub use options::{EngineOptions, Job};

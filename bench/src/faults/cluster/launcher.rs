@@ -4,7 +4,7 @@ use super::stores::{Kind, use_bucket, use_etcd, use_kafka};
 use super::{force_rollback, with_flags};
 use crate::faults::RUN_UP;
 use crate::faults::workers::expect_takeover;
-use crate::rig::{Bucket, Disk, Folder, Syncs};
+use crate::rig::{Bucket, Disk, Folder};
 use crate::run::{Options, Report, Run};
 use anyhow::{Result, ensure};
 
@@ -42,7 +42,7 @@ fn use_every_store(run: &mut Run) -> Result<()> {
 /// As [`Run::conduct`], with all of the launcher's folder on a disk of its own.
 fn on_one_disk(name: &str, mut options: Options, script: impl FnOnce(&mut Run, &Disk) -> Result<()>) -> Result<Report> {
     let folder = Folder::create(&options.dir)?;
-    let disk = Disk::create(folder.path().join("disk"), Syncs::Real)?;
+    let disk = Disk::create(folder.path().join("disk"))?;
     options.engine.data_parent = Some(disk.path().to_owned());
     Run::conduct(name, &options, |run| script(run, &disk))
 }

@@ -1,7 +1,7 @@
 //! One machine: a cable, a disk, a clock and one of the job's processes, which is restarted whenever it dies.
 
 use super::network::Cable;
-use crate::rig::disk::{Disk, Syncs};
+use crate::rig::disk::Disk;
 use crate::rig::options::{EngineOptions, Job};
 use crate::rig::place::{log_file, read_log};
 use crate::rig::process::{Group, Signal, send_signal};
@@ -52,7 +52,7 @@ impl Machine {
         folder: &Path,
     ) -> Result<Machine> {
         let file = |extension| folder.join(format!("{name}.{extension}"));
-        let (disk, log, clock_file) = (Disk::create(file("disk"), Syncs::Quick)?, file("log"), file("clock"));
+        let (disk, log, clock_file) = (Disk::create(file("disk"))?, file("log"), file("clock"));
         let command = Cable::invocation(address);
         let works = Works { command, cable: None, process: None, restart_at: Instant::now(), earlier_cpu_seconds: 0.0 };
         let machine = Machine { name, address, disk, log, clock_file, works: Mutex::new(works) };
