@@ -177,6 +177,11 @@ impl FaultReport {
 }
 
 impl Report {
+    /// Adds a note for each fault, with its worst wait.
+    pub fn list_faults(&mut self) {
+        self.notes.extend(self.faults.iter().map(|it| format!("{:>7.0} ms  {}", it.worst_wait_ms, it.fault)));
+    }
+
     /// Says on standard error what went wrong, if anything did.
     pub fn explain(&self) {
         let problems = self.problems.iter().map(|problem| format!("{}: {problem}\n", self.scenario));

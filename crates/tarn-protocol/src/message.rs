@@ -187,6 +187,19 @@ pub enum Reach {
     Lost,
 }
 
+/// One of the servers that keep the job's input and output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Broker {
+    /// Whichever answers. A worker that has never reached one knows none by number.
+    Any,
+    /// The one that has this number in its cluster.
+    Numbered(i32),
+}
+
+/// From a worker to the leader, a few times in each silence: which brokers answer it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Hearing(pub Vec<(Broker, Reach)>);
+
 /// What holds for every one of some primaries. The default vouches for nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Standing {

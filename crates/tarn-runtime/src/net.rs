@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 use tarn_connectors::transport::Socket;
-use tarn_protocol::message::{Effort, Order, Report};
+use tarn_protocol::message::{Effort, Hearing, Order, Report};
 use tarn_protocol::{CoordinatorId, Epoch, Member, TaskId, Tick, WorkerId, wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -67,6 +67,7 @@ pub(crate) enum FromWorker {
     Clock(Reading),
     Report(Report),
     Effort(Effort),
+    Hearing(Hearing),
     Counters(BTreeMap<String, u64>),
     Readings(Box<Readings>),
     /// All that it has been retrying for a while.

@@ -26,6 +26,8 @@ pub struct Stores {
     pub output: Arc<dyn Output>,
     /// Where decision logs are kept.
     pub ledger: Arc<dyn Ledger>,
+    /// The cluster that they are in, if any.
+    pub kafka: Option<Arc<Kafka>>,
 }
 
 impl Stores {
@@ -56,7 +58,7 @@ pub(crate) fn postgres_server(settings: &Settings, plan: &Plan) -> Result<Option
 fn kafka_stores(settings: &Settings, brokers: &str, job: JobIdentity) -> Result<Stores> {
     let options = settings.kafka_options.iter().map(|option| (option.key.as_str(), option.value.as_str()));
     let kafka = Arc::new(Kafka::new(kafka::Options::new(brokers, options)?, job)?);
-    Ok(Stores { input: kafka.clone(), output: kafka.clone(), ledger: kafka })
+    Ok(Stores { input: kafka.clone(), output: kafka.clone(), ledger: kafka.clone(), kafka: Some(kafka) })
 }
 
 fn local_control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn ControlStore>> {
@@ -67,5 +69,5 @@ fn local_control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn Co
 fn local_stores(settings: &Settings, job: JobIdentity) -> Result<Stores> {
     let address = settings.local.context("there are no streams; give --kafka, or start the job with `tarn run`")?;
     let client = Arc::new(local::Client::new(address, settings.security.transport()?, job));
-    Ok(Stores { input: client.clone(), output: client.clone(), ledger: client })
+    Ok(Stores { input: client.clone(), output: client.clone(), ledger: client, kafka: None })
 }

@@ -5,8 +5,7 @@ use crate::{Setup, Sim};
 use bytes::Bytes;
 use std::time::Duration;
 use tarn_fuzz::Fuzz;
-
-use tarn_protocol::message::{Body, Effort, Letter, Message, Piece, Report, ToStandby};
+use tarn_protocol::message::{Body, Broker, Effort, Hearing, Letter, Message, Piece, Reach, Report, ToStandby};
 
 const INPUTS_PER_SIM: u32 = 200;
 const NO_RECORDS: Bytes = Bytes::from_static(&[0]);
@@ -69,11 +68,12 @@ fn messages() {
 #[test]
 fn reports() {
     let sim = start();
-    let example = (0, sim.workers[0].machine.report(sim.world.now), Effort::default());
+    let example =
+        (0, sim.workers[0].machine.report(sim.world.now), Effort::default(), Hearing(vec![(Broker::Any, Reach::Lost)]));
     attack(Fuzz::new("reports, as the leader handles them").value(&example), |sim, input| {
-        let (from, report, effort): (usize, Report, Effort) = postcard::from_bytes(input).ok()?;
+        let (from, report, effort, hearing): (usize, Report, Effort, Hearing) = postcard::from_bytes(input).ok()?;
         let Node::Coordinator(leader) = sim.leader() else { return None };
-        for cargo in [Cargo::Report(Box::new(report)), Cargo::Effort(effort)] {
+        for cargo in [Cargo::Report(Box::new(report)), Cargo::Effort(effort), Cargo::Hearing(hearing)] {
             sim.coordinators[leader].receive(&mut sim.world, &sim.workers, Node::Worker(from % 3), cargo);
         }
         Some(())

@@ -41,7 +41,7 @@ fn slow_then_silent(run: &mut Run, site: &Site<'_>, server: &Server, kind: &str)
 }
 
 pub fn one_broker(name: &str, options: Options) -> Result<Report> {
-    conduct(name, options, &[Kind::Kafka], |run, site| {
+    let mut report = conduct(name, options, &[Kind::Kafka], |run, site| {
         let kafka = &*site.stores.kafka;
         expect_no_recovery(&down_and_up(run, (kafka, "kafka"), "SIGKILL to kafka-1", |run| {
             kafka.kill("kafka-1").and_then(|()| expect_output(run, OUTAGE))
@@ -54,7 +54,9 @@ pub fn one_broker(name: &str, options: Options) -> Result<Report> {
             let _pause = kafka.pause("kafka-2")?;
             expect_output(run, OUTAGE).and_then(|()| run.engine.status())
         })?)
-    })
+    })?;
+    report.list_faults();
+    Ok(report)
 }
 
 pub fn kafka(name: &str, options: Options) -> Result<Report> {

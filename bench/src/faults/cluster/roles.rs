@@ -1,9 +1,9 @@
 //! One machine at a time is killed, paused, cut off, switched off or replaced, in each role that it can have.
 
-use super::{conduct, expect_no_recovery, expect_no_rollback, one_role_each};
+use super::{OUTAGE, conduct, expect_no_recovery, expect_no_rollback, one_role_each};
 use crate::faults::RUN_UP;
 use crate::faults::workers::{expect_takeover, expect_takeover_alone};
-use crate::rig::Worker;
+use crate::rig::{Worker, sandbox};
 use crate::run::{Aftermath, Direction, Options, Report, Run};
 use anyhow::{Context, Result, ensure};
 
@@ -40,6 +40,32 @@ pub fn cut_off(name: &str, options: Options) -> Result<Report> {
         // This zombie can still write to Kafka and read etcd.
         each_role(run, |run, victim| run.cut_off(victim, Direction::Both, &site.cluster.addresses()))
     })
+}
+
+/// The victim still talks to every other process. The cut outlasts the time for which an evicted worker is barred.
+pub fn cut_from_kafka(name: &str, options: Options) -> Result<Report> {
+    let mut report = conduct(name, one_role_each(options), &[], |run, site| {
+        for direction in Direction::ALL {
+            each_role(run, |run, victim| run.cut_off(victim, direction, &[sandbox::KAFKA]))?;
+        }
+        let status = run.engine.await_settled()?;
+        let victim = status.holders_of("decide")?[0];
+        let machine = site.cluster.machine(&victim.name)?;
+        let aftermath =
+            run.strike(&format!("{} is cut off from Kafka for long, and restarted", victim.name), |run| {
+                let _cut = Direction::Both.cut(machine.address, &[sandbox::KAFKA])?;
+                let noticed = run.engine.await_dismissal(&[victim])?;
+                run.hold(OUTAGE / 3)?;
+                ensure!(run.engine.status()?.worker(&victim.name).is_err(), "{} was let back in", victim.name);
+                run.engine.kill(&[victim])?;
+                run.hold(OUTAGE / 3)?;
+                ensure!(run.engine.status()?.worker(&victim.name).is_err(), "{} was let in again", victim.name);
+                Ok(noticed)
+            })?;
+        expect_takeover(&aftermath)
+    })?;
+    report.list_faults();
+    Ok(report)
 }
 
 pub fn cut_between(name: &str, options: Options) -> Result<Report> {

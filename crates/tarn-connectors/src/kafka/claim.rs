@@ -22,6 +22,22 @@ impl Kafka {
         let own = self.own_topics().map(|name| (name, TopicSettings::Kept { partitions }));
         let outputs = self.job.outputs.iter().map(|name| (name.clone(), TopicSettings::Default));
         try_join_all(outputs.chain(own).map(|(name, settings)| self.adopt(name, settings))).await?;
+        if let Err(error) = self.delete_abandoned_ledgers(&pins).await {
+            tracing::warn!("cannot delete the ledger of an earlier run: {error}");
+        }
+        Ok(())
+    }
+
+    /// An instance whose positions have been deleted can never go on, so nothing will read its ledger. Any other might:
+    /// its control store may only be elsewhere.
+    async fn delete_abandoned_ledgers(&self, pins: &AllPins) -> Result<()> {
+        let others = pins.values().filter(|pin| pin.instance != self.job.instance);
+        for ledger in others.filter(|pin| pin.name == self.ledger_name(pin.instance)) {
+            let Some(positions) = pins.get(&(ledger.instance, self.positions_name(ledger.instance))) else { continue };
+            if self.exists(ledger).await? && !self.exists(positions).await? {
+                self.client.delete_topic(&ledger.topic()).await?;
+            }
+        }
         Ok(())
     }
 
@@ -49,7 +65,7 @@ impl Kafka {
     }
 
     fn own_topics(&self) -> [String; 2] {
-        [self.ledger_name(), self.positions_name(self.job.instance)]
+        [self.ledger_name(self.job.instance), self.positions_name(self.job.instance)]
     }
 
     async fn adopt(&self, name: String, settings: TopicSettings) -> Result<Pin> {
@@ -74,12 +90,17 @@ impl Kafka {
         Ok(())
     }
 
+    /// Whether the very topic that was pinned is still there.
+    async fn exists(&self, pin: &Pin) -> Result<bool> {
+        let found = self.client.describe_surely(&Topic::named(&pin.name)).await?;
+        Ok(found.is_some_and(|layout| layout.id.as_u128() == pin.id))
+    }
+
     async fn has_committed(&self, positions: &Pin) -> Result<bool> {
-        let topic = positions.topic();
-        let found = self.client.describe_surely(&Topic::named(&positions.name)).await?;
-        if found.is_none_or(|layout| Some(layout.id) != topic.id) {
+        if !self.exists(positions).await? {
             return Ok(false);
         }
+        let topic = positions.topic();
         for index in 0..positions.partitions {
             if Positions::new(self.client.clone(), topic.partition(index)).any_committed().await? {
                 return Ok(true);

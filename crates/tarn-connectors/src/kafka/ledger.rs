@@ -2,6 +2,7 @@
 
 use super::Kafka;
 use super::client::{ScanEnd, Scanned};
+use super::pins::Pin;
 use crate::{Ledger, LedgerMark, Message, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,7 +17,7 @@ const PARTITIONS_AT_ONCE_MAX: usize = 8;
 impl Ledger for Kafka {
     async fn append(&self, entries: &[(TaskId, Bytes)]) -> Result<()> {
         let _turn = self.appends.acquire().await;
-        let pin = self.pins.get(&self.ledger_name()).await?;
+        let pin = self.ledger_pin().await?;
         let topics = [pin.topic()];
         let mut outbox = self.client.outbox(&topics);
         for (task, entry) in entries {
@@ -26,7 +27,7 @@ impl Ledger for Kafka {
     }
 
     async fn read(&self, task: TaskId) -> Result<Vec<Bytes>> {
-        let partition = self.pins.get(&self.ledger_name()).await?.partition_for(task);
+        let partition = self.ledger_pin().await?.partition_for(task);
         let keep = |entries: &mut Vec<Bytes>, scanned: Scanned<'_>| {
             if scanned.key == task.0.to_be_bytes() {
                 entries.push(Bytes::copy_from_slice(scanned.value));
@@ -37,15 +38,21 @@ impl Ledger for Kafka {
     }
 
     async fn mark(&self) -> Result<LedgerMark> {
-        let pin = &self.pins.get(&self.ledger_name()).await?;
+        let pin = &self.ledger_pin().await?;
         let end = |index| async move { self.client.end_offset(&pin.topic().partition(index)).await };
         stream::iter(0..pin.partitions).map(end).buffered(PARTITIONS_AT_ONCE_MAX).try_collect().await.map(LedgerMark)
     }
 
     async fn trim(&self, mark: &LedgerMark) -> Result<()> {
-        let pin = &self.pins.get(&self.ledger_name()).await?;
+        let pin = &self.ledger_pin().await?;
         let ends = (0..pin.partitions).zip(mark.0.clone());
         let trim = |(index, end)| async move { self.client.delete_before(&pin.topic().partition(index), end).await };
         stream::iter(ends).map(trim).buffer_unordered(PARTITIONS_AT_ONCE_MAX).try_collect().await
+    }
+}
+
+impl Kafka {
+    async fn ledger_pin(&self) -> Result<Pin> {
+        self.pins.get(&self.ledger_name(self.job.instance)).await
     }
 }

@@ -27,6 +27,8 @@ use ledger::APPENDS_AT_ONCE_MAX;
 use output::OPENS_AT_ONCE_MAX;
 use pins::Pins;
 use std::sync::Arc;
+use std::time::Duration;
+use tarn_protocol::message::Hearing;
 use tokio::sync::Semaphore;
 
 /// Leaves room for the rest of the name of one of Tarn's topics, which Kafka limits to 249 characters.
@@ -62,13 +64,18 @@ impl Kafka {
         Ok(Kafka { client, job, group, pins, appends, opens })
     }
 
+    /// Tells, a few times in each `silence` and for ever, which brokers have answered this process within one.
+    pub async fn watch_brokers(&self, silence: Duration, tell: impl FnMut(Hearing)) {
+        self.client.watch(silence, tell).await
+    }
+
     /// The name of a topic or a transactional id that belongs to one instance of the job.
     fn own_name(&self, instance: u64, what: impl std::fmt::Display) -> String {
         format!("tarn-{}-{instance:016x}-{what}", self.job.name)
     }
 
-    fn ledger_name(&self) -> String {
-        self.own_name(self.job.instance, "ledger")
+    fn ledger_name(&self, instance: u64) -> String {
+        self.own_name(instance, "ledger")
     }
 
     fn positions_name(&self, instance: u64) -> String {

@@ -5,7 +5,7 @@ use crate::conformance::streams::{commit, frame, position, role};
 use crate::servers::{assert_fatal, eventually};
 use bytes::Bytes;
 use tarn_connectors::kafka::Kafka;
-use tarn_connectors::{Error, Input, Ledger, Message, Output, Position, Written};
+use tarn_connectors::{Error, Input, JobIdentity, Ledger, Message, Output, Position, Written};
 use tarn_protocol::{Role, TaskId};
 
 /// Leaves a message in the first stream and position 999 in an open transaction, as a writer that died would.
@@ -167,4 +167,19 @@ async fn a_job_starts_afresh_on_other_topics_on_emptied_ones_or_when_told_as_the
     outputs.iter().for_each(|output| job.outsider.delete_topic(output));
     run(&rerun(3, outputs)).await;
     assert_eq!(job.outsider.consume(job.output(0), "%s"), ["one"]);
+}
+
+#[tokio::test]
+async fn an_earlier_runs_ledger_is_deleted_once_its_positions_are_and_no_sooner() {
+    let job = Job::new().await;
+    let rerun = |instance: u64| Job { identity: JobIdentity { instance, ..job.identity.clone() }, ..job.clone() };
+    let has_ledger = |job: &Job| job.outsider.count_partitions(&job.own_topic("ledger")) > 0;
+    job.claim().await;
+    rerun(1).claim().await;
+    assert!(has_ledger(&job));
+
+    job.outsider.delete_topic(&job.own_topic("positions"));
+    rerun(2).claim().await;
+    eventually("the ledger is gone", async || (!has_ledger(&job)).then_some(())).await;
+    assert!(has_ledger(&rerun(1)));
 }

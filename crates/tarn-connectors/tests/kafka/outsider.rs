@@ -88,12 +88,14 @@ impl Outsider {
         .await;
     }
 
+    /// A topic that does not exist has none.
+    pub fn count_partitions(&self, topic: &str) -> usize {
+        let topics = self.call(MetadataRequest::default().with_topics(None), 9).topics;
+        topics.iter().find(|each| each.name == Some(name(topic))).map_or(0, |topic| topic.partitions.len())
+    }
+
     fn await_partitions(&self, topic: &str, count: usize) {
-        let partitions = || {
-            let topics = self.call(MetadataRequest::default().with_topics(None), 9).topics;
-            topics.iter().find(|each| each.name == Some(name(topic))).map_or(0, |topic| topic.partitions.len())
-        };
-        while partitions() != count {
+        while self.count_partitions(topic) != count {
             std::thread::sleep(Duration::from_millis(10));
         }
     }

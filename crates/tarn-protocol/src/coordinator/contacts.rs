@@ -5,7 +5,7 @@
 
 use crate::message::Report;
 use crate::{Assignment, Epoch, Member, Time, WorkerId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// In silences: how long an evicted worker is first kept out, how much longer a deaf one is given than a silent one,
@@ -32,6 +32,8 @@ pub(super) struct Contact {
     pub reset: bool,
     /// Since when it has said that it hears no leader, if this coordinator leads.
     deaf_since: Option<Time>,
+    /// Since when it has lacked a broker that others hear.
+    pub cut_off_since: Option<Time>,
     /// When it was last sent the assignment.
     pub told_at: Option<Time>,
     /// How often it has been a prime suspect when someone was evicted for a broken link.
@@ -88,6 +90,13 @@ impl Contacts {
         }
     }
 
+    /// These are now the workers that lack a broker.
+    pub fn note_cut_off(&mut self, now: Time, workers: &BTreeSet<WorkerId>) {
+        for (id, contact) in &mut self.contacts {
+            contact.cut_off_since = contact.cut_off_since.or(Some(now)).filter(|_| workers.contains(id));
+        }
+    }
+
     pub fn mark_all_told(&mut self, now: Time) {
         self.contacts.values_mut().for_each(|contact| contact.told_at = Some(now));
     }
@@ -132,13 +141,18 @@ impl Contacts {
         let heard = self.heard(now).filter(|(_, report)| !report.leaving).map(|(contact, _)| contact);
         heard
             .filter(move |contact| now >= contact.barred_until && !self.is_deaf(now, contact, 1))
+            .filter(|contact| contact.cut_off_since.is_none())
             .map(|contact| &contact.member)
     }
 
-    /// The members that have been reset, or silent or deaf for `silences` silences.
+    /// The members that have been reset, or silent, deaf or cut off from a broker for `silences` silences.
     pub fn failed(&self, now: Time, assignment: &Assignment, silences: u32) -> Vec<WorkerId> {
         let has_failed = |contact: &Contact| {
-            contact.reset || now >= contact.heard_at + self.silence * silences || self.is_deaf(now, contact, silences)
+            let has_lasted = |since: Time| now >= since + self.silence * silences;
+            contact.reset
+                || has_lasted(contact.heard_at)
+                || contact.cut_off_since.is_some_and(has_lasted)
+                || self.is_deaf(now, contact, silences)
         };
         assignment.members.iter().map(|member| member.id).filter(|id| self.get(*id).is_none_or(has_failed)).collect()
     }

@@ -152,7 +152,7 @@ impl Coordinator {
         }
         let writers = assignment.members.len().min(assignment.tasks.len());
         let is_settling = self.troubles.ledger_away.is_some_and(|at| now < at + self.config.silence * DIFFUSE_SILENCES);
-        if is_settling || self.with_ledger(Reach::Good).count() * 2 < writers {
+        if is_settling || self.brokers.are_unsettled() || self.with_ledger(Reach::Good).count() * 2 < writers {
             return None;
         }
         let since = earlier.filter(|(same, _)| *same == worker).map_or(now, |(_, since)| since);
@@ -179,7 +179,11 @@ impl Coordinator {
 
     fn describe(&self, failed: &[WorkerId]) -> String {
         const NAMES_MAX: usize = 4;
-        let fate = |id: WorkerId| if self.contacts.get(id).is_some_and(|c| c.reset) { "died" } else { "went silent" };
+        let fate = |id: WorkerId| match self.contacts.get(id) {
+            Some(contact) if contact.reset => "died",
+            Some(contact) if contact.cut_off_since.is_some() => "was cut off from a broker",
+            _ => "went silent",
+        };
         let mut parts: Vec<String> =
             failed.iter().take(NAMES_MAX).map(|id| format!("{} {}", self.name(*id), fate(*id))).collect();
         parts.extend((failed.len() > NAMES_MAX).then(|| format!("{} more failed", failed.len() - NAMES_MAX)));

@@ -13,6 +13,7 @@ const STEADY_SILENCES: u32 = 40;
 impl Coordinator {
     pub(super) fn lead(&mut self, now: Time) {
         self.pulse.count_reports(&self.contacts);
+        self.contacts.note_cut_off(now, &self.brokers.find_cut_off(now, &self.record.assignment, &self.config));
         if !self.store_is_busy
             && let Some(change) = self.decide(now)
         {

@@ -8,6 +8,7 @@
 //! anything but a report. Then it performs each [`Action`].
 
 mod balance;
+mod brokers;
 mod contacts;
 mod drain;
 mod effort;
@@ -24,8 +25,9 @@ mod stopping;
 pub(crate) use roles::survives;
 pub use stopping::Ending;
 
-use crate::message::{Effort, Order, Report};
+use crate::message::{Effort, Hearing, Order, Report};
 use crate::{Assignment, Config, CoordinatorId, Epoch, Member, Progress, Record, Role, Tick, Time, Topology, WorkerId};
+use brokers::Brokers;
 use contacts::Contacts;
 use effort::Efforts;
 use failures::Troubles;
@@ -81,6 +83,7 @@ pub struct Coordinator {
     record: Record,
     contacts: Contacts,
     efforts: Efforts,
+    brokers: Brokers,
     pulse: Pulse,
     troubles: Troubles,
     /// The highest frontier that any sink committed, for the rollback that has been asked about.
@@ -124,6 +127,7 @@ impl Coordinator {
             topology,
             record: Record::default(),
             efforts: Efforts::default(),
+            brokers: Brokers::default(),
             pulse: Pulse::default(),
             troubles: Troubles::default(),
             fencing: None,
@@ -180,6 +184,13 @@ impl Coordinator {
     /// Takes a worker's account of its time.
     pub fn on_effort(&mut self, now: Time, worker: WorkerId, effort: Effort) {
         self.efforts.on_effort(now, &self.record.assignment, worker, effort);
+    }
+
+    /// Takes a worker's word on which brokers answer it.
+    pub fn on_hearing(&mut self, now: Time, worker: WorkerId, hearing: Hearing) {
+        if self.is_leader() {
+            self.brokers.on_hearing(now, worker, hearing);
+        }
     }
 
     /// Notes that a worker's connection was reset.

@@ -10,6 +10,7 @@ use anyhow::Result;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tarn_connectors::kafka::Kafka;
 use tarn_connectors::transport::Socket;
 use tarn_protocol::message::{Order, Report};
 use tarn_protocol::{CoordinatorId, Record, Time, Worker, wire};
@@ -26,7 +27,7 @@ const STUCK_SILENCES: u32 = 120;
 
 pub(super) struct Liaison {
     outbox: Outbox,
-    _errands: [Errand; 2],
+    errands: Vec<Errand>,
 }
 
 #[derive(Clone)]
@@ -43,12 +44,20 @@ impl Liaison {
         let report = watch::Sender::new((first, CoordinatorId::default()));
         let (outbox, runtime) = (Outbox { report, news: broadcast::Sender::new(1024) }, threads::runtime("liaison")?);
         let finding = Errand::start(&runtime, find_coordinators(process.clone(), outbox.clone()));
-        Ok(Liaison { outbox, _errands: [finding, Errand::start(&runtime, watch_rounds(process))] })
+        Ok(Liaison { outbox, errands: vec![finding, Errand::start(&runtime, watch_rounds(process))] })
     }
 
     pub fn report(&self, worker: &Worker, now: Time) {
         let latest = (worker.report(now), worker.record().assignment.leader);
         self.outbox.report.send_if_modified(|held| worker.is_news(&std::mem::replace(held, latest).0, &held.0));
+    }
+
+    /// From now on, tells the leader which brokers answer this worker.
+    pub fn watch_brokers(&mut self, process: &Process, kafka: Arc<Kafka>) {
+        let (news, silence) = (self.outbox.news.clone(), process.job.settings.silence);
+        let tell = move |hearing| _ = news.send(FromWorker::Hearing(hearing));
+        // On the thread that reads the answers, so that a busy one is not taken for a silent broker.
+        self.errands.push(Errand::start(&process.stores, async move { kafka.watch_brokers(silence, tell).await }));
     }
 
     /// Tells the leader something that it can do without.

@@ -14,6 +14,7 @@ use super::liaison::Liaison;
 use super::links::Links;
 use super::running::Running;
 use crate::net::FromWorker;
+use crate::stores::Stores;
 use crate::threads::{die, exit};
 use anyhow::{Result, ensure};
 use std::io::ErrorKind;
@@ -117,9 +118,12 @@ impl Rounds {
         let id = record.assignment.instance;
         ensure!(record.assignment.job == job.description, "another version of the job has taken over");
         if self.hands.instance.is_none() {
-            let output = self.hands.instance.insert(job.instance(id)?).stores.output.clone();
+            let Stores { output, kafka, .. } = self.hands.instance.insert(job.instance(id)?).stores.clone();
             // If it fails, the first sink here only starts more slowly.
             stores.spawn(async move { output.warm_up().await });
+            if let Some(kafka) = kafka {
+                self.hands.liaison.watch_brokers(&self.process, kafka);
+            }
         }
         let is_same = self.hands.instance.as_ref().is_some_and(|instance| instance.id == id);
         ensure!(is_same, "the control store now holds another run of this job");

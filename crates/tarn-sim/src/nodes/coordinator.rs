@@ -47,6 +47,9 @@ impl CoordinatorNode {
             (Node::Worker(index), Cargo::Effort(effort)) => {
                 return self.machine.on_effort(now, workers[index].member.id, effort);
             }
+            (Node::Worker(index), Cargo::Hearing(hearing)) => {
+                return self.machine.on_hearing(now, workers[index].member.id, hearing);
+            }
             (Node::Worker(index), Cargo::Reset) => {
                 self.connected.remove(&index);
                 self.machine.on_reset(workers[index].member.id);

@@ -3,10 +3,10 @@
 use super::driver::{Hands, Holdings, ROOM_BYTES};
 use super::{Life, Process};
 use crate::FailureKind;
-use crate::world::{Cargo, Due, Node, Reply, World};
+use crate::world::{Cargo, Due, Node, Reply, Store, World};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tarn_protocol::message::{Effort, Report};
+use tarn_protocol::message::{Broker, Effort, Hearing, Reach, Report};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{CoordinatorId, Member, TaskId, Time, Worker, WorkerId};
 
@@ -24,6 +24,8 @@ pub(crate) struct WorkerNode {
     heartbeat_is_due: bool,
     last_report: Report,
     accounted_at: Time,
+    /// For how many heartbeats the output store, which stands for a broker, has been out of reach.
+    unanswered_beats: u32,
 }
 
 impl WorkerNode {
@@ -46,6 +48,7 @@ impl WorkerNode {
             heartbeat_is_due: false,
             last_report: Report::default(),
             accounted_at: Time::ZERO,
+            unanswered_beats: 0,
         }
     }
 
@@ -132,6 +135,10 @@ impl WorkerNode {
             world.send(me, to, Cargo::Report(Box::new(report.clone())));
         }
         self.last_report = report;
+        if to_all && self.machine.record().version > 0 {
+            let hearing = self.listen(world);
+            world.send(me, leader, Cargo::Hearing(hearing));
+        }
         if now >= self.accounted_at + world.setup.config.silence / 2 && self.machine.record().version > 0 {
             self.accounted_at = now;
             world.send(me, leader, Cargo::Effort(self.effort(world)));
@@ -144,6 +151,18 @@ impl WorkerNode {
     /// Whether it has been asked to leave, and now would.
     pub fn exits(&mut self, world: &World) -> bool {
         self.process.life == Life::Running && self.machine.may_exit(self.process.clock(world))
+    }
+
+    /// A silence is five heartbeats.
+    fn listen(&mut self, world: &World) -> Hearing {
+        let is_answered = world.can_greet(Node::Worker(self.index), Node::Store(Store::Output));
+        self.unanswered_beats = if is_answered { 0 } else { self.unanswered_beats + 1 };
+        let reach = match self.unanswered_beats {
+            ..=2 => Reach::Good,
+            3..=5 => Reach::Unknown,
+            _ => Reach::Lost,
+        };
+        Hearing(vec![(Broker::Any, reach)])
     }
 
     fn effort(&self, world: &World) -> Effort {

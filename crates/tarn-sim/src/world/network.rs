@@ -57,7 +57,7 @@ impl World {
         let Weather { loss_permille, control_loss_permille, repeat_permille, .. } = self.weather;
         let loss_permille = match cargo {
             Cargo::Message(_) => loss_permille,
-            Cargo::Report(_) | Cargo::Effort(_) | Cargo::Order(_) => control_loss_permille,
+            Cargo::Report(_) | Cargo::Effort(_) | Cargo::Hearing(_) | Cargo::Order(_) => control_loss_permille,
             _ => 0,
         };
         if self.chance(repeat_permille)
@@ -105,6 +105,12 @@ impl World {
         None
     }
 
+    /// Whether a greeting and its answer would pass every barrier.
+    pub fn can_greet(&self, caller: Node, store: Node) -> bool {
+        let packets = [(caller, store), (store, caller)].map(|(from, to)| Packet { from, to, cargo: Cargo::Greeting });
+        !self.barriers.standing.iter().any(|barrier| packets.iter().any(&barrier.stops))
+    }
+
     pub fn raise(&mut self, effect: Effect, stops: impl Fn(&Packet) -> bool + 'static) -> BarrierId {
         self.barriers.raised += 1;
         let id = BarrierId(self.barriers.raised);
@@ -133,6 +139,7 @@ fn copy_by_wire(cargo: &Cargo) -> Option<Cargo> {
         Cargo::Message(message) => Some(Cargo::Message(copy(message))),
         Cargo::Report(report) => Some(Cargo::Report(Box::new(copy(&**report)))),
         Cargo::Effort(effort) => Some(Cargo::Effort(copy(effort))),
+        Cargo::Hearing(hearing) => Some(Cargo::Hearing(copy(hearing))),
         Cargo::Order(order) => Some(Cargo::Order(copy(order))),
         _ => None,
     }

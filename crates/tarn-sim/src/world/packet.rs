@@ -2,7 +2,7 @@
 
 use crate::job::Rows;
 use bytes::Bytes;
-use tarn_protocol::message::{Body, Effort, Letter, Message, Order, Report};
+use tarn_protocol::message::{Body, Effort, Hearing, Letter, Message, Order, Report};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Epoch, Record, Role, TaskId, Tick};
 
@@ -45,6 +45,9 @@ pub(crate) enum Cargo {
     Message(Message),
     Report(Box<Report>),
     Effort(Effort),
+    Hearing(Hearing),
+    /// A question to a store, or its answer, that only shows the way to be open.
+    Greeting,
     Order(Order),
     /// The connection from the sender was reset.
     Reset,

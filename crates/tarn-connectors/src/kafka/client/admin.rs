@@ -1,4 +1,4 @@
-//! Creating topics, deleting old records, and recording a consumer group's offsets.
+//! Creating and deleting topics, deleting old records, and recording a consumer group's offsets.
 
 use super::failure::{Failure, check, only};
 use super::metadata::{Coordinated, Layout};
@@ -7,8 +7,11 @@ use crate::Result;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
+use kafka_protocol::messages::delete_topics_request::DeleteTopicState;
 use kafka_protocol::messages::offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
-use kafka_protocol::messages::{CreateTopicsRequest, DeleteRecordsRequest, GroupId, OffsetCommitRequest};
+use kafka_protocol::messages::{
+    CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest, GroupId, OffsetCommitRequest,
+};
 use std::sync::Arc;
 
 const REPLICAS_WANTED: usize = 3;
@@ -85,6 +88,22 @@ impl Client {
             CreatableTopicConfig::default().with_name(name.into()).with_value(Some(value.into()))
         };
         topic.with_replication_factor(replicas).with_configs(configs.map(config).into())
+    }
+
+    /// Deletes a topic by its identity, so never another of its name.
+    pub async fn delete_topic(&self, topic: &Topic) -> Result<()> {
+        let wanted = DeleteTopicState::default().with_name(None).with_topic_id(topic.id.unwrap_or_default());
+        let timeout_ms = self.options.request_timeout.as_millis() as i32;
+        let request = DeleteTopicsRequest::default().with_topics(vec![wanted]).with_timeout_ms(timeout_ms);
+        self.retry(|| async {
+            match only(self.send(&self.controller()?, &request).await?.responses)?.error_code {
+                code if code == ResponseError::UnknownTopicId.code() => Ok(()),
+                code => check(code, format_args!("delete {topic}")),
+            }
+        })
+        .await?;
+        tracing::info!("deleted {topic} from Kafka");
+        Ok(())
     }
 
     /// Deletes a partition's records below `offset`. It waits for the leader, and not for the other replicas.

@@ -33,6 +33,7 @@ spoken! {
     ApiVersionsRequest: 3..=3,
     CreateTopicsRequest: 5..=7,
     DeleteRecordsRequest: 2..=2,
+    DeleteTopicsRequest: 6..=6,
     EndTxnRequest: 3..=5,
     FetchRequest: 13..=16,
     FindCoordinatorRequest: 4..=6,

@@ -32,6 +32,7 @@ fn responses() {
         targets::<ApiVersionsRequest>(),
         targets::<CreateTopicsRequest>(),
         targets::<DeleteRecordsRequest>(),
+        targets::<DeleteTopicsRequest>(),
         targets::<EndTxnRequest>(),
         targets::<FetchRequest>(),
         targets::<FindCoordinatorRequest>(),

@@ -14,6 +14,7 @@ mod produce;
 mod sasl;
 mod tls;
 mod transaction;
+mod watch;
 
 pub use admin::TopicSettings;
 pub use fetch::{Fetched, Place, ScanEnd, Scanned};

@@ -8,7 +8,7 @@ use super::failure::Attempt;
 use crate::kafka::Options;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -21,11 +21,12 @@ pub struct Pool {
     options: Arc<Options>,
     /// The most recently used come last, and are used first.
     idle: Mutex<HashMap<Arc<str>, Vec<Connection>>>,
+    answered: Mutex<HashSet<Arc<str>>>,
 }
 
 impl Pool {
     pub fn new(options: Arc<Options>) -> Pool {
-        Pool { options, idle: Mutex::default() }
+        Pool { options, idle: Mutex::default(), answered: Mutex::default() }
     }
 
     /// Sends a request once, and waits for its response for no longer than the request timeout.
@@ -48,15 +49,28 @@ impl Pool {
 
     /// Makes sure, as far as it can, that a few connections are open and in working order.
     pub async fn warm(&self, address: &Arc<str>) {
-        let exercise = || async {
-            let mut connection = self.borrow(address).await.ok()?;
-            connection.learn_versions().await.ok().map(|()| connection)
-        };
         let patience = self.options.request_timeout.min(Duration::from_secs(2));
-        let outcomes = join_all((0..WARM_PER_BROKER).map(|_| timeout(patience, exercise()))).await;
+        let outcomes = join_all((0..WARM_PER_BROKER).map(|_| timeout(patience, self.exercise(address)))).await;
         for connection in outcomes.into_iter().flatten().flatten() {
             self.give_back(address, connection);
         }
+    }
+
+    /// Asks a broker the simplest of questions, for the sake of [`Pool::take_answered`]. It sets no time limit.
+    pub async fn greet(&self, address: &Arc<str>) {
+        if let Some(connection) = self.exercise(address).await {
+            self.give_back(address, connection);
+        }
+    }
+
+    /// The brokers that have answered anything since the last call.
+    pub fn take_answered(&self) -> HashSet<Arc<str>> {
+        std::mem::take(&mut self.answered.lock())
+    }
+
+    async fn exercise(&self, address: &str) -> Option<Connection> {
+        let mut connection = self.borrow(address).await.ok()?;
+        connection.learn_versions().await.ok().map(|()| connection)
     }
 
     async fn borrow(&self, address: &str) -> Attempt<Connection> {
@@ -74,6 +88,7 @@ impl Pool {
     }
 
     fn give_back(&self, address: &Arc<str>, connection: Connection) {
+        self.answered.lock().insert(address.clone());
         let mut idle = self.idle.lock();
         let idle = idle.entry(address.clone()).or_default();
         if idle.len() == IDLE_PER_BROKER_MAX {

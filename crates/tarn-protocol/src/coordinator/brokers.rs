@@ -1,0 +1,57 @@
+//! Which workers have lost a broker that the others still hear.
+//!
+//! Such a worker can read no input and commit no output, and so holds the job up as surely as a dead one. But a broker
+//! that is away is away for everyone, and no takeover helps. Only comparing the workers' hearings tells the two apart.
+
+use crate::message::{Broker, Hearing, Reach};
+use crate::{Assignment, Config, Time, WorkerId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// In silences: how long the last worker may take to find a broker that was away for all.
+const RETURN_SILENCES: u32 = 20;
+
+#[derive(Default)]
+pub(super) struct Brokers {
+    /// Each worker's latest hearing, and when it came.
+    hearings: BTreeMap<WorkerId, (Time, Hearing)>,
+    /// The brokers that have been away of late, and when each last was.
+    away_at: BTreeMap<Broker, Time>,
+}
+
+impl Brokers {
+    pub fn on_hearing(&mut self, now: Time, worker: WorkerId, hearing: Hearing) {
+        self.hearings.insert(worker, (now, hearing));
+    }
+
+    /// Whether any is away, or has only just come back.
+    pub fn are_unsettled(&self) -> bool {
+        !self.away_at.is_empty()
+    }
+
+    /// The workers, members or not, that lack a broker through no fault of the broker's.
+    pub fn find_cut_off(&mut self, now: Time, assignment: &Assignment, config: &Config) -> BTreeSet<WorkerId> {
+        self.hearings.retain(|_, (at, _)| now < *at + config.silence);
+        self.away_at.retain(|_, at| now < *at + config.silence * RETURN_SILENCES);
+        let lost: BTreeSet<Broker> = self.with_reach(Reach::Lost).map(|(_, broker)| broker).collect();
+        for broker in lost {
+            let [lacking, hearing] = [Reach::Lost, Reach::Good].map(|reach| self.hosts(assignment, broker, reach));
+            if lacking > config.tolerate.max(1) || hearing < lacking.max(1) {
+                self.away_at.insert(broker, now);
+            }
+        }
+        let unexcused = self.with_reach(Reach::Lost).filter(|(_, broker)| !self.away_at.contains_key(broker));
+        unexcused.map(|(worker, _)| worker).collect()
+    }
+
+    /// How many hosts have a member that says this of the broker.
+    fn hosts(&self, assignment: &Assignment, broker: Broker, reach: Reach) -> usize {
+        let workers = self.with_reach(reach).filter(|(_, other)| *other == broker);
+        workers.filter_map(|(worker, _)| Some(&assignment.member(worker)?.host)).collect::<BTreeSet<_>>().len()
+    }
+
+    fn with_reach(&self, reach: Reach) -> impl Iterator<Item = (WorkerId, Broker)> {
+        self.hearings.iter().flat_map(move |(worker, (_, Hearing(brokers)))| {
+            brokers.iter().filter(move |(_, said)| *said == reach).map(|(broker, _)| (*worker, *broker))
+        })
+    }
+}
