@@ -118,6 +118,8 @@ impl Layout {
 #[derive(Default)]
 pub(super) struct Metadata {
     brokers: Vec<Broker>,
+    /// How many times a broker has been missing from an answer that was in the one before.
+    departures: u64,
     controller_id: i32,
     /// Every topic that has been asked about, with the last answer: `Ok(None)` if it does not exist.
     topics: HashMap<TopicName, Option<Attempt<Option<Arc<Layout>>>>>,
@@ -125,7 +127,9 @@ pub(super) struct Metadata {
 
 impl Metadata {
     fn update(&mut self, response: MetadataResponse) {
-        self.brokers = response.brokers.iter().map(|each| Broker::new(each.node_id.0, &each.host, each.port)).collect();
+        let brokers = response.brokers.iter().map(|each| Broker::new(each.node_id.0, &each.host, each.port)).collect();
+        let before = std::mem::replace(&mut self.brokers, brokers);
+        self.departures += before.iter().filter(|broker| !self.brokers.contains(broker)).count() as u64;
         self.controller_id = response.controller_id.0;
         for topic in response.topics {
             let Some(name) = topic.name.clone() else { continue };
@@ -198,6 +202,14 @@ impl Client {
     /// The brokers that were alive at the last refresh.
     pub(super) fn brokers(&self) -> Vec<Broker> {
         self.metadata.read().brokers.clone()
+    }
+
+    pub(super) fn is_member(&self, broker: &Broker) -> bool {
+        self.metadata.read().brokers.iter().any(|live| live.id == broker.id)
+    }
+
+    pub(super) fn departures(&self) -> u64 {
+        self.metadata.read().departures
     }
 
     pub(super) fn controller(&self) -> Attempt<Broker> {

@@ -97,17 +97,28 @@ impl Client {
     /// Sends a request to one broker. A broker that is merely slow is waited for, but one that is paused or cut off
     /// is given up on as soon as the cluster has dropped it, which is when its partitions get new leaders.
     async fn send<R: Api>(&self, broker: &Broker, request: &R) -> Attempt<R::Response> {
-        let departure = async {
-            sleep(SILENCE).await;
-            while self.refresh().await.is_err() || self.brokers().iter().any(|live| live.id == broker.id) {
-                sleep(DEPARTURE_POLL).await;
-            }
-        };
         tokio::select! {
             biased;
             response = self.pool.send(&broker.address, request) => response,
-            () = departure => Err(Failure::Stale(format!("the Kafka broker {} has left the cluster", broker.address))),
+            why = self.await_departure(broker, self.departures()) => {
+                Err(Failure::Stale(format!("the Kafka broker {} {why}", broker.address)))
+            }
         }
+    }
+
+    /// Waits until a silent broker has left the cluster, or until another has since there had been `departures`: a
+    /// leader asks a transaction's coordinator about each write, and goes on waiting for one that has been dropped.
+    async fn await_departure(&self, broker: &Broker, departures: u64) -> &'static str {
+        sleep(SILENCE).await;
+        while self.refresh().await.is_err() || self.is_member(broker) {
+            let has_another_left = self.departures() > departures;
+            // A write that only waits for the other's replica is answered in this time.
+            sleep(DEPARTURE_POLL).await;
+            if has_another_left {
+                return "may be waiting for one that has left the cluster";
+            }
+        }
+        "has left the cluster"
     }
 
     /// Asks a question that any broker can answer. They take turns, so one that is out of date cannot mislead for long.

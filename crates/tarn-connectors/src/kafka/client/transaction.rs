@@ -127,7 +127,7 @@ struct Coordinator {
 
 impl Coordinator {
     async fn send<R: Api>(&self, request: &R) -> Attempt<R::Response> {
-        let known = self.at.lock().take();
+        let known = self.at.lock().take().filter(|broker| self.client.is_member(broker));
         let broker = match known {
             Some(broker) => broker,
             None => self.client.coordinator(Coordinated::Transaction, &self.of).await?,
