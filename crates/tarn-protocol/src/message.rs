@@ -167,33 +167,30 @@ pub struct Report {
     pub halt: Option<String>,
     /// Members that have stopped answering it.
     pub unreachable: Vec<WorkerId>,
-    /// How its writes to the ledger have fared of late.
-    pub ledger: Reach,
     /// It hears no leader. Spare coordinators act on this.
     pub orphaned: bool,
     /// It asks to be relieved of its roles, and to be given no others.
     pub leaving: bool,
 }
 
-/// Whether a worker can reach a store.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Reach {
-    /// It has had no reason to try, or has not waited long.
-    #[default]
-    Unknown,
-    /// The store has just confirmed something.
-    Good,
-    /// The store has confirmed nothing for longer than a silence.
-    Lost,
-}
-
-/// One of the servers that keep the job's input and output.
+/// One of the servers that keep the job's input, output and ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Broker {
     /// Whichever answers. A worker that has never reached one knows none by number.
     Any,
     /// The one that has this number in its cluster.
     Numbered(i32),
+}
+
+/// Whether a worker can reach a broker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    /// It has just answered.
+    Good,
+    /// An answer is late.
+    Unknown,
+    /// It has been asked for a silence, in vain.
+    Lost,
 }
 
 /// From a worker to the leader, a few times in each silence: which brokers answer it.

@@ -1,7 +1,8 @@
 //! Which workers have lost a broker that the others still hear.
 //!
-//! Such a worker can read no input and commit no output, and so holds the job up as surely as a dead one. But a broker
-//! that is away is away for everyone, and no takeover helps. Only comparing the workers' hearings tells the two apart.
+//! Such a worker can read no input, write no ledger and commit no output, and so holds the job up as surely as a dead
+//! one. But a broker that is away is away for everyone, and no takeover helps. Only comparing the workers' hearings
+//! tells the two apart.
 
 use crate::message::{Broker, Hearing, Reach};
 use crate::{Assignment, Config, Time, WorkerId};
@@ -21,11 +22,6 @@ pub(super) struct Brokers {
 impl Brokers {
     pub fn on_hearing(&mut self, now: Time, worker: WorkerId, hearing: Hearing) {
         self.hearings.insert(worker, (now, hearing));
-    }
-
-    /// Whether any is away, or has only just come back.
-    pub fn are_unsettled(&self) -> bool {
-        !self.away_at.is_empty()
     }
 
     /// The workers, members or not, that lack a broker through no fault of the broker's.

@@ -1,7 +1,6 @@
 //! Deciding that something has failed, and how long to hope before paying for a rollback.
 
 use super::{Change, Coordinator, roles};
-use crate::message::Reach;
 use crate::{Time, WorkerId};
 use std::collections::BTreeMap;
 
@@ -12,8 +11,7 @@ const WAIT_FOR_WORKERS: u32 = 2;
 const WAIT_FOR_WORKERS_AT_START: u32 = 20;
 /// How long a broken link may hold the job up before it is worth a rollback.
 const BROKEN_LINK_BEFORE_ROLLBACK: u32 = 120;
-/// How long broken links that point to no one worker are put down to overload, and how long the last worker may take
-/// to find a ledger that was away for several.
+/// How long broken links that point to no one worker are put down to overload.
 const DIFFUSE_SILENCES: u32 = 20;
 
 /// Since when each trouble has lasted.
@@ -21,9 +19,6 @@ const DIFFUSE_SILENCES: u32 = 20;
 pub(super) struct Troubles {
     needs_rollback: Option<Time>,
     broken_link: Option<Time>,
-    alone_without_ledger: Option<(WorkerId, Time)>,
-    /// When more than one host last lacked it.
-    ledger_away: Option<Time>,
 }
 
 /// What is wrong with the job.
@@ -126,42 +121,16 @@ impl Coordinator {
         }
     }
 
-    /// Evicts a worker that answers, but is far too slow or cannot reach the ledger. That is never worth a rollback,
-    /// nor a task's last standby while another failure is still being mended.
+    /// Evicts a worker that answers, but is far too slow. That is never worth a rollback, nor
+    /// a task's last standby while another failure is still being mended.
     fn judge_pace(&mut self, now: Time) -> Verdict {
-        let cut_off = self.cut_off_from_ledger(now);
         let is_spare = |worker: &WorkerId| {
             let has_room = self.record.assignment.members.len() > self.config.tolerate + 1;
             has_room && self.record.is_protected(self.config.tolerate) && roles::survives(&self.record, &[*worker])
         };
-        let laggard = self.efforts.laggard(now, &self.config).map(|worker| (worker, "was far too slow"));
-        let culprit = laggard.or(cut_off.map(|worker| (worker, "could not reach the ledger")));
-        let Some((culprit, why)) = culprit.filter(|(worker, _)| is_spare(worker)) else { return Verdict::Healthy };
+        let Some(culprit) = self.efforts.laggard(now, &self.config).filter(is_spare) else { return Verdict::Healthy };
         self.contacts.bar(now, culprit);
-        Verdict::Act(self.take_over(&[culprit], format!("{} {why}", self.name(culprit))))
-    }
-
-    /// A worker that cannot reach the ledger, if the fault is its host's: no other host has it, and most can. When the
-    /// ledger comes back for everyone, someone is the last to hear, so being alone counts only if it lasts.
-    fn cut_off_from_ledger(&mut self, now: Time) -> Option<WorkerId> {
-        let earlier = self.troubles.alone_without_ledger.take();
-        let (worker, assignment) = (self.with_ledger(Reach::Lost).next()?, &self.record.assignment);
-        if !self.with_ledger(Reach::Lost).all(|other| assignment.share_host(worker, other)) {
-            self.troubles.ledger_away = Some(now);
-            return None;
-        }
-        let writers = assignment.members.len().min(assignment.tasks.len());
-        let is_settling = self.troubles.ledger_away.is_some_and(|at| now < at + self.config.silence * DIFFUSE_SILENCES);
-        if is_settling || self.brokers.are_unsettled() || self.with_ledger(Reach::Good).count() * 2 < writers {
-            return None;
-        }
-        let since = earlier.filter(|(same, _)| *same == worker).map_or(now, |(_, since)| since);
-        self.troubles.alone_without_ledger = Some((worker, since));
-        (now >= since + self.config.silence).then_some(worker)
-    }
-
-    fn with_ledger(&self, reach: Reach) -> impl Iterator<Item = WorkerId> {
-        self.reports().filter(move |(_, report)| report.ledger == reach).map(|(worker, _)| worker)
+        Verdict::Act(self.take_over(&[culprit], format!("{} was far too slow", self.name(culprit))))
     }
 
     fn take_over(&self, failed: &[WorkerId], cause: String) -> Change {

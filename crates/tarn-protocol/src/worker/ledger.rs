@@ -2,15 +2,11 @@
 
 use super::Driver;
 use super::roles::Roles;
-use crate::message::Reach;
 use crate::{Role, Tick, wire};
 use std::collections::VecDeque;
 
 /// With more than this outstanding, steps wait and go in a larger write.
 const WRITES_MAX: usize = 4;
-/// A silence is eight sweeps.
-const GOOD_SWEEPS: u32 = 4;
-const LOST_SWEEPS: u32 = 14;
 
 #[derive(Default)]
 pub(super) struct LedgerWriter {
@@ -18,10 +14,6 @@ pub(super) struct LedgerWriter {
     written_at: Tick,
     first: u64,
     outstanding: VecDeque<Write>,
-    /// Sweeps since a write was last confirmed, and those of them in which one was outstanding. They are counted in
-    /// place of time, which would also pass while this worker was paused.
-    sweeps_quiet: Option<u32>,
-    sweeps_waiting: u32,
 }
 
 struct Write {
@@ -49,26 +41,13 @@ impl LedgerWriter {
         }
     }
 
-    pub fn sweep(&mut self) {
-        self.sweeps_quiet = self.sweeps_quiet.map(|sweeps| sweeps.saturating_add(1));
-        self.sweeps_waiting = self.sweeps_waiting.saturating_add(u32::from(!self.outstanding.is_empty()));
-    }
-
-    pub fn reach(&self) -> Reach {
-        match self.sweeps_quiet {
-            _ if self.sweeps_waiting >= LOST_SWEEPS => Reach::Lost,
-            Some(..GOOD_SWEEPS) => Reach::Good,
-            _ => Reach::Unknown,
-        }
-    }
-
     /// Writes may be confirmed in any order, but a log is in the ledger only as far as it has no hole.
     pub fn confirm(&mut self, write: u64, roles: &mut Roles) {
         if let Some(write) = write.checked_sub(self.first).and_then(|index| self.outstanding.get_mut(index as usize)) {
             write.confirmed = true;
         }
         while let Some(write) = self.outstanding.pop_front_if(|write| write.confirmed) {
-            (self.first, self.sweeps_quiet, self.sweeps_waiting) = (self.first + 1, Some(0), 0);
+            self.first += 1;
             for (role, end) in write.ends {
                 if let Some(primary) = roles.primary(role) {
                     primary.on_in_ledger(end);

@@ -218,7 +218,6 @@ impl Worker {
             row: self.tree.row_standing(),
             unreachable: self.post.links.unreachable(now, config.silence),
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
-            ledger: self.ledger.reach(),
             leftovers: self.leftovers.clone(),
             leaving: self.departure.is_some(),
             ..Report::default()
@@ -357,7 +356,6 @@ impl Worker {
             self.post.links.forgive_all();
         }
         self.swept_at = now;
-        self.ledger.sweep();
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         self.roles.primaries_mut().for_each(|primary| primary.sweep(cx));
         self.post.links.ping(driver, &self.shared.record.assignment, self.shared.me);

@@ -12,6 +12,8 @@ use tarn_protocol::{CoordinatorId, Member, TaskId, Time, Worker, WorkerId};
 
 /// The least time between rounds, so that the clock moves however busy a worker is.
 const ROUND_TIME: Duration = Duration::from_micros(100);
+/// Each of these stores is on a broker of its own.
+const BROKERS: [Store; 2] = [Store::Ledger, Store::Output];
 
 pub(crate) struct WorkerNode {
     pub process: Process,
@@ -24,8 +26,8 @@ pub(crate) struct WorkerNode {
     heartbeat_is_due: bool,
     last_report: Report,
     accounted_at: Time,
-    /// For how many heartbeats the output store, which stands for a broker, has been out of reach.
-    unanswered_beats: u32,
+    /// For how many heartbeats each broker has been out of reach.
+    unanswered_beats: [u32; BROKERS.len()],
 }
 
 impl WorkerNode {
@@ -48,7 +50,7 @@ impl WorkerNode {
             heartbeat_is_due: false,
             last_report: Report::default(),
             accounted_at: Time::ZERO,
-            unanswered_beats: 0,
+            unanswered_beats: [0; BROKERS.len()],
         }
     }
 
@@ -155,14 +157,17 @@ impl WorkerNode {
 
     /// A silence is five heartbeats.
     fn listen(&mut self, world: &World) -> Hearing {
-        let is_answered = world.can_greet(Node::Worker(self.index), Node::Store(Store::Output));
-        self.unanswered_beats = if is_answered { 0 } else { self.unanswered_beats + 1 };
-        let reach = match self.unanswered_beats {
-            ..=2 => Reach::Good,
-            3..=5 => Reach::Unknown,
-            _ => Reach::Lost,
-        };
-        Hearing(vec![(Broker::Any, reach)])
+        let mut hearing = Hearing::default();
+        for (store, beats) in BROKERS.into_iter().zip(&mut self.unanswered_beats) {
+            *beats = if world.can_greet(Node::Worker(self.index), Node::Store(store)) { 0 } else { *beats + 1 };
+            let reach = match beats {
+                ..=2 => Reach::Good,
+                3..=5 => Reach::Unknown,
+                _ => Reach::Lost,
+            };
+            hearing.0.push((Broker::Numbered(store as i32), reach));
+        }
+        hearing
     }
 
     fn effort(&self, world: &World) -> Effort {
