@@ -33,6 +33,7 @@ fn with_no_standby_the_job_rolls_back_to_get_round_a_worker_that_has_lost_a_brok
     let mut sim = Sim::protected(chain(0));
     let victim = sim.primary(SINK);
     cut_from_broker(&mut sim, move |node| node == victim);
+    sim.run_until_next(Moment::Rollback);
     sim.run_until_task(SINK, Mark::FirstCommit);
     assert_commits(&mut sim);
     sim.finish();
