@@ -7,6 +7,7 @@ mod pipeline;
 pub use pipeline::Pipeline;
 
 use super::{Batch, Stop, Transport, Writer};
+use crate::rig::wait_for;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use rdkafka::admin::{
@@ -110,8 +111,15 @@ impl Kafka {
         let is_wanted = |name: &str| name.contains(&self.prefix) && name.ends_with(ending);
         let topic = metadata.topics().iter().find(|topic| is_wanted(topic.name()));
         let topic = topic.with_context(|| format!("no topic of this run ends in {ending:?}"))?;
-        let offsets = |id| producer.client().fetch_watermarks(topic.name(), id, REQUEST_TIMEOUT);
-        topic.partitions().iter().map(|partition| Ok(offsets(partition.id()).map(|(low, high)| low..high)?)).collect()
+        let offsets = |id| match producer.client().fetch_watermarks(topic.name(), id, REQUEST_TIMEOUT) {
+            Err(error) if is_changing_leader(&error) => Ok(None),
+            outcome => Ok(Some(outcome.map(|(low, high)| low..high)?)),
+        };
+        topic
+            .partitions()
+            .iter()
+            .map(|partition| wait_for("a partition's leader", || offsets(partition.id())))
+            .collect()
     }
 
     /// How many messages have been written to a stream, committed or not. The end of a transaction counts as one.
@@ -191,6 +199,12 @@ impl Kafka {
 fn nullable_value(message: super::Message<'_>) -> Option<&[u8]> {
     let is_null = message.value.is_empty() && message.key.is_some_and(|key| key.first() < Some(&128));
     (!is_null).then_some(message.value)
+}
+
+/// Kafka hands a partition back to a restarted broker by itself, minutes later.
+fn is_changing_leader(error: &KafkaError) -> bool {
+    use RDKafkaErrorCode::{LeaderNotAvailable, NotLeaderForPartition, OffsetNotAvailable};
+    matches!(error.rdkafka_error_code(), Some(LeaderNotAvailable | NotLeaderForPartition | OffsetNotAvailable))
 }
 
 /// The client mends any other error, such as a broker that is away, by itself.
