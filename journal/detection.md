@@ -1,4 +1,4 @@
-# Four ways to notice that a worker has failed
+# Five ways to notice that a worker has failed
 
 A false alarm is safe, but costs a standby and a copy of state. A missed one stalls all output, because the frontier waits
 for every task. No one signal covers every failure.
@@ -9,7 +9,7 @@ for every task. No one signal covers every failure.
 | Paused, cut off, or without power | No heartbeat | one silence, 500 ms |
 | Heard by the leader, but stuck or cut off from a peer | A probe, and then pings, go unanswered | about 900 ms |
 | Answering, but starved of CPU or disk | It loses 70% of its time, while two thirds of the workers lose under 30% | about 750 ms |
-| Answering, but cut off from the ledger | Its writes wait while half of the workers' succeed | about 1.4 s |
+| Answering, but cut off from Kafka | A broker does not answer it, and answers the other hosts | about 1.2 s |
 
 ## Choices
 
@@ -19,6 +19,12 @@ why the last three rows exist.
 **Slowness is judged by lost time, not by backlog.** A worker with a hot key has a backlog too, and its standby would have
 the same one. Time in which the loop had work and was not running is something that a standby can cure. It is compared with
 the other workers', since when all are short of time the cause is the load.
+
+**Reach is judged broker by broker.** Each worker tells the leader which brokers answer it, and greets those that it has no
+other dealings with. One that alone lacks a broker has failed, like a silent one, and is given no roles until it hears that
+broker again. If more hosts lack it than are tolerated, the broker is away, and nobody is blamed until ten seconds after
+its return. In `cut-from-kafka`, on five cores of a shared 32-core Xeon VM at 5,000 payments a second, ten takeovers cost
+worst waits of 1,142 to 1,391 ms.
 
 **Workers elect the leader.** A spare bids when most of the workers that it hears say that they hear no leader. Had it
 judged by its own link to the leader, a partition between the two would have them depose each other for ever.
@@ -31,11 +37,10 @@ At parallelism 512 on 16 workers the lead changed hands 54 times in a run with n
 round could outlast a silence, and the worker then judged the leader's silence at the round's *end*, with the leader's
 ticks unread in its inbox. It now judges at the start, and steps shrink as a worker's tasks grow in number.
 
-The fault suite once saw a sound worker evicted for not reaching the ledger, with the brokers short of CPU. We take it that
-Kafka had stalled for everyone and that this worker was the last to hear that it was back; a scripted run does the same.
-Being alone now counts only once it has lasted a silence. `broker-away` then showed the same thing with its cause in the
-logs: the eviction came 0.3 s after the dead broker's partitions had new leaders. A request to a paused broker can keep one
-worker behind for longer than a silence, so after an outage that several hosts shared, nobody is blamed for ten seconds.
+Reach was first judged by ledger writes: a worker was evicted if its writes waited while most others' succeeded. That
+missed a worker with nothing to write, such as a source that can read nothing, or one whose stall left the others idle. It
+let the evicted worker back in while it was still cut off. And three times it evicted a sound worker, because a write also
+waits for a busy broker or a dead replica. Two patches to the timing did not cure that, so the rule is gone.
 
 The simulator found several more, all in choosing which end of a broken link to evict: see [simulator.md](simulator.md).
 

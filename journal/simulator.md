@@ -106,16 +106,17 @@ Seeds 0 to 999,999 at `ba47ec5` gave no wrong output, but ten got stuck. 50,000 
 - In three, two workers that both had a task's old files won its standby's seat from each other in every epoch, so no
   standby was ever listed. A seat that was given for old files is now kept. At `0e2cd99` the same million
   left only the next seven.
-- **Seven are not fixed**, such as 292370 and 312355. All have `tolerate` 0, relays, and a worker that is cut off for good
-  from its peers but not from the leader. In the two that were read, the leader evicts sound workers in turn, at a
-  rollback each, and does not get to the culprit.
+- In those seven, such as 292370, a worker was cut off for good from its peers, and was a relay for answers alone. Frames
+  and answers take different corners of the grid, and a consumer has nothing overdue, so nobody doubted that relay. The
+  leader evicted the two ends in turn. Now whoever sends a relayed ping or pong on tests its own next link, and only
+  neighbours are accused. With that one change all seven passed, three of them at the second eviction.
 
 ## Not covered
 
 - The runtime: sockets, threads, disks, real stores, lookups, and the time that copying state takes.
 - Damaged bytes, clocks that run at different rates, and more than three tasks a vertex under random faults.
-- A worker that is cut off for good from the output or the object store, but not the ledger. Nothing evicts it, and the job waits.
 - Two lasting faults at once. Even spread is checked only with one worker to a host and f + 1 hosts or more.
+- A worker that is cut off for good from the object store alone. Nothing evicts it, and checkpoints wait.
 - An output store that loses transactions and keeps its connections open, which no sink could notice.
 - A lost seal more than eight incarnations back.
 - It is random search. Several bugs showed in about 1 seed of 100,000, so a rarer one could be hiding.
