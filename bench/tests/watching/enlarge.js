@@ -31,7 +31,7 @@ function mischief(history) {
   return { ...history, errors: [error], output: [...history.output, { stream: "verdicts", key: MARKUP, value: MARKUP }] };
 }
 
-fetch = async (path, options) => {
-  const real = await (await realFetch(path, options)).json();
-  return Response.json(path === "status" ? enlarge(real) : mischief(real));
+fetch = async (url, options) => {
+  const real = await (await realFetch(url, options)).json();
+  return Response.json(url.pathname === "/status" ? enlarge(real) : mischief(real));
 };
