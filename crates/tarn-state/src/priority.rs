@@ -11,8 +11,9 @@ use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// The lowest there is, since a machine may have dozens of these threads and their shares add up.
-const NICENESS: i32 = 19;
+/// The lowest there is, since a machine may have dozens of these threads and their shares add up. No other
+/// thread may have it.
+pub(crate) const NICENESS: i32 = 19;
 /// A thread is starved if it gets less than this share of a core for so long, and has work all the while.
 const STARVED_SHARE: f64 = 0.02;
 const STARVED_AFTER: Duration = Duration::from_secs(3);

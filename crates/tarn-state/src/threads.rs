@@ -3,7 +3,7 @@
 //! A thread is born with the priority of the one that starts it, and may not raise it again.
 
 use crate::error::{At, Result};
-use crate::priority::{give_way, gives_way};
+use crate::priority::{NICENESS, give_way, gives_way};
 use rustix::process::{getpriority_process, setpriority_process};
 use std::path::Path;
 use tokio::runtime::{Builder, Runtime};
@@ -39,7 +39,8 @@ impl Threads {
     }
 
     fn nicer_by(steps: i32, name: &str, count_max: usize) -> Result<Threads> {
-        let niceness = getpriority_process(None).unwrap_or(0) + steps;
+        let own = getpriority_process(None).unwrap_or(0);
+        let niceness = (own + steps).min(NICENESS - 1).max(own);
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name(name)
