@@ -97,6 +97,7 @@ impl Step<'_> {
             output.truncate(output_len);
             self.write_dead_letter(key, reason, serde_json::to_value(record).unwrap_or_default());
         }
+        self.rows.end_undo();
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! A step's way to its task's state. Every write passes here, so that one record's writes can be undone.
+//! A step's way to its task's state. Every write that a record causes passes here, so that one record's writes can be undone.
 
 use crate::fault::Result;
 use tarn_state::{Row, State};
@@ -87,6 +87,11 @@ impl<'a> Rows<'a> {
     /// Lets the writes so far stand, and makes those to come undoable.
     pub fn start_undo(&mut self) {
         self.watch.overwritten.get_or_insert_default().clear();
+    }
+
+    /// Lets the writes so far stand, and those to come too.
+    pub fn end_undo(&mut self) {
+        self.watch.overwritten = None;
     }
 
     pub fn undo(&mut self) {
