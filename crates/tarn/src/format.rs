@@ -34,7 +34,7 @@ pub trait Decode<T>: Send + Sync + 'static {
 
 /// A format that a sink can write.
 pub trait Encode<T>: Send + Sync + 'static {
-    /// Fills in `draft` for `record`. An error stops the job.
+    /// Fills in `draft` for `record`. An error makes it a dead letter, or else stops the job.
     fn encode(&self, record: &T, draft: &mut Draft) -> Result<(), Error>;
 }
 

@@ -12,8 +12,8 @@ use std::fmt::Display;
 
 /// What a record, a key or a state must be: `#[derive(Clone, Serialize, Deserialize)]` is enough.
 ///
-/// Between tasks and in state, values are kept in a compact form that has no field names. So whatever crosses a
-/// [`key_by`](crate::Stream::key_by) or is stored must do without serde's `flatten`, `tag`, `untagged` and
+/// Between tasks, in state and while they wait for a lookup, values are kept in a compact form that has no field names. So whatever crosses a
+/// [`key_by`](crate::Stream::key_by), is looked up or is stored must do without serde's `flatten`, `tag`, `untagged` and
 /// `skip_serializing_if`, and without `serde_json::Value`. A source's or a sink's own records may use them all, so
 /// [`map`](crate::Stream::map) to a plainer type in between.
 pub trait Data: Clone + Serialize + DeserializeOwned + 'static {}
@@ -60,6 +60,14 @@ pub(crate) fn decode_or_escape<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<
     }
 }
 
+/// The value as a standby would have it: without the fields that serde skips, for instance. Whatever waits in memory for a
+/// cut must pass through here, or only a takeover would find out. Its encoding is left in `buffer`.
+pub(crate) fn as_stored<T: Data>(value: &T, buffer: &mut Vec<u8>) -> Result<T> {
+    buffer.clear();
+    encode(value, buffer)?;
+    decode(buffer)
+}
+
 /// Decodes over an old value, whose buffers are used again.
 #[inline]
 pub(crate) fn decode_over<T: DeserializeOwned>(bytes: &[u8], value: &mut T) -> Result<()> {
@@ -71,9 +79,9 @@ pub(crate) fn decode_over<T: DeserializeOwned>(bytes: &[u8], value: &mut T) -> R
 #[inline(never)]
 fn unfit<T>(verb: &str, error: &dyn Display) -> Fault {
     Fault::new(format!(
-        "cannot {verb} a {} ({error}). What is stored, or crosses a key_by, has no field names, so its type must do \
-         without serde's skip_serializing_if, flatten, tag and untagged, and without serde_json::Value; see \
-         tarn::Data",
+        "cannot {verb} a {} ({error}). What is stored, waits for a lookup or crosses a key_by has no field names, so \
+         its type must do without serde's skip_serializing_if, flatten, tag and untagged, and without \
+         serde_json::Value; see tarn::Data",
         type_name::<T>()
     ))
 }

@@ -5,7 +5,7 @@
 use super::caller::{Call, Caller, Reply};
 use super::hold::Hold;
 use super::{Operator, Restore};
-use crate::encoding::{Data, decode, encode};
+use crate::encoding::{Data, as_stored, decode, encode};
 use crate::fault::{Fault, Result, panic_message};
 use crate::graph::Wiring;
 use crate::lineage::Lineage;
@@ -34,6 +34,7 @@ pub(crate) struct LookupStage<T, U, S: Service, F, G> {
     /// In a task that follows event time.
     hold: Option<Hold>,
     freed: Vec<Freed<T, S::Answer>>,
+    buffer: Vec<u8>,
 }
 
 /// The records that wait, in a lane for each key that has any. The front of a lane is always unanswered.
@@ -82,7 +83,8 @@ impl<T, U, S: Service, F, G> LookupStage<T, U, S, F, G> {
         let salt = xxh3_128_with_seed(stage.as_bytes(), wiring.setting.instance);
         let (caller, hold) =
             (Caller::new(stage, lookup, &wiring.setting), wiring.follows_event_time().then(Hold::default));
-        LookupStage { input, output, functions, lanes, waiting_max, salt, caller, hold, freed: Vec::new() }
+        let (freed, buffer) = Default::default();
+        LookupStage { input, output, functions, lanes, waiting_max, salt, caller, hold, freed, buffer }
     }
 }
 
@@ -151,11 +153,12 @@ where
         step.attempt_each(self.input.read(), &mut output, |step, output, tag, record| {
             let (key, lineage) = (step.keys.bytes(tag.key), tag.lineage);
             if let Some(request) = ask(&record) {
+                let record = as_stored(&record, &mut self.buffer)?;
                 self.caller.queue(Call { number: lanes.next_call, id: lineage.call_id(self.salt, key), request });
                 lanes.join(key, Waiting { record, lineage, call: lanes.next_call, progress: Progress::Asking });
                 lanes.next_call += 1;
             } else if lanes.by_key.contains_key(key) {
-                let progress = Progress::Done(Ok(Outcome::NotAsked));
+                let (record, progress) = (as_stored(&record, &mut self.buffer)?, Progress::Done(Ok(Outcome::NotAsked)));
                 lanes.join(key, Waiting { record, lineage, call: lanes.next_call - 1, progress });
             } else {
                 output.push(tag, finish(record, Outcome::NotAsked));

@@ -5,8 +5,8 @@
 
 use super::values::Slot;
 use super::{Operator, Restore};
-use crate::encoding::{Data, decode, encode};
-use crate::fault::{Fault, Result, catch};
+use crate::encoding::{Data, as_stored, decode};
+use crate::fault::{Result, catch};
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Reader, Tag};
 use crate::rows::{Rows, Watch};
@@ -43,7 +43,7 @@ struct Line<T> {
     /// The number whose turn it is.
     next: u64,
     /// In the order of their numbers, all of which are beyond `next`.
-    waiting: VecDeque<(Lineage, T)>,
+    waiting: VecDeque<(u64, Lineage, T)>,
 }
 
 impl<T> Default for Line<T> {
@@ -69,18 +69,19 @@ impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
             // If the job's code fails on this record, it does so before the line is touched.
             let number = number_of(&record);
             let mut line = lines.take(&step.rows, key, row)?;
-            let record = match if number > line.next { catch(|| lines.as_stored(&record)) } else { Ok(record) } {
-                Ok(record) => record,
-                // Those that wait must not be set aside with it.
-                Err(fault) => return lines.put_back(&mut step.rows, key, row, line).and(Err(fault)),
-            };
-            let leave = |lineage, record| output.push(Tag { lineage, ..tag }, record);
-            // A line that is half changed cannot be put back, so this is no matter for a dead letter.
-            catch(|| {
-                line.admit(number, (tag.lineage, record), number_of, leave);
-                Ok(())
-            })
-            .map_err(|_| Fault::new("it panicked on a record that was waiting; mend the function that numbers them"))?;
+            if number > line.next {
+                let position = line.waiting.partition_point(|(other, ..)| *other <= number);
+                match catch(|| as_stored(&record, &mut lines.buffer)) {
+                    Ok(stored) => line.waiting.insert(position, (number, tag.lineage, stored)),
+                    // Those that wait must not be set aside with it.
+                    Err(fault) => return lines.put_back(&mut step.rows, key, row, line).and(Err(fault)),
+                }
+                lines.decoded_bytes += lines.buffer.len();
+            } else {
+                line.pass(number);
+                output.push(tag, record);
+                line.release(|lineage, other| output.push(Tag { lineage, ..tag }, other));
+            }
             lines.put_back(&mut step.rows, key, row, line)
         })?;
         if lines.decoded_bytes > DECODED_BYTES_MAX {
@@ -124,14 +125,6 @@ impl<T: Data> Lines<T> {
         Ok(())
     }
 
-    /// The record as a standby would have it: without the fields that serde skips, for instance.
-    fn as_stored(&mut self, record: &T) -> Result<T> {
-        self.buffer.clear();
-        encode(record, &mut self.buffer)?;
-        self.decoded_bytes += self.buffer.len();
-        decode(&self.buffer)
-    }
-
     /// No stage can tell when this is done, or in which order.
     fn write_all(&mut self, state: &mut State) -> Result<()> {
         let (lines, mut handles) = (Vec::from_iter(self.decoded.drain()), Vec::new());
@@ -144,23 +137,11 @@ impl<T: Data> Lines<T> {
 }
 
 impl<T> Line<T> {
-    /// Gives `leave` the record if its turn has come, and then those that were waiting for it.
+    /// Gives `leave` the waiting records whose turn has come.
     #[inline]
-    fn admit(
-        &mut self,
-        number: u64,
-        (lineage, record): (Lineage, T),
-        number_of: impl Fn(&T) -> u64,
-        mut leave: impl FnMut(Lineage, T),
-    ) {
-        if number > self.next {
-            let position = self.waiting.partition_point(|(_, other)| number_of(other) <= number);
-            return self.waiting.insert(position, (lineage, record));
-        }
-        self.pass(number);
-        leave(lineage, record);
-        while let Some((lineage, record)) = self.waiting.pop_front_if(|(_, record)| number_of(record) <= self.next) {
-            self.pass(number_of(&record));
+    fn release(&mut self, mut leave: impl FnMut(Lineage, T)) {
+        while let Some((number, lineage, record)) = self.waiting.pop_front_if(|(number, ..)| *number <= self.next) {
+            self.pass(number);
             leave(lineage, record);
         }
     }

@@ -148,7 +148,7 @@ fn a_record_that_cannot_be_kept_waiting_takes_none_of_its_line_with_it() -> Outc
 }
 
 #[test]
-fn a_panic_on_a_record_that_is_already_waiting_stops_the_job_and_drops_no_line() -> Outcome {
+fn a_waiting_record_is_not_numbered_again_so_no_panic_can_drop_its_line() -> Outcome {
     /// Its second field is lost when it waits.
     #[derive(Clone, serde::Serialize, serde::Deserialize)]
     struct Fading(u64, #[serde(skip)] Option<()>);
@@ -158,7 +158,8 @@ fn a_panic_on_a_record_that_is_already_waiting_stops_the_job_and_drops_no_line()
         fading.reorder("sort", 1, |Fading(number, fresh)| fresh.map(|()| *number).unwrap()).sink("out", Json);
     })?;
     send(&mut run, "in", [2, 1]);
-    assert!(run.step().is_err_and(|error| error.to_string().contains("a record that was waiting")));
+    run.step()?;
+    assert_eq!(run.take_text("out"), ["[1]", "[2]"]);
     Ok(())
 }
 

@@ -189,3 +189,48 @@ fn a_record_has_an_id_of_its_own_however_its_steps_fall() -> Outcome {
     assert_eq!(calls, calls_in_steps_of(3)?);
     Ok(())
 }
+
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+struct Noted {
+    number: u64,
+    #[serde(skip)]
+    note: u64,
+}
+
+#[test]
+fn a_waiting_record_is_the_same_whether_or_not_a_standby_finishes_it() -> Outcome {
+    for crashes in [false, true] {
+        let (job, gate) = (Job::new("test"), Gate::default());
+        job.source("read", "in", Json)
+            .key_by(|_: &u64| ())
+            .map("note", |number, _| Noted { number, note: 7 })
+            .lookup("ask", Lookup::new(gate.clone()), |noted| Some(noted.number), |noted, _| noted.note)
+            .sink("out", Json);
+        let mut run = TestRun::new(job, 1)?;
+        send(&mut run, "in", [1]);
+        run.step()?;
+        if crashes {
+            run.cut()?;
+            run.crash()?;
+        }
+        gate.release([1]);
+        run.step_until(|run| run.written("out") == 1)?;
+        assert_eq!(take::<u64>(&mut run, "out"), [0]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_record_that_no_standby_could_read_stops_the_job_at_once_and_not_at_its_first_failure() -> Outcome {
+    let job = Job::new("test");
+    job.source("read", "in", Json)
+        .key_by(|_: &u64| ())
+        .map("loosen", |number, _| serde_json::json!({ "number": number }))
+        .lookup("ask", Lookup::new(Gate::default()), |_| Some(1), |_, _| 0)
+        .sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    send(&mut run, "in", [1]);
+    let error = run.step().unwrap_err().to_string();
+    assert!(error.contains("\"ask\"") && error.contains("tarn::Data"), "{error}");
+    Ok(())
+}
