@@ -8,20 +8,22 @@ moves. The wish to leave is kept by the worker and repeated in its reports, so i
 and SIGTERM are the same request. The price is a host to spare. Putting the extra copy on the leaving worker's own host
 would have avoided that, but "no two copies share a host" is what every count of standbys relies on.
 
-A leader that gets SIGTERM just exits. Its connections close, and the workers tell the spares; in two restarts a spare
-led 31 ms and 23 ms later, so nothing more was built.
+A leader that gets SIGTERM hands nothing over. Its connections close, the workers tell the spares, and one leads. At first
+it exited at once. But a spare bids for nothing in its first `silence`, so when each coordinator was restarted as soon as the last
+was ready, eight restarts in a row left the job without a leader for 500 to 691 ms. Now a coordinator goes on for one `silence`
+after the signal, and nine such restarts took 7 to 25 ms.
 
 **Requests are repeated, not held open.** Each sets something going and says how far it has come. So a command needs no
 state on the leader, and outlasts it.
 
-**Measured** with `rolling-restart`, on five cores of a shared 32-core Xeon VM whose load average was about 100. Of nine
-handovers in one run, eight took 22 to 53 ms and one 114 ms.
+**Measured** with `tarn-bench faults rolling-restart --rate 20000`, on four cores of a shared 32-core Xeon VM whose load average
+was 75 to 95. The aim is 500 ms. The risk service alone takes up to 200.
 
-| payments a second | worst wait in each run, over six restarts |
+| the run's folder | worst wait in each run, over six restarts, in ms |
 | --- | --- |
-| 2,000 | 175 ms |
-| 5,000 | 252 ms |
-| 20,000 | 735, 343 and 371 ms |
-| 20,000, with no restarts | 199 ms |
+| in memory | 190, 163, 230 before that change; 194 after |
+| on the disk, which others kept busy | 184, 225, 206 before; 387, 444, 418, 479 after, half an hour later |
 
-The aim is 500 ms. The cause of the one miss was not found; the machine's load is the likely one.
+In the run of 479 ms the stall began between two restarts, and neither restart of the leader passed 195 ms, so the disk is the
+likely cause of the higher figures. An earlier run waited 735 ms, and its details were not kept. The leaderless half second would
+explain it, since a loaded machine starts a spare late, but so would the disk.

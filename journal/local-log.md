@@ -66,6 +66,9 @@ It is off unless asked for, since it deletes output that nobody may have read. T
 - **The size is of all streams together.** They share blob files, and a file goes only when all that is in it has. With a limit
   for each stream, a trickle of dead letters would keep every file.
 
+In one run, in memory, six million sales of about 250 bytes went through `totals` at `--retention-size 100MB` with a checkpoint
+every 2 s, and every worker was killed half-way. The folder held 261 to 372 MiB at each of seven looks, and the totals were exact.
+
 ## What it does not do
 
 It has one copy of everything, on one disk.

@@ -32,3 +32,6 @@ puts about 0.9 kB of frames and cuts on links, and its input and verdict go thro
 
 TLS cost more CPU in each of the four pairs, by 1.0 to 3.4 µs a payment, or 6% to 20%. The waits show only how busy the
 machine was. Every run's answers were correct.
+
+Three later pairs, at 50,000 a second and commit `ea19962` with the machine busier still, were too noisy to tell: 26.1, 25.1 and
+34.5 µs plain, against 27.6, 36.7 and 33.5.
