@@ -45,17 +45,27 @@ fn taking_away_any_safeguard_makes_some_seed_fail() {
 }
 
 #[test]
-fn a_thousand_workers_survive_the_loss_of_one() {
+fn a_thousand_workers_survive_a_crash_a_pause_and_the_loss_of_their_leader() {
     let mut setup = Setup::chain(&[100, 800, 100], 1);
     (setup.hosts, setup.config.workers, setup.roles_apart) = ((0..1000).collect(), 1000, false);
     let mut sim = Sim::new(setup);
-    while !sim.is_protected() {
-        sim.run_for_millis(50);
-    }
+    let await_protection = |sim: &mut Sim| {
+        while !sim.is_protected() {
+            sim.run_for_millis(50);
+        }
+    };
+    await_protection(&mut sim);
     sim.crash(sim.primary(TaskId(500)));
     sim.run_until_next(Moment::Takeover);
+    await_protection(&mut sim);
+    let sleeper = sim.primary(TaskId(950));
+    sim.pause(sleeper);
+    sim.run_until_next(Moment::Takeover);
+    sim.resume(sleeper);
+    await_protection(&mut sim);
+    sim.crash(sim.leader());
     sim.finish();
-    assert_eq!((sim.count(Moment::Alarm), sim.count(Moment::Rollback)), (1, 0));
+    assert_eq!((sim.count(Moment::Alarm), sim.count(Moment::Rollback)), (2, 0));
 }
 
 /// In these, two workers with a task's old files once won its seat from each other in every epoch.
