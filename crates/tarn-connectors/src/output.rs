@@ -57,6 +57,9 @@ pub trait Output: Send + Sync {
 /// The right to commit one task's output, until someone else opens it.
 #[async_trait]
 pub trait Writer: Send {
+    /// Does ahead of a commit whatever needs none of its messages. If that fails, the commit says so.
+    async fn prepare(&mut self) {}
+
     /// Commits the messages in `frames`, which [`Written::append`] filled, and `position`, in one transaction.
     /// Messages of one stream and key keep their order.
     ///

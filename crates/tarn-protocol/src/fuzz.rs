@@ -2,6 +2,7 @@
 
 use crate::cut::{Cut, Tail};
 use crate::message::{Message, Order, Report, Steps};
+use crate::shorthand::{Shorthand, Sign};
 use crate::{Record, wire};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -31,6 +32,21 @@ fn packet_headers() {
 #[test]
 fn messages() {
     packets_of::<Message>("messages between workers");
+}
+
+#[test]
+fn any_messages_are_read_back_from_their_shorthand() {
+    Fuzz::new("messages in shorthand").run_as::<Vec<Sign>>(|input| {
+        let read = |signs: Vec<Sign>| -> Vec<Message> {
+            let mut reader = Shorthand::default();
+            signs.into_iter().filter_map(|sign| reader.read(sign)).collect()
+        };
+        let Ok(messages) = postcard::from_bytes(input).map(read) else { return false };
+        let (mut writer, mut signs) = (Shorthand::default(), Vec::new());
+        messages.iter().for_each(|message| writer.write(message, |sign| signs.push(sign.clone())));
+        assert_eq!(read(signs), messages);
+        true
+    });
 }
 
 #[test]

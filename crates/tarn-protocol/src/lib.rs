@@ -33,6 +33,7 @@ mod log;
 mod mark;
 pub mod message;
 mod primary;
+pub mod shorthand;
 mod standby;
 mod topology;
 mod watermark;

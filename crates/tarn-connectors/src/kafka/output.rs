@@ -35,7 +35,7 @@ impl Output for Kafka {
             topics,
             partition_counts: outputs.iter().map(|pin| pin.partitions).collect(),
             positions,
-            producer: Some(producer),
+            producer: Ok(producer),
         };
         Ok((Box::new(writer), position))
     }
@@ -76,15 +76,23 @@ struct KafkaWriter {
     /// How many partitions each output stream had when the job began.
     partition_counts: Vec<u32>,
     positions: Positions,
-    /// `None` once a commit has failed, or has been dropped half way.
-    producer: Option<Producer>,
+    /// An error once a call has failed, or has been dropped half way.
+    producer: Result<Producer>,
 }
 
 #[async_trait]
 impl Writer for KafkaWriter {
+    async fn prepare(&mut self) {
+        let taken = self.take_producer();
+        self.producer = async {
+            let mut producer = taken?;
+            producer.begin().await.map(|()| producer)
+        }
+        .await;
+    }
+
     async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()> {
-        let spent = || Error::Unavailable("an earlier commit failed, so the sink must be opened again".into());
-        let mut producer = self.producer.take().ok_or_else(spent)?;
+        let mut producer = self.take_producer()?;
         let mut outbox = self.client.outbox(&self.topics);
         for frame in frames {
             self.sort(frame, &mut outbox)?;
@@ -95,13 +103,18 @@ impl Writer for KafkaWriter {
         Positions::record(self.task, position, |message| outbox.push(topic, partition, message));
 
         let appended = producer.commit(outbox).await?;
-        self.producer = Some(producer);
+        self.producer = Ok(producer);
         self.positions.keep_short(appended);
         Ok(())
     }
 }
 
 impl KafkaWriter {
+    fn take_producer(&mut self) -> Result<Producer> {
+        let spent = Error::Unavailable("an earlier commit failed, so the sink must be opened again".into());
+        std::mem::replace(&mut self.producer, Err(spent))
+    }
+
     /// Puts each of a frame's messages with its partition.
     fn sort(&self, mut frame: &[u8], outbox: &mut Outbox<'_>) -> Result<()> {
         let malformed = || Error::Fatal(format!("task {} made a malformed frame of output", self.task));

@@ -49,6 +49,21 @@ async fn messages_without_a_key_go_to_their_tasks_partition() {
 }
 
 #[tokio::test]
+async fn a_prepared_commit_may_go_to_other_partitions_and_is_fenced_like_any_other() {
+    let job = Job::new().await;
+    let (mut writer, _) = job.claim().await.open(role(0, 1)).await.unwrap();
+    for (count, stream) in (1..).zip([0, 0, 0, 1, 1, 1]) {
+        writer.prepare().await;
+        writer.commit(&[frame(stream, b"key", [count.to_string()])], position(count)).await.unwrap();
+    }
+    writer.prepare().await;
+    let (_, found) = job.process().open(role(0, 2)).await.unwrap();
+    assert_eq!(found, position(6));
+    assert!(writer.commit(&[frame(1, b"key", ["never"])], position(7)).await.is_err());
+    assert_eq!([0, 1].map(|stream| job.outsider.consume(job.output(stream), "%s")), [["1", "2", "3"], ["4", "5", "6"]]);
+}
+
+#[tokio::test]
 async fn a_commit_of_forty_megabytes_keeps_its_order() {
     let job = Job::new().await;
     let (mut writer, _) = job.claim().await.open(role(0, 1)).await.unwrap();

@@ -93,6 +93,11 @@ impl Outlets {
         self.outlets.iter().map(|outlet| (&outlet.log, outlet.consumed))
     }
 
+    /// Whether, after a [`send`](Outlets::send), frames are left waiting for the standbys.
+    pub fn await_standbys(&self) -> bool {
+        !self.active.is_empty()
+    }
+
     /// Whether every consumer has spoken.
     pub fn are_located(&self) -> bool {
         self.outlets.iter().all(|outlet| outlet.peer.located)

@@ -26,6 +26,10 @@ impl Primary {
         self.log.memory_bytes()
     }
 
+    pub fn awaits_standbys(&self) -> bool {
+        self.outlets.await_standbys()
+    }
+
     pub fn awaits_frontier(&self, frontier: Tick) -> bool {
         self.sink.as_ref().is_some_and(|sink| sink.log().last_tick() > frontier)
     }

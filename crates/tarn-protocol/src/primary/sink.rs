@@ -114,6 +114,9 @@ impl Sink {
         self.check_count(committed)?;
         self.log.drop_before(committed);
         drop(take_before(&mut self.made_at, committed));
+        if self.log.end() <= committed || !cx.driver.prepare_commit(self.role) {
+            return Ok(());
+        }
         let frontier = cx.shared.frontier;
         let ready = self.log.from(committed).take_while(|sent| sent.tick <= frontier).map(|sent| sent.payload.clone());
         let frames: Vec<Bytes> = take_bytes(ready, cx.config().limits.commit_bytes, Bytes::len).collect();

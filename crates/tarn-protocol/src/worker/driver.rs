@@ -128,6 +128,11 @@ pub trait Driver {
     /// Reads the control store. Ends in [`Event::OwnerRead`].
     fn read_owner(&mut self, primary: Role);
 
+    /// Says that a commit will follow, and asks whether it could start at once. Its frames are chosen only then.
+    fn prepare_commit(&mut self, _primary: Role) -> bool {
+        true
+    }
+
     /// Rule 4: tries, once, to commit frames with their new total `count` and the `frontier`.
     /// Ends in [`Event::Committed`] or [`Event::CommitFailed`].
     fn commit(&mut self, primary: Role, frames: Vec<Bytes>, count: u64, frontier: Tick);

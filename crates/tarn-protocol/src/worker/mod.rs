@@ -96,6 +96,11 @@ impl Worker {
         })
     }
 
+    /// Whether the last [`poll`](Worker::poll) left frames waiting for a standby's word (rule 2).
+    pub fn awaits_standbys(&self) -> bool {
+        self.roles.0.values().any(|duty| matches!(duty, Duty::Primary(primary) if primary.awaits_standbys()))
+    }
+
     /// Asks for the job to be stopped, because something that `primary` cannot do without is gone.
     pub fn halt(&mut self, primary: Role, mut reason: String) {
         // It goes into the control store's record, and may quote a record of any size.

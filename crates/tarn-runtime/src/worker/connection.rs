@@ -3,6 +3,7 @@
 use std::io::{ErrorKind, Read, Write};
 use tarn_connectors::transport::HandedOver;
 use tarn_protocol::message::Message;
+use tarn_protocol::shorthand::Shorthand;
 use tarn_protocol::wire::{self, Malformed};
 
 /// A frame is whatever one step made, so there is no natural limit. Memory grows only as bytes really arrive.
@@ -79,8 +80,9 @@ impl Connection {
 /// Returns what is left over.
 fn decode_packets<'a>(mut bytes: &'a [u8], deliver: &mut impl FnMut(Message)) -> Result<&'a [u8], Malformed> {
     while let Some(mut contents) = wire::take_packet(&mut bytes, PACKET_BYTES_MAX)? {
+        let mut shorthand = Shorthand::default();
         while !contents.is_empty() {
-            deliver(wire::take_value(&mut contents)?);
+            shorthand.read(wire::take_value(&mut contents)?).into_iter().for_each(&mut *deliver);
         }
     }
     Ok(bytes)
@@ -94,6 +96,12 @@ mod tests {
         Message::Standing(tarn_protocol::Epoch(epoch), Default::default())
     }
 
+    fn packet(message: &Message) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        Shorthand::default().write(message, |sign| bytes.extend(wire::encode(sign)));
+        bytes
+    }
+
     fn connection() -> Connection {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         Connection::new(std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap().into())
@@ -102,7 +110,7 @@ mod tests {
     #[test]
     fn packets_arrive_whole_however_the_bytes_are_split() {
         let sent = [message(1), message(2), message(300)];
-        let bytes: Vec<u8> = sent.iter().flat_map(wire::encode).collect();
+        let bytes: Vec<u8> = sent.iter().flat_map(packet).collect();
         for size in 1..=bytes.len() {
             let (mut connection, mut got) = (connection(), Vec::new());
             bytes.chunks(size).for_each(|chunk| connection.take_in(chunk, &mut |message| got.push(message)).unwrap());
@@ -112,7 +120,7 @@ mod tests {
 
     #[test]
     fn a_flipped_bit_is_never_delivered() {
-        let bytes = wire::encode(&message(1));
+        let bytes = packet(&message(1));
         for bit in 0..bytes.len() * 8 {
             let mut damaged = bytes.to_vec();
             damaged[bit / 8] ^= 1 << (bit % 8);

@@ -32,6 +32,8 @@ pub(super) struct Hands {
     pub archive: Archive,
     pub gauges: Gauges,
     pub ledger_writes: Vec<Errand>,
+    /// Whether this round may take live steps.
+    pub is_step_time: bool,
     /// What this round has done, which decides when the next one starts.
     pub stepped: bool,
     pub has_backlog: bool,
@@ -84,7 +86,7 @@ impl Hands {
 
     /// Only a cut makes this room, so a replay, which takes none, does not wait for it.
     fn may_step_live(&mut self, role: Role) -> bool {
-        self.may_step(role) && self.pushback().is_none()
+        self.is_step_time && self.may_step(role) && self.pushback().is_none()
     }
 
     /// What keeps all of this worker's primaries from taking live steps.
@@ -92,9 +94,9 @@ impl Hands {
         if self.archive.is_full() { Some(Pushback::Disk) } else { self.needs_cut.then_some(Pushback::Cuts) }
     }
 
-    fn call_sink(&mut self, role: Role, call: Call) {
+    fn sink(&mut self, role: Role) -> &mut Sink {
         let (process, instance) = (self.process.clone(), self.instance());
-        self.holding(role).sink.get_or_insert_with(|| Sink::start(&process, instance, role)).call(call);
+        self.holding(role).sink.get_or_insert_with(|| Sink::start(&process, instance, role))
     }
 
     /// Sorts the bytes of a message into those of the job and those spent on recovery.
@@ -329,15 +331,19 @@ impl Driver for Hands {
     }
 
     fn open_sink(&mut self, primary: Role) {
-        self.call_sink(primary, Call::Open);
+        self.sink(primary).call(Call::Open);
     }
 
     fn read_owner(&mut self, primary: Role) {
-        self.call_sink(primary, Call::ReadOwner);
+        self.sink(primary).call(Call::ReadOwner);
+    }
+
+    fn prepare_commit(&mut self, primary: Role) -> bool {
+        self.sink(primary).prepare()
     }
 
     fn commit(&mut self, primary: Role, frames: Vec<Bytes>, count: u64, frontier: Tick) {
         self.process.counters.commits.add(1);
-        self.call_sink(primary, Call::Commit(frames, Position { count, frontier }));
+        self.sink(primary).call(Call::Commit(frames, Position { count, frontier }));
     }
 }

@@ -18,7 +18,8 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::transport::{HandedOver, Socket};
-use tarn_protocol::message::{Body, Letter, Message};
+use tarn_protocol::message::{Body, FromStandby, Letter, Message, ToStandby};
+use tarn_protocol::shorthand::Shorthand;
 use tarn_protocol::wire::OpenPacket;
 use tarn_protocol::{Assignment, WorkerId};
 
@@ -37,6 +38,7 @@ pub(super) struct Links {
     assignment: Arc<Assignment>,
     /// The members to which a link is kept ready. Others, such as standbys, are dialed when they are first needed.
     neighbours: BTreeSet<WorkerId>,
+    primaries: usize,
     links: HashMap<WorkerId, Link>,
     connections: HashMap<Token, (WorkerId, Connection)>,
     next_token: usize,
@@ -55,8 +57,10 @@ struct Link {
     dialing: Option<Errand>,
     outgoing: Vec<u8>,
     written: usize,
-    packet: Option<OpenPacket>,
+    packet: Option<(OpenPacket, Shorthand)>,
     dirty: bool,
+    /// Whether something in `outgoing` should not wait for the next write to all links.
+    is_urgent: bool,
 }
 
 impl Links {
@@ -66,6 +70,7 @@ impl Links {
             registry,
             assignment: Arc::default(),
             neighbours: BTreeSet::new(),
+            primaries: 0,
             links: HashMap::new(),
             connections: HashMap::new(),
             next_token: 0,
@@ -91,10 +96,21 @@ impl Links {
         }
         let everyone = || assignment.members.iter().map(|member| member.id).collect();
         self.neighbours = assignment.grid.neighbours(me).unwrap_or_else(everyone);
+        self.primaries = assignment.tasks.iter().filter(|task| task.primary == me).count();
         if assignment.member(me).is_some() {
             let higher: Vec<WorkerId> = self.neighbours.iter().copied().filter(|peer| *peer > me).collect();
             higher.into_iter().for_each(|peer| self.dial(peer));
         }
+    }
+
+    /// About how many links are written to all the time, and for how many primaries.
+    pub fn size(&self) -> (usize, usize) {
+        let for_standbys = 2 * self.primaries * self.process.job.settings.tolerate as usize;
+        ((self.neighbours.len() + for_standbys).min(self.assignment.members.len()), self.primaries)
+    }
+
+    pub fn has_unwritten(&self) -> bool {
+        !self.dirty.is_empty()
     }
 
     /// Whether this worker only passes a letter on.
@@ -110,9 +126,11 @@ impl Links {
             return 0;
         }
         let before = link.outgoing.len();
-        let packet = link.packet.get_or_insert_with(|| OpenPacket::new(&mut link.outgoing));
-        packet.push(&mut link.outgoing, message);
-        if let Some(full) = link.packet.take_if(|packet| packet.size_bytes(&link.outgoing) >= PACKET_BYTES) {
+        link.is_urgent |= is_urgent(message) || before >= PACKET_BYTES;
+        let (packet, shorthand) =
+            link.packet.get_or_insert_with(|| (OpenPacket::new(&mut link.outgoing), Shorthand::default()));
+        shorthand.write(message, |sign| packet.push(&mut link.outgoing, sign));
+        if let Some((full, _)) = link.packet.take_if(|(packet, _)| packet.size_bytes(&link.outgoing) >= PACKET_BYTES) {
             full.close(&mut link.outgoing);
         }
         let size = link.outgoing.len() - before;
@@ -120,13 +138,17 @@ impl Links {
         size
     }
 
-    /// Writes what the sockets will take, and returns how many it wrote to.
-    pub fn flush(&mut self) -> u32 {
-        let mut writes = 0;
+    /// Writes what the sockets will take, on `all` links or the urgent ones, and returns how many it wrote to.
+    pub fn flush(&mut self, all: bool) -> u32 {
+        let (mut writes, mut later) = (0, Vec::new());
         while let Some(peer) = self.dirty.pop() {
             let Some(link) = self.links.get_mut(&peer) else { continue };
+            if !all && !link.is_urgent {
+                later.push(peer);
+                continue;
+            }
             link.dirty = false;
-            link.packet.take().into_iter().for_each(|packet| packet.close(&mut link.outgoing));
+            link.packet.take().into_iter().for_each(|(packet, _)| packet.close(&mut link.outgoing));
             link.writing = link.writing.or(link.accepted).or(link.dialed);
             let Some((token, (_, connection))) = link.writing.and_then(|t| Some((t, self.connections.get_mut(&t)?)))
             else {
@@ -138,6 +160,7 @@ impl Links {
                 self.close(token, error.into());
             }
         }
+        self.dirty.append(&mut later);
         self.process.counters.writes.add(writes as usize);
         writes
     }
@@ -248,11 +271,21 @@ impl Link {
         }
         if self.written == self.outgoing.len() {
             self.outgoing.clear();
-            self.written = 0;
+            (self.written, self.is_urgent) = (0, false);
         } else if self.written > self.outgoing.len() / 2 {
             self.outgoing.drain(..std::mem::take(&mut self.written));
         }
         Ok(())
+    }
+}
+
+/// Whether a message is one of the few that many others wait for.
+fn is_urgent(message: &Message) -> bool {
+    let Message::Letter(letter) = message else { return true };
+    match &letter.body {
+        Body::Frames(_) | Body::Ack(_) => false,
+        Body::ToStandby(ToStandby::Pieces { .. }) | Body::FromStandby(FromStandby::Pieces(_)) => false,
+        Body::ToStandby(_) | Body::FromStandby(_) | Body::Ask | Body::Answer { .. } => true,
     }
 }
 

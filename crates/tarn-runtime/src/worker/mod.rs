@@ -6,6 +6,7 @@
 
 mod archive;
 mod backlog;
+mod cadence;
 mod connection;
 pub(crate) mod counters;
 mod effort;

@@ -1,10 +1,12 @@
 //! The worker's main loop. A round takes in what has arrived, lets each task step, and writes each link once.
 //!
 //! Packets cost far more than bytes. So a round that did any work is not followed by another until the flush interval
-//! has passed, unless there is a backlog: at any rate, a link gets at most one write in that time.
+//! has passed, unless there is a backlog: at any rate, a link gets at most one write in that time. A large worker
+//! also keeps a [`Cadence`].
 
 use super::Process;
 use super::archive::Archive;
+use super::cadence::Cadence;
 use super::effort::Meter;
 use super::gauges::Gauges;
 use super::hands::Hands;
@@ -40,6 +42,7 @@ struct Rounds {
     worker: Worker,
     hands: Hands,
     meter: Meter,
+    cadence: Cadence,
     /// How many turns of upkeep have been given out.
     turns: usize,
     is_exiting: bool,
@@ -55,12 +58,14 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
         holdings: Default::default(),
         liaison,
         ledger_writes: Vec::new(),
+        is_step_time: true,
         stepped: false,
         has_backlog: false,
         needs_cut: false,
     };
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
-    let mut rounds = Rounds { process, worker, hands, meter: Meter::start(), turns: 0, is_exiting: false };
+    let (meter, cadence) = (Meter::start(), Cadence::new(Instant::now()));
+    let mut rounds = Rounds { process, worker, hands, meter, cadence, turns: 0, is_exiting: false };
     rounds.review_leftovers();
     let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
     loop {
@@ -128,20 +133,28 @@ impl Rounds {
         let is_same = self.hands.instance.as_ref().is_some_and(|instance| instance.id == id);
         ensure!(is_same, "the control store now holds another run of this job");
         self.hands.links.follow(&record.assignment);
+        let (links, primaries) = self.hands.links.size();
+        self.cadence.resize(links, primaries, job.settings.flush_interval, job.settings.silence / 16);
         Ok(())
     }
 
     /// Does the round's work. Returns how long the next may wait for something to happen.
     fn finish(&mut self, started: Instant, heard_until: Time) -> Duration {
-        let Rounds { process, worker, hands, .. } = self;
-        let mut busy = worker.poll(process.clock.now(), hands);
-        let writes = hands.links.flush();
+        let Rounds { process, worker, hands, cadence, .. } = self;
+        hands.is_step_time = cadence.may_step(started);
+        let busy = worker.poll(process.clock.now(), hands) | std::mem::take(&mut hands.has_backlog);
+        let stepped = std::mem::take(&mut hands.stepped);
+        if stepped {
+            cadence.on_stepped(started, busy);
+        }
+        let writes_all = !cadence.has_period() || cadence.take_turn_to_write(started, worker.awaits_standbys());
+        let writes = hands.links.flush(writes_all);
         // However long this round has taken, nobody's silence is known of beyond its start.
         hands.liaison.report(worker, heard_until);
         process.counters.rounds.add(1);
-        busy |= std::mem::take(&mut hands.has_backlog);
         let settings = &process.job.settings;
-        let is_paced = !busy && (std::mem::take(&mut hands.stepped) || writes > FREE_WRITES);
+        let is_paced = !busy && (stepped || writes > FREE_WRITES || cadence.has_period());
+        let writes = if cadence.has_period() { 0 } else { writes };
         let pace = (settings.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL).max(settings.flush_interval);
         // Short rounds would use up whatever the records leave of a shared core, and background work needs that.
         let pace = pace.max(settings.flush_interval.mul_f32(1.0 + self.meter.crowding()));
@@ -158,7 +171,9 @@ impl Rounds {
         let timers = self.hands.holdings.values().filter_map(|holding| holding.running.as_ref()?.next_timer_us());
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
         // A timer that is overdue belongs to a task that is pushed back, and must not make the loop spin.
-        until_timer.map_or(Duration::MAX, Duration::from_micros).clamp(Duration::from_millis(1), longest_wait)
+        let wait =
+            until_timer.map_or(Duration::MAX, Duration::from_micros).clamp(Duration::from_millis(1), longest_wait);
+        wait.min(self.cadence.patience(started, self.hands.links.has_unwritten()))
     }
 
     /// The work that no record waits for. It gets a share of the round, which is larger if that fits by `spare_until`.

@@ -7,6 +7,7 @@ use crate::retry::{Backoff, persist};
 use crate::threads::Errand;
 use bytes::Bytes;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use tarn_connectors::{Error, Position, Writer};
 use tarn_protocol::Role;
 use tarn_protocol::worker::Event;
@@ -15,29 +16,52 @@ use tokio::sync::mpsc;
 pub(super) enum Call {
     Open,
     ReadOwner,
+    Prepare,
     Commit(Vec<Bytes>, Position),
 }
 
 pub(super) struct Sink {
     calls: mpsc::Sender<Call>,
+    /// Whether the next commit has been asked to be prepared, and whether that is going on.
+    has_prepared: bool,
+    is_preparing: Arc<AtomicBool>,
     _errand: Errand,
 }
 
 impl Sink {
     pub fn start(process: &Arc<Process>, instance: Instance, role: Role) -> Sink {
-        let (calls, mut receiver) = mpsc::channel(1);
-        let mut caller =
-            Caller { process: process.clone(), instance, role, writer: None, backoff: Backoff::new("commit") };
+        let ((calls, mut receiver), is_preparing) = (mpsc::channel(1), Arc::<AtomicBool>::default());
+        let mut caller = Caller {
+            process: process.clone(),
+            instance,
+            role,
+            writer: None,
+            backoff: Backoff::new("commit"),
+            is_preparing: is_preparing.clone(),
+        };
         let work = async move {
             while let Some(call) = receiver.recv().await {
-                let note = caller.make(call).await.map_or_else(|reason| Note::Halt(role, reason), Note::Done);
-                caller.process.inbox.post(note);
+                match caller.make(call).await {
+                    Ok(Some(event)) => caller.process.inbox.done(event),
+                    Ok(None) => caller.process.inbox.wake(),
+                    Err(reason) => caller.process.inbox.post(Note::Halt(role, reason)),
+                }
             }
         };
-        Sink { calls, _errand: Errand::start(&process.stores, work) }
+        Sink { calls, has_prepared: false, is_preparing, _errand: Errand::start(&process.stores, work) }
     }
 
-    pub fn call(&self, call: Call) {
+    /// Has the writer get ready for a commit, and says whether it is.
+    pub fn prepare(&mut self) -> bool {
+        if !self.has_prepared {
+            self.is_preparing.store(true, Ordering::Release);
+            self.call(Call::Prepare);
+        }
+        !self.is_preparing.load(Ordering::Acquire)
+    }
+
+    pub fn call(&mut self, call: Call) {
+        self.has_prepared = matches!(call, Call::Prepare);
         assert!(self.calls.try_send(call).is_ok(), "a sink makes one call at a time");
     }
 }
@@ -48,27 +72,33 @@ struct Caller {
     role: Role,
     writer: Option<Box<dyn Writer>>,
     backoff: Backoff,
+    is_preparing: Arc<AtomicBool>,
 }
 
 impl Caller {
-    async fn make(&mut self, call: Call) -> Result<Event, String> {
+    async fn make(&mut self, call: Call) -> Result<Option<Event>, String> {
         let role = self.role;
         match call {
-            Call::Open => self.open().await,
-            Call::ReadOwner => Ok(Event::OwnerRead(role, self.read_owner().await?)),
+            Call::Open => self.open().await.map(Some),
+            Call::ReadOwner => Ok(Some(Event::OwnerRead(role, self.read_owner().await?))),
+            Call::Prepare => {
+                self.writer.as_mut().expect("a sink opens before it commits").prepare().await;
+                self.is_preparing.store(false, Ordering::Release);
+                Ok(None)
+            }
             Call::Commit(frames, position) => {
                 match self.writer.as_mut().expect("a sink opens before it commits").commit(&frames, position).await {
                     Ok(()) => {
                         self.backoff.reset();
                         self.process.tray.lock().committed(frames);
-                        Ok(Event::Committed(role))
+                        Ok(Some(Event::Committed(role)))
                     }
                     Err(Error::Fatal(reason)) => Err(reason),
                     Err(error) => {
                         self.process.counters.refused_commits.add(matches!(error, Error::Fenced).into());
                         self.writer = None;
                         self.backoff.wait(error).await;
-                        Ok(Event::CommitFailed(role))
+                        Ok(Some(Event::CommitFailed(role)))
                     }
                 }
             }

@@ -1,9 +1,11 @@
 //! Kafka's transactions: add the partitions, append to them, and end.
+//!
+//! Adding must wait for the last transaction's markers, which makes it the slowest of the three. A producer that keeps
+//! writing to the same partitions can do it before it has the messages.
 
 use super::connection::Api;
 use super::failure::{Attempt, Failure, check};
 use super::metadata::{Broker, Coordinated};
-use super::produce::Parcel;
 use super::{Appended, Client, Outbox, Partition};
 use crate::kafka::records::Stamp;
 use crate::{Error, Result};
@@ -15,6 +17,12 @@ use kafka_protocol::messages::{
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
+
+/// The timer would make a shorter sleep far longer.
+const SLEEP_MIN: Duration = Duration::from_millis(2);
+const BUSY_TIME_MAX: Duration = Duration::from_millis(20);
 
 /// The holder of a transactional id, until someone else initialises it.
 pub struct Producer {
@@ -23,6 +31,12 @@ pub struct Producer {
     epoch: i16,
     /// The next sequence number of each partition that has been written in this epoch.
     sequences: HashMap<Partition, i32>,
+    /// The partitions of the last transaction, whether the one before had the same, and whether the next has them yet.
+    last: Vec<Partition>,
+    is_steady: bool,
+    has_begun: bool,
+    /// Before this, the coordinator is all but sure to answer that it is busy.
+    busy_until: Instant,
 }
 
 impl Producer {
@@ -43,6 +57,10 @@ impl Producer {
             id: response.producer_id,
             epoch: response.producer_epoch,
             sequences: HashMap::new(),
+            last: Vec::new(),
+            is_steady: false,
+            has_begun: false,
+            busy_until: Instant::now(),
         })
     }
 
@@ -51,13 +69,31 @@ impl Producer {
         (self.id.0, self.epoch)
     }
 
+    /// Adds the partitions that the next commit will probably write to, if there is any telling. That commit must come
+    /// within the transaction timeout, or it finds itself fenced.
+    pub async fn begin(&mut self) -> Result<()> {
+        if self.is_steady && !self.has_begun {
+            self.add_partitions(&self.last).await?;
+            self.has_begun = true;
+        }
+        Ok(())
+    }
+
     /// Commits the messages, of which there must be some, and tells where the last partition's were put.
     /// After an error the producer must not be used again.
     pub async fn commit(&mut self, outbox: Outbox<'_>) -> Result<Appended> {
         let parcels = outbox.seal(|partition, count| Some(self.stamp(partition, count)));
-        self.add_partitions(&parcels).await?;
+        let partitions: Vec<Partition> = parcels.iter().map(|parcel| parcel.partition.clone()).collect();
+        self.is_steady = partitions == self.last;
+        if !(std::mem::take(&mut self.has_begun) && self.is_steady) {
+            self.add_partitions(&partitions).await?;
+        }
+        self.last = partitions;
         let appended = self.coordinator.client.produce(Some(&self.coordinator.of), parcels).await?;
+        let ending_at = Instant::now();
         self.end().await?;
+        // Ending took one replicated write, and two more follow it.
+        self.busy_until = Instant::now() + ending_at.elapsed().min(BUSY_TIME_MAX);
         Ok(appended)
     }
 
@@ -69,12 +105,15 @@ impl Producer {
 
     /// Protocol 2 would have each leader do this, but a leader that finds the coordinator busy, with the last
     /// transaction or with another leader, waits 20 ms. This is one write for all partitions, retried after 1 ms.
-    async fn add_partitions(&self, parcels: &[Parcel]) -> Result<()> {
-        let topic = |parcels: &[Parcel]| {
-            let topic = AddPartitionsToTxnTopic::default().with_name(parcels[0].partition.topic.name.clone());
-            topic.with_partitions(parcels.iter().map(|parcel| parcel.partition.index).collect())
+    async fn add_partitions(&self, partitions: &[Partition]) -> Result<()> {
+        if self.busy_until >= Instant::now() + SLEEP_MIN {
+            sleep_until(self.busy_until).await;
+        }
+        let topic = |partitions: &[Partition]| {
+            let topic = AddPartitionsToTxnTopic::default().with_name(partitions[0].topic.name.clone());
+            topic.with_partitions(partitions.iter().map(|partition| partition.index).collect())
         };
-        let topics = parcels.chunk_by(|a, b| a.partition.topic == b.partition.topic).map(topic);
+        let topics = partitions.chunk_by(|a, b| a.topic == b.topic).map(topic);
         let request = AddPartitionsToTxnRequest::default()
             .with_v3_and_below_transactional_id(self.coordinator.of.clone())
             .with_v3_and_below_producer_id(self.id)

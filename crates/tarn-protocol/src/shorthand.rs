@@ -1,0 +1,121 @@
+//! How messages are written on a link.
+//!
+//! In a wide job most frames hold one record, and a letter's heading and acknowledgement would cost half as much again.
+//! But the letters of one packet mostly share their epoch, sender and tick. So these are written only when they change,
+//! and the commonest letters have forms that leave out what is usual.
+
+use crate::message::{Ack, Body, Frames, FromStandby, Letter, Message, Receipt, Steps, ToStandby};
+use crate::{Epoch, TaskId, Tick};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// One value of a link's packet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sign(Form);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Form {
+    Whole(Message),
+    /// These three hold for the rest of the packet.
+    Epoch(Epoch),
+    From(TaskId),
+    Tick(Tick),
+    Frame {
+        to: TaskId,
+        first: u64,
+        payload: Bytes,
+    },
+    /// All that has arrived has been consumed by final steps.
+    Consumed {
+        to: TaskId,
+        count: u64,
+    },
+    /// All that has arrived has been taken.
+    Taken {
+        to: TaskId,
+        count: u64,
+        consumed: u64,
+    },
+    Steps {
+        floor: u64,
+        steps: Steps,
+    },
+    StepsReceipt(Receipt),
+}
+
+/// What has been said so far in one packet. Writer and reader each start every packet with a new one.
+#[derive(Debug, Default)]
+pub struct Shorthand {
+    epoch: Epoch,
+    from: TaskId,
+    tick: Tick,
+}
+
+impl Shorthand {
+    /// Gives `put` the signs that stand for a message.
+    pub fn write(&mut self, message: &Message, mut put: impl FnMut(&Sign)) {
+        let mut put = |form| put(&Sign(form));
+        let Message::Letter(letter) = message else { return put(Form::Whole(message.clone())) };
+        let Some(form) = short_form(letter) else { return put(Form::Whole(message.clone())) };
+        if std::mem::replace(&mut self.epoch, letter.epoch) != letter.epoch {
+            put(Form::Epoch(letter.epoch));
+        }
+        if std::mem::replace(&mut self.from, letter.from) != letter.from {
+            put(Form::From(letter.from));
+        }
+        if let Body::Frames(Frames { tick, .. }) = letter.body
+            && std::mem::replace(&mut self.tick, tick) != tick
+        {
+            put(Form::Tick(tick));
+        }
+        put(form);
+    }
+
+    /// Takes the next sign, and gives the message that it completes, if any.
+    pub fn read(&mut self, Sign(form): Sign) -> Option<Message> {
+        let ack = |count, consumed| {
+            let receipt = Receipt { received: count, resend: false };
+            Body::Ack(Ack { receipt, credited: count, consumed, relied_us: 0 })
+        };
+        match form {
+            Form::Epoch(epoch) => self.epoch = epoch,
+            Form::From(from) => self.from = from,
+            Form::Tick(tick) => self.tick = tick,
+            _ => {}
+        }
+        let (to, body) = match form {
+            Form::Whole(message) => return Some(message),
+            Form::Epoch(_) | Form::From(_) | Form::Tick(_) => return None,
+            Form::Frame { to, first, payload } => {
+                (to, Body::Frames(Frames { first, payloads: vec![payload], tick: self.tick, carried: None }))
+            }
+            Form::Consumed { to, count } => (to, ack(count, count)),
+            Form::Taken { to, count, consumed } => (to, ack(count, consumed)),
+            Form::Steps { floor, steps } => (self.from, Body::ToStandby(ToStandby::Steps { floor, steps })),
+            Form::StepsReceipt(receipt) => (self.from, Body::FromStandby(FromStandby::Steps(receipt))),
+        };
+        Some(Message::Letter(Letter { epoch: self.epoch, from: self.from, to, body }))
+    }
+}
+
+fn short_form(&Letter { from, to, ref body, .. }: &Letter) -> Option<Form> {
+    Some(match *body {
+        Body::Frames(Frames { first, ref payloads, carried: None, .. }) if payloads.len() == 1 => {
+            Form::Frame { to, first, payload: payloads[0].clone() }
+        }
+        Body::Ack(Ack { receipt: Receipt { received: count, resend: false }, credited, consumed, relied_us: 0 })
+            if credited == count =>
+        {
+            if consumed == count {
+                Form::Consumed { to, count }
+            } else {
+                Form::Taken { to, count, consumed }
+            }
+        }
+        Body::ToStandby(ToStandby::Steps { floor, ref steps }) if from == to => {
+            Form::Steps { floor, steps: steps.clone() }
+        }
+        Body::FromStandby(FromStandby::Steps(receipt)) if from == to => Form::StepsReceipt(receipt),
+        _ => return None,
+    })
+}
