@@ -86,7 +86,7 @@ an etcd member's, it held output for 0.29, 0.49, 0.51 and 3.23 s.
 | `corrupt-checkpoint` waits for files | Yes | |
 | `garbage` sends `Host: localhost` | Yes. With the old name, all would be refused for that alone | A sound request must also get 200 |
 | `overload` drained first | No: without load, and without a limit | Under load, within the backlog's time at the peak and two minutes. It passed |
-| `nobarrier` | Partly. Unsynced writes were all lost in 44 of 45 trials, and in 45 of 45 with barriers. But syncs no longer wait for a real disk | The launcher's disk has barriers again. A cluster's have not, so `slow-disk` and `corrupt-state` are easier than when they failed |
+| `nobarrier` | Partly. Unsynced writes were all lost in 44 of 45 trials, and in 45 of 45 with barriers. But syncs no longer wait for a real disk | Every disk has barriers again |
 | "parallelism 5, not 6" moved | No: it lost the two values, the kill before, and the resumption after | A test has all three |
 | `Moment::Takeover` | No: it took the coordinator's own count on trust | Only for a worker that is leaving |
 | The load's requests went from 1 to 2 ms apart | For waits, which run from when an input is due. But there are up to half as many appends | Unchanged. Costs from before 53b7301 do not compare with later ones |

@@ -24,7 +24,7 @@ the other workers', since when all are short of time the cause is the load.
 other dealings with. One that alone lacks a broker has failed, like a silent one, and is given no roles until it hears that
 broker again. If more hosts lack it than are tolerated, the broker is away, and nobody is blamed until ten seconds after
 its return. In `cut-from-kafka`, on five cores of a shared 32-core Xeon VM at 5,000 payments a second, ten takeovers cost
-worst waits of 1,142 to 1,391 ms.
+worst waits of 1,142 to 1,391 ms, and up to 1,604 beside two other cases.
 
 **Workers elect the leader.** A spare bids when most of the workers that it hears say that they hear no leader. Had it
 judged by its own link to the leader, a partition between the two would have them depose each other for ever.

@@ -21,6 +21,7 @@ No case ever saw a wrong, lost or doubled answer.
 | `clock-jumps` | Stages ignored the jump, but Kafka refused the sink's messages as more than an hour ahead, and output stopped | Output is stamped with the brokers' time |
 | `cut-leader` | A leader that had lost its workers, but not etcd, evicted the first of them to go silent | It blames nobody while it is in touch with nobody. The simulator has the scenario |
 | `overload` | A worker with a budget of 128 MiB had 475 resident | See below; now 172 |
+| `corrupt-state` | It fell behind for good. RocksDB syncs five times for each table that it takes in, and a small budget made tables of 128 KiB. For a while we hid that by mounting with `nobarrier` | Tables are four times as large, and the barriers are back. It passes, but still had a wait of 13.6 s |
 | `corrupt-state`, by reading the code for it | A table that was damaged before its first snapshot got a fresh checksum, and could have spoilt the only checkpoint. A unit test then showed it | Each new table is held to the checksum that RocksDB took as it wrote it |
 
 In the overload we first blamed queues. Standbys' backlogs and uploads did have fixed allowances, of 16 MiB for each
@@ -35,44 +36,60 @@ The search also turned up a queue with no bound, the changes that wait for a cut
 - `corrupt-checkpoint` once struck before the state had any file to damage. It now waits for one.
 - `overload` gave catching up two minutes, which is the least that a minute at three times the peak can take. It now
   gets those on top of the time that its backlog would take at the peak.
-- `slow-disk` and `corrupt-state` each once fell behind the load for good. Their writers were waiting for the journal,
-  because each sync on a loop disk also synced the host's. With `nobarrier` they took 101 and 74 s, against 209 and 263.
 - A first soak ended after 257 faults, when a broker was restarted as another release of Kafka.
+- Another ended after five minutes, when the suite asked for a topic's offsets while its leader was changing. It now asks again.
 
-## The last runs
+## The soak
 
-On eight cores of a shared 32-core Xeon VM, with up to five cases at once, at 5,000 payments a second. The servers kept
-those cores nearly full, so the waits say little about speed. No one run at one commit had every case.
+Two early soaks ended with more in S3 than they had had: 126 and then 156 objects, and 101 and then 147, which **failed**.
+We guessed that chains of dumps were growing with the state. So we listed the bucket every five seconds, against what its
+parts named, for ten minutes. There was no leak and no growth: with one checkpoint in it, it held 85 to 98 objects, a chain
+had 11 dumps at most, and no unnamed object was in more than two listings.
 
-| commit | cases | outcome |
-| --- | --- | --- |
-| `197b7f8`, before its last rebase | 45 of the 53 | 44 passed, and `corrupt-state` fell behind, as told above |
-| the commit after, "Drain the overload's backlog" | `overload`, `etcd-away`, `s3-away`, `slow-disk` | Passed |
-| the next, "Keep a sync on a machine's disk" | `corrupt-state`, `slow-disk`, `power-all`, `launcher-power-loss` | Passed |
-| `04b9b28` | `broker-away`, `kafka-away`, `risk-away` | Passed |
-| `98faa5c`, before its last rebase | `soak` | Passed |
-| `5c36cbf` | `--short`, 18 cases, on two cores | Passed, in about 7 minutes |
-| `2f850e5` | the long cases, beside builds that filled the disk's queue | `broker-away` and `etcd-away` **failed**: a sound worker was evicted (see [detection.md](detection.md)). `overload` passed. `soak` **failed**, as told below |
-| `ba47ec5`, with that mended | all but `soak` and `overload`, shared among four quiet EPYC VMs of eight cores | All 55 passed. In `broker-away` one payment waited 62 s, which is not explained |
-| `0602a97` | all but `soak`, on three such VMs | All 56 passed |
+But while a checkpoint was on its way there were up to 330, because every new epoch had S3 copy every file
+([checkpoint-pruning.md](checkpoint-pruning.md)). The case samples a second after an epoch, so its median jumps once half
+of the samples fall within an upload. That is the likely cause of the failure; the failed run's bucket was not kept.
 
-Twelve pairs of neighbours cost no rollback at `tolerate` 2, and four at 1. The overload's peak, on one core, was 8,297
-payments a second, and it left a backlog of 1,047,237 in Kafka.
-
-The soak had 307 faults in 30 minutes at 2,000 payments a second, with 209 takeovers. Its 29 rollbacks all followed the
-killing of two workers at once. All 3,590,641 verdicts were right.
+With objects shared across epochs, the unchanged case passed: 367 faults in 30 minutes at 2,000 payments a second, 243
+takeovers, 28 rollbacks, and all 3,588,050 verdicts right. The most objects in any of 291 listings was 183, and none was
+unnamed in two. A very slow S3 could still fail it.
 
 | median | second quarter | last quarter |
 | --- | --- | --- |
-| The elder worker: MiB resident, open files, threads | 176, 56, 22 | 159, 59, 21 |
-| The elder coordinator: the same | 40, 49, 2 | 41, 36, 2 |
-| All disks: MiB, files | 21, 168 | 21, 187 |
-| S3: MiB, objects | 16, 126 | 21, 156 |
-| Records in the ledger, and of positions | 5,446, 4,085 | 4,518, 3,996 |
+| The elder worker: MiB resident, open files, threads | 165, 56, 21 | 169, 55, 22 |
+| The elder coordinator: the same | 48, 52, 3 | 47, 53, 3 |
+| All disks: MiB, files | 21, 152 | 22, 162 |
+| S3: MiB, objects | 11, 94 | 11, 93 |
+| Records in the ledger, and of positions | 5,338, 4,147 | 4,872, 4,083 |
 
-S3's rise is within what the case allows, a quarter and a little slack, but one run cannot tell it from slow growth.
+## A minute's wait for a frozen broker
 
-A second soak, at `2f850e5`, had 353 faults and **failed on that same count**: 101 objects and then 147, in 12 and then
-18 MiB. The other counts were within their bounds. Objects were in proportion to bytes in both runs, and a task's chain of dumps
-lengthens with its state, so this may be only the state's own growth. That has not been shown, and the case is unchanged. The next
-step is to list the bucket at the end, and compare it with what the kept checkpoints name.
+In `broker-away`, SIGSTOP to a broker held payments up for about a minute. Each row is one run.
+
+| | worst wait after SIGKILL | after SIGSTOP |
+| --- | --- | --- |
+| As it was | 9.7 s | 69 s |
+| Tarn's client mended, as below; beside two other cases | 14.1 s | 62 s |
+| The same alone, with the brokers' `request.timeout.ms` at 3 s | 10.9 s | 62 s |
+| With the suite's own clients' `socket.timeout.ms` at 3 s too | 12.1 s | 9.9 s |
+
+Two things each take that long, and neither is Tarn's. A live broker waits for the frozen one to take a transaction's
+markers: its log showed one such request given up after 41 s, and until then the sink is told that Kafka is busy. And
+librdkafka, with which the suite writes and reads, waits 60 s for an answer. In the third run no worker complained after the
+broker had been dropped. The suite keeps the defaults.
+
+Tarn's own share was a few seconds. A write to a live broker waited out its ten-second timeout, as it would if that broker
+were asking the frozen one about the transaction. The commit after it went to the coordinator that had already been dropped,
+and lost another second. Now any broker's departure ends every late request, and a dropped coordinator is not called. The gain is
+too small to show in the runs above. The first nine seconds are Kafka's `broker.session.timeout.ms`.
+
+## The last runs
+
+All 57 cases but the soak passed in one run, three at a time on five cores of a shared 32-core Xeon VM, at 5,000 payments a
+second. The servers kept those cores full, so the waits say little about speed. That run was of `d90e972` before its last
+rebase, and the soak of an earlier state of the same changes. Earlier runs of `broker-away` and `etcd-away` had failed when
+a sound worker was evicted: see [detection.md](detection.md).
+
+Twelve pairs of neighbours cost no rollback at `tolerate` 2, and six at 1. The overload's peak, on one core, was 9,672
+payments a second, and it left a backlog of 857,355 in Kafka. A disk that is slow, but not stuck, cost waits of 2.7 s in that
+run and 13.5 s in one before.
