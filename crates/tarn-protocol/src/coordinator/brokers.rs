@@ -1,6 +1,6 @@
 //! Which workers have lost a broker that the others still hear.
 //!
-//! Such a worker can read no input, write no ledger and commit no output, and so holds the job up as surely as a dead
+//! A job's partitions are spread over the brokers, so such a worker is taken to hold the job up as surely as a dead
 //! one. But a broker that is away is away for everyone, and no takeover helps. Only comparing the workers' hearings
 //! tells the two apart.
 
@@ -36,7 +36,10 @@ impl Brokers {
             }
         }
         let unexcused = self.with_reach(Reach::Lost).filter(|(_, broker)| !self.away_at.contains_key(broker));
-        unexcused.map(|(worker, _)| worker).collect()
+        let workers: BTreeSet<WorkerId> = unexcused.map(|(worker, _)| worker).collect();
+        // Hosts that each lack another broker point to the network, and evicting them all would only force a rollback.
+        let hosts: BTreeSet<_> = workers.iter().filter_map(|worker| Some(&assignment.member(*worker)?.host)).collect();
+        if hosts.len() > config.tolerate.max(1) { BTreeSet::new() } else { workers }
     }
 
     /// How many hosts have a member that says this of the broker.
@@ -49,5 +52,29 @@ impl Brokers {
         self.hearings.iter().flat_map(move |(worker, (_, Hearing(brokers)))| {
             brokers.iter().filter(move |(_, said)| *said == reach).map(|(broker, _)| (*worker, *broker))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Member;
+
+    /// Four hosts and two brokers, where worker N lacks broker N if N is below `lacking`.
+    fn cut_off(lacking: u64) -> Vec<WorkerId> {
+        let member = |number: u64| Member { id: WorkerId(number), host: number.to_string(), ..Member::default() };
+        let (assignment, mut brokers) =
+            (Assignment { members: (0..4).map(member).collect(), ..Assignment::default() }, Brokers::default());
+        for worker in 0..4 {
+            let reach = |broker| if broker == worker && worker < lacking { Reach::Lost } else { Reach::Good };
+            let hearing = [0, 1].map(|broker| (Broker::Numbered(broker as i32), reach(broker)));
+            brokers.on_hearing(Time::ZERO, WorkerId(worker), Hearing(hearing.into_iter().collect()));
+        }
+        Vec::from_iter(brokers.find_cut_off(Time::ZERO, &assignment, &Config::default()))
+    }
+
+    #[test]
+    fn more_hosts_than_are_tolerated_each_lacking_another_broker_are_not_blamed() {
+        assert_eq!([cut_off(1), cut_off(2)], [vec![WorkerId(0)], vec![]]);
     }
 }
