@@ -71,16 +71,13 @@ fn position_of(count: i64, frontier: Vec<i64>) -> Option<Position> {
 #[async_trait]
 impl Writer for Sink {
     async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()> {
-        server::in_time(self.transact(frames, position)).await
-    }
-}
-
-impl Sink {
-    async fn transact(&mut self, frames: &[Bytes], Position { count, frontier }: Position) -> Result<()> {
+        let Position { count, frontier } = position;
         let (count, frontier) = (count.cast_signed(), [frontier.epoch.0, frontier.span, frontier.beat].map(i64::from));
-        let (runs, transaction) = (rows::runs(frames)?, self.session.client.transaction().await?);
+        let (runs, transaction) = (rows::runs(frames)?, in_time(self.session.client.transaction()).await?);
         let Sink { instance, task, opening, .. } = self;
-        if transaction.execute(&self.advance, &[instance, task, opening, &count, &frontier.as_slice()]).await? == 0 {
+        if in_time(transaction.execute(&self.advance, &[instance, task, opening, &count, &frontier.as_slice()])).await?
+            == 0
+        {
             return Err(Error::Fenced);
         }
         for rows::Run { fields, json } in runs {
@@ -88,10 +85,15 @@ impl Sink {
                 self.inserts.clear();
             }
             if !self.inserts.contains_key(&fields) {
-                self.inserts.insert(fields.clone(), transaction.prepare(&self.target.insert(&fields)?).await?);
+                self.inserts.insert(fields.clone(), in_time(transaction.prepare(&self.target.insert(&fields)?)).await?);
             }
-            transaction.execute(&self.inserts[&fields], &[&json]).await?;
+            in_time(transaction.execute(&self.inserts[&fields], &[&json])).await?;
         }
-        Ok(transaction.commit().await?)
+        in_time(transaction.commit()).await
     }
+}
+
+/// The limit is for each statement. A backlog of records whose fields keep changing may need a great many.
+async fn in_time<T>(statement: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T> {
+    server::in_time(async { Ok(statement.await?) }).await
 }
