@@ -115,11 +115,16 @@ impl Layout {
     }
 }
 
+/// A broker that leaves again within this time never really came back.
+const SAME_DEPARTURE: Duration = Duration::from_secs(15);
+
 #[derive(Default)]
 pub(super) struct Metadata {
     brokers: Vec<Broker>,
     /// How many times a broker has been missing from an answer that was in the one before.
     departures: u64,
+    /// When each last was. One that has been dropped may still answer and list itself, and so seem to leave again and again.
+    departed_at: HashMap<i32, Instant>,
     controller_id: i32,
     /// Every topic that has been asked about, with the last answer: `Ok(None)` if it does not exist.
     topics: HashMap<TopicName, Option<Attempt<Option<Arc<Layout>>>>>,
@@ -129,7 +134,10 @@ impl Metadata {
     fn update(&mut self, response: MetadataResponse) {
         let brokers = response.brokers.iter().map(|each| Broker::new(each.node_id.0, &each.host, each.port)).collect();
         let before = std::mem::replace(&mut self.brokers, brokers);
-        self.departures += before.iter().filter(|broker| !self.brokers.contains(broker)).count() as u64;
+        for broker in before.iter().filter(|broker| !self.brokers.contains(broker)) {
+            let last = self.departed_at.insert(broker.id, Instant::now());
+            self.departures += u64::from(last.is_none_or(|at| at.elapsed() >= SAME_DEPARTURE));
+        }
         self.controller_id = response.controller_id.0;
         for topic in response.topics {
             let Some(name) = topic.name.clone() else { continue };
