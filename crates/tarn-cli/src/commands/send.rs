@@ -124,7 +124,8 @@ impl Sender {
                 }
                 Err(error) if error.downcast_ref().is_some_and(may_pass) && started.elapsed() < self.retry_for => {
                     if !std::mem::replace(&mut has_complained, true) {
-                        writeln!(io::stderr(), "retrying: {error}")?;
+                        // Nobody may be reading, which is no reason to stop sending.
+                        let _ = writeln!(io::stderr(), "retrying: {error}");
                     }
                 }
                 Err(error) => return Err(error),

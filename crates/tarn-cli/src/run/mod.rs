@@ -99,9 +99,11 @@ pub async fn run(options: Options) -> Result<()> {
 }
 
 async fn keep_expiring(store: Store, retention: Retention, unread: Vec<String>) {
+    // A clock that jumps ahead must not make messages look old.
+    let (started_at, started) = (SystemTime::now(), std::time::Instant::now());
     loop {
         // It fails only while the store cannot write, which the store reports itself.
-        let _ = store.expire(retention, SystemTime::now(), &unread).await;
+        let _ = store.expire(retention, started_at + started.elapsed(), &unread).await;
         tokio::time::sleep(EXPIRY_INTERVAL).await;
     }
 }
