@@ -108,7 +108,7 @@ impl Sink {
         Phase::Idle(count)
     }
 
-    /// Starts a transaction if none is open and something is final.
+    /// Commits what is final, if no commit is under way. The driver may prepare for that as soon as there is any output.
     pub fn commit(&mut self, cx: &mut Cx) -> Result<(), String> {
         let Phase::Idle(committed) = self.phase else { return Ok(()) };
         self.check_count(committed)?;

@@ -144,7 +144,8 @@ impl Rounds {
         hands.is_step_time = cadence.may_step(started);
         let busy = worker.poll(process.clock.now(), hands) | std::mem::take(&mut hands.has_backlog);
         let stepped = std::mem::take(&mut hands.stepped);
-        if stepped {
+        // A replay steps at any time, and must not keep putting off the live tasks' turn.
+        if stepped && hands.is_step_time {
             cadence.on_stepped(started, busy);
         }
         let writes_all = !cadence.has_period() || cadence.take_turn_to_write(started, worker.awaits_standbys());
