@@ -45,20 +45,8 @@ fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) -
                 if counts[from] < counts[to] + 2 && !(totals_too && evens_totals) {
                     break;
                 }
-                let target = load.worker(to);
-                let can_move = |task: &TaskId| {
-                    let (placement, after) = (&next.tasks[task.index()], load.work[to] + load.weight(*task));
-                    // Counts must not undo what was done for the sake of measured work.
-                    (after <= load.heavy * SHORT_OF_HEAVY || after < load.work[from])
-                        && placement.primary == load.worker(from)
-                        && placement.moving.is_none()
-                        && (placement.seat(target).is_some() || load.is_free_for(placement, to))
-                };
-                let movable = topology.tasks_of(VertexId(vertex)).filter(can_move);
-                // Other things being equal, the task that was displaced last goes back.
-                let merit = |placement: &Placement| (placement.seat(target).is_some(), placement.incarnation);
-                let Some(task) = movable.max_by_key(|task| merit(&next.tasks[task.index()])) else { break };
-                send_primary(&mut next.tasks[task.index()], target);
+                let Some(task) = choose_task(next, load, topology.tasks_of(VertexId(vertex)), from, to) else { break };
+                send_primary(&mut next.tasks[task.index()], load.worker(to));
                 (counts[from], counts[to]) = (counts[from] - 1, counts[to] + 1);
                 load.move_primary(task, from, to);
                 planned = true;
@@ -66,6 +54,27 @@ fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) -
         }
     }
     planned
+}
+
+/// Which of `tasks` should go from one member to another, if any can.
+fn choose_task(
+    next: &Assignment,
+    load: &Load,
+    tasks: impl Iterator<Item = TaskId>,
+    from: usize,
+    to: usize,
+) -> Option<TaskId> {
+    let can_move = |task: &TaskId| {
+        let (placement, after) = (&next.tasks[task.index()], load.work[to] + load.weight(*task));
+        // Counts must not undo what was done for the sake of measured work.
+        (after <= load.heavy * SHORT_OF_HEAVY || after < load.work[from])
+            && placement.primary == load.worker(from)
+            && placement.moving.is_none()
+            && load.can_take(placement, to)
+    };
+    // A trade is best. Other things being equal, the task that was displaced last goes back.
+    let merit = |placement: &Placement| (placement.seat(load.worker(to)).is_some(), placement.incarnation);
+    tasks.filter(can_move).max_by_key(|task| merit(&next.tasks[task.index()]))
 }
 
 /// Plans the cheaper of the two moves that take a primary to `worker`.

@@ -43,7 +43,7 @@ fn choose_move(task: TaskId, placement: &Placement, leaving: &[WorkerId], load: 
     if departing != placement.primary {
         return Some(Move::StandbyFrom(departing));
     }
-    let fits = |index: &usize| placement.seat(load.worker(*index)).is_some() || load.is_free_for(placement, *index);
+    let fits = |index: &usize| load.can_take(placement, *index);
     let to = staying().filter(fits).min_by_key(|index| (!load.could_promote(task, *index), load.primaries[*index]))?;
     load.move_primary(task, load.index(departing), to);
     Some(Move::PrimaryTo(load.worker(to)))

@@ -2,23 +2,18 @@
 
 use super::{Change, Coordinator, roles};
 use crate::{Time, WorkerId};
-use std::collections::BTreeMap;
 
 /// In silences. A rollback costs far more than a takeover, so it waits longer for a silent worker to come back, and
 /// then a little for restarted ones, which would otherwise get no share of the job.
 const SILENT_BEFORE_ROLLBACK: u32 = 4;
 const WAIT_FOR_WORKERS: u32 = 2;
 const WAIT_FOR_WORKERS_AT_START: u32 = 20;
-/// How long a broken link may hold the job up before it is worth a rollback.
-const BROKEN_LINK_BEFORE_ROLLBACK: u32 = 120;
-/// How long broken links that point to no one worker are put down to overload.
-const DIFFUSE_SILENCES: u32 = 20;
 
 /// Since when each trouble has lasted.
 #[derive(Default)]
 pub(super) struct Troubles {
     needs_rollback: Option<Time>,
-    broken_link: Option<Time>,
+    pub broken_link: Option<Time>,
 }
 
 /// What is wrong with the job.
@@ -71,59 +66,9 @@ impl Coordinator {
         !self.record.assignment.members.iter().any(|member| self.contacts.is_in_touch(now, member.id))
     }
 
-    /// Evicts one end of the links that workers say are broken: the end that is on most of them.
-    fn judge_links(&mut self, now: Time) -> Verdict {
-        let mut blame: BTreeMap<WorkerId, (usize, usize)> = BTreeMap::new();
-        for (witness, report) in self.reports() {
-            for &accused in report.unreachable.iter().filter(|id| self.record.assignment.member(**id).is_some()) {
-                blame.entry(witness).or_default().0 += 1;
-                let (links, accusers) = blame.entry(accused).or_default();
-                (*links, *accusers) = (*links + 1, *accusers + 1);
-            }
-        }
-        let Some(most) = blame.values().map(|(links, _)| *links).max() else {
-            self.troubles.broken_link = None;
-            return self.judge_pace(now);
-        };
-        // A worker that has gone quiet or deaf is about to fail on its own account, and may be what breaks these links,
-        // as one end or as a relay. It must take no other with it.
-        if !self.record.assignment.members.iter().all(|member| self.contacts.is_in_touch(now, member.id)) {
-            self.troubles.broken_link = None;
-            return Verdict::Waiting;
-        }
-        // The first complaint may come from the culprit, so the others get a moment to speak.
-        let since = *self.troubles.broken_link.get_or_insert(now);
-        // If no one worker explains much of it, the cause is more likely overload, which an eviction would worsen.
-        let is_diffuse = most * 6 < blame.values().map(|(links, _)| *links).sum();
-        let wait = if is_diffuse { self.config.silence * DIFFUSE_SILENCES } else { self.config.sweep_interval() * 2 };
-        if now < since + wait + self.efforts.grace(now, &self.config) {
-            return Verdict::Waiting;
-        }
-        // If evicting one end did not help, the other is a suspect again, and by now the likelier one.
-        let past = |worker| self.contacts.get(worker).map(|contact| (contact.suspicions, contact.evictions));
-        let suspects = blame.iter().filter(|(_, (links, _))| *links == most);
-        // Nothing says which end of one link is at fault, so an end that costs nothing to lose is tried first.
-        let suspects = suspects.map(|(&id, (_, accusers))| {
-            (roles::survives(&self.record, &[id]), !roles::relies_on(&self.record, id), past(id), accusers, id)
-        });
-        let (survivable, .., culprit) = suspects.max().expect("someone has the most");
-        if !survivable && now < since + self.config.silence * BROKEN_LINK_BEFORE_ROLLBACK {
-            return Verdict::Waiting;
-        }
-        self.contacts.bar(now, culprit);
-        blame.iter().filter(|(_, (links, _))| *links == most).for_each(|(id, _)| self.contacts.suspect(*id));
-        self.troubles.broken_link = None;
-        let cause = format!("{} stopped answering other workers", self.name(culprit));
-        match survivable {
-            true => Verdict::Act(self.take_over(&[culprit], cause)),
-            false if self.contacts.available(now).next().is_some() => Verdict::Act(self.roll_back(now, cause)),
-            false => Verdict::Waiting,
-        }
-    }
-
     /// Evicts a worker that answers, but is far too slow. That is never worth a rollback, nor
     /// a task's last standby while another failure is still being mended.
-    fn judge_pace(&mut self, now: Time) -> Verdict {
+    pub(super) fn judge_pace(&mut self, now: Time) -> Verdict {
         let is_spare = |worker: &WorkerId| {
             let has_room = self.record.assignment.members.len() > self.config.tolerate + 1;
             has_room && self.record.is_protected(self.config.tolerate) && roles::survives(&self.record, &[*worker])
@@ -133,13 +78,13 @@ impl Coordinator {
         Verdict::Act(self.take_over(&[culprit], format!("{} was far too slow", self.name(culprit))))
     }
 
-    fn take_over(&self, failed: &[WorkerId], cause: String) -> Change {
+    pub(super) fn take_over(&self, failed: &[WorkerId], cause: String) -> Change {
         let mut next = self.next_assignment();
         roles::take_over(&mut next, &self.efforts, failed, self.record.progress.cut);
         Change { assignment: Some(next.into()), progress: self.record.progress.clone(), cause: Some(cause) }
     }
 
-    fn roll_back(&mut self, now: Time, cause: String) -> Change {
+    pub(super) fn roll_back(&mut self, now: Time, cause: String) -> Change {
         let (mut next, mut progress) = (self.next_assignment(), self.record.progress.clone());
         roles::roll_back(&mut next, &mut progress, &self.topology, self.contacts.available(now).cloned().collect());
         self.troubles = Troubles::default();
@@ -159,7 +104,7 @@ impl Coordinator {
         parts.join(", ")
     }
 
-    fn name(&self, worker: WorkerId) -> &str {
+    pub(super) fn name(&self, worker: WorkerId) -> &str {
         self.record.assignment.member(worker).map_or("a worker", |member| &member.name)
     }
 }

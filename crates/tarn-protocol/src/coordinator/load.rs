@@ -93,6 +93,11 @@ impl Load<'_> {
         placement.workers().all(|worker| self.hosts[self.index(worker)] != self.hosts[index])
     }
 
+    /// Whether the task's primary could move to the member at `index`.
+    pub fn can_take(&self, placement: &Placement, index: usize) -> bool {
+        placement.seat(self.workers[index]).is_some() || self.is_free_for(placement, index)
+    }
+
     /// The best place for one more standby. One worker's standbys are scattered, so that when it fails the replay, the
     /// extra load and the rebuilding are shared by many.
     pub fn best_for_standby(&self, task: TaskId, placement: &Placement) -> Option<WorkerId> {

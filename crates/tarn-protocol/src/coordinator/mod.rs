@@ -8,6 +8,7 @@
 //! anything but a report. Then it performs each [`Action`].
 
 mod balance;
+mod blame;
 mod brokers;
 mod contacts;
 mod drain;

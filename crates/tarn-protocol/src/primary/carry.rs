@@ -1,6 +1,6 @@
 //! Rule 2: a frame leaves when the decisions that made it will be on f other hosts on arrival.
 
-use super::replicas::Replicas;
+use super::standbys::Standbys;
 use crate::log::{Log, Steps};
 use crate::worker::Cx;
 use crate::{Carry, Safeguard, TaskId, WorkerId};
@@ -20,8 +20,8 @@ pub(super) enum Verdict {
 }
 
 impl<'a> Rule<'a> {
-    pub fn new(cx: &Cx, task: TaskId, log: &'a Log, replicas: &Replicas) -> Rule<'a> {
-        let mut acked: Vec<_> = replicas.steps_acked().collect();
+    pub fn new(cx: &Cx, task: TaskId, log: &'a Log, standbys: &Standbys) -> Rule<'a> {
+        let mut acked: Vec<_> = standbys.steps_acked().collect();
         acked.sort_unstable();
         if !cx.config().keeps(Safeguard::CarryOrWait) {
             acked.clear();

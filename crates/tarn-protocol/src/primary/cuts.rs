@@ -1,6 +1,6 @@
 //! Rule 5: a task records a cut as its clock passes the cut's tick, with no barrier and no word from its neighbours.
 
-use super::replicas::Replicas;
+use super::standbys::Standbys;
 use super::{Phase, Primary};
 use crate::cut::{Cut, Piece, Tail};
 use crate::worker::Cx;
@@ -36,8 +36,8 @@ impl Cuts {
     }
 
     /// The latest cut that is not known to be complete and that every listed standby holds.
-    pub fn held_by(&self, replicas: &Replicas) -> Tick {
-        self.recorded.iter().rfind(|cut| replicas.hold(cut.pieces_end)).map_or(Tick::ZERO, |cut| cut.tick)
+    pub fn held_by(&self, standbys: &Standbys) -> Tick {
+        self.recorded.iter().rfind(|cut| standbys.hold(cut.pieces_end)).map_or(Tick::ZERO, |cut| cut.tick)
     }
 }
 
@@ -57,16 +57,16 @@ impl Primary {
     /// not being fed yet will find them in its snapshot.
     pub(super) fn feed_early_changes(&mut self, cx: &mut Cx) {
         let chunks = cx.driver.early_changes(self.role);
-        if self.replicas.any_fed() {
-            chunks.into_iter().for_each(|chunk| self.replicas.push(Piece::Changes(chunk)));
+        if self.standbys.any_fed() {
+            chunks.into_iter().for_each(|chunk| self.standbys.push(Piece::Changes(chunk)));
         }
     }
 
     fn record_cut(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), String> {
-        let changed = cx.driver.cut(self.role, self.replicas.any_fed())?;
-        changed.chunks.into_iter().for_each(|chunk| self.replicas.push(Piece::Changes(chunk)));
+        let changed = cx.driver.cut(self.role, self.standbys.any_fed())?;
+        changed.chunks.into_iter().for_each(|chunk| self.standbys.push(Piece::Changes(chunk)));
         // A new standby's snapshot has those changes in it already, but it knows no earlier tail.
-        let seeds = self.replicas.start_feeding(tick);
+        let seeds = self.standbys.start_feeding(tick);
         if seeds {
             self.cuts.sent_ends.clear();
         }
@@ -87,11 +87,11 @@ impl Primary {
             self.release_snapshots(cx);
         }
         let tail_firsts = cut.tails.iter().map(|tail| tail.first).collect();
-        if self.replicas.any_fed() {
+        if self.standbys.any_fed() {
             self.cuts.sent_ends = cut.tails.iter().map(|tail| tail.end).collect();
-            cut.into_pieces(cx.config().limits.message_bytes).into_iter().for_each(|piece| self.replicas.push(piece));
+            cut.into_pieces(cx.config().limits.message_bytes).into_iter().for_each(|piece| self.standbys.push(piece));
         }
-        let pieces_end = self.replicas.pieces_end();
+        let pieces_end = self.standbys.pieces_end();
         self.cuts.recorded.push_back(Recorded { tick, offset: self.offset, tail_firsts, pieces_end });
         Ok(())
     }
@@ -137,7 +137,7 @@ impl Primary {
 
     /// Lets go of the snapshots that no joining standby needs.
     pub(super) fn release_snapshots(&mut self, cx: &mut Cx) {
-        for cut in self.cuts.snapshots.extract_if(.., |cut| !self.replicas.needs_snapshot(*cut)) {
+        for cut in self.cuts.snapshots.extract_if(.., |cut| !self.standbys.needs_snapshot(*cut)) {
             cx.driver.release_snapshot(self.role, cut);
         }
     }

@@ -8,10 +8,10 @@ mod cuts;
 mod inlets;
 mod outlets;
 mod promises;
-mod replicas;
 mod report;
 mod sent_log;
 mod sink;
+mod standbys;
 mod stepping;
 mod takeover;
 mod trade;
@@ -26,8 +26,8 @@ use cuts::Cuts;
 use inlets::Inlets;
 use outlets::Outlets;
 use promises::Promises;
-use replicas::Replicas;
 use sink::Sink;
+use standbys::Standbys;
 use takeover::Gathering;
 use trade::Standstill;
 
@@ -48,7 +48,7 @@ pub(crate) struct Primary {
     inlets: Inlets,
     outlets: Outlets,
     sink: Option<Sink>,
-    replicas: Replicas,
+    standbys: Standbys,
     cuts: Cuts,
     standstill: Standstill,
     /// If a later task goes by event time.
@@ -150,7 +150,7 @@ impl Primary {
             inlets: Inlets::new(cx, role.task, &taken),
             outlets,
             sink: tails.next().filter(|_| is_sink).map(|tail| Sink::open(cx, role, tail)),
-            replicas: Replicas::new(role.task),
+            standbys: Standbys::new(role.task),
             cuts: Cuts::default(),
             standstill: Standstill::default(),
             promises: cx.driver.watermark(role).map(|_| Promises::new(promised_us)),
@@ -160,7 +160,7 @@ impl Primary {
     pub fn follow_assignment(&mut self, cx: &mut Cx) {
         self.inlets.follow_assignment(cx);
         let replaced = self.outlets.follow_assignment(cx);
-        self.replicas.follow_assignment(cx, self.log.first());
+        self.standbys.follow_assignment(cx, self.log.first());
         self.release_snapshots(cx);
         self.ask_anew(cx, &replaced);
     }
@@ -172,8 +172,8 @@ impl Primary {
             Body::Ask => self.on_ask(cx, from),
             Body::Answer { carried, needs } => self.on_consumer_answer(cx, from, carried, needs),
             Body::FromStandby(FromStandby::Answer(log)) => self.on_fellow_answer(cx, sender, log),
-            Body::FromStandby(FromStandby::Steps(receipt)) => self.replicas.on_steps_receipt(sender, receipt),
-            Body::FromStandby(FromStandby::Pieces(receipt)) => self.replicas.on_pieces_receipt(sender, receipt),
+            Body::FromStandby(FromStandby::Steps(receipt)) => self.standbys.on_steps_receipt(sender, receipt),
+            Body::FromStandby(FromStandby::Pieces(receipt)) => self.standbys.on_pieces_receipt(sender, receipt),
             Body::ToStandby(_) => {}
         }
     }
@@ -228,11 +228,11 @@ impl Primary {
                 false => promises.settle(self.offset, || self.offset),
             }
         }
-        self.replicas.send_steps(cx, &self.log);
-        self.outlets.send(cx, &carry::Rule::new(cx, self.role.task, &self.log, &self.replicas));
+        self.standbys.send_steps(cx, &self.log);
+        self.outlets.send(cx, &carry::Rule::new(cx, self.role.task, &self.log, &self.standbys));
         self.inlets.send_acks(cx);
         self.feed_early_changes(cx);
-        self.replicas.send_pieces(cx);
+        self.standbys.send_pieces(cx);
         self.outlets.shed(cx, self.cuts.none_recorded() && !cx.shared.record.has_cut());
         self.sink.as_mut().map_or(Ok(()), |sink| sink.commit(cx))
     }
@@ -249,7 +249,7 @@ impl Primary {
     pub fn sweep(&mut self, cx: &mut Cx) {
         self.inlets.sweep(cx);
         self.outlets.sweep(cx);
-        self.replicas.sweep(cx);
+        self.standbys.sweep(cx);
         self.ask_again_if_overdue(cx);
     }
 
@@ -259,7 +259,7 @@ impl Primary {
             input_bytes: self.inlets.queued_bytes(),
             output_bytes: self.outlets.sizes.unconsumed + self.outlets.sizes.kept + uncommitted_bytes,
             steps: (self.log.end() - self.log.first()) as usize + self.inlets.carried_steps(),
-            cut_bytes: self.replicas.unheld_bytes,
+            cut_bytes: self.standbys.unheld_bytes,
         }
     }
 

@@ -10,7 +10,7 @@ impl Primary {
         let tick = self.reportable_tick(config).unwrap_or_default();
         let mut watermarks = Watermarks::default();
         self.promises.iter().for_each(|promises| watermarks.add(topology, self.role.task, promises.reported));
-        let (cut_held, uploaded, rested) = (self.cuts.held_by(&self.replicas), self.cuts.uploaded, self.cuts.rested);
+        let (cut_held, uploaded, rested) = (self.cuts.held_by(&self.standbys), self.cuts.uploaded, self.cuts.rested);
         Standing { tick, cut_held, uploaded, rested, watermarks }
     }
 
@@ -37,7 +37,7 @@ impl Primary {
     /// How much of the log is safe.
     pub(super) fn confirmed(&self, config: &Config) -> u64 {
         let in_ledger = if config.keeps(Safeguard::LedgerGate) { self.in_ledger } else { self.log.end() };
-        self.replicas.steps_acked().map(|(acked, _)| acked).fold(in_ledger, u64::min).max(self.log.first())
+        self.standbys.steps_acked().map(|(acked, _)| acked).fold(in_ledger, u64::min).max(self.log.first())
     }
 
     fn reportable_tick(&self, config: &Config) -> Option<Tick> {

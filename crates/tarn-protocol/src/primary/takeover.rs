@@ -4,7 +4,7 @@
 //! Asking also fences. A letter is opened only by a worker that has read its epoch's assignment, and from then on that
 //! worker refuses the old incarnation.
 
-use super::{Phase, Primary, replicas};
+use super::{Phase, Primary, standbys};
 use crate::log::{Fragments, Step};
 use crate::message::{Body, ToStandby};
 use crate::worker::Cx;
@@ -55,7 +55,7 @@ impl Primary {
     fn ask_the_silent(&self, cx: &mut Cx) -> (Vec<TaskId>, Vec<WorkerId>) {
         let (task, (consumers, fellows)) = (self.role.task, self.silent());
         consumers.iter().for_each(|consumer| cx.tell(task, *consumer, Body::Ask));
-        fellows.iter().for_each(|fellow| replicas::tell(cx, task, *fellow, ToStandby::Ask));
+        fellows.iter().for_each(|fellow| standbys::tell(cx, task, *fellow, ToStandby::Ask));
         (consumers, fellows)
     }
 
@@ -63,7 +63,7 @@ impl Primary {
     fn silent(&self) -> (Vec<TaskId>, Vec<WorkerId>) {
         let Phase::Gathering(gathering) = &self.phase else { return Default::default() };
         let channels = (0..self.outlets.len()).filter(|channel| gathering.needs[*channel].is_none());
-        let fellows = self.replicas.steps_acked().map(|(_, worker)| worker);
+        let fellows = self.standbys.steps_acked().map(|(_, worker)| worker);
         let fellows = fellows.filter(|worker| !gathering.fellows_answered.contains(worker));
         (channels.map(|channel| self.outlets.consumer(channel)).collect(), fellows.collect())
     }

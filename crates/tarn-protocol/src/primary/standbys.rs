@@ -13,16 +13,17 @@ use std::collections::VecDeque;
 /// How many messages' worth of pieces may be in flight to one standby.
 const PIECE_WINDOW_MESSAGES: usize = 16;
 
-pub(super) struct Replicas {
+pub(super) struct Standbys {
     task: TaskId,
-    replicas: Vec<Replica>,
+    standbys: Vec<Flows>,
     /// The pieces that some standby has not confirmed, numbered from `first_piece`.
     pieces: VecDeque<Piece>,
     first_piece: u64,
     pub unheld_bytes: usize,
 }
 
-struct Replica {
+/// Those of one standby.
+struct Flows {
     worker: WorkerId,
     since: Epoch,
     /// `None` until it is listed. From then on it is waited for.
@@ -33,59 +34,59 @@ struct Replica {
     seed: Option<Tick>,
 }
 
-impl Replicas {
-    pub fn new(task: TaskId) -> Replicas {
-        Replicas { task, replicas: Vec::new(), pieces: VecDeque::new(), first_piece: 0, unheld_bytes: 0 }
+impl Standbys {
+    pub fn new(task: TaskId) -> Standbys {
+        Standbys { task, standbys: Vec::new(), pieces: VecDeque::new(), first_piece: 0, unheld_bytes: 0 }
     }
 
     /// Rule 11: the assignment alone says whom a primary waits on.
     pub fn follow_assignment(&mut self, cx: &Cx, log_first: u64) {
         let placement = cx.placement(self.task);
-        let mut known = std::mem::take(&mut self.replicas);
+        let mut known = std::mem::take(&mut self.standbys);
         for seat in &placement.standbys {
             let index = known.iter().position(|known| (known.worker, known.since) == (seat.worker, seat.since));
-            let mut replica = index.map(|index| known.swap_remove(index)).unwrap_or_else(|| {
+            let mut standby = index.map(|index| known.swap_remove(index)).unwrap_or_else(|| {
                 // A fellow of the standby that this primary was is at the same cut, and needs no snapshot.
                 let pieces = (seat.since < placement.incarnation).then(Outflow::default);
-                Replica { worker: seat.worker, since: seat.since, steps: None, pieces, seed: None }
+                Flows { worker: seat.worker, since: seat.since, steps: None, pieces, seed: None }
             });
             if seat.listed.is_some() {
-                replica.steps.get_or_insert(Outflow::starting_at(log_first));
-                replica.seed = None;
+                standby.steps.get_or_insert(Outflow::starting_at(log_first));
+                standby.seed = None;
             }
-            self.replicas.push(replica);
+            self.standbys.push(standby);
         }
         self.drop_held_pieces();
     }
 
     /// How much of the log each listed standby has acknowledged.
     pub fn steps_acked(&self) -> impl Iterator<Item = (u64, WorkerId)> {
-        self.replicas.iter().filter_map(|replica| Some((replica.steps.as_ref()?.acked, replica.worker)))
+        self.standbys.iter().filter_map(|standby| Some((standby.steps.as_ref()?.acked, standby.worker)))
     }
 
     /// Whether every listed standby holds the pieces below `end`.
     pub fn hold(&self, end: u64) -> bool {
-        let mut listed = self.replicas.iter().filter(|replica| replica.steps.is_some());
-        listed.all(|replica| replica.pieces.as_ref().is_some_and(|flow| flow.acked >= end))
+        let mut listed = self.standbys.iter().filter(|standby| standby.steps.is_some());
+        listed.all(|standby| standby.pieces.as_ref().is_some_and(|flow| flow.acked >= end))
     }
 
     /// Whether any standby is being fed cuts.
     pub fn any_fed(&self) -> bool {
-        self.replicas.iter().any(|replica| replica.pieces.is_some())
+        self.standbys.iter().any(|standby| standby.pieces.is_some())
     }
 
     /// Starts feeding the standbys that are new, from the next piece on and with `cut`'s snapshot as their state.
     /// Returns whether there were any.
     pub fn start_feeding(&mut self, cut: Tick) -> bool {
         let (first, mut any) = (self.pieces_end(), false);
-        for replica in self.replicas.iter_mut().filter(|replica| replica.pieces.is_none()) {
-            (replica.pieces, replica.seed, any) = (Some(Outflow::starting_at(first)), Some(cut), true);
+        for standby in self.standbys.iter_mut().filter(|standby| standby.pieces.is_none()) {
+            (standby.pieces, standby.seed, any) = (Some(Outflow::starting_at(first)), Some(cut), true);
         }
         any
     }
 
     pub fn needs_snapshot(&self, cut: Tick) -> bool {
-        self.replicas.iter().any(|replica| replica.seed == Some(cut))
+        self.standbys.iter().any(|standby| standby.seed == Some(cut))
     }
 
     pub fn push(&mut self, piece: Piece) {
@@ -98,25 +99,25 @@ impl Replicas {
     }
 
     pub fn on_steps_receipt(&mut self, worker: WorkerId, receipt: Receipt) {
-        let replica = self.replicas.iter_mut().find(|replica| replica.worker == worker);
-        replica.and_then(|replica| replica.steps.as_mut()).into_iter().for_each(|flow| flow.on_receipt(receipt));
+        let standby = self.standbys.iter_mut().find(|standby| standby.worker == worker);
+        standby.and_then(|standby| standby.steps.as_mut()).into_iter().for_each(|flow| flow.on_receipt(receipt));
     }
 
     pub fn on_pieces_receipt(&mut self, worker: WorkerId, receipt: Receipt) {
-        let replica = self.replicas.iter_mut().find(|replica| replica.worker == worker);
-        replica.and_then(|replica| replica.pieces.as_mut()).into_iter().for_each(|flow| flow.on_receipt(receipt));
+        let standby = self.standbys.iter_mut().find(|standby| standby.worker == worker);
+        standby.and_then(|standby| standby.pieces.as_mut()).into_iter().for_each(|flow| flow.on_receipt(receipt));
         self.drop_held_pieces();
     }
 
     pub fn send_steps(&mut self, cx: &mut Cx, log: &Log) {
-        for replica in &mut self.replicas {
-            let Some(flow) = &mut replica.steps else { continue };
+        for standby in &mut self.standbys {
+            let Some(flow) = &mut standby.steps else { continue };
             // A cut that completed before it was listed has let the log go without its word.
             flow.on_floor(log.first());
             while flow.sent < log.end() {
                 let steps = log.copy_bytes(flow.sent, cx.config().limits.message_bytes);
                 flow.sent = steps.end();
-                tell(cx, self.task, replica.worker, ToStandby::Steps { floor: flow.acked, steps });
+                tell(cx, self.task, standby.worker, ToStandby::Steps { floor: flow.acked, steps });
             }
         }
     }
@@ -124,8 +125,8 @@ impl Replicas {
     pub fn send_pieces(&mut self, cx: &mut Cx) {
         let (end, message_bytes) = (self.pieces_end(), cx.config().limits.message_bytes);
         let index = |number: u64| (number.min(end) - self.first_piece) as usize;
-        for replica in &mut self.replicas {
-            let Some(flow) = replica.pieces.as_mut().filter(|flow| flow.sent < end) else { continue };
+        for standby in &mut self.standbys {
+            let Some(flow) = standby.pieces.as_mut().filter(|flow| flow.sent < end) else { continue };
             let mut flying: usize = self.pieces.range(index(flow.acked)..index(flow.sent)).map(Piece::size_bytes).sum();
             while flow.sent < end && flying < PIECE_WINDOW_MESSAGES * message_bytes {
                 let next = self.pieces.range(index(flow.sent)..).cloned();
@@ -133,7 +134,7 @@ impl Replicas {
                 let first = flow.sent;
                 flow.sent += pieces.len() as u64;
                 flying += pieces.iter().map(Piece::size_bytes).sum::<usize>();
-                tell(cx, self.task, replica.worker, ToStandby::Pieces { floor: flow.acked, first, pieces });
+                tell(cx, self.task, standby.worker, ToStandby::Pieces { floor: flow.acked, first, pieces });
             }
         }
     }
@@ -144,23 +145,23 @@ impl Replicas {
             let flow = flow.as_mut()?;
             flow.probe_is_due(now, flow.acked < flow.sent, patience).then_some((flow.acked, flow.sent))
         };
-        for replica in &mut self.replicas {
-            let steps = overdue(&mut replica.steps)
+        for standby in &mut self.standbys {
+            let steps = overdue(&mut standby.steps)
                 .map(|(floor, first)| ToStandby::Steps { floor, steps: Steps { first, steps: Vec::new() } });
-            let pieces = overdue(&mut replica.pieces).map(|(floor, first)| ToStandby::Pieces {
+            let pieces = overdue(&mut standby.pieces).map(|(floor, first)| ToStandby::Pieces {
                 floor,
                 first,
                 pieces: Vec::new(),
             });
             for probe in steps.into_iter().chain(pieces) {
-                tell(cx, self.task, replica.worker, probe);
-                cx.doubt_standby(replica.worker);
+                tell(cx, self.task, standby.worker, probe);
+                cx.doubt_standby(standby.worker);
             }
         }
     }
 
     fn drop_held_pieces(&mut self) {
-        let slowest = self.replicas.iter().filter_map(|replica| Some(replica.pieces.as_ref()?.acked)).min();
+        let slowest = self.standbys.iter().filter_map(|standby| Some(standby.pieces.as_ref()?.acked)).min();
         while self.first_piece < slowest.unwrap_or(u64::MAX)
             && let Some(piece) = self.pieces.pop_front()
         {
