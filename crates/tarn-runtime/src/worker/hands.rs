@@ -293,15 +293,15 @@ impl Driver for Hands {
     }
 
     fn hold(&mut self, standby: Role, chunk: Bytes) {
-        self.holding(standby).backlog.push(chunk).unwrap_or_else(|error| die(error));
+        self.holding(standby).unapplied.push(chunk).unwrap_or_else(|error| die(error));
     }
 
     fn apply(&mut self, standby: Role, size_bytes: usize) {
-        self.holding(standby).backlog.complete(size_bytes as u64);
+        self.holding(standby).unapplied.complete(size_bytes as u64);
     }
 
     fn forget(&mut self, standby: Role) {
-        self.holding(standby).backlog.forget_incomplete();
+        self.holding(standby).unapplied.forget_incomplete();
     }
 
     fn is_behind(&mut self, standby: Role) -> bool {

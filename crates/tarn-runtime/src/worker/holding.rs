@@ -1,9 +1,9 @@
 //! All that a worker holds for one role. Dropping it frees the lot and ends its errands.
 
 use super::Process;
-use super::backlog::Backlog;
 use super::running::Running;
 use super::sink::Sink;
+use super::unapplied::Unapplied;
 use crate::threads::{Errand, die};
 use bytes::Bytes;
 use std::path::PathBuf;
@@ -13,9 +13,9 @@ use tarn_protocol::worker::Pushback;
 use tarn_state::State;
 
 /// Changes that wait to be applied go to disk beyond this, as they do while a large state is being copied.
-const BACKLOG_MEMORY_BYTES_MAX: u64 = 16 << 20;
+const UNAPPLIED_MEMORY_BYTES_MAX: u64 = 16 << 20;
 /// Or beyond this fraction of the worker's memory. Few standbys use theirs, but one with large rows gets megabytes a cut.
-const BACKLOG_MEMORY_DIVISOR: u64 = 24;
+const UNAPPLIED_MEMORY_DIVISOR: u64 = 24;
 /// A standby that is further behind holds its primary back, since a takeover would wait for all of it.
 const OVERDUE_BYTES_MAX: u64 = 16 << 20;
 /// One that is joining does so only to spare its disk.
@@ -24,8 +24,8 @@ const JOINING_OVERDUE_BYTES_MAX: u64 = 4 << 30;
 pub(super) struct Holding {
     /// `None` while it is being restored or copied.
     pub state: Option<State>,
-    pub backlog: Backlog,
-    /// What a primary will start from, once its backlog has been applied.
+    pub unapplied: Unapplied,
+    /// What a primary will start from, once every change has been applied.
     pub memo: Option<Bytes>,
     /// Whether the protocol has yet to hear that this standby has caught up.
     pub is_joining: bool,
@@ -47,10 +47,11 @@ impl Holding {
     }
 
     pub fn empty(process: &Process, role: Role) -> Holding {
-        let memory_bytes = (process.job.usable_memory_bytes() / BACKLOG_MEMORY_DIVISOR).min(BACKLOG_MEMORY_BYTES_MAX);
+        let memory_bytes =
+            (process.job.usable_memory_bytes() / UNAPPLIED_MEMORY_DIVISOR).min(UNAPPLIED_MEMORY_BYTES_MAX);
         Holding {
             state: None,
-            backlog: Backlog::new(state_dir(process, role), memory_bytes as usize),
+            unapplied: Unapplied::new(state_dir(process, role), memory_bytes as usize),
             memo: None,
             is_joining: false,
             running: None,
@@ -66,13 +67,13 @@ impl Holding {
     }
 
     pub fn is_behind(&self) -> bool {
-        self.backlog.overdue_bytes() > if self.is_joining { JOINING_OVERDUE_BYTES_MAX } else { OVERDUE_BYTES_MAX }
+        self.unapplied.overdue_bytes() > if self.is_joining { JOINING_OVERDUE_BYTES_MAX } else { OVERDUE_BYTES_MAX }
     }
 
     /// Whether there are changes that could be applied now.
     pub fn can_apply(&self) -> bool {
         let is_ready = |state: &State| !state.is_congested() && state.ready_bytes(1) > 0;
-        self.backlog.complete_bytes() > 0 && self.state.as_ref().is_some_and(is_ready)
+        self.unapplied.complete_bytes() > 0 && self.state.as_ref().is_some_and(is_ready)
     }
 
     /// Whether steps, or a takeover that may come, are waiting for its upkeep.
@@ -81,7 +82,7 @@ impl Holding {
     }
 
     pub fn is_up_to_date(&self) -> bool {
-        self.state.is_some() && self.backlog.complete_bytes() == 0
+        self.state.is_some() && self.unapplied.complete_bytes() == 0
     }
 
     pub fn apply_until(&mut self, deadline: Instant) {
@@ -94,7 +95,7 @@ impl Holding {
 
     fn read_ahead(&mut self) {
         while let Some(state) = self.state.as_mut().filter(|state| state.can_read_ahead())
-            && let Some(chunk) = self.backlog.preview().unwrap_or_else(|error| die(error))
+            && let Some(chunk) = self.unapplied.preview().unwrap_or_else(|error| die(error))
         {
             state.read_ahead_for(chunk);
         }
@@ -115,7 +116,7 @@ impl Holding {
 
     fn apply_one(&mut self) {
         let state = self.state.as_mut().expect("changes are applied only once the state is here");
-        let applied = self.backlog.pop().and_then(|chunk| chunk.map_or(Ok(()), |chunk| state.apply(&chunk)));
+        let applied = self.unapplied.pop().and_then(|chunk| chunk.map_or(Ok(()), |chunk| state.apply(&chunk)));
         applied.unwrap_or_else(|error| die(error));
     }
 }

@@ -5,7 +5,6 @@
 //! [`inbox`]. To use more cores, run more workers with the same host label.
 
 mod archive;
-mod backlog;
 mod cadence;
 mod connection;
 pub(crate) mod counters;
@@ -29,6 +28,8 @@ mod seeding;
 mod sink;
 mod source;
 mod steward;
+mod unapplied;
+mod upkeep;
 
 pub(crate) use running::Memo;
 

@@ -15,6 +15,7 @@ use super::inbox::{Note, WAKER};
 use super::liaison::Liaison;
 use super::links::Links;
 use super::running::Running;
+use super::upkeep::Upkeep;
 use crate::net::FromWorker;
 use crate::stores::Stores;
 use crate::threads::{die, exit};
@@ -28,10 +29,6 @@ use tarn_protocol::message::Order;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Record, Role, Time, Worker};
 
-/// The least time that a round gives to standbys' changes, if there are any. It gives more if its steps took longer.
-const APPLY_TIME: Duration = Duration::from_millis(1);
-/// In a backlog, snapshots and eviction get this fraction of the time that steps do.
-const UPKEEP_DIVISOR: u32 = 8;
 /// A round that writes to more links than this is followed by a longer wait, which bounds a worker's packets a second.
 const WRITES_PER_FLUSH_INTERVAL: u32 = 10;
 /// A round that took no step and wrote to no more links than this, as when it only acknowledged, costs no wait.
@@ -43,8 +40,7 @@ struct Rounds {
     hands: Hands,
     meter: Meter,
     cadence: Cadence,
-    /// How many turns of upkeep have been given out.
-    turns: usize,
+    upkeep: Upkeep,
     is_exiting: bool,
 }
 
@@ -65,7 +61,7 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
     };
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
     let (meter, cadence) = (Meter::start(), Cadence::new(Instant::now()));
-    let mut rounds = Rounds { process, worker, hands, meter, cadence, turns: 0, is_exiting: false };
+    let mut rounds = Rounds { process, worker, hands, meter, cadence, upkeep: Upkeep::default(), is_exiting: false };
     rounds.review_leftovers();
     let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
     loop {
@@ -177,30 +173,13 @@ impl Rounds {
         wait.min(self.cadence.patience(started, self.hands.links.has_unwritten()))
     }
 
-    /// The work that no record waits for. It gets a share of the round, which is larger if that fits by `spare_until`.
-    /// Returns whether there is more.
+    /// The work that no record waits for. Returns whether there is more.
     fn keep_house(&mut self, started: Instant, spare_until: Instant) -> bool {
-        let Rounds { process, worker, hands, turns, .. } = self;
-        let (worked, mut holdings): (_, Vec<_>) = (started.elapsed(), hands.holdings.iter_mut().collect());
-        // A standby that is waited for must keep up whatever that costs. One that is joining has time.
-        let deadline = Instant::now() + worked.max(APPLY_TIME);
-        holdings.iter_mut().filter(|(_, it)| !it.is_joining).for_each(|(_, it)| it.apply_until(deadline));
-        let (now, mut settled) = (Instant::now(), 0);
-        let deadline = spare_until.clamp(now + worked / UPKEEP_DIVISOR, now + worked / 3);
-        while settled < holdings.len() {
-            *turns += 1;
-            let (count, slice) = (holdings.len(), Instant::now() + APPLY_TIME / 4);
-            let (_, holding) = &mut holdings[*turns % count];
-            holding.apply_until(slice);
-            settled = if holding.maintain() | holding.can_apply() { 0 } else { settled + 1 };
-            if settled == 0 && Instant::now() >= deadline {
-                break;
-            }
-        }
-        let more = settled < holdings.len();
+        let Rounds { process, worker, hands, upkeep, .. } = self;
+        let has_more = upkeep.run(hands.holdings.values_mut().collect(), started.elapsed(), spare_until);
         let has_joined = |holding: &mut Holding| holding.is_up_to_date() && std::mem::take(&mut holding.is_joining);
         let caught_up: Vec<Role> =
-            holdings.into_iter().filter_map(|(role, it)| has_joined(it).then_some(*role)).collect();
+            hands.holdings.iter_mut().filter_map(|(role, it)| has_joined(it).then_some(*role)).collect();
         let uncut_bytes = hands.holdings.values().filter_map(|holding| Some(holding.state.as_ref()?.uncut_bytes()));
         hands.needs_cut = uncut_bytes.sum::<usize>() + worker.log_bytes() >= process.job.uncut_bytes_max();
         caught_up.into_iter().for_each(|role| worker.on_event(process.clock.now(), hands, Event::CaughtUp(role)));
@@ -210,7 +189,7 @@ impl Rounds {
             self.take_readings();
             self.review_leftovers();
         }
-        more
+        has_more
     }
 
     /// They may be needed until this worker is a member of a job that has all its standbys.
@@ -238,7 +217,7 @@ impl Rounds {
         hands.links.shrink_now_and_then();
         let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
         process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());
-        process.counters.standby_lag_bytes.set(hands.holdings.values().map(|it| it.backlog.complete_bytes()).sum());
+        process.counters.standby_lag_bytes.set(hands.holdings.values().map(|it| it.unapplied.complete_bytes()).sum());
         process.counters.copied_bytes.set(process.snapshots.copied_bytes.load(Relaxed));
         process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
         process.counters.sent_log_disk_bytes.set(hands.archive.sizes.disk_bytes.load(Relaxed));

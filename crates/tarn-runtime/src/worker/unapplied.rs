@@ -7,7 +7,7 @@ use tarn_state::{Result, Spool};
 
 const PREVIEWED_CHUNKS_MAX: usize = 16;
 
-pub(super) struct Backlog {
+pub(super) struct Unapplied {
     /// One for each primary that has sent any, oldest first, and how much of it is complete. Only the last one grows.
     feeds: VecDeque<(Spool, u64)>,
     /// Complete chunks that have left the feeds, so that their rows could be read ahead. These come first.
@@ -19,10 +19,10 @@ pub(super) struct Backlog {
     memory_bytes: usize,
 }
 
-impl Backlog {
+impl Unapplied {
     /// More than `memory_bytes` goes to disk, in folders named after `dir`.
-    pub fn new(dir: PathBuf, memory_bytes: usize) -> Backlog {
-        let mut backlog = Backlog {
+    pub fn new(dir: PathBuf, memory_bytes: usize) -> Unapplied {
+        let mut unapplied = Unapplied {
             feeds: VecDeque::new(),
             previewed: VecDeque::new(),
             previewed_bytes: 0,
@@ -31,8 +31,8 @@ impl Backlog {
             dir,
             memory_bytes,
         };
-        backlog.forget_incomplete();
-        backlog
+        unapplied.forget_incomplete();
+        unapplied
     }
 
     fn feed(&mut self) -> &mut (Spool, u64) {
@@ -53,7 +53,7 @@ impl Backlog {
     pub fn forget_incomplete(&mut self) {
         self.feeds.retain(|(_, complete_bytes)| *complete_bytes > 0);
         self.feeds_begun += 1;
-        let dir = self.dir.with_extension(format!("backlog-{}", self.feeds_begun));
+        let dir = self.dir.with_extension(format!("unapplied-{}", self.feeds_begun));
         self.feeds.push_back((Spool::new(dir, self.memory_bytes), 0));
     }
 
@@ -102,17 +102,17 @@ mod tests {
     fn a_deposed_primarys_incomplete_changes_are_skipped_in_memory_and_on_disk() {
         for memory_bytes in [0, 5, 100] {
             let dir = tempfile::tempdir().unwrap();
-            let mut backlog = Backlog::new(dir.path().join("task"), memory_bytes);
+            let mut unapplied = Unapplied::new(dir.path().join("task"), memory_bytes);
             for (chunks, complete_bytes) in [(["one", "two", "void"], 6), (["void"; 3], 0), (["six", "ten", "open"], 6)]
             {
-                backlog.forget_incomplete();
-                chunks.into_iter().for_each(|chunk| backlog.push(chunk.into()).unwrap());
-                backlog.complete(complete_bytes);
+                unapplied.forget_incomplete();
+                chunks.into_iter().for_each(|chunk| unapplied.push(chunk.into()).unwrap());
+                unapplied.complete(complete_bytes);
             }
-            assert_eq!(backlog.overdue_bytes(), 6);
-            assert_eq!(Vec::from_iter(std::iter::from_fn(|| backlog.pop().unwrap())), ["one", "two", "six", "ten"]);
-            backlog.complete(4);
-            assert_eq!(backlog.pop().unwrap().unwrap(), "open");
+            assert_eq!(unapplied.overdue_bytes(), 6);
+            assert_eq!(Vec::from_iter(std::iter::from_fn(|| unapplied.pop().unwrap())), ["one", "two", "six", "ten"]);
+            unapplied.complete(4);
+            assert_eq!(unapplied.pop().unwrap().unwrap(), "open");
         }
     }
 }
