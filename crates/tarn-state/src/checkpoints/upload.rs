@@ -59,8 +59,8 @@ impl Checkpoints {
     ///
     /// All of one primary's snapshots must come from one state, with later snapshots at later ticks.
     pub async fn upload(&self, primary: Role, tick: Tick, snapshot: &Snapshot, meta: Bytes) -> Result<()> {
-        let (files, pace) = (snapshot.files().iter(), &Pace::new(snapshot.size_bytes(), self.upload_time));
-        let uploads: Vec<_> = files.map(|file| self.upload_file(primary, tick, snapshot, file, pace)).collect();
+        let (files, rate) = (snapshot.files().iter(), &Rate::new(snapshot.size_bytes(), self.upload_time));
+        let uploads: Vec<_> = files.map(|file| self.upload_file(primary, tick, snapshot, file, rate)).collect();
         let files = stream::iter(uploads).buffer_unordered(TRANSFERS_MAX).try_collect().await?;
         let part = seal(&Part { task: primary.task, tick, meta, files });
         self.store.put(&self.part_path(primary.task, tick), part.into()).await.map_err(unavailable)?;
@@ -73,7 +73,7 @@ impl Checkpoints {
         tick: Tick,
         snapshot: &Snapshot,
         file: &SnapshotFile,
-        pace: &Pace,
+        rate: &Rate,
     ) -> Result<(Listed, Contents)> {
         let (listed, path) = (file.listed.clone(), snapshot.path_of(file));
         if listed.size_bytes <= INLINE_BYTES_MAX {
@@ -84,7 +84,7 @@ impl Checkpoints {
         if let Some((_, name)) = known.shared.iter().find(|(other, _)| *other == series) {
             return Ok((listed, Contents::Object(name.clone())));
         }
-        pace.wait_to_send(listed.size_bytes.min(PIECE_BYTES)).await;
+        rate.wait_to_send(listed.size_bytes.min(PIECE_BYTES)).await;
         let _turn = self.uploads.acquire().await;
         let name = fresh_file_name(primary.task, tick);
         let object = self.file_path(&name);
@@ -96,10 +96,10 @@ impl Checkpoints {
             _ if copied => {}
             Some(folder) => {
                 let (disk, listed, to) = (snapshot.disk.clone(), listed.clone(), folder.join(FILES).join(&name));
-                pace.wait_to_send(listed.size_bytes.saturating_sub(PIECE_BYTES)).await;
+                rate.wait_to_send(listed.size_bytes.saturating_sub(PIECE_BYTES)).await;
                 blocking(move || copy_file(&disk, &listed, &path, &to)).await?;
             }
-            None => self.send_file(&snapshot.disk, &listed, path, &object, pace).await?,
+            None => self.send_file(&snapshot.disk, &listed, path, &object, rate).await?,
         }
         known.shared.push((series, name.clone()));
         known.latest = Some(object);
@@ -112,7 +112,7 @@ impl Checkpoints {
         listed: &Listed,
         path: PathBuf,
         object: &ObjectPath,
-        pace: &Pace,
+        rate: &Rate,
     ) -> Result<()> {
         let _room = self.upload_memory.acquire_many(listed.size_bytes.min(PIECE_BYTES) as u32).await;
         let mut checksum = 0;
@@ -129,7 +129,7 @@ impl Checkpoints {
         let mut upload = Unfinished(Some(self.store.put_multipart(object).await.map_err(unavailable)?));
         for range in pieces(listed.size_bytes) {
             if range.start > 0 {
-                pace.wait_to_send(range.end - range.start).await;
+                rate.wait_to_send(range.end - range.start).await;
             }
             let piece = read(range).await?;
             upload.get().put_part(piece.into()).await.map_err(unavailable)?;
@@ -162,23 +162,23 @@ fn copy_file(disk: &Disk, listed: &Listed, from: &Path, to: &Path) -> Result<()>
 }
 
 /// The rate of one upload.
-struct Pace {
+struct Rate {
     began: Instant,
     seconds_per_byte: f64,
     sent_bytes: AtomicU64,
 }
 
-impl Pace {
+impl Rate {
     /// Anything this slow disturbs nobody, so a small upload is not drawn out.
     const BYTES_PER_SECOND_MIN: f64 = 8e6;
     /// A new primary must send gigabytes, and records and heartbeats would queue behind them on the network.
     const BYTES_PER_SECOND_MAX: f64 = 80e6;
 
-    fn new(size_bytes: u64, time: Duration) -> Pace {
+    fn new(size_bytes: u64, time: Duration) -> Rate {
         let wanted = size_bytes as f64 / time.as_secs_f64();
-        let rate = wanted.clamp(Pace::BYTES_PER_SECOND_MIN, Pace::BYTES_PER_SECOND_MAX);
+        let rate = wanted.clamp(Rate::BYTES_PER_SECOND_MIN, Rate::BYTES_PER_SECOND_MAX);
         let seconds_per_byte = if time.is_zero() { 0.0 } else { 1.0 / rate };
-        Pace { began: Instant::now(), seconds_per_byte, sent_bytes: AtomicU64::new(0) }
+        Rate { began: Instant::now(), seconds_per_byte, sent_bytes: AtomicU64::new(0) }
     }
 
     async fn wait_to_send(&self, size_bytes: u64) {

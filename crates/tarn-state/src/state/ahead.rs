@@ -1,4 +1,4 @@
-//! Reading rows before they are needed, so that the loop never waits for the disk.
+//! Reading rows before they are needed, so that the loop seldom waits for the disk.
 //!
 //! Input that is queued already names its keys. Those that the cache lacks are read in the background, and wait beside
 //! the cache until a step resolves them.

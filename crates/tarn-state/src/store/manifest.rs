@@ -39,9 +39,11 @@ pub(super) fn tables(manifest: &[u8]) -> HashMap<String, Listed> {
 fn take_entry(rest: &mut &[u8], tables: &mut HashMap<String, Listed>) -> Option<()> {
     match take::<u32>(rest)? {
         NEW_TABLE => take_table(rest).map(|table| _ = tables.insert(table.name.clone(), table)),
-        // Counters, a table that is deleted, and names.
+        // The other tags of RocksDB's `db/version_edit.h`, by shape. First, numbers of logs, files and column families.
         2..=4 | 9 | 10 | 200 | 203 | 300 => take::<u64>(rest).map(drop),
+        // A table that is deleted.
         6 => take::<(u32, u64)>(rest).map(drop),
+        // The comparator's name, a column family's, and whatever a reader may skip.
         1 | 201 | FIRST_OPTIONAL.. => take::<&[u8]>(rest).map(drop),
         _ => None,
     }

@@ -33,7 +33,7 @@ struct Head {
     /// How many entries `push` has numbered.
     pushed: u64,
     /// When the timer that will remove expired entries is due, if one is set.
-    sweep_us: Option<u64>,
+    purge_us: Option<u64>,
 }
 
 /// What an entry's row holds in front of its value.
@@ -158,8 +158,8 @@ impl<'a> Chain<'a> {
 
     /// Removes the entries that have expired by `now_us`.
     pub fn expire(&mut self, now_us: u64) -> Result<()> {
-        // No entry expires before the sweep that is set for it.
-        while self.head.sweep_us.is_some_and(|sweep_us| sweep_us <= now_us)
+        // No entry expires before the purge that is set for it.
+        while self.head.purge_us.is_some_and(|purge_us| purge_us <= now_us)
             && let Some(first) = self.first()
             && self.follow(&first)?.0.expires_us <= now_us
         {
@@ -168,20 +168,20 @@ impl<'a> Chain<'a> {
         Ok(())
     }
 
-    /// When to call [`sweep`](Self::sweep), if it has entries that will expire and no sweep is set.
-    pub fn plan_sweep(&mut self) -> Result<Option<u64>> {
-        let Some(first) = self.first().filter(|_| self.head.sweep_us.is_none()) else { return Ok(None) };
-        self.head.sweep_us = Some(self.follow(&first)?.0.expires_us).filter(|expires_us| *expires_us != NEVER);
+    /// When to call [`purge`](Self::purge), if it has entries that will expire and no purge is set.
+    pub fn plan_purge(&mut self) -> Result<Option<u64>> {
+        let Some(first) = self.first().filter(|_| self.head.purge_us.is_none()) else { return Ok(None) };
+        self.head.purge_us = Some(self.follow(&first)?.0.expires_us).filter(|expires_us| *expires_us != NEVER);
         self.write_head()?;
-        Ok(self.head.sweep_us)
+        Ok(self.head.purge_us)
     }
 
-    /// Removes what has expired, and gives the time of the next sweep. A timer that is left over from before the chain
+    /// Removes what has expired, and gives the time of the next purge. A timer that is left over from before the chain
     /// was last emptied does nothing.
-    pub fn sweep(&mut self, now_us: u64) -> Result<Option<u64>> {
+    pub fn purge(&mut self, now_us: u64) -> Result<Option<u64>> {
         self.expire(now_us)?;
-        self.head.sweep_us.take_if(|sweep_us| *sweep_us <= now_us);
-        self.plan_sweep()
+        self.head.purge_us.take_if(|purge_us| *purge_us <= now_us);
+        self.plan_purge()
     }
 
     fn append(&mut self, id: &[u8], value: &[u8], expires_us: u64) -> Result<()> {

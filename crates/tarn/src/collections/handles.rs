@@ -15,14 +15,14 @@ pub(crate) struct Store<'a> {
     pub rows: Rows<'a>,
     pub slot: u8,
     /// For each chain that has entries to expire, a timer with its name.
-    pub sweeps: &'a mut Timers,
+    pub purges: &'a mut Timers,
 }
 
 struct Opened<'a> {
     chain: Chain<'a>,
     /// For what is written now.
     expires_us: u64,
-    sweeps: &'a mut Timers,
+    purges: &'a mut Timers,
 }
 
 /// A key's value. See [`ValueState`](super::ValueState).
@@ -51,11 +51,11 @@ impl<Key> StateContext<'_, Key> {
     }
 
     fn open<C>(&mut self, kind: &[u8], declared: Declared<C>) -> Opened<'_> {
-        let (now_us, Store { rows, slot, sweeps }) = (self.context.now_us(), &mut self.store);
+        let (now_us, Store { rows, slot, purges }) = (self.context.now_us(), &mut self.store);
         let name = chain_name(*slot, self.context.key, &[kind, declared.name.as_bytes()]);
         let mut chain = sure(Chain::open(rows.reborrow(), name));
         sure(chain.expire(now_us));
-        Opened { chain, expires_us: declared.time_to_live.map_or(NEVER, |time| now_us + micros(time)), sweeps }
+        Opened { chain, expires_us: declared.time_to_live.map_or(NEVER, |time| now_us + micros(time)), purges }
     }
 }
 
@@ -161,9 +161,9 @@ impl Opened<'_> {
             None => self.chain.push(&encoded(value), self.expires_us),
         });
         if self.expires_us != NEVER
-            && let Some(sweep_us) = sure(self.chain.plan_sweep())
+            && let Some(purge_us) = sure(self.chain.plan_purge())
         {
-            self.sweeps.set(sweep_us, self.chain.name());
+            self.purges.set(purge_us, self.chain.name());
         }
     }
 

@@ -34,14 +34,14 @@ struct Memory<K, S> {
     keeps_lineage: bool,
     /// When the timers that the call at hand has asked for are due. They are set only if it succeeds.
     new_timers: Vec<u64>,
-    sweeps: Timers,
+    purges: Timers,
     key: PhantomData<K>,
 }
 
 impl<T, U, K, S: Data + Default, F, G> Stateful<T, U, K, S, F, G> {
     pub fn new(input: Reader<T>, output: Rc<Pipe<U>>, functions: Arc<(F, G)>, keeps_lineage: bool) -> Self {
-        let (slot, values, timers, new_timers, sweeps, key) = Default::default();
-        let memory = Memory { slot, values, timers, keeps_lineage, new_timers, sweeps, key };
+        let (slot, values, timers, new_timers, purges, key) = Default::default();
+        let memory = Memory { slot, values, timers, keeps_lineage, new_timers, purges, key };
         Stateful { input, output, functions, memory, due: Vec::new() }
     }
 }
@@ -52,7 +52,7 @@ impl<K, S: Data + Default> Memory<K, S> {
     fn open<'a>(&'a mut self, step: &'a mut Step<'_>, tag: Tag) -> Result<(&'a mut S, TimerContext<'a, K>)> {
         let value = self.values.open(&step.rows, step.keys.resolved(tag.key))?;
         let context = Context::new(step.input.clock_us, &mut step.random, step.keys.bytes(tag.key));
-        let store = Store { rows: step.rows.reborrow(), slot: self.slot, sweeps: &mut self.sweeps };
+        let store = Store { rows: step.rows.reborrow(), slot: self.slot, purges: &mut self.purges };
         self.new_timers.clear();
         Ok((value, TimerContext { context: StateContext { context, store }, new_timers: &mut self.new_timers }))
     }
@@ -80,13 +80,13 @@ impl<K, S: Data + Default> Memory<K, S> {
     }
 
     /// Frees the room of elements whose time to live is over.
-    fn sweep(&mut self, step: &mut Step<'_>, limit: usize) -> Result<()> {
+    fn purge(&mut self, step: &mut Step<'_>, limit: usize) -> Result<()> {
         let (now_us, mut names) = (step.input.clock_us, Vec::new());
-        self.sweeps.fire(now_us, limit, |name| names.push(name.to_vec()));
+        self.purges.fire(now_us, limit, |name| names.push(name.to_vec()));
         for name in names {
             let mut chain = Chain::open(step.rows.reborrow(), name)?;
-            if let Some(next_us) = chain.sweep(now_us)? {
-                self.sweeps.set(next_us, chain.name());
+            if let Some(next_us) = chain.purge(now_us)? {
+                self.purges.set(next_us, chain.name());
             }
         }
         Ok(())
@@ -103,7 +103,7 @@ where
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let ((on_record, on_timer), memory) = (&*self.functions, &mut self.memory);
         let (records, mut output) = (self.input.read(), self.output.write());
-        memory.sweep(step, STEP_TIMERS_MAX + records.len())?;
+        memory.purge(step, STEP_TIMERS_MAX + records.len())?;
         memory.take_due(step, STEP_TIMERS_MAX + records.len(), &mut self.due);
         memory.values.begin_step(step)?;
         step.attempt_each(self.due.drain(..), &mut output, |step, output, tag, ()| {
@@ -121,17 +121,17 @@ where
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let (slot, memory) = (from.slots.claim(from.stage)?, &mut self.memory);
-        let (timers, sweeps): (&[u8], &[u8]) =
+        let (timers, purges): (&[u8], &[u8]) =
             if from.memo.is_empty() { Default::default() } else { postcard::from_bytes(from.memo)? };
         (memory.slot, memory.values) = (slot, Values::new(slot)?);
         memory.timers = Timers::restore(slot, Purpose::Stage, timers, from.state)?;
-        memory.sweeps = Timers::restore(slot, Purpose::Sweeps, sweeps, from.state)?;
+        memory.purges = Timers::restore(slot, Purpose::Purges, purges, from.state)?;
         Ok(())
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
         let Bequest { memo, state, former_slot, slot, had_lineage, portion } = from;
-        let ((timers, sweeps), memory, mut count) = (postcard::from_bytes(memo)?, &mut self.memory, 0);
+        let ((timers, purges), memory, mut count) = (postcard::from_bytes(memo)?, &mut self.memory, 0);
         memory.timers.inherit(Timers::restore(former_slot, Purpose::Stage, timers, state)?, |due_us, timer| {
             count += 1;
             let split = timer.split_first_chunk().filter(|_| had_lineage).map(|(lineage, key)| (*lineage, key));
@@ -140,8 +140,8 @@ where
             let lineage = if memory.keeps_lineage { &lineage[..] } else { &[] };
             portion.has_key(key).then(|| [lineage, key].concat())
         });
-        let sweeps = Timers::restore(former_slot, Purpose::Sweeps, sweeps, state)?;
-        memory.sweeps.inherit(sweeps, |_, name| portion.chain(name, slot));
+        let purges = Timers::restore(former_slot, Purpose::Purges, purges, state)?;
+        memory.purges.inherit(purges, |_, name| portion.chain(name, slot));
         Ok(())
     }
 
@@ -150,11 +150,11 @@ where
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        let parts = (self.memory.timers.cut(state)?, self.memory.sweeps.cut(state)?);
+        let parts = (self.memory.timers.cut(state)?, self.memory.purges.cut(state)?);
         Ok(if parts == Default::default() { Vec::new() } else { postcard::to_stdvec(&parts)? })
     }
 
     fn next_timer_us(&self) -> Option<u64> {
-        self.memory.timers.next_us().into_iter().chain(self.memory.sweeps.next_us()).min()
+        self.memory.timers.next_us().into_iter().chain(self.memory.purges.next_us()).min()
     }
 }

@@ -33,7 +33,7 @@ pub(crate) enum Purpose {
     /// Those that its records set.
     Stage,
     /// Those that remove what has expired from its collections.
-    Sweeps,
+    Purges,
 }
 
 /// The stage's slot and a purpose.

@@ -1,0 +1,60 @@
+//! The numbers and byte strings that frames, timers and the names of collections are made of.
+
+/// Appends a number, seven bits to a byte.
+#[inline]
+pub(crate) fn put_number(mut number: u64, bytes: &mut Vec<u8>) {
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
+}
+
+#[inline]
+pub(crate) fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+/// Appends `field` after its length.
+#[inline]
+pub(crate) fn put_field(field: &[u8], bytes: &mut Vec<u8>) {
+    put_number(field.len() as u64, bytes);
+    append(field, bytes);
+}
+
+/// Many keys are one word, and copying a length that is known here needs no call.
+#[inline]
+pub(crate) fn append(field: &[u8], bytes: &mut Vec<u8>) {
+    match <&[u8; 8]>::try_from(field) {
+        Ok(word) => bytes.extend_from_slice(word),
+        Err(_) => bytes.extend_from_slice(field),
+    }
+}
+
+#[inline]
+pub(crate) fn take_field<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = usize::try_from(take_number(bytes)?).ok()?;
+    bytes.split_off(..length)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_of_every_width_come_back() {
+        for number in (0..64).map(|shift| u64::MAX >> shift).chain([0, 128]) {
+            let mut bytes = Vec::new();
+            put_number(number, &mut bytes);
+            assert_eq!(take_number(&mut &bytes[..]), Some(number));
+        }
+    }
+}
