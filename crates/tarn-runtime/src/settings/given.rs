@@ -26,7 +26,8 @@ impl Given {
         let mut settings = parse(&given.values)?;
         if !given.has("tick-interval") {
             // Each tick costs every worker a ledger write and a commit, and the stores serve them all.
-            let for_size = Duration::from_micros(50) * settings.workers.min(600);
+            let for_size = (Duration::from_micros(500) * settings.workers.min(50))
+                .max(Duration::from_micros(50) * settings.workers.min(600));
             settings.tick_interval = settings.tick_interval.max(for_size.min(settings.silence / 8));
         }
         if !given.has("memory") {
