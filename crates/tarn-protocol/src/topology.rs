@@ -92,3 +92,14 @@ impl Topology {
         self.downstreams(self.locate(task).0).flat_map(|vertex| self.tasks_of(vertex)).collect()
     }
 }
+
+/// Where `task` is among items that are in order of their tasks.
+///
+/// They are mostly all the tasks of one vertex or two, so counting from either end finds it with one cache miss, where
+/// a search of 512 takes nine.
+pub(crate) fn place_of<T>(items: &[T], task: TaskId, task_of: impl Fn(&T) -> TaskId) -> Option<usize> {
+    let is_there = |place: &usize| items.get(*place).is_some_and(|item| task_of(item) == task);
+    let from_start = task.index().checked_sub(task_of(items.first()?).index()).filter(is_there);
+    let from_end = || (items.len() - 1 + task.index()).checked_sub(task_of(items.last()?).index()).filter(is_there);
+    from_start.or_else(from_end).or_else(|| items.binary_search_by_key(&task, &task_of).ok())
+}

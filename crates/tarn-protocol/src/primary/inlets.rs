@@ -4,10 +4,11 @@ use super::sent_log::FRAME_OVERHEAD_BYTES;
 use crate::flow::{Inflow, take_bytes};
 use crate::log::Fragments;
 use crate::message::{Ack, Body, Frames};
+use crate::topology::place_of;
 use crate::worker::Cx;
 use crate::{Epoch, Mark, TaskId, Tick};
 use bytes::Bytes;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 /// Acknowledging this much promptly is cheaper than having it copied into the producer's next cut.
 const PROMPT_ACK_BYTES: usize = 4 << 10;
@@ -23,6 +24,8 @@ pub(super) struct Inlets {
     previewed: usize,
     /// The inputs whose acknowledgement should not wait for the sweep.
     urgent: Vec<usize>,
+    /// The inputs whose producer has asked what is held of its log, and awaits the answer.
+    asked: BTreeSet<usize>,
     /// See [`Ack::relied_us`].
     pub relied_us: u64,
 }
@@ -44,8 +47,6 @@ struct Inlet {
     step_needs: u64,
     /// The producer's decisions that are not yet final (rule 2).
     carried: Fragments,
-    /// Whether the producer has asked for them and awaits the answer.
-    asked: bool,
     /// Whether the producer has news coming, and how many bytes were taken since it last had any.
     untold: bool,
     untold_bytes: usize,
@@ -68,7 +69,7 @@ impl Inlets {
             Inlet { producer, credit_bytes, flow: Inflow::starting_at(taken), consumed: taken, ..Inlet::default() }
         };
         let inlets: Vec<Inlet> = cx.shared.topology.producers(task).into_iter().enumerate().map(inlet).collect();
-        Inlets { task, inlets, arrivals: None, previewed: 0, urgent: Vec::new(), relied_us: 0 }
+        Inlets { task, inlets, arrivals: None, previewed: 0, urgent: Vec::new(), asked: BTreeSet::new(), relied_us: 0 }
     }
 
     pub fn taken(&self) -> Vec<u64> {
@@ -89,7 +90,8 @@ impl Inlets {
             let inlet = &mut self.inlets[input];
             let incarnation = cx.placement(inlet.producer).incarnation;
             if incarnation != inlet.incarnation {
-                (inlet.incarnation, inlet.asked) = (incarnation, false);
+                inlet.incarnation = incarnation;
+                self.asked.remove(&input);
                 self.hurry(input);
             }
         }
@@ -221,15 +223,12 @@ impl Inlets {
 
     /// Notes that a new incarnation of `producer` has asked what this task holds.
     pub fn on_ask(&mut self, producer: TaskId) {
-        if let Some(input) = self.input_from(producer) {
-            self.inlets[input].asked = true;
-        }
+        self.asked.extend(self.input_from(producer));
     }
 
     /// Rule 7. The steps stay here too, in case the one that asked is replaced in its turn.
     pub fn answer_all_who_asked(&mut self, cx: &mut Cx) {
-        for inlet in self.inlets.iter_mut().filter(|inlet| inlet.asked) {
-            inlet.asked = false;
+        for inlet in std::mem::take(&mut self.asked).into_iter().map(|input| &self.inlets[input]) {
             if inlet.log_needs > inlet.flow.received {
                 cx.driver.mark(self.task, Mark::LogNeedsMore);
             }
@@ -270,6 +269,6 @@ impl Inlets {
     }
 
     fn input_from(&self, producer: TaskId) -> Option<usize> {
-        self.inlets.binary_search_by_key(&producer, |inlet| inlet.producer).ok()
+        place_of(&self.inlets, producer, |inlet| inlet.producer)
     }
 }

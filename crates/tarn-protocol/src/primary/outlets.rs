@@ -8,6 +8,7 @@ use super::sent_log::{FRAME_OVERHEAD_BYTES, SentLog};
 use crate::cut::Tail;
 use crate::flow::{Outflow, take_bytes};
 use crate::message::{Ack, Body, Frames};
+use crate::topology::place_of;
 use crate::worker::Cx;
 use crate::{Epoch, Mark, Role, TaskId, Tick};
 use bytes::Bytes;
@@ -85,7 +86,7 @@ impl Outlets {
     }
 
     pub fn channel_to(&self, consumer: TaskId) -> Option<usize> {
-        self.outlets.binary_search_by_key(&consumer, |outlet| outlet.consumer).ok()
+        place_of(&self.outlets, consumer, |outlet| outlet.consumer)
     }
 
     /// Each channel's sent log, with the first frame that is not known to be consumed.
