@@ -1,7 +1,7 @@
 //! The scenarios in which nothing fails.
 
 use super::setup::Setup;
-use crate::rig::{Status, cpu_seconds};
+use crate::rig::{Status, cpu_seconds, wait_at_most};
 use crate::run::{Report, Run};
 use anyhow::Result;
 use std::time::{Duration, Instant};
@@ -16,7 +16,14 @@ pub fn calm(Setup { options, .. }: &Setup) -> Result<Report> {
     let mut report = Run::conduct("calm", options, |run| {
         run.hold(duration)?;
         run.record_waits("before_overload");
-        run.burst(OVERLOAD_FACTOR * options.rate(), duration / 10)
+        run.disturb(|run| {
+            run.set_rate(OVERLOAD_FACTOR * options.rate());
+            run.hold(duration / 10)?;
+            run.set_rate(options.rate());
+            // At peak traffic, what is spare needs nearly four minutes for that backlog.
+            wait_at_most(duration, "the backlog to clear", || Ok((run.backlog() < options.rate()).then_some(())))?;
+            run.catch_up()
+        })
     })?;
     let Report { takeovers, rollbacks, leader_changes, worker_restarts, .. } = report;
     report.expect(
