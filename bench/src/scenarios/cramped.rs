@@ -60,14 +60,20 @@ pub fn run(Flags { memory_mb, times_memory, engines, rounds, mut setup }: Flags)
     series.finish()
 }
 
-/// A fifth for the heap and a fifth for RocksDB. The JVM itself takes about 350 MB, and the page cache gets the rest.
+/// A fifth for the heap, and about as much for RocksDB. The JVM itself takes 350 MB, and the page cache gets the rest.
+///
+/// Flink's own way to bound RocksDB keeps filters in the block cache, which they overflow. So they stay outside it, and
+/// it is the memtables and caches of the job's dozen or so column families that are bounded.
 fn limit_flink(options: &mut Options, memory_mb: u64) {
     let engine = &mut options.engine;
     (engine.flink, engine.worker_limit_bytes) = (Some(FlinkState::Rocksdb), Some(memory_mb * MB));
     engine.variables.push(("FLINK_HEAP_MB", (memory_mb / 5).to_string()));
-    engine.extra_flags = vec![
-        format!("state.backend.rocksdb.memory.fixed-per-slot={}m", memory_mb / 5 / u64::from(PARALLELISM)),
+    let defaults = [
+        format!("state.backend.rocksdb.writebuffer.size={}m", memory_mb / 80),
+        format!("state.backend.rocksdb.block.cache-size={}m", memory_mb / 250),
         "taskmanager.memory.network.min=32m".to_owned(),
         "taskmanager.memory.network.max=32m".to_owned(),
     ];
+    // The last value that is given for a setting wins.
+    engine.extra_flags.splice(..0, defaults);
 }
