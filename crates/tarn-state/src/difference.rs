@@ -75,7 +75,8 @@ impl Snapshot {
                 return Ok(());
             }
             pace(QUESTION_ROW_BYTES);
-            pool.disk().give_way(QUESTION_ROW_BYTES);
+            // Nearly all of it is only read, and the job is unprotected meanwhile.
+            pool.disk().give_way(QUESTION_ROW_BYTES / 4);
         }
     }
 }

@@ -131,15 +131,16 @@ impl Pool {
         self.share_bytes(BLOCK_CACHE_PERCENT).max(BLOCK_CACHE_BYTES_WANTED.min(self.0.budget_bytes / 4))
     }
 
-    /// That share of the budget, less what the block cache has beyond its own.
-    fn rows_bytes(&self, percent: usize) -> usize {
+    /// What rows may fill before they are evicted. If the block cache has more than its share, it comes out of this, and
+    /// so a small budget also has more room in which to wait for the disk before it is congested.
+    fn rows_bytes(&self) -> usize {
         let taken_bytes = |_| self.block_cache_bytes() - self.share_bytes(BLOCK_CACHE_PERCENT);
-        self.share_bytes(percent) - self.0.block_cache.get().map_or(0, taken_bytes)
+        self.share_bytes(ROWS_PERCENT) - self.0.block_cache.get().map_or(0, taken_bytes)
     }
 
     /// How much more could be cached before anything is evicted.
     pub(crate) fn free_bytes(&self) -> usize {
-        self.rows_bytes(ROWS_PERCENT).saturating_sub(self.0.cached_bytes.load(Relaxed))
+        self.rows_bytes().saturating_sub(self.0.cached_bytes.load(Relaxed))
     }
 
     pub(crate) fn spares(&self) -> Spares {
@@ -196,16 +197,16 @@ impl Account {
     }
 
     pub fn must_evict(&self) -> bool {
-        self.is_above_level(ROWS_PERCENT)
+        self.is_above_level(self.pool.rows_bytes())
     }
 
     pub fn is_far_over(&self) -> bool {
-        self.is_above_level(ROWS_CONGESTED_PERCENT)
+        self.is_above_level(self.pool.share_bytes(ROWS_CONGESTED_PERCENT))
     }
 
-    /// Whether the states would overfill that share of the budget even if none were larger than this one.
-    fn is_above_level(&self, percent: usize) -> bool {
-        let (limit_bytes, own_bytes) = (self.pool.rows_bytes(percent), self.usage.cached_bytes.load(Relaxed));
+    /// Whether the states would overfill that limit even if none were larger than this one.
+    fn is_above_level(&self, limit_bytes: usize) -> bool {
+        let own_bytes = self.usage.cached_bytes.load(Relaxed);
         let levelled = |usage: &Arc<Usage>| usage.cached_bytes.load(Relaxed).min(own_bytes);
         self.pool.0.cached_bytes.load(Relaxed) > limit_bytes
             && self.pool.0.usages.lock().iter().map(levelled).sum::<usize>() > limit_bytes

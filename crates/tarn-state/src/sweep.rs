@@ -11,8 +11,10 @@ use crate::snapshot::Promise;
 use crate::store::{Job, Store};
 use std::collections::VecDeque;
 
-/// The walk waits while the store has this many jobs to do.
+/// The walk waits while the worker's stores have more jobs than this to do.
 const JOBS_QUEUED_MAX: usize = 2;
+/// Or as many as there are threads to write tables.
+const TABLES_QUEUED_MAX: usize = 4;
 /// What looking at a row costs, in bytes of copying.
 pub(crate) const VISIT_BYTES: usize = 128;
 
@@ -131,11 +133,12 @@ impl Sweeps {
     ) -> bool {
         while let Some(sweep) = self.pending.front_mut() {
             sweep.jobs.drain(..).for_each(|job| store.submit(job));
-            let is_crowded = store.all_jobs_queued() > JOBS_QUEUED_MAX;
             let must_wait = match self.has_spilled {
-                true => store.jobs_queued() > 0 || (is_crowded && sweep.batch.is_empty()),
+                true => {
+                    store.jobs_queued() > 0 || (store.all_jobs_queued() >= TABLES_QUEUED_MAX && sweep.batch.is_empty())
+                }
                 // Dumps are quick to write, so a few buffers go round. More would each be memory to touch for the first time.
-                false => store.jobs_queued() > JOBS_QUEUED_MAX || (is_crowded && store.jobs_queued() > 0),
+                false => store.jobs_queued() > 0 && store.all_jobs_queued() > JOBS_QUEUED_MAX,
             };
             if must_wait {
                 return false;
