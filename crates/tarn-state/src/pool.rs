@@ -2,7 +2,7 @@
 
 use crate::cache::Spares;
 use crate::disk::Disk;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::threads::Threads;
 use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,6 +24,8 @@ const BLOCK_CACHE_BYTES_MAX: usize = 2 << 30;
 const WRITERS_MAX: usize = 4;
 /// Readers mostly wait for the disk, so there may be more of them than cores.
 pub(crate) const READERS_MAX: usize = 32;
+/// Each waits for one on another worker, so none may be left waiting for a thread.
+const MENDERS_MAX: usize = 4096;
 
 /// One worker's memory budget and background threads, shared by all its [`State`](crate::State)s.
 ///
@@ -48,6 +50,7 @@ struct Shared {
     writers: Threads,
     spillers: Threads,
     readers: Threads,
+    menders: Threads,
 }
 
 #[derive(Default)]
@@ -73,6 +76,7 @@ impl Pool {
             writers: Threads::patient("state-write", WRITERS_MAX)?,
             spillers: Threads::urgent("state-spill", WRITERS_MAX)?,
             readers: Threads::crowd("state-read", READERS_MAX)?,
+            menders: Threads::crowd("state-mend", MENDERS_MAX)?,
         })))
     }
 
@@ -97,6 +101,14 @@ impl Pool {
     /// Has `waker` called, on some other thread, whenever rows that were read ahead have come. Only the first counts.
     pub fn wake_with(&self, waker: impl Fn() + Send + Sync + 'static) {
         let _ = self.0.waker.set(Box::new(waker));
+    }
+
+    /// Runs either end of a [mending](crate::State::mend). The two go in step and wait for the disk at every turn, so
+    /// on threads that give way to everything, a busy machine would leave its task unprotected for many minutes.
+    pub async fn run_mending<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+        let (reply, outcome) = tokio::sync::oneshot::channel();
+        self.0.menders.run(move || _ = reply.send(work()));
+        outcome.await.unwrap_or(Err(Error::Abandoned))
     }
 
     pub(crate) fn wake(&self) {

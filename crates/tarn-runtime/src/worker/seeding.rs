@@ -106,7 +106,7 @@ pub(super) async fn serve(
 ) -> Result<()> {
     let kept = process.snapshots.get(task, cut).with_context(|| format!("task {task} keeps no snapshot of {cut}"))?;
     let (snapshot, stream) = (unless_disk(kept.await)?, blocking(stream)?);
-    let bulk = process.bulk.clone();
+    let (bulk, pool) = (process.bulk.clone(), process.pool.clone());
     let send = move || {
         let mut stream = Paced(&process.snapshots, stream);
         unless_disk(match has_leftover {
@@ -115,7 +115,8 @@ pub(super) async fn serve(
             false => snapshot.send(&mut BufWriter::with_capacity(BUFFER_BYTES, stream)),
         })
     };
-    Ok(bulk.spawn_blocking(send).await??)
+    let sent = if has_leftover { pool.run_mending(send).await } else { bulk.spawn_blocking(send).await? };
+    Ok(sent?)
 }
 
 /// The standby's side. It tries until it succeeds or is dropped.
@@ -143,13 +144,12 @@ async fn copy_once(
     let _shut_on_drop = ShutOnDrop(stream.tcp().try_clone()?);
     let (pool, dir) = (process.pool.clone(), super::holding::state_dir(process, standby));
     let transfer = process.tray.lock().begin(Work::Copy);
-    let receive = move || {
-        if let Some(leftover) = leftover {
-            // Damage to it says little about the disk as it is now, and the next try does without it.
-            return State::mend(&pool, leftover.await_path(), &mut stream);
-        }
-        unless_disk(State::receive(&pool, dir, &mut BufReader::with_capacity(BUFFER_BYTES, stream), &transfer))
-    };
+    if let Some(leftover) = leftover {
+        // Damage to it says little about the disk as it is now, and the next try does without it.
+        return Ok(process.pool.run_mending(move || State::mend(&pool, leftover.await_path(), &mut stream)).await?);
+    }
+    let receive =
+        move || unless_disk(State::receive(&pool, dir, &mut BufReader::with_capacity(BUFFER_BYTES, stream), &transfer));
     Ok(tokio::task::spawn_blocking(receive).await??)
 }
 
