@@ -5,11 +5,21 @@
 use crate::error::{At, Result};
 use crate::priority::{NICENESS, give_way, gives_way};
 use rustix::process::{getpriority_process, setpriority_process};
+use std::cell::Cell;
 use std::path::Path;
 use tokio::runtime::{Builder, Runtime};
 
 /// Nine such threads weigh as much as one ordinary one.
 const CROWD_NICENESS: i32 = 10;
+
+thread_local! {
+    static IS_IN_CROWD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether a thread that this one started would have less than ordinary priority.
+pub(crate) fn is_lowered() -> bool {
+    gives_way() || IS_IN_CROWD.get()
+}
 
 /// Tokio's blocking pool: its threads start when there is work and end when there has been none.
 pub(crate) struct Threads {
@@ -45,14 +55,17 @@ impl Threads {
             .worker_threads(1)
             .thread_name(name)
             .max_blocking_threads(count_max)
-            .on_thread_start(move || _ = setpriority_process(None, niceness))
+            .on_thread_start(move || {
+                let _ = setpriority_process(None, niceness);
+                IS_IN_CROWD.set(steps > 0);
+            })
             .build();
         Ok(Threads { runtime: Some(runtime.at(Path::new(name))?), is_urgent: true })
     }
 
     pub fn run(&self, work: impl FnOnce() + Send + 'static) {
         let runtime = self.runtime.as_ref().expect("it is there until it is dropped");
-        if self.is_urgent && gives_way() {
+        if self.is_urgent && is_lowered() {
             runtime.spawn(async { drop(tokio::task::spawn_blocking(work)) });
         } else {
             runtime.spawn_blocking(work);
@@ -79,11 +92,16 @@ mod tests {
     }
 
     #[test]
-    fn urgent_work_keeps_its_priority_when_a_patient_thread_asks_for_it() {
-        let (patient, urgent) = (Threads::patient("patient", 1).unwrap(), Threads::urgent("urgent", 1).unwrap());
-        let (urgent, (reply, answer)) = (std::sync::Arc::new(urgent), mpsc::channel());
-        let asked = urgent.clone();
-        patient.run(move || asked.run(move || reply.send(niceness()).unwrap()));
-        assert_eq!(answer.recv().unwrap(), niceness());
+    fn urgent_work_keeps_its_priority_whoever_asks_for_it() {
+        for asker in [Threads::patient("patient", 1).unwrap(), Threads::crowd("crowd", 1).unwrap()] {
+            let (urgent, (reply, answer)) =
+                (std::sync::Arc::new(Threads::urgent("urgent", 1).unwrap()), mpsc::channel());
+            let asked = urgent.clone();
+            asker.run(move || {
+                let was_lowered = is_lowered();
+                asked.run(move || reply.send((was_lowered, niceness())).unwrap());
+            });
+            assert_eq!(answer.recv().unwrap(), (true, niceness()));
+        }
     }
 }

@@ -7,8 +7,8 @@ use super::manifest;
 use crate::error::{At, Error, Result};
 use crate::folder::sibling;
 use crate::pool::Pool;
-use crate::priority::gives_way;
 use crate::record::Record;
+use crate::threads::is_lowered;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, DB, DBCompactionStyle, DBCompressionType, DBRawIterator, Env,
@@ -155,7 +155,7 @@ fn start_compactors(pool: &Pool) {
         let _ = Env::new().map(|mut shared| shared.set_background_threads(COMPACTORS));
     };
     let start = move || _ = thread::Builder::new().spawn(beget).map(thread::JoinHandle::join);
-    if !gives_way() {
+    if !is_lowered() {
         return start();
     }
     let (reply, done) = mpsc::sync_channel(1);
