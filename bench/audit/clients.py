@@ -74,8 +74,12 @@ class Embedded:
         for partition in range(self.partitions):
             background(one, partition)
 
-    def read(self, stream):
-        return {index: list(self.read_partition(stream, index, 0, "false")) for index in range(self.partitions)}
+    def starts(self, stream):
+        return next(it["starts"] for it in json.load(request(self.port, "GET", "/streams")) if it["name"] == stream)
+
+    def read(self, stream, starts=None):
+        starts = starts or [0] * self.partitions
+        return {index: list(self.read_partition(stream, index, start, "false")) for index, start in enumerate(starts)}
 
     def close(self):
         self.closed = True
@@ -106,7 +110,7 @@ class Kafka:
     def follow(self, stream, note):
         background(lambda: [note(*message) for message in self.consume(stream, "-u")])
 
-    def read(self, stream):
+    def read(self, stream, _starts=None):
         partitions = defaultdict(list)
         for partition, value in self.consume(stream, "-e"):
             partitions[partition].append(value)
@@ -122,8 +126,8 @@ class Oracle(socketserver.ThreadingTCPServer):
 
     daemon_threads, allow_reuse_address, request_queue_size = True, True, 1024
 
-    def __init__(self, port):
-        super().__init__(("127.0.0.1", port), None)
+    def __init__(self, address, port):
+        super().__init__((address, port), None)
         self.calls = []
         background(self.serve_forever)
 
@@ -189,11 +193,19 @@ class Record:
     def arrivals(self, stream):
         return [arrival for partition in list(self.seen[stream].values()) for arrival in partition]
 
-    def waits(self):
-        """When each input was sent, and how long its cloth took to be read."""
+    def longest_standstill(self, began, ended):
+        """In any partition of the three streams that every input reaches."""
+        with self.lock:
+            partitions = [seen for stream in ("links", "branches", "cloth") for seen in self.seen[stream].values()]
+            spells = [[began, *(at for _, at in seen if began < at < ended), ended] for seen in partitions]
+        return max(later - earlier for times in spells for earlier, later in zip(times, times[1:]))
+
+    def waits(self, in_table_at):
+        """When each input was sent, and how long its cloth took to be read, from the table too if there is one."""
         place = lambda knot: (knot["lane"], knot["n"])
         name = lambda thread: (thread["key"], thread["side"], thread["seq"])
         woven = {place(json.loads(value)["knot"]): at for value, at in self.arrivals("cloth")}
+        woven = {knot: max(at, in_table_at.get(knot, 0)) for knot, at in woven.items()}
         links = (json.loads(value) for value, _ in self.arrivals("links"))
         read_at = {name(link["thread"]): woven.get(place(link["knot"])) for link in links if link["thread"]}
         return [(at, read_at[name(thread)] - at) for thread, at in self.sent_at if read_at.get(name(thread))]

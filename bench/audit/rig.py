@@ -43,20 +43,8 @@ def counted(text):
     return struct.pack(">h", len(text)) + text.encode()
 
 
-class Servers:
-    """Kafka, etcd and S3, on thirty ports from `port`."""
-
-    def __init__(self, folder, port, count):
-        self.folder, self.count = folder, count
-        self.brokers = self.do("start", "kafka", "--port", port, "--count", count, "--heap", "512m")
-        self.etcd = self.do("start", "etcd", "--port", port + 10, "--count", count)
-        os.environ.update(AWS_ENDPOINT=f"http://{self.do('start', 's3', '--port', port + 20)}", AWS_REGION="us-east-1")
-        os.environ.update(AWS_ACCESS_KEY_ID="audit", AWS_SECRET_ACCESS_KEY="audit")
-        request(port + 20, "PUT", "/audit").read()
-
-    def do(self, verb, server, *options):
-        command = [ROOT / "scripts/servers", verb, server, "--dir", self.folder, *map(str, options)]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+class Topics:
+    """Makes and deletes topics at `brokers`, with `count` replicas."""
 
     def administer(self, api, entries, ending=b""):
         """Sends version 2 of a request about topics, since kcat cannot and Kafka's own tool takes seconds."""
@@ -73,36 +61,32 @@ class Servers:
     def delete_topics(self, topics):
         self.administer(DELETE_TOPICS, [counted(topic) for topic in topics])
 
+
+class Servers(Topics):
+    """Kafka, etcd and S3, on thirty ports from `port`."""
+
+    def __init__(self, folder, port, count):
+        self.folder, self.count, self.bucket = folder, count, "s3://audit"
+        self.brokers = self.do("start", "kafka", "--port", port, "--count", count, "--heap", "512m")
+        self.etcd = self.do("start", "etcd", "--port", port + 10, "--count", count)
+        os.environ.update(AWS_ENDPOINT=f"http://{self.do('start', 's3', '--port', port + 20)}", AWS_REGION="us-east-1")
+        os.environ.update(AWS_ACCESS_KEY_ID="audit", AWS_SECRET_ACCESS_KEY="audit")
+        request(port + 20, "PUT", "/audit").read()
+
+    def do(self, verb, server, *options):
+        command = [ROOT / "scripts/servers", verb, server, "--dir", self.folder, *map(str, options)]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
     def stop(self):
         for server in ("kafka", "etcd", "s3"):
             self.do("kill", server)
 
 
-class Launcher:
-    """One `tarn run`. Its methods named for faults return once the fault is over."""
-
-    def __init__(self, folder, port, settings, arguments):
-        self.folder, self.port, self.paused, self.environment = folder, port, [], dict(os.environ)
-        self.command = [TARN, "run", "--dir", folder, "--http", f"127.0.0.1:{port}", *settings, "--", LOOM, *arguments]
-        self.start()
-
-    def start(self):
-        with open(f"{self.folder}.log", "a") as log:
-            self.process = subprocess.Popen(self.command, env=self.environment, stdout=log, stderr=log, start_new_session=True)
-
-    def stop(self):
-        for pid in self.paused:
-            send_signal(pid, signal.SIGCONT)
-        self.process.terminate()
-        self.process.wait()
+class Job:
+    """A running job, however it was started. Its methods named for faults return once the fault is over."""
 
     def status(self):
-        if self.process.poll() is not None:
-            raise Stuck("the launcher exited: " + Path(f"{self.folder}.log").read_text()[-400:])
-        try:
-            status = json.load(request(self.port, "GET", "/status"))
-        except AWAY:
-            return {}
+        status = self.read_status()
         if status.get("state") == "failed":
             raise Stuck(f"the job failed: {status['error']}")
         return status
@@ -121,6 +105,41 @@ class Launcher:
 
     def leaders(self):
         return [coordinator for coordinator in self.status().get("coordinators", []) if coordinator["leader"]]
+
+    def pause(self, victims, seconds):
+        self.kill(victims, number=signal.SIGSTOP)
+        try:
+            time.sleep(seconds)
+        finally:
+            self.kill(victims, number=signal.SIGCONT)
+
+
+class Launcher(Job):
+    """One `tarn run`."""
+
+    def __init__(self, folder, port, settings, arguments):
+        self.folder, self.port, self.environment = folder, port, dict(os.environ)
+        self.command = [TARN, "run", "--dir", folder, "--http", f"127.0.0.1:{port}", *settings, "--", LOOM, *arguments]
+        self.start()
+
+    def start(self):
+        with open(f"{self.folder}.log", "a") as log:
+            self.process = subprocess.Popen(self.command, env=self.environment, stdout=log, stderr=log, start_new_session=True)
+
+    def stop(self):
+        self.process.terminate()
+        self.process.wait()
+
+    def logs(self):
+        return {log.name: log.read_text() for log in self.folder.glob("*.log")}
+
+    def read_status(self):
+        if self.process.poll() is not None:
+            raise Stuck("the launcher exited: " + Path(f"{self.folder}.log").read_text()[-400:])
+        try:
+            return json.load(request(self.port, "GET", "/status"))
+        except AWAY:
+            return {}
 
     def kill(self, victims, wipe=False, number=signal.SIGKILL):
         for victim in victims:
@@ -150,18 +169,21 @@ class Launcher:
         self.environment["TARN_PARALLELISM"] = str(parallelism)
         self.start()
 
-    def pause(self, victims, seconds):
-        self.paused = [victim["pid"] for victim in victims]
-        for number, wait in ((signal.SIGSTOP, seconds), (signal.SIGCONT, 0)):
-            for pid in self.paused:
-                send_signal(pid, number)
-            time.sleep(wait)
-        self.paused = []
-
     def restart(self, number, everything=False):
         status = self.status()
         self.process.send_signal(number)
         if everything:
             self.kill(status["workers"] + status["coordinators"], wipe=True)
         self.process.wait()
+        self.start()
+
+    def lose_power(self, disk):
+        status = self.status()
+        processes = [{"pid": self.process.pid}, *status["workers"], *status["coordinators"]]
+        self.kill(processes, number=signal.SIGSTOP)
+        disk.lose_power()
+        self.kill(processes)
+        self.process.wait()
+        disk.unmount()
+        disk.mount()
         self.start()

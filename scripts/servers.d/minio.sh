@@ -1,5 +1,6 @@
-# MinIO from the Go proxy: an S3 server that syncs what it stores, for runs that cut the power. Its one bucket is
-# `checkpoints`, its key `tarn` and its secret `tarn-secret`. Part of ../servers.
+# MinIO from the Go proxy: an S3 server that keeps its objects on disk. To keep the newest through a power cut, that disk
+# must be mounted with `dirsync`. Its one bucket is `checkpoints`, its key `tarn` and its secret `tarn-secret`. Part of
+# ../servers.
 
 minio_default_port() { echo 19000; }
 

@@ -19,6 +19,7 @@ postgres_launch() {
         echo tarn-secret > password
         "${as[@]}" "$bin/initdb" data --username tarn --pwfile password --auth scram-sha-256 --encoding UTF8 --no-sync
         echo 'CREATE DATABASE tarn' | "${as[@]}" "$bin/postgres" --single -D data postgres
+        echo 'host tarn tarn samenet scram-sha-256' >> data/pg_hba.conf
     fi >> log 2>&1
     # After a kill, its other processes take a moment to notice.
     while [ -n "$(find /proc/[0-9]*/cwd -maxdepth 0 -lname "$PWD/data" 2> /dev/null)" ]; do sleep 0.05; done

@@ -9,12 +9,12 @@
 
 mod records;
 
-use records::{Branch, Chain, Cloth, Knot, Link, Thread};
+use records::{Ballast, Branch, Chain, Cloth, Knot, Link, Thread};
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Duration;
 use tarn::format::{Json, Raw};
-use tarn::{CallId, Context, Job, Lookup, Outcome, Service, StateContext, TimerContext};
+use tarn::{CallId, Context, Job, Lookup, Outcome, Service, StateContext, Table, TimerContext};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -27,6 +27,12 @@ struct Arguments {
     /// Goes in front of the names of the job and its streams
     #[arg(long, default_value = "")]
     prefix: String,
+    /// Writes the cloth's knots to the tables `woven` and `tips` as well
+    #[arg(long)]
+    tables: bool,
+    /// How many words of ballast each of the 4,999 plain lanes keeps
+    #[arg(long, default_value_t = 0)]
+    ballast_words: usize,
 }
 
 /// A service that never gives the same answer twice.
@@ -61,7 +67,7 @@ fn asked((link, answer): (Knot, Option<(u64, String)>), chain: &mut Chain, cx: &
 }
 
 /// Keeps the last pad as well, so that some rows are large. The next knot shows its length.
-fn plain(link: Link, (chain, pad): &mut (Chain, String), cx: &mut Context<String>) -> Branch {
+fn plain(link: Link, chain: &mut Chain, pad: &mut String, cx: &mut Context<String>) -> Branch {
     let before = std::mem::replace(pad, link.thread.map(|thread| thread.pad).unwrap_or_default());
     let answer = before.len() as u64;
     Branch {
@@ -84,7 +90,7 @@ fn weave(branches: [Branch; 2], chain: &mut Chain, cx: &mut Context<String>) -> 
     Cloth { knot: chain.tie(branches[0].knot.sum.wrapping_sub(branches[1].knot.sum), cx), branches }
 }
 
-fn loom(Arguments { oracle, prefix }: Arguments) -> Job {
+fn loom(Arguments { oracle, prefix, tables, ballast_words }: Arguments) -> Job {
     let named = |name: &str| format!("{prefix}{name}");
     let job = Job::new(named("loom"));
     let source = |side: &str| {
@@ -115,19 +121,30 @@ fn loom(Arguments { oracle, prefix }: Arguments) -> Job {
             },
         )
         .map_with_state("asked", asked);
-    let plain =
-        links.key_by(|link| format!("plain-{}", link.knot.draw % 4999)).parallelism(2).map_with_state("plain", plain);
+    let plain = links.key_by(|link| format!("plain-{}", link.knot.draw % 4999)).parallelism(2).map_with_state(
+        "plain",
+        move |link, (chain, pad, ballast): &mut (Chain, String, Ballast), cx| {
+            let branch = plain(link, chain, pad, cx);
+            ballast.renew(&branch.knot, ballast_words);
+            branch
+        },
+    );
     asked.clone().sink(&named("branches"), Json);
     plain.clone().sink(&named("branches"), Json);
 
     let by_link = |branch: &Branch| branch.link.lane.clone();
-    asked
+    let cloth = asked
         .key_by(by_link)
         .union(plain.key_by(by_link))
         .process("pair", pair)
         .reorder("sort", 1, |branches| branches[0].link.n)
-        .map_with_state("weave", weave)
-        .sink(&named("cloth"), Json);
+        .map_with_state("weave", weave);
+    if tables {
+        let knots = cloth.clone().map("cut", |piece, _| piece.knot);
+        knots.clone().sink_to_table(Table::insert(&named("woven")).writers(3));
+        knots.sink_to_table(Table::upsert(&named("tips")));
+    }
+    cloth.sink(&named("cloth"), Json);
     job
 }
 

@@ -39,6 +39,21 @@ impl Chain {
     }
 }
 
+/// Words that make a row large, and that cannot be compressed.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ballast(Vec<u64>);
+
+impl Ballast {
+    /// Replaces the words with those of `knot`. Panics unless they were those of the knot before.
+    pub fn renew(&mut self, knot: &Knot, count: usize) {
+        let hash_of_lane = knot.lane.bytes().fold(0, |hash: u64, byte| hash.wrapping_mul(31) ^ u64::from(byte));
+        let next = |word: &u64| Some((word ^ word >> 29).wrapping_mul(0x9E37_79B9_7F4A_7C15));
+        let words_at = |n: u64| std::iter::successors(next(&(hash_of_lane ^ n << 48)), next).take(count);
+        assert!(knot.n == 1 || words_at(knot.n - 1).eq(self.0.iter().copied()), "{} has the wrong ballast", knot.lane);
+        self.0 = words_at(knot.n).collect();
+    }
+}
+
 /// An input with the random word that its source drew, or a timer, in its key's order of arrival.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Link {

@@ -1,0 +1,152 @@
+"""Runs a scenario: strikes Loom under load, and then judges the record."""
+
+import math
+import random
+import time
+
+import check
+from clients import OUTPUTS, STREAMS, Embedded, Kafka, Oracle, Record
+from cluster import Cluster
+from faults import RESUME_SECONDS
+from machines import Disk
+from rig import Launcher, Stuck, until
+from scenarios import SCENARIOS, TIMED, WITHOUT_ROLLBACK
+from tables import Tables
+
+
+def waits_between(pairs, began, ended, following):
+    """An input sent after `ended` may meet the `following` fault, which then answers for the whole of its wait."""
+    for sent, wait in pairs:
+        if sent + wait > began and sent < following:
+            yield wait if sent < ended else min(wait, following - sent)
+
+
+class Run:
+    """One scenario, on two ports from `port`. `places` are the machines for its hosts, which reach this one at `address`."""
+
+    def __init__(self, name, folder, port, servers, places=(), address="127.0.0.1"):
+        self.name, self.servers, self.struck, self.ends = name, servers, [], []
+        scenario = self.scenario = SCENARIOS[name]
+        self.tolerate, self.parallelisms, self.rollbacks = scenario.tolerate, iter([5, 1, 4, 2]), 0
+        self.oracle, self.tables = Oracle(address, port + 1), None
+        self.disk = Disk(folder / name) if scenario.own_disk else None
+        settings = [*scenario.settings.split(), "--tolerate", str(self.tolerate)]
+        arguments = [*scenario.arguments.split(), "--oracle", f"{address}:{port + 1}"]
+        if scenario.kafka or scenario.hosts:
+            prefix = f"{name}-{port}-"
+            servers.make_topics([prefix + stream for stream in STREAMS])
+            settings += ["--kafka", servers.brokers, "--etcd", servers.etcd, "--checkpoints", f"{servers.bucket}/{prefix}"]
+            arguments += ["--prefix", prefix]
+            self.log = Kafka(servers.brokers, prefix)
+        else:
+            settings += ["--partitions", "3"]
+            self.log = Embedded(port, 3)
+        if scenario.hosts:
+            self.tables = Tables(servers.postgres, prefix)
+            settings += ["--postgres", servers.postgres]
+            self.job = Cluster(folder / name, places[: scenario.hosts], servers, settings, [*arguments, "--tables"])
+        else:
+            self.job = Launcher(folder / name, port, settings, arguments)
+        self.record = Record(self.log, scenario.rate, scenario.large_share)
+
+    def strike(self, fault):
+        """Strikes a job that is protected and has caught up, and waits until it is so again."""
+        self.struck.append((fault, time.time()))
+        if breach := fault(self):
+            yield breach
+        time.sleep(0.7)
+        self.work_off_backlog()
+        self.job.settle(self.tolerate)
+        # What has been sent by now must be out before the next fault, which would otherwise add to its wait.
+        self.ends.append(time.time())
+        time.sleep(0.5)  # Counts cannot show that later records have overtaken one that waits for a lookup.
+        self.catch_up()
+        yield from self.count_rollbacks(fault.__name__, are_allowed=not self.tolerate or fault not in WITHOUT_ROLLBACK)
+
+    def count_rollbacks(self, cause, are_allowed):
+        """Each count starts where the last ended, so that no rollback falls between two."""
+        before, self.rollbacks = self.rollbacks, self.job.settle(self.tolerate)["rollbacks"]
+        if self.rollbacks > before and not are_allowed:
+            yield f"promise 3: {cause} led to a rollback"
+
+    def work_off_backlog(self):
+        until(self.catches_up_promptly, "the backlog to be worked off")
+
+    def catches_up_promptly(self):
+        """One long lap leaves behind it all that was sent meanwhile."""
+        began = time.time()
+        self.catch_up()
+        return time.time() - began < RESUME_SECONDS / 2
+
+    def catch_up(self):
+        now = time.time()
+        until(lambda: self.job.status() and self.record.was_acknowledged_since(now), "both inputs to be taken again")
+        sent = len(self.record.acknowledged)
+        until(lambda: self.job.status() and self.record.inputs_seen >= sent, "the links to catch up")
+        links = self.record.count("links")
+        until(lambda: self.job.status() and self.record.count("cloth") >= links, "the cloth to catch up")
+        if self.tables:
+            until(lambda: self.job.status() and len(self.tables.read_at) >= links, "the tables to catch up")
+
+    def drain(self):
+        self.record.stopped = True
+        until(lambda: not any(sender.is_alive() for sender in self.record.senders), "input to be acknowledged")
+        counts = None
+        while counts != (counts := [self.record.count(stream) for stream in OUTPUTS]):
+            time.sleep(3)
+
+    def judge(self):
+        record = self.record
+        for stream, partitions in record.seen.items():
+            starts = self.deleted(stream)
+            again = {index: values for index, values in self.log.read(stream, starts).items() if values}
+            kept = {index: [value for value, _ in seen[starts[index] :]] for index, seen in partitions.items()}
+            if again != {index: values for index, values in kept.items() if values}:
+                yield f"promise 2: {stream} reads differently afterwards"
+        output = {stream: [value for value, _ in record.arrivals(stream)] for stream in OUTPUTS}
+        evidence = record.acknowledged, record.junk, self.oracle.calls, output
+        breaches = list(check.judge(*evidence))
+        yield from breaches or (check.blind_spots(*evidence) if self.name == "default" else [])
+        yield from self.tables.judge(output["cloth"]) if self.tables else []
+        if "--retention" in self.scenario.settings and not all(any(self.deleted(stream)) for stream in STREAMS):
+            yield "retention: some stream has lost nothing"
+
+    def deleted(self, stream):
+        """How many messages each partition has lost to retention, which only a job that was given one may do."""
+        return self.log.starts(stream) if "--retention" in self.scenario.settings else [0, 0, 0]
+
+    def time_faults(self):
+        """Every input that is under way between one fault and the next counts against the first of them."""
+        waits, figures = self.record.waits(self.tables.read_at if self.tables else {}), []
+        nexts = [began for _, began in self.struck[1:]] + [math.inf]
+        for (fault, began), ended, following in zip(self.struck, self.ends, nexts):
+            worst_of = lambda pairs: max(waits_between(pairs, began, ended, following), default=0)
+            worst, worst_append = worst_of(waits), max(map(worst_of, self.record.appends.values()))
+            figures.append(f"{time.strftime('%T', time.gmtime(began))} {fault.__name__} {worst:.2f} ({worst_append:.2f})")
+            if fault in TIMED and self.tolerate and worst > RESUME_SECONDS:
+                yield f"promise 3: an input waited {worst:.2f} s after {fault.__name__}"
+        print(f"{self.name}: {len(waits)} inputs; the worst seconds until output (until acknowledged):", *figures, sep="\n    ")
+
+    def breaches(self):
+        try:
+            self.job.settle(self.tolerate)
+            self.catch_up()
+            yield from self.count_rollbacks("the start", are_allowed=True)
+            for fault in random.sample(self.scenario.faults, len(self.scenario.faults)):
+                yield from self.strike(fault)
+            self.drain()
+            yield from self.count_rollbacks("the drain", are_allowed=False)
+            yield from self.judge()
+            yield from self.time_faults()
+        except Stuck as stuck:
+            yield f"after {[fault.__name__ for fault, _ in self.struck[-3:]]}: {stuck}"
+        finally:
+            self.record.stopped = True
+            self.log.close()
+            if self.tables:
+                self.tables.closed = True
+            self.job.stop()
+        for name, log in self.job.logs().items():
+            yield from (f"{name}: {line}" for line in log.splitlines() if "panicked" in line)
+        if self.disk:
+            self.disk.unmount()
