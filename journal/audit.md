@@ -97,3 +97,14 @@ All of the list above stands, and so promises 4 and 5 are not audited under part
 power loss. Only the fault suite tests those. No broker or etcd member came back with an old or empty disk. The rates
 were at most 5,000 inputs a second, outside bursts, so this says nothing of the two seconds near the peak, where
 [they have been missed](recovery.md).
+
+# The third audit
+
+It adds partitions, power loss and PostgreSQL. A first run, on 458c664, found no wrong output, and two ways to miss the two seconds.
+
+1. **The leader's host falls silent, and has half of the workers** (open). A spare bids only if orphans outnumber the
+   members that may be content (`should_bid`). With two hosts that is one against one, so it waits three seconds for the record to
+   lapse. Waits were 3.6 to 4.0 s. `power_leading_host` in the part `two-hosts` shows it.
+2. **A worker that is back from a cut is handed primaries too soon** (open). They are traded to it a second after it rejoins,
+   and then stand still for 1.3 to 3.2 s, probably because its old connections to the stores are still backing off.
+   `cut_from_kafka` in `two-hosts` shows it.

@@ -18,7 +18,7 @@ def waits_between(pairs, began, ended, following):
     """An input sent after `ended` may meet the `following` fault, which then answers for the whole of its wait."""
     for sent, wait in pairs:
         if sent + wait > began and sent < following:
-            yield wait if sent < ended else min(wait, following - sent)
+            yield (wait if sent < ended else min(wait, following - sent)), sent - began
 
 
 class Run:
@@ -120,9 +120,10 @@ class Run:
         waits, figures = self.record.waits(self.tables.read_at if self.tables else {}), []
         nexts = [began for _, began in self.struck[1:]] + [math.inf]
         for (fault, began), ended, following in zip(self.struck, self.ends, nexts):
-            worst_of = lambda pairs: max(waits_between(pairs, began, ended, following), default=0)
-            worst, worst_append = worst_of(waits), max(map(worst_of, self.record.appends.values()))
-            figures.append(f"{time.strftime('%T', time.gmtime(began))} {fault.__name__} {worst:.2f} ({worst_append:.2f})")
+            worst_of = lambda pairs: max(waits_between(pairs, began, ended, following), default=(0, 0))
+            (worst, sent), (worst_append, _) = worst_of(waits), max(map(worst_of, self.record.appends.values()))
+            clock = time.strftime("%T", time.gmtime(began)) + f".{began % 1 * 10 // 1:.0f}"
+            figures.append(f"{clock} {fault.__name__} {worst:.2f} ({worst_append:.2f}), for an input of {sent:+.1f} s")
             if fault in TIMED and self.tolerate and worst > RESUME_SECONDS:
                 yield f"promise 3: an input waited {worst:.2f} s after {fault.__name__}"
         print(f"{self.name}: {len(waits)} inputs; the worst seconds until output (until acknowledged):", *figures, sep="\n    ")
