@@ -16,8 +16,8 @@ never returns. So an object that is older than a complete checkpoint, and not in
 incarnation a file gets a new object, copied by the store (a hard link, in a folder), or sent again if the old one has gone.
 
 At first the rule was one epoch, which is simpler to argue. But then every change of assignment had S3 copy every task's
-files, and a recovery has a dozen. With 8 GB of state, one kill left 20 GB of discarded copies in MinIO, and the next
-checkpoint took 54 s.
+files, and a recovery has a dozen. With 8 GB of state, the checkpoint after one kill took 54 s, and the copies
+for a few more filled the store.
 
 Our first scenario for this rule passed with the rule removed: it used a restored state, which has no uploads of its own
 to count on. `a_state_that_is_primary_for_a_second_time_…` is the one that fails without it.

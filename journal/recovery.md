@@ -52,9 +52,10 @@ there was not finished (128,482 a second did not hold), so the rates were simply
 | 30 s | 292 ms | 783 ms |
 | 120 s | 244 ms | 3,457 ms |
 
-`long-log`, at 100,000 a second with 32 million records on disk (not the 75 million that it should have), replayed 2.0
-million records a second, for 2.6 s. The stages that served it kept 97, 84, 98, 74, 84 and 97% of their rate, so three miss
-the 90% that is aimed for.
+`long-log --rate 100000`, once, on five cores of a shared 32-core Xeon VM, had 79 million records (13 GB) on disk. It replayed
+1.07 million a second, for 12.3 s, and was correct. The largest worker went from 0.9 to 1.6 GB. The five stages that served
+the replay kept 99 or 100% of their rate. The last stage serves none, and kept 87%, which is what seven of its eight
+producers can give it. An earlier run with 32 million had three stages under 90%, probably for the same reason.
 
 `calm`, at only 40,000 a second, had no false alarm in its ten minutes or in the one at three times that.
 
