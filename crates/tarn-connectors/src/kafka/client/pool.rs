@@ -11,22 +11,24 @@ use parking_lot::Mutex;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 const IDLE_PER_BROKER_MAX: usize = 256;
 /// About what the readers and writers of one takeover need at once.
 const WARM_PER_BROKER: usize = 4;
+const DOUBT_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Pool {
     options: Arc<Options>,
     /// The most recently used come last, and are used first.
     idle: Mutex<HashMap<Arc<str>, Vec<Connection>>>,
     answered: Mutex<HashSet<Arc<str>>>,
+    returned_at: Mutex<HashMap<Arc<str>, Instant>>,
 }
 
 impl Pool {
     pub fn new(options: Arc<Options>) -> Pool {
-        Pool { options, idle: Mutex::default(), answered: Mutex::default() }
+        Pool { options, idle: Mutex::default(), answered: Mutex::default(), returned_at: Mutex::default() }
     }
 
     /// Sends a request once, and waits for its response for no longer than the request timeout.
@@ -37,14 +39,34 @@ impl Pool {
             self.give_back(address, connection);
             Ok(response)
         };
-        let patience = self.options.request_timeout;
-        let outcome = timeout(patience, exchange).await;
-        let outcome = outcome.unwrap_or_else(|_| Err(lost(address, format_args!("no answer in {patience:?}"))));
+        let outcome = tokio::select! {
+            biased;
+            outcome = exchange => outcome,
+            why = self.await_doubt(address) => Err(lost(address, why)),
+        };
         if outcome.is_err() {
             // If its machine lost power the others are dead too, and each would take a timeout to show it.
             self.idle.lock().remove(address);
         }
         outcome
+    }
+
+    /// Waits until a request that is being sent now has had its time, or its broker has been away and come back.
+    async fn await_doubt(&self, address: &str) -> String {
+        let (began, patience) = (Instant::now(), self.options.request_timeout);
+        while began.elapsed() < patience {
+            sleep(DOUBT_INTERVAL.min(patience)).await;
+            if self.returned_at.lock().get(address).is_some_and(|at| *at > began) {
+                return "it was out of reach for a while".to_owned();
+            }
+        }
+        format!("no answer in {patience:?}")
+    }
+
+    /// Notes that a broker answers again. The kernel's retries on older connections are seconds apart by now, so requests
+    /// on those are better sent again.
+    pub fn note_return(&self, address: &Arc<str>) {
+        self.returned_at.lock().insert(address.clone(), Instant::now());
     }
 
     /// Makes sure, as far as it can, that a few connections are open and in working order.

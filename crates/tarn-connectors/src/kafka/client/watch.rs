@@ -32,6 +32,9 @@ impl Client {
                 let has_answered = address.as_ref().map_or(!answered.is_empty(), |it| answered.contains(it));
                 let rounds = if has_answered { 0 } else { before.get(&broker).map_or(1, |it| it.saturating_add(1)) };
                 quiet_rounds.insert(broker, rounds);
+                if has_answered && before.get(&broker).is_some_and(|rounds| reach_after(*rounds) == Reach::Lost) {
+                    address.iter().for_each(|address| self.pool.note_return(address));
+                }
                 if rounds % ROUNDS_PER_QUESTION == 1 {
                     let question = self.clone().rouse(address, rounds, silence);
                     questions.spawn(timeout(silence * QUESTION_SILENCES, question));
