@@ -3,7 +3,7 @@
 //! Workers are the witnesses. A spare that merely cannot hear the leader has learned nothing, and one that hears few
 //! workers would make a worse leader than the one that it deposed.
 
-use super::Coordinator;
+use super::{Coordinator, roles};
 use crate::Time;
 
 /// In silences: how often a leader that hears any worker writes the record, even with nothing to say; and for how long
@@ -38,6 +38,16 @@ impl Coordinator {
         let orphaned_members = orphans().filter(|(contact, _)| assignment.member(contact.member.id).is_some()).count();
         let may_be_content = |id| self.contacts.get(id).is_none_or(|contact| !contact.reset);
         let content = assignment.members.iter().filter(|member| may_be_content(member.id)).count() - orphaned_members;
-        orphans().count() > content
+        orphans().count() > content || orphaned_members == content && self.could_do_without_the_unheard(now)
+    }
+
+    /// Settles a tie, as when the leader's host has lost power and had half of the workers. A new leader evicts those at
+    /// once, so if the old one is only cut off, it has no members left to win the lead back with.
+    fn could_do_without_the_unheard(&self, now: Time) -> bool {
+        let failed = self.contacts.failed(now, &self.record.assignment, 1);
+        let is_orphaned =
+            |id| self.contacts.heard(now).any(|(contact, report)| contact.member.id == id && report.orphaned);
+        let mut others = self.record.assignment.members.iter().filter(|member| !failed.contains(&member.id)).peekable();
+        others.peek().is_some() && others.all(|member| is_orphaned(member.id)) && roles::survives(&self.record, &failed)
     }
 }

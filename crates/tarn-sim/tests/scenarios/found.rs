@@ -347,3 +347,19 @@ fn a_spare_takes_the_lead_even_if_ticks_are_nearly_as_rare_as_the_settings_allow
     sim.run_until_next(Moment::NewLeader);
     sim.finish();
 }
+
+#[test]
+fn a_spare_does_not_wait_for_the_record_to_lapse_when_the_leader_goes_silent_with_half_of_the_workers() {
+    let mut setup = Setup::chain(&[2, 2], 1);
+    (setup.hosts, setup.config.workers) = (vec![0, 1], 2);
+    let mut sim = Sim::protected(setup);
+    let (leader, worker) = (sim.leader(), sim.primary(SOURCE));
+    sim.pause(leader);
+    sim.pause(worker);
+    sim.run_for_millis(1000);
+    assert_eq!(sim.record().assignment.takeovers, 1);
+    sim.resume(leader);
+    sim.resume(worker);
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
