@@ -108,3 +108,6 @@ It adds partitions, power loss and PostgreSQL. A first run, on 458c664, found no
 2. **A worker that is back from a cut is handed primaries too soon** (open). They are traded to it a second after it rejoins,
    and then stand still for 1.3 to 3.2 s, probably because its old connections to the stores are still backing off.
    `cut_from_kafka` in `two-hosts` shows it.
+3. **A leader that is cut off from the other hosts, but not from etcd, can cause a rollback** (open). With three hosts it
+   evicted the first of the two that it no longer heard, 70 ms before a spare deposed it. Its own worker then had the only copies.
+   `cut_leader_from_hosts` in `three-hosts` aims at it.

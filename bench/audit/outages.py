@@ -17,6 +17,11 @@ def cut(machines, others, **how):
     together(Machine.heal, machines)
 
 
+def split(run, hosts):
+    """Both sides keep every store, so only fencing stops either from writing."""
+    cut(hosts, [host for host in run.job.hosts if host not in hosts])
+
+
 def span(ports): return f"{ports[0]}-{ports[-1]}"
 def busy_hosts(run, count=None): return [run.job.host_of(worker) for worker in run.job.workers(count or run.tolerate)]
 def leading_host(run): return [run.job.host_of(leader) for leader in run.job.leaders()]
@@ -27,6 +32,8 @@ def cut_off(run): isolate(run, busy_hosts(run))
 def deafen(run): isolate(run, busy_hosts(run), hooks=["input"])
 def mute(run): isolate(run, busy_hosts(run), hooks=["output"])
 def cut_off_leading_host(run): isolate(run, leading_host(run))
+def cut_from_hosts(run): split(run, busy_hosts(run))
+def cut_leader_from_hosts(run): split(run, leading_host(run))
 def cut_from_kafka(run): cut(busy_hosts(run), run.servers.quorum, ports=span(KAFKA_PORTS))
 def cut_from_one_broker(run): cut(busy_hosts(run), random.sample(run.servers.quorum, 1), ports=span(KAFKA_PORTS))
 def cut_all_from_s3(run): cut(run.job.hosts, [run.servers.vault], ports=S3_PORT)
@@ -41,12 +48,6 @@ def power_postgres_and_s3(run): lose_power([run.servers.vault], 1)
 
 def power_too_many(run): lose_power(busy_hosts(run, run.tolerate + 1), 1)
 def power_everything(run): lose_power(run.job.others(), 1)
-
-
-def cut_from_hosts(run):
-    """Both sides keep every store, so only fencing stops either from writing."""
-    hosts = busy_hosts(run)
-    cut(hosts, [host for host in run.job.hosts if host not in hosts])
 
 
 def cut_between_two(run):
@@ -70,6 +71,6 @@ def shifting_cuts(run):
 
 
 TOLERATED = [cut_off, deafen, mute, cut_off_leading_host, cut_from_hosts, cut_from_kafka, cut_from_one_broker]
-TOLERATED += [cut_all_from_s3, power_host, power_leading_host, cut_during_a_trade]
+TOLERATED += [cut_leader_from_hosts, cut_all_from_s3, power_host, power_leading_host, cut_during_a_trade]
 WAITED_OUT = [cut_from_postgres, cut_all_from_etcd, cut_all_from_kafka, power_postgres_and_s3]
 BEYOND = [cut_between_two, shifting_cuts, power_too_many, power_everything]
