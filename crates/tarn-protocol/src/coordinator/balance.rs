@@ -21,7 +21,8 @@ pub(super) fn plan(next: &mut Assignment, topology: &Topology, efforts: &Efforts
         return false;
     }
     plan_primaries(next, topology, &mut load)
-        || plan_standbys(next, &mut load)
+        || plan_standbys(next, &mut load, true)
+        || plan_standbys(next, &mut load, false)
         || steady && relief::plan(next, &mut load)
 }
 
@@ -83,23 +84,27 @@ pub(super) fn send_primary(placement: &mut Placement, worker: WorkerId) {
     placement.moving = Some(if has_copy { Move::TradeWith(worker) } else { Move::PrimaryTo(worker) });
 }
 
-/// Each standby is a copy of state to make, so only a clear imbalance is worth mending.
-fn plan_standbys(next: &mut Assignment, load: &mut Load) -> bool {
+/// Each standby is a copy of state to make, so only a clear imbalance is worth mending. Moves that also spread
+/// their vertex more evenly are tried first.
+fn plan_standbys(next: &mut Assignment, load: &mut Load, must_spread_vertex: bool) -> bool {
     const SLACK: usize = 3;
     let mut planned = false;
     for (task, placement) in (0..).map(TaskId).zip(&mut next.tasks) {
         let busiest = placement.standbys.iter().map(|seat| seat.worker).max_by_key(|w| load.standbys[load.index(*w)]);
         let fewest = load.standbys.iter().copied().min().unwrap_or(0);
         let Some(from) = busiest.filter(|from| load.standbys[load.index(*from)] >= fewest + SLACK) else { continue };
-        let Some(to) = load.best_for_standby(task, placement) else { continue };
+        let Some(to) = load.emptiest_for_standby(task, placement) else { continue };
         let from_index = load.index(from);
+        if must_spread_vertex && load.siblings(task, load.index(to)) >= load.siblings(task, from_index) {
+            continue;
+        }
         // Counts must not undo what was done for the sake of measured work.
         let is_no_worse = load.could_promote(task, load.index(to)) || !load.could_promote(task, from_index);
         if is_no_worse && load.standbys[from_index] >= load.standbys[load.index(to)] + SLACK {
             placement.moving = Some(Move::StandbyFrom(from));
             placement.standbys.push(Seat::joining(to, next.epoch));
             load.standbys[from_index] -= 1;
-            load.add_standby(placement.primary, to);
+            load.add_standby(task, placement.primary, to);
             planned = true;
         }
     }

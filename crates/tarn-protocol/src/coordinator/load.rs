@@ -22,6 +22,8 @@ pub(super) struct Load<'a> {
     pub standbys: Vec<usize>,
     /// How many standbys the second member holds for the first.
     pairs: BTreeMap<(usize, usize), usize>,
+    /// For each vertex, how many copies of its tasks each member holds.
+    copies: BTreeMap<usize, Vec<usize>>,
 }
 
 impl Load<'_> {
@@ -38,12 +40,14 @@ impl Load<'_> {
             primaries: vec![0; members.len()],
             standbys: vec![0; members.len()],
             pairs: BTreeMap::new(),
+            copies: BTreeMap::new(),
         };
         for (task, placement) in assignment.placements() {
             // A primary that has just failed is no longer a member.
             if let Ok(primary) = load.workers.binary_search(&placement.primary) {
                 load.add_primary(task, primary);
-                placement.standbys.iter().for_each(|seat| load.add_standby(placement.primary, seat.worker));
+                load.add_copy(task, primary);
+                placement.standbys.iter().for_each(|seat| load.add_standby(task, placement.primary, seat.worker));
             }
         }
         load.heavy = HEAVY_WORK.max(HEAVY_RATIO * load.work.iter().sum::<f32>() / load.len() as f32);
@@ -82,10 +86,20 @@ impl Load<'_> {
         self.add_primary(task, to);
     }
 
-    pub fn add_standby(&mut self, primary: WorkerId, standby: WorkerId) {
+    pub fn add_standby(&mut self, task: TaskId, primary: WorkerId, standby: WorkerId) {
         let pair = (self.index(primary), self.index(standby));
         self.standbys[pair.1] += 1;
         *self.pairs.entry(pair).or_default() += 1;
+        self.add_copy(task, pair.1);
+    }
+
+    fn add_copy(&mut self, task: TaskId, index: usize) {
+        self.copies.entry(self.efforts.vertex(task)).or_insert_with(|| vec![0; self.workers.len()])[index] += 1;
+    }
+
+    /// How many copies the member at `index` holds of the tasks of this one's vertex.
+    pub fn siblings(&self, task: TaskId, index: usize) -> usize {
+        self.copies.get(&self.efforts.vertex(task)).map_or(0, |copies| copies[index])
     }
 
     /// Whether the member at `index` is on a host that has no copy of the task.
@@ -99,8 +113,18 @@ impl Load<'_> {
     }
 
     /// The best place for one more standby. One worker's standbys are scattered, so that when it fails the replay, the
-    /// extra load and the rebuilding are shared by many.
+    /// extra load and the rebuilding are shared by many. But first each vertex is spread evenly: one of them may have
+    /// nearly all the state, and a worker with twice its share of that would outgrow its memory.
     pub fn best_for_standby(&self, task: TaskId, placement: &Placement) -> Option<WorkerId> {
+        self.choose_seat(task, placement, |index| self.siblings(task, index))
+    }
+
+    /// The same, by counts of standbys alone.
+    pub fn emptiest_for_standby(&self, task: TaskId, placement: &Placement) -> Option<WorkerId> {
+        self.choose_seat(task, placement, |_| 0)
+    }
+
+    fn choose_seat(&self, task: TaskId, placement: &Placement, cost: impl Fn(usize) -> usize) -> Option<WorkerId> {
         let primary = self.index(placement.primary);
         let taken: Vec<usize> = placement.workers().map(|worker| self.hosts[self.index(worker)]).collect();
         let mut shared = vec![0; self.len()];
@@ -108,6 +132,7 @@ impl Load<'_> {
         let free =
             (1..self.len()).map(|step| (primary + step) % self.len()).filter(|i| !taken.contains(&self.hosts[*i]));
         let crowding = |i: usize| (self.standbys[i] + 2 * shared[i], shared[i]);
-        free.min_by_key(|i| (self.is_leaving[*i], !self.could_promote(task, *i), crowding(*i))).map(|i| self.workers[i])
+        free.min_by_key(|i| (self.is_leaving[*i], !self.could_promote(task, *i), cost(*i), crowding(*i)))
+            .map(|i| self.workers[i])
     }
 }

@@ -121,13 +121,13 @@ impl Coordinator {
     /// A spare that has read nothing. `job` describes the job, and is stored if this is the first to lead it.
     pub fn new(me: CoordinatorId, job: String, config: Config, topology: Topology) -> Coordinator {
         Coordinator {
+            efforts: Efforts::new(&topology),
             me,
             job,
             contacts: Contacts::new(config.silence),
             config,
             topology,
             record: Record::default(),
-            efforts: Efforts::default(),
             brokers: Brokers::default(),
             pulse: Pulse::default(),
             troubles: Troubles::default(),

@@ -46,7 +46,7 @@ fn plan_standbys(next: &mut Assignment, load: &mut Load) -> bool {
         if load.work[load.index(to)] + load.weight(task) <= COMFORTABLE {
             placement.moving = Some(Move::StandbyFrom(from));
             placement.standbys.push(Seat::joining(to, next.epoch));
-            load.add_standby(placement.primary, to);
+            load.add_standby(task, placement.primary, to);
             planned = true;
         }
     }

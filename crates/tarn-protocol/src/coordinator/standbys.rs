@@ -20,7 +20,7 @@ pub(super) fn fill(next: &mut Assignment, efforts: &Efforts, tolerate: usize) ->
                 _ => load.best_for_standby(task, placement),
             };
             let Some(worker) = chosen else { break };
-            load.add_standby(placement.primary, worker);
+            load.add_standby(task, placement.primary, worker);
             placement.standbys.push(Seat::joining(worker, next.epoch));
             added = true;
         }

@@ -363,3 +363,22 @@ fn a_spare_does_not_wait_for_the_record_to_lapse_when_the_leader_goes_silent_wit
     sim.finish();
     assert_eq!(sim.count(Moment::Rollback), 0);
 }
+
+#[test]
+fn no_worker_gets_twice_its_share_of_a_vertex_however_many_come_and_go() {
+    let mut setup = Setup::chain(&[8, 8, 8], 1);
+    (setup.hosts, setup.config.workers) = ((0..8).collect(), 8);
+    let mut sim = Sim::protected(setup);
+    for task in 0..8 {
+        let victim = sim.primary(TaskId(task));
+        sim.crash(victim);
+        sim.run_for_millis(1500);
+        sim.restart(victim);
+        sim.run_for_millis(5000);
+        for tasks in sim.record().assignment.tasks.chunks(8) {
+            let copies = |worker| tasks.iter().filter(|task| task.workers().any(|other| other == worker)).count();
+            assert!(sim.record().assignment.members.iter().all(|member| copies(member.id) <= 3));
+        }
+    }
+    sim.finish();
+}
