@@ -53,7 +53,7 @@ impl Judge {
     /// Makes the topics and then begins to listen, so that a client that reaches the judge finds them.
     fn open(plan: &Arc<Plan>) -> Result<Arc<Judge>> {
         eprintln!("waiting for {} brokers", plan.kafka.len());
-        let topics = plan.topics().in_ring();
+        let topics = plan.topics();
         wait_at_most(LONG_PATIENCE, "the brokers", || Ok(topics.brokers().ok().filter(|&up| up == plan.kafka.len())))?;
         for stream in Stream::ALL {
             topics.create_topics(&[stream.name()], plan.partitions_of(stream)).context("try another --prefix")?;

@@ -30,7 +30,7 @@ impl Machine {
         let plan = &self.plan;
         let mut command = self.server(&format!("kafka-{}", place + 1), &plan.kafka, Port::Kafka)?;
         command.args(["--heap", &plan.kafka_heap]);
-        // Every sink has a transaction, and each needs a coordinator. Kafka places up to this many in a ring by itself.
+        // Every sink has a transaction, and each needs a coordinator.
         let spread = format!("transaction.state.log.num.partitions={}", plan.kafka.len());
         command.args([&spread].into_iter().chain(&plan.kafka_set).flat_map(|setting| ["--set", setting]));
         serve(&mut command)
@@ -86,7 +86,6 @@ impl Machine {
             format!("--workers={}", plan.workers.len()),
             format!("--parallelism={}", plan.parallelism()),
             format!("--kafka={}", plan.members(&plan.kafka, Port::Kafka)),
-            "--kafka-option=replica.placement=ring".to_owned(),
             format!("--etcd={}", plan.members(&plan.etcd, Port::Etcd)),
             format!("--checkpoints={}", plan.s3.iter().map(bucket).collect::<Vec<_>>().join(",")),
         ]);

@@ -32,7 +32,6 @@ const BATCH_BYTES_MAX: usize = 64 << 10;
 pub struct Kafka {
     brokers: String,
     prefix: String,
-    is_ring: bool,
     /// How often writers have been told to look for new partitions.
     rescans: Arc<AtomicU32>,
     /// A client that sees uncommitted messages too, once one is needed.
@@ -43,12 +42,7 @@ impl Kafka {
     /// The topics whose names are `prefix` followed by a stream's name.
     pub fn new(brokers: &str, prefix: &str) -> Kafka {
         let (brokers, prefix) = (brokers.to_owned(), prefix.to_owned());
-        Kafka { brokers, prefix, is_ring: false, rescans: Arc::default(), onlooker: Mutex::default() }
-    }
-
-    /// Has the replicas of new topics placed in a ring, as the engine's `replica.placement` does.
-    pub fn in_ring(self) -> Kafka {
-        Kafka { is_ring: true, ..self }
+        Kafka { brokers, prefix, rescans: Arc::default(), onlooker: Mutex::default() }
     }
 
     /// How many brokers are up.
@@ -61,18 +55,9 @@ impl Kafka {
     #[tokio::main(flavor = "current_thread")]
     pub async fn create_topics(&self, streams: &[&str], partitions: u32) -> Result<()> {
         let admin: AdminClient<DefaultClientContext> = self.config().create()?;
-        let brokers = self.brokers()? as u32;
-        // The brokers of `scripts/servers` are numbered from 1.
-        let replicas = |index| (index..index + brokers.min(3)).map(|place| (place % brokers + 1) as i32).collect();
-        let ring: Vec<Vec<i32>> = (0..partitions).map(replicas).collect();
-        let ring: Vec<&[i32]> = ring.iter().map(Vec::as_slice).collect();
+        let brokers = self.brokers()?;
         for topic in streams.iter().map(|stream| self.topic(stream)) {
-            let replication = if self.is_ring {
-                TopicReplication::Variable(&ring)
-            } else {
-                TopicReplication::Fixed(brokers.min(3) as i32)
-            };
-            let new = NewTopic::new(&topic, partitions as i32, replication);
+            let new = NewTopic::new(&topic, partitions as i32, TopicReplication::Fixed(brokers.min(3) as i32));
             let options = AdminOptions::new().operation_timeout(Some(REQUEST_TIMEOUT));
             for outcome in admin.create_topics([&new], &options).await? {
                 outcome.map_err(|(topic, code)| anyhow!("cannot create topic {topic}: {code}"))?;
