@@ -50,8 +50,8 @@ that each then gets. Without that, a delayed request to end one transaction can 
 broker, such a request that goes unanswered spends the writer. Epochs run out after 32,767 commits, about five minutes'
 worth; a slow test, run by hand, passes that point.
 
-Adding took 3.8 of those 8.1 ms. It could be done ahead of the next commit, at the price of empty transactions that time
-out whenever a sink goes quiet. That has not been tried.
+Adding took 3.8 of those 8.1 ms. So it is done as soon as a sink has a frame, final or not, if its last two transactions
+had the same partitions. A quiet sink has no transaction open. [where-the-wait-goes.md](where-the-wait-goes.md) has the gain.
 
 ## A connection for each request
 

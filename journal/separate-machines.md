@@ -1,37 +1,38 @@
 # Faults on separate machines
 
-**The machines** were twelve small AMD EPYC VMs whose traffic crosses software tunnels. The tunnels use the VMs' own
+**The machines**, but for the first run below, were twelve small AMD EPYC VMs whose traffic crosses software tunnels. The tunnels use the VMs' own
 cores, round trips under load took 1 to 15 ms, and one clock was 77 ms off. So read the waits as those of a poor network.
 Eight had two cores and one worker each, and two of those a coordinator too. Three had three cores, a Kafka 4.2.0 broker
 with three replicas and a member of etcd, and two of those MinIO too. The last had two clients, the risk service and the
 judge. The settings were the defaults, with `tolerate` 1 and parallelism 8. Each fault was struck once in a run.
 [docs/fleet.md](../docs/fleet.md) says how a run is started and checked.
 
-## One machine at a time, at 100,000 payments a second
+## Twenty faults on sixteen machines, at 280,000 payments a second
 
-All 24,563,904 verdicts were correct, and nothing rolled back. Between faults the median wait was 110 to 200 ms.
+This run was on [other, larger VMs](../docs/scaling.md), at commit `83ac714`: 48 workers, three to a machine, with the
+default settings but for `memory`, and Kafka's replicas in a ring. The rate is 70% of the 400,000 that sixteen machines had
+held earlier. In this run that rate had a p99 of 1.7 s. A fault came every 12.5 s, and took all three workers of a machine.
+All 99,298,969 verdicts were correct, on a second reading too. Nothing rolled back, and no healthy worker was evicted.
 
-| fault | worst wait in the next 5 s | until the next fault | from takeover until protected |
-| --- | --- | --- | --- |
-| SIGKILL | 0.47 s | 2.31 s | 1.4 s |
-| paused for 4 s | 1.60 s | 1.60 s | 2.1 s |
-| cut off for 4 s | 1.39 s | 1.89 s | 2.4 s |
-| can send but not receive, for 4 s | 2.31 s | 2.72 s | 3.5 s |
-| two workers cut from each other for 4 s | 2.28 s | 2.28 s | 2.8 s |
-| the leader's machine, with its worker, cut off for 4 s | 1.30 s | 2.58 s | 2.4 s |
-| power loss, when waits were already 2.4 s | 3.30 s | 3.30 s | 3.3 s |
-| destroyed; an empty one joined a minute later | 1.39 s | 1.39 s | 3.6 s |
+| fault | worst wait until the next fault, s |
+| --- | --- |
+| SIGKILL, on ten machines | 1.95, 1.27, 0.84, 0.99, 0.87, 0.80, 0.85, 1.00, 1.02, 1.00 |
+| paused for 4 s | 1.52, 1.88, **2.10**, 1.33 |
+| cut off for 4 s | **2.04**, 1.64, 1.82 |
+| power loss | 1.20, 1.11, 1.57 |
 
-**This misses the aim of 2 s** for five of the eight. Three causes show, and none has been run down:
+**Two of the ten silent faults missed the promise of 2 s.** In the 20 s before the first fault the worst wait was already
+0.88 s, and [most of that is Kafka's](where-the-wait-goes.md).
 
-- With no fault, waits rose to 1.3 and 1.4 s at two moments 30 s apart. That is the checkpoint interval, and MinIO
-  shared its machines with brokers.
-- A worker that is cut off only in part was evicted after 0.9 to 1.0 s, against 0.6 s for a silent one.
-- After three of the cuts had healed, one of the handovers that followed took about a second. Most take 40 to 90 ms.
+Only three checkpoints completed in 330 s. A takeover or a handover abandons the one that is being uploaded, and they came
+too often for another to finish. The object store's disks were full for the last six faults, of earlier runs' checkpoints
+and probably of those abandoned parts, which go only when a checkpoint completes.
 
-150,000 a second did not hold. The clients' machine was the busiest, at about 90%, much of it in librdkafka's threads and
-the tunnels. Workers used 0.3 of a core each, and the backlog then drained at over 400,000 a second. So this is not the
-engine's peak. At 100,000 a second a worker's machine sent 6,600 packets and 16 MiB a second, and the leader used 0.06 of a core.
+## Other kinds of fault, on the twelve, at 100,000 payments a second
+
+This was before checkpoints and copies were paced. All 24,563,904 verdicts were correct, and nothing rolled back. A cut in
+one direction cost 2.7 s, one between two workers 2.3 s, the leader's machine cut off 2.6 s, and a machine destroyed 1.4 s.
+Those have not been struck on separate machines since. A kill, a pause, a cut-off and a power loss cost 2.3, 1.6, 1.9 and 3.3 s.
 
 ## Power loss on all of them, at 30,000 payments a second
 

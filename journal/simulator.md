@@ -21,7 +21,7 @@ A seed picks the job (eight shapes, 1 to 3 tasks a vertex), 1 to 9 workers, ever
 | sabotage | chaos, and a nondeterministic stage, or a ledger or output store that loses data | a halt or the right output |
 
 Timeouts are only 5 to 14 ticks long, so that a run spends its time on recoveries. A seed costs 6 to 7 ms of one core of
-a shared 32-core Xeon VM. One test runs 1,000 workers, and took 3 s.
+a shared 32-core Xeon VM. One test runs 1,000 workers through a crash, a pause and the loss of their leader.
 
 ## What it found
 
