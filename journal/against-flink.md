@@ -9,7 +9,7 @@ checked and correct. No ratio mixes the sittings.
 | payments per core-second, and saturated rate | 5 times Flink on RocksDB, and ahead of the heap | 12 times, and 250,000 per core-second | 8.4 times, and 1.3 times; 99,540 | met, with RocksDB at 1 s checkpoints | missed |
 | p99 wait at 80,000/s | a third of Flink's best | under 100 ms | 59 ms against 453 | met | met |
 | wait at peak traffic | p99 under 250 ms | p99.9 too | 114 and 176 ms | met | met |
-| state ten times the memory | twice Flink on RocksDB | 4 times | not measured here | | |
+| state ten times the memory | twice Flink on RocksDB | 4 times | not run; [2.0 times at three times the memory](large-state.md) | | |
 | rate from 2 to 16 cores | 75% of linear | 90% | 70% | missed | missed |
 | an idle worker | under 2% of a core | | 2.6% | missed | |
 

@@ -86,3 +86,19 @@ make the scan that [mends a leftover](reusing-a-disk.md) one random read a row.
 
 Under saturation the disks held up to about nine times the state, counting standbys, stale rows, merges in hand and checkpoints.
 We then had merges begin at a third stale, and not half. That was not measured apart.
+
+## Beside Flink
+
+The bar is twice Flink's rate on RocksDB, with ten times more state than memory. **That ratio was not run.** We gave Flink
+no less than 1,000 MB, and Tarn's copies of 10 GB would not fit the disk. This is `cramped --memory-mb 1000 --times-memory 3
+--preload 30000`, on the same five shared cores, Kafka and the load included. Every run that ended was correct.
+
+| payments a second, saturated | round 1 | round 2 | round 3 |
+| --- | --- | --- | --- |
+| Flink on RocksDB | 6,843 | 7,921 | 9,026 |
+| Tarn, with its standbys | 16,617 | 15,836 | stopped, as the disk filled |
+
+By medians that is 2.0 times, and from 1.8 to 2.4, so even here the bar is only just reached and the aim of 4 is missed.
+Round 1's runs were half an hour apart. Flink first made 927 a second, with `fixed-per-slot` bounding RocksDB's memory, which
+puts its filters in a small cache. That was unfair, and the scenario now bounds its memtables and caches instead. We tuned
+it no further. About half of Tarn's CPU goes to reads, and a quarter to compaction.
