@@ -85,4 +85,4 @@ one search made, the peak was 86% of its bound.
 **A crowd** of 600 workers at parallelism 512, on all 32 cores, started in 4.9 s. A minute at 30,000 a second raised no
 false alarm, but p50 and p99 waits were 1,065 and 1,851 ms. Ten kills made ten takeovers and no rollback. Their worst
 waits were 1.6 to 5.5 s, three of them over 2 s, and protection was back in 2.6 to 11.3 s. The CPUs waited 426 s for the
-host in this run.
+host in this run. Eight cores are too few: there it took 100 s to start, passed almost nothing, and was ended unchecked.

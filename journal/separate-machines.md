@@ -25,7 +25,7 @@ All 99,298,969 verdicts were correct, on a second reading too. Nothing rolled ba
 0.88 s, and [most of that is Kafka's](where-the-wait-goes.md).
 
 Only three checkpoints completed in 330 s. A takeover or a handover abandons the one that is being uploaded, and they came
-too often for another to finish. The object store's disks were full for the last six faults, of earlier runs' checkpoints
+too often for another to finish. The object store's disks were full for the last six or seven faults, of earlier runs' checkpoints
 and probably of those abandoned parts, which go only when a checkpoint completes.
 
 ## Other kinds of fault, on the twelve, at 100,000 payments a second

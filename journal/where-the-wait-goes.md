@@ -38,7 +38,7 @@ for the slowest of all workers' writes to the ledger, and takes seven to eleven 
 
 - Runs with checkpoints had stretches of 15 to 20 s in which the p99 was 2 to 5 s, with no fault. The one run whose uploads
   were all refused had none. That points at the uploads' traffic, 5.9 GB in 7 s on 64 machines, but does not prove it.
-- Four healthy workers were evicted as having stopped answering their peers, three of them while the job was falling
-  behind. Where the host stole a third of a machine's time is the likely place, but that was not shown.
+- Six workers that nothing had struck were evicted as having stopped answering their peers: five on 64 machines with the
+  ring, while waits were several seconds, and one with the period of 8 ms. Stolen time is the likely cause, but that was not shown.
 - Decisions that are on a standby could be final without the ledger, at the price of what a rollback promises. That would
   take the slowest broker out of the frontier. It has not been tried.
