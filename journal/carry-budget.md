@@ -37,4 +37,7 @@ run only at `ba47ec5`, and are not in the plot.
 ## The choice
 
 Bounded is the default. With small frames in a wide job it is the same as pessimistic, and with full ones it cut the median wait from
-34 ms to 29 for 0.04 more. The tenth is a guess, and no other share has been tried.
+34 ms to 29 for 0.04 more. The tenth is a guess.
+
+Up to parallelism 16 the budget is the whole frame, since few consumers cannot cost much. On eight workers at 80,000
+payments a second, p99 was 57, 61 and 63 ms with that, and 63, 65 and 61 with a tenth: a small gain, if any.

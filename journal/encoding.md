@@ -21,9 +21,9 @@ A value also keeps its length and layout when a field changes, which lets the st
 decoded in place, so a `Vec` in it costs no allocation. Lookup answers and the memo's frame, which are mostly small
 numbers, use postcard.
 
-**What did not pay.** Measuring first and encoding into a slice, straight into the frame, wins in the table. In Kestrel
-with 256-byte profiles it made no difference that could be told from noise (2,081, 2,089 and 2,535 ns a payment,
-against 2,117, 2,172 and 2,227), so it was taken out. It was not tried there with large profiles.
+**Measuring first**, and encoding straight into the frame, wins in the table, yet in Kestrel it twice failed to pay. The
+standard writer for a slice can fail at every field, and so was not inlined. With a writer and a reader that never return
+an error, a 26-word record is encoded in 19 ns in place of 31, and decoded in 28 in place of 54. Frames use both.
 
 **Consequences.** The form has no field names, so serde's `flatten` and `untagged` and `serde_json::Value` cannot cross
 a shuffle; the error says so. A value whose encoding equals that of the default is deleted, and one that has not changed
