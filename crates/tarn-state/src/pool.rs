@@ -84,8 +84,12 @@ impl Pool {
     pub fn used_bytes(&self) -> usize {
         let in_transit_bytes: usize =
             self.0.usages.lock().iter().map(|usage| usage.in_transit_bytes.load(Relaxed)).sum();
-        let block_bytes = self.0.block_cache.get().map_or(0, rocksdb::Cache::get_usage);
-        self.0.cached_bytes.load(Relaxed) + in_transit_bytes + block_bytes + self.0.spares.size_bytes()
+        self.0.cached_bytes.load(Relaxed) + in_transit_bytes + self.block_bytes() + self.0.spares.size_bytes()
+    }
+
+    /// The part of that which is blocks that RocksDB has cached. They outlast their states.
+    pub fn block_bytes(&self) -> usize {
+        self.0.block_cache.get().map_or(0, rocksdb::Cache::get_usage)
     }
 
     /// How many rows its states have ever looked for on disk.

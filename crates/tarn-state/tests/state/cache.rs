@@ -171,6 +171,7 @@ fn a_snapshot_outlives_its_state_and_then_the_disk_and_the_pool_are_empty() {
         verify(&mut other.seed(&done), 0..2000, 1).unwrap();
         drop(done);
         eventually(|| worker.disk.path().read_dir().unwrap().next().is_none().then_some(()));
-        assert!(worker.pool.used_bytes() <= CRAMPED / 4, "only blocks that RocksDB cached may be left");
+        assert_eq!(worker.pool.used_bytes(), worker.pool.block_bytes(), "only blocks that RocksDB cached may be left");
+        assert!(worker.pool.block_bytes() <= if memory_bytes == ROOMY { 0 } else { CRAMPED / 4 });
     }
 }
