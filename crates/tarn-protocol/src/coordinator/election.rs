@@ -44,6 +44,10 @@ impl Coordinator {
     /// Settles a tie, as when the leader's host has lost power and had half of the workers. A new leader evicts those at
     /// once, so if the old one is only cut off, it has no members left to win the lead back with.
     fn could_do_without_the_unheard(&self, now: Time) -> bool {
+        // Then nobody is evicted at once, and the two would take the lead from each other for ever.
+        if self.record.progress.has_ended() || self.reports().any(|(_, report)| report.lost_decisions) {
+            return false;
+        }
         let failed = self.contacts.failed(now, &self.record.assignment, 1);
         let is_orphaned =
             |id| self.contacts.heard(now).any(|(contact, report)| contact.member.id == id && report.orphaned);
