@@ -21,7 +21,11 @@ pub fn calm(Setup { options, .. }: &Setup) -> Result<Report> {
             run.hold(duration / 10)?;
             run.set_rate(options.rate());
             // At peak traffic, what is spare needs nearly four minutes for that backlog.
-            wait_at_most(duration, "the backlog to clear", || Ok((run.backlog() < options.rate()).then_some(())))?;
+            let began = Instant::now();
+            wait_at_most(duration, "the backlog to clear", || {
+                run.hold(Duration::from_millis(250)).map(|()| (run.backlog() < options.rate()).then_some(()))
+            })?;
+            run.record("backlog_cleared_s", began.elapsed().as_secs());
             run.catch_up()
         })
     })?;
