@@ -162,8 +162,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     /// Releases each key's records in the order of their numbers, which run from `first` without gaps.
     ///
     /// This restores an order that another `key_by` has upset. A record waits, in state, until all that should come
-    /// before it have come. One whose number has been seen before is released too: nothing is dropped. A key's
-    /// waiting records are stored as one value, so a gap that is never filled makes that key ever slower.
+    /// before it have come. One whose number has been seen before is released too: nothing is dropped.
     ///
     /// ```
     /// # use tarn::{Job, format::Json, testing::TestRun};

@@ -1,11 +1,13 @@
 //! Restores a key's order. Its waiting records are ordinary state, so they spill to disk and cuts carry only changes.
 //!
 //! Most records wait for far less than a cut interval. So a line that has any stays decoded, and is written only when
-//! it is empty again, at a cut, or when the lines have grown large.
+//! it is empty again, at a cut, or when the lines have grown large. Then all but its front is *shelved*, in a row for each
+//! number: in overload a hot key may have a hundred thousand waiting, and no step or cut can afford to rewrite them all.
 
 use super::values::Slot;
-use super::{Operator, Restore};
-use crate::encoding::{Data, as_stored, decode};
+use super::{ENGINE_SLOT, Operator, Restore};
+use crate::collections::chain::chain_name;
+use crate::encoding::{Data, as_stored, decode, encode};
 use crate::fault::{Result, catch};
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Reader, Tag};
@@ -20,6 +22,8 @@ use tarn_state::{Row, State};
 
 /// Once this much has joined the decoded lines, they go back to their rows, where the memory budget counts them.
 const DECODED_BYTES_MAX: usize = 4 << 20;
+/// How many records are written with their line.
+const FRONT_RECORDS: usize = 8;
 
 pub(crate) struct Reorder<T, F> {
     input: Reader<T>,
@@ -31,6 +35,7 @@ pub(crate) struct Reorder<T, F> {
 struct Lines<T> {
     first: u64,
     slot: Slot,
+    shelves: Shelves,
     /// Those that are newer than their rows. Each has a record waiting.
     decoded: HashMap<KeyBytes, Line<T>>,
     decoded_bytes: usize,
@@ -44,18 +49,26 @@ struct Line<T> {
     next: u64,
     /// In the order of their numbers, all of which are beyond `next`.
     waiting: VecDeque<(u64, Lineage, T)>,
+    /// How many more numbers have records on a shelf. Those came before any of the same number that are here.
+    shelved: u64,
+}
+
+/// Rows that are named like those of a collection, so that they follow their key when the job is reshaped.
+#[derive(Default)]
+struct Shelves {
+    slot: u8,
 }
 
 impl<T> Default for Line<T> {
     fn default() -> Self {
-        Line { next: 0, waiting: VecDeque::new() }
+        Line { next: 0, waiting: VecDeque::new(), shelved: 0 }
     }
 }
 
 impl<T, F> Reorder<T, F> {
     pub fn new(input: Reader<T>, output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>) -> Self {
-        let (slot, decoded, decoded_bytes, buffer) = Default::default();
-        Reorder { input, output, number_of, lines: Lines { first, slot, decoded, decoded_bytes, buffer } }
+        let (slot, shelves, decoded, decoded_bytes, buffer) = Default::default();
+        Reorder { input, output, number_of, lines: Lines { first, slot, shelves, decoded, decoded_bytes, buffer } }
     }
 }
 
@@ -80,7 +93,8 @@ impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
             } else {
                 line.pass(number);
                 output.push(tag, record);
-                line.release(|lineage, other| output.push(Tag { lineage, ..tag }, other));
+                let shelf = |number| lines.shelves.take(step.rows.unwatched(), key, number);
+                line.release(shelf, |lineage, other| output.push(Tag { lineage, ..tag }, other))?;
             }
             lines.put_back(&mut step.rows, key, row, line)
         })?;
@@ -99,7 +113,8 @@ impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        self.lines.slot = Slot::new::<Line<T>>(from.slots.claim(from.stage)?)?;
+        let slot = from.slots.claim(from.stage)?;
+        (self.lines.slot, self.lines.shelves) = (Slot::new::<Line<T>>(slot)?, Shelves { slot });
         Ok(())
     }
 }
@@ -118,7 +133,7 @@ impl<T: Data> Lines<T> {
 
     #[inline]
     fn put_back(&mut self, rows: &mut Rows<'_>, key: &[u8], row: Row, line: Line<T>) -> Result<()> {
-        if line.waiting.is_empty() {
+        if line.waiting.is_empty() && line.shelved == 0 {
             return self.slot.store(rows, row, &line);
         }
         self.decoded.insert(KeyBytes::from_slice(key), line);
@@ -127,8 +142,9 @@ impl<T: Data> Lines<T> {
 
     /// No stage can tell when this is done, or in which order.
     fn write_all(&mut self, state: &mut State) -> Result<()> {
-        let (lines, mut handles) = (Vec::from_iter(self.decoded.drain()), Vec::new());
+        let (mut lines, mut handles) = (Vec::from_iter(self.decoded.drain()), Vec::new());
         self.decoded_bytes = 0;
+        lines.iter_mut().try_for_each(|(key, line)| self.shelves.take_back_of(state, key, line))?;
         state.resolve(&Vec::from_iter(lines.iter().map(|(key, _)| &key[..])), &mut handles)?;
         let mut watch = Watch::new(false);
         let mut rows = Rows::new(state, &mut watch);
@@ -136,13 +152,60 @@ impl<T: Data> Lines<T> {
     }
 }
 
+impl Shelves {
+    fn row(&self, state: &mut State, key: &[u8], number: u64) -> Result<Row> {
+        let mut rows = Vec::new();
+        state.resolve(&[&chain_name(self.slot, key, &[&number.to_be_bytes()])], &mut rows)?;
+        Ok(rows[0])
+    }
+
+    /// Shelves what is behind a line's front. Records of one number are never parted, which keeps them in order.
+    fn take_back_of<T: Data>(&self, state: &mut State, key: &[u8], line: &mut Line<T>) -> Result<()> {
+        let Some(&(last, ..)) = line.waiting.get(FRONT_RECORDS - 1) else { return Ok(()) };
+        let back = line.waiting.partition_point(|(number, ..)| *number <= last);
+        for (number, lineage, record) in line.waiting.drain(back..) {
+            let mut records = self.take::<T>(state, key, number)?;
+            line.shelved += u64::from(records.is_empty());
+            records.push((lineage, record));
+            let (row, mut bytes) = (self.row(state, key, number)?, Vec::new());
+            encode(&records, &mut bytes)?;
+            state.set(row, ENGINE_SLOT, &bytes);
+        }
+        Ok(())
+    }
+
+    /// Empties one shelf.
+    fn take<T: Data>(&self, state: &mut State, key: &[u8], number: u64) -> Result<Vec<(Lineage, T)>> {
+        let row = self.row(state, key, number)?;
+        let records = state.get(row, ENGINE_SLOT).map_or(Ok(Vec::new()), decode)?;
+        state.clear(row, ENGINE_SLOT);
+        Ok(records)
+    }
+}
+
 impl<T> Line<T> {
     /// Gives `leave` the waiting records whose turn has come.
     #[inline]
-    fn release(&mut self, mut leave: impl FnMut(Lineage, T)) {
-        while let Some((number, lineage, record)) = self.waiting.pop_front_if(|(number, ..)| *number <= self.next) {
-            self.pass(number);
-            leave(lineage, record);
+    fn release(
+        &mut self,
+        mut shelf: impl FnMut(u64) -> Result<Vec<(Lineage, T)>>,
+        mut leave: impl FnMut(Lineage, T),
+    ) -> Result<()> {
+        loop {
+            let turn = self.next;
+            let shelved = if self.shelved > 0 { shelf(turn)? } else { Vec::new() };
+            if !shelved.is_empty() {
+                self.shelved -= 1;
+                self.pass(turn);
+            }
+            shelved.into_iter().for_each(|(lineage, record)| leave(lineage, record));
+            while let Some((_, lineage, record)) = self.waiting.pop_front_if(|(number, ..)| *number <= turn) {
+                self.pass(turn);
+                leave(lineage, record);
+            }
+            if self.next == turn {
+                return Ok(());
+            }
         }
     }
 

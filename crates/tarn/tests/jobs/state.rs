@@ -98,6 +98,44 @@ fn a_line_too_long_to_stay_decoded_replays_alike_wherever_the_cut_fell() -> Outc
 }
 
 #[test]
+fn long_lines_with_repeats_leave_in_order_of_number_and_then_of_arrival_wherever_cuts_and_crashes_fall() -> Outcome {
+    for seed in 0..40u64 {
+        let job = Job::new("test");
+        let records = job.source("read", "in", Json).key_by(|_: &(u64, u64)| ());
+        records.reorder("sort", 0, |(number, _)| *number).sink("out", Json);
+        // Each of 1 to 60 comes twice, in an order that the seed picks. 0 and 30 come last.
+        let mut sent: Vec<(u64, u64)> =
+            (1..=60).filter(|number| *number != 30).flat_map(|it| [(it, 0), (it, 1)]).collect();
+        sent.sort_by_key(|(number, copy)| {
+            (2 * number + copy + 131 * seed).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
+        });
+        sent.insert(100, (0, 0));
+        sent.push((30, 0));
+
+        let (mut run, mut model, mut next, mut expected) =
+            (TestRun::with_faults(job, 1, seed)?, Vec::new(), 0, Vec::new());
+        for (index, batch) in sent.chunks(7).enumerate() {
+            send(&mut run, "in", batch.iter().copied());
+            run.step()?;
+            if (seed + index as u64).is_multiple_of(3) {
+                run.cut()?;
+            }
+            for record in batch {
+                model.push(*record);
+                model.sort_by_key(|(number, _)| *number);
+                while model.first().is_some_and(|(number, _)| *number <= next) {
+                    next = next.max(model[0].0 + 1);
+                    expected.push(model.remove(0));
+                }
+            }
+        }
+        run.step_until(|run| run.written("out") == sent.len())?;
+        assert_eq!(take::<(u64, u64)>(&mut run, "out"), expected);
+    }
+    Ok(())
+}
+
+#[test]
 fn state_is_found_by_name_when_new_code_puts_a_stage_in_front() -> Outcome {
     let (dir, runtime) = (tempfile::tempdir()?, tokio::runtime::Builder::new_current_thread().build()?);
     let mut state = State::create(&Pool::new(1 << 26)?, dir.path().join("state"));
