@@ -20,11 +20,7 @@ pub struct Browser {
 
 impl Browser {
     pub fn start() -> Result<Browser> {
-        let mut driver = Command::new(tool("chromedriver")?).arg("--port=0").stdout(Stdio::piped()).spawn()?;
-        let said = BufReader::new(driver.stdout.as_mut().context("it is piped")?).lines().map_while(Result::ok);
-        let port = said.filter_map(|line| Some(line.split_once("successfully on port ")?.1.replace('.', ""))).next();
-        let session = format!("http://127.0.0.1:{}/session", port.context("chromedriver did not start")?);
-        let mut browser = Browser { driver, session };
+        let mut browser = wait_for("chromedriver to start", Browser::start_driver)?;
 
         // Chromium refuses to start as root with its sandbox.
         let is_root = procfs::process::Process::myself()?.uid()? == 0;
@@ -34,6 +30,15 @@ impl Browser {
         browser.session += &format!("/{}", started["sessionId"].as_str().context("there is no session")?);
         browser.resize(WIDTH, 900)?;
         Ok(browser)
+    }
+
+    /// It picks a port that is free for IPv6, and exits if that is taken for IPv4.
+    fn start_driver() -> Result<Option<Browser>> {
+        let mut driver = Command::new(tool("chromedriver")?).arg("--port=0").stdout(Stdio::piped()).spawn()?;
+        let said = BufReader::new(driver.stdout.as_mut().context("it is piped")?).lines().map_while(Result::ok);
+        let port = said.filter_map(|line| Some(line.split_once("successfully on port ")?.1.replace('.', ""))).next();
+        let Some(port) = port else { return Ok(driver.wait().map(|_| None)?) };
+        Ok(Some(Browser { driver, session: format!("http://127.0.0.1:{port}/session") }))
     }
 
     fn command(&self, path: &str, body: Value) -> Result<Value> {
