@@ -5,7 +5,7 @@ use crate::{Error, Result};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const KNOWN: [&str; 13] = [
+const KNOWN: [&str; 12] = [
     "security.protocol",
     "ssl.ca.location",
     "ssl.certificate.location",
@@ -18,7 +18,6 @@ const KNOWN: [&str; 13] = [
     "request.timeout.ms",
     "transaction.timeout.ms",
     "replication.factor",
-    "replica.placement",
 ];
 
 /// How to reach Kafka. It holds a password, and so it has no `Debug`.
@@ -32,7 +31,6 @@ pub struct Options {
     pub(super) request_timeout: Duration,
     pub(super) transaction_timeout_ms: i32,
     pub(super) replication_factor: Option<i16>,
-    pub(super) places_in_ring: bool,
 }
 
 impl Options {
@@ -59,11 +57,6 @@ impl Options {
             request_timeout: Duration::from_millis(given.number("request.timeout.ms", 1000)?.unwrap_or(10_000)),
             transaction_timeout_ms: given.number("transaction.timeout.ms", 1000)?.unwrap_or(60_000),
             replication_factor: given.number("replication.factor", 1)?,
-            places_in_ring: match given.get("replica.placement") {
-                None | Some("cluster") => false,
-                Some("ring") => true,
-                Some(_) => return Err(given.invalid("replica.placement", "cluster or ring")),
-            },
         })
     }
 }

@@ -5,14 +5,12 @@ use super::metadata::{Coordinated, Layout};
 use super::{Client, Partition, Topic};
 use crate::Result;
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::create_topics_request::{
-    CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
-};
+use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
 use kafka_protocol::messages::delete_topics_request::DeleteTopicState;
 use kafka_protocol::messages::offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
 use kafka_protocol::messages::{
-    BrokerId, CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest, GroupId, OffsetCommitRequest,
+    CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest, GroupId, OffsetCommitRequest,
 };
 use std::sync::Arc;
 
@@ -89,27 +87,7 @@ impl Client {
         let config = |(name, value): (&'static str, &'static str)| {
             CreatableTopicConfig::default().with_name(name.into()).with_value(Some(value.into()))
         };
-        let topic = topic.with_replication_factor(replicas).with_configs(configs.map(config).into());
-        if self.options.places_in_ring && self.brokers().len() > replicas as usize {
-            self.in_ring(topic)
-        } else {
-            topic
-        }
-    }
-
-    /// Puts each partition's replicas on brokers with consecutive ids. A broker then follows two others instead of all,
-    /// and each of its fetches brings many appends.
-    fn in_ring(&self, topic: CreatableTopic) -> CreatableTopic {
-        let mut ids: Vec<BrokerId> = self.brokers().iter().map(|broker| BrokerId(broker.id)).collect();
-        ids.sort_unstable();
-        let assignment = |index: i32| {
-            let replicas = ids.iter().cycle().skip(index as usize).take(topic.replication_factor as usize);
-            CreatableReplicaAssignment::default()
-                .with_partition_index(index)
-                .with_broker_ids(replicas.copied().collect())
-        };
-        let assignments = (0..topic.num_partitions).map(assignment).collect();
-        topic.with_num_partitions(-1).with_replication_factor(-1).with_assignments(assignments)
+        topic.with_replication_factor(replicas).with_configs(configs.map(config).into())
     }
 
     /// Deletes a topic by its identity, so never another of its name.
