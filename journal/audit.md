@@ -100,14 +100,61 @@ were at most 5,000 inputs a second, outside bursts, so this says nothing of the 
 
 # The third audit
 
-It adds partitions, power loss and PostgreSQL. A first run, on 458c664, found no wrong output, and two ways to miss the two seconds.
+By someone who wrote neither the engine nor the earlier audits. It adds partitions, power loss, PostgreSQL, processes started by
+hand, retention, trades and spilled state. Every part ran once on **60b0fba**, three at a time on five cores of a shared 32-core
+Xeon VM, with all disks in memory. Changes to the engine after that commit were not audited.
 
-1. **The leader's host falls silent, and has half of the workers** (open). A spare bids only if orphans outnumber the
-   members that may be content (`should_bid`). With two hosts that is one against one, so it waits three seconds for the record to
-   lapse. Waits were 3.6 to 4.0 s. `power_leading_host` in the part `two-hosts` shows it.
-2. **A worker that is back from a cut is handed primaries too soon** (open). They are traded to it a second after it rejoins,
-   and then stand still for 1.3 to 3.2 s, probably because its old connections to the stores are still backing off.
-   `cut_from_kafka` in `two-hosts` shows it.
-3. **A leader that is cut off from the other hosts, but not from etcd, can cause a rollback** (open). With three hosts it
-   evicted the first of the two that it no longer heard, 70 ms before a spare deposed it. Its own worker then had the only copies.
-   `cut_leader_from_hosts` in `three-hosts` aims at it.
+**No run lost, repeated or changed any output**, in streams or tables, in 1,112,545 inputs. So promises 1, 2, 4 and 5 held.
+**Promise 3 did not.**
+
+| parts | outcome | worst wait after a tolerated fault |
+| --- | --- | --- |
+| `default`, `classic`, `tolerate-2`, `cramped`, `jumpy`, `choked`, `flood`, `rescale`, `pair`, `spilled` | Passed | 0.98 s |
+| `kafka`, `kafka-wide` | Passed | 0.97 s, and 1.39 s in a spell with no fault |
+| `tolerate-0`, `retention`, `careless`, `careless-kafka` | Passed | |
+| `three-hosts` | Passed, but see finding 3 | 1.92 s |
+| `two-hosts`, `four-hosts` | **Failed** once each: finding 4 | 2.24 and 2.52 s |
+| `three-hosts` with just `cut_leader_from_hosts`, 16 times | **Failed**: finding 3. Output was right | 5.19 s |
+
+In the parts `*-hosts`, a wait includes starting kcat and polling a table, and a fault that held nothing up showed 0.7 to 1.3 s.
+All 18 faults that were aimed at a trade came after its epoch had begun, with no handover yet counted.
+
+## Findings
+
+1. **No spare led for three seconds if the leader's host fell silent with half of the workers** (fixed in 1776424). A spare bid
+   only if orphans were the majority. With two hosts, waits were 3.6 to 4.2 s, and are now 1.0 to 1.2 s.
+2. **A worker that was back from a cut held output up a second time** (fixed in ded769f). Primaries were traded to it while its
+   old connections to Kafka were still backing off, and stood still for 1.3 to 3.2 s.
+3. **One host's partition can cause a rollback** (open). The leader's host loses the other hosts, but not etcd. The leader
+   evicts the first of the two workers that it no longer hears, just before a spare deposes it, and its own host then has some
+   tasks' only copies. `may_be_cut_off` is meant for this, but the worker on the leader's own host is still in touch. With three hosts,
+   8 of 16 such cuts led to a rollback, and 9 to a wait of over two seconds. It was first seen on 3d7e7b8.
+4. **Two seconds leave little room where noticing takes more than one** (open). A host that lost one broker was replaced after 1.3 s, and an
+   input waited 2.24 s. Two hosts that went deaf, the leader's among them, were replaced after 1.4 s, and one waited 2.52 s.
+   Other cuts from Kafka cost 1.56 to 1.97 s. Busy cores and the rig's own delay are part of these figures.
+5. **MinIO can lose an object that it has confirmed.** Alone, on ext4, it lost one of ten in each of three power cuts, and none with
+   `dirsync`, which the rig now gives its disk alone. Before that, the job stopped at a rollback and named a missing file, as it should.
+
+The first form of `retention` failed its own check that something is deleted: no input had been, presumably because restarts
+left no time for a checkpoint. It now also waits for a deletion, and then cuts the power.
+
+## Tests that had been changed along with their code
+
+| change | as strict? | now |
+| --- | --- | --- |
+| `offsets` asks again while a leader changes | Yes. It only observes, and any other error still fails | |
+| `brokers.rs` waits for the rollback first | Yes. The old one could take the job's first commit for it | |
+| Reach is judged by brokers, not by the ledger | The three scenarios are unchanged, but the simulator now gives the ledger a broker. The launcher's store has none, so a worker that alone loses it is no longer replaced | The guarantees say so |
+| A damaged store is copied at one moment | Yes | |
+| The console's 600 workers | Yes. The assertions are unchanged, and fail if the page is not enlarged | |
+| A waiting record is not numbered again | Stricter: both records must come out | |
+| `pause_while_behind` | No. Any cloth counted as output, and a late rollback went unseen | Each partition of three streams must move, and rollbacks count until the backlog is gone. It prints the backlog: only `flood` and `cramped` had one |
+
+## Still not tested here
+
+- Separate machines: `--machines` has never been run. Real disks, which may tear or reorder writes; full or slow ones; clock jumps.
+- One broker's partition or power loss, and a store that comes back with an old or empty disk.
+- The two seconds near the peak rate, or with gigabytes of state. Kestrel itself, which the fault suite runs.
+- `--retention-size`, TLS and SASL, added partitions, aborted input transactions, consumer-group offsets, and a table that refuses a row.
+- Relays, the report tree, `tolerate` 3, several workers on a host, runs of over five minutes, and bounds on memory and disk.
+- That a stage which reads the system clock is caught, and the answers 408, 409, 410, 413 and 503.
