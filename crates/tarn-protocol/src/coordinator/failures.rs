@@ -44,7 +44,7 @@ impl Coordinator {
             self.troubles.needs_rollback = None;
             return match () {
                 () if self.record.progress.has_ended() => Verdict::Waiting,
-                () if !failed.is_empty() && self.may_be_cut_off(now) => Verdict::Waiting,
+                () if !failed.is_empty() && self.may_be_cut_off(now, &failed) => Verdict::Waiting,
                 () if !failed.is_empty() => Verdict::Act(self.take_over(&failed, self.describe(&failed))),
                 () => self.judge_links(now),
             };
@@ -62,8 +62,11 @@ impl Coordinator {
     }
 
     /// Workers go silent a moment apart when it is the leader that has lost its network, and the first is not to blame.
-    fn may_be_cut_off(&self, now: Time) -> bool {
-        !self.record.assignment.members.iter().any(|member| self.contacts.is_in_touch(now, member.id))
+    /// Those on its own host it may hear all the same.
+    fn may_be_cut_off(&self, now: Time, failed: &[WorkerId]) -> bool {
+        let members = self.record.assignment.members.iter().map(|member| member.id);
+        let (in_touch, quiet): (Vec<_>, Vec<_>) = members.partition(|worker| self.contacts.is_in_touch(now, *worker));
+        in_touch.is_empty() || in_touch.len() < quiet.len() && quiet.iter().any(|worker| !failed.contains(worker))
     }
 
     /// Evicts a worker that answers, but is far too slow. That is never worth a rollback, nor

@@ -382,3 +382,21 @@ fn no_worker_gets_twice_its_share_of_a_vertex_however_many_come_and_go() {
     }
     sim.finish();
 }
+
+#[test]
+fn a_leader_that_still_hears_its_own_hosts_worker_does_not_evict_the_first_of_the_others_to_go_silent() {
+    let mut setup = Setup::chain(&[3, 3], 1);
+    (setup.hosts, setup.config.workers) = (vec![0, 1, 2], 3);
+    let mut sim = Sim::protected(setup);
+    let (leader, [near, first, _]) = (sim.leader(), [0, 1, 2].map(|task| sim.primary(TaskId(task))));
+    sim.lose(move |packet| packet.from == first && packet.to == leader);
+    sim.run_for_millis(100);
+    let is_process = |node: Node| node.is_worker() || node.is_coordinator();
+    sim.lose(move |packet| {
+        let [from_inside, to_inside] = [packet.from, packet.to].map(|node| node == leader || node == near);
+        is_process(packet.from) && is_process(packet.to) && from_inside != to_inside
+    });
+    sim.run_for_millis(4000);
+    assert_eq!((sim.record().assignment.takeovers, sim.count(Moment::Rollback)), (1, 0));
+    sim.finish();
+}
