@@ -125,7 +125,7 @@ All 18 faults that were aimed at a trade came after its epoch had begun, with no
    only if orphans were the majority. With two hosts, waits were 3.6 to 4.2 s, and are now 1.0 to 1.2 s.
 2. **A worker that was back from a cut held output up a second time** (fixed in ded769f). Primaries were traded to it while its
    old connections to Kafka were still backing off, and stood still for 1.3 to 3.2 s.
-3. **One host's partition can cause a rollback** (open). The leader's host loses the other hosts, but not etcd. The leader
+3. **One host's partition could cause a rollback** (addressed in da650b3). The leader's host loses the other hosts, but not etcd. The leader
    evicts the first of the two workers that it no longer hears, just before a spare deposes it, and its own host then has some
    tasks' only copies. `may_be_cut_off` is meant for this, but the worker on the leader's own host is still in touch. With three hosts,
    8 of 16 such cuts led to a rollback, and 9 to a wait of over two seconds. It was first seen on 3d7e7b8.

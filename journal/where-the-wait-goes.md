@@ -30,7 +30,7 @@ for the slowest of all workers' writes to the ledger, and takes seven to eleven 
 | --- | --- |
 | **A cadence.** A large worker steps once in a period, and writes to all links when its standbys have answered. Their answers, ticks and reports wait for no period | Kept. Before, each of those waited out a paced round. It writes no more than before |
 | **Beginning a transaction ahead**, as soon as a sink has a frame, and choosing the frames only then | Kept. It takes the slowest of the three requests off the newest frames' way. It was measured only together with the cadence: the median fell by a third on 64 machines, and from about 490 to 385 ms on 16, where the ring came with them |
-| **Replicas in a ring**, so that a broker follows two others instead of all | A wrong guess. Brokers were 45% busy instead of 60%, but waits were longer: in whole runs on 64 machines, a median of 971 ms at 840,000 a second against 520 at 980,000. Perhaps small writes queue behind large ones in the one fetch. The fleet does not use it |
+| **Replicas in a ring**, so that a broker follows two others instead of all | A wrong guess. Brokers were 45% busy instead of 60%, but waits were longer: in whole runs on 64 machines, a median of 971 ms at 840,000 a second against 520 at 980,000. Perhaps small writes queue behind large ones in the one fetch. It has been removed; `107db23` has it |
 | Appending without the leader's check with the coordinator, and a period of 8 ms | No gain beyond the noise |
 | 30 ms more between transactions, and a cut every second | The same, though a worker sent less than half the bytes of cuts |
 
