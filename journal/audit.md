@@ -79,6 +79,15 @@ on the code of `5fd2af8`, output stood still for 0.53 s.
 A worker's death together with a broker's held output for 9.2 to 10.7 s, and the plain producer for 8.7 to 10.1 s. With
 an etcd member's, it held output for 0.29, 0.49, 0.51 and 3.23 s.
 
+## Again, at da650b3
+
+The sixteen cuts of finding 3 now caused no rollback, and the worst wait was 1.43 s. Then several parts ran, three at a time on five
+saturated cores, with the test suite on the others. `default`, `rescale` and `pair` passed. These did not:
+
+- `three-hosts` waited 3.27, 2.12 and 2.34 s after three cuts, and `spilled` 11.5 s after a pause. Their output was right.
+- `kafka` did not work off a backlog within 60 s. Want of CPU is the likely cause of all these, but that is not shown.
+- So `kafka` ran once more, alone on seven cores. It kept up, but **one message was lost**: see [lost-markers.md](lost-markers.md).
+
 ## Tests that had been changed along with their code
 
 | change | as strict? | now |
@@ -137,6 +146,15 @@ All 18 faults that were aimed at a trade came after its epoch had begun, with no
 
 The first form of `retention` failed its own check that something is deleted: no input had been, presumably because restarts
 left no time for a checkpoint. It now also waits for a deletion, and then cuts the power.
+
+## Again, at da650b3
+
+The sixteen cuts of finding 3 now caused no rollback, and the worst wait was 1.43 s. Then several parts ran, three at a time on five
+saturated cores, with the test suite on the others. `default`, `rescale` and `pair` passed. These did not:
+
+- `three-hosts` waited 3.27, 2.12 and 2.34 s after three cuts, and `spilled` 11.5 s after a pause. Their output was right.
+- `kafka` did not work off a backlog within 60 s. Want of CPU is the likely cause of all these, but that is not shown.
+- So `kafka` ran once more, alone on seven cores. It kept up, but **one message was lost**: see [lost-markers.md](lost-markers.md).
 
 ## Tests that had been changed along with their code
 

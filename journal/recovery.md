@@ -25,6 +25,16 @@ over 2 s, and the worst was 13.6 s. Inputs waited up to 11 s to be acknowledged;
 At `da5111a`, at 138,597 a second on four cores, `crash` had one wait of 2,108 ms. [background-work.md](background-work.md) and
 [trading-places.md](trading-places.md) say what was done about that.
 
+## Against the baseline
+
+`crash` on a quiet EPYC VM, the two commits in turn: eight workers on eight cores, at 539,000 payments a second, with files in memory.
+That is 70% of a peak that was found on a disturbed host, and is probably low. Every verdict that was checked was right.
+
+| | worst wait over ten kills, ms | p99 wait, ms | protected again, at worst |
+| --- | --- | --- | --- |
+| baseline, `9bdf551` | not done within 200 s; 1,053; 876 | 537, 459 | 5.0 s |
+| `1d64e5c` | 272, 337, 293 | 87, 141, 88 | 4.3 s |
+
 ## The milliseconds
 
 The takeover is the small part. After a kill, the new assignment is out 1 to 9 ms after the death is noticed (once, 286), decisions
@@ -32,7 +42,7 @@ are gathered by 20 to 60 ms, and the frontier moves again at 50 to 150 ms. A sil
 notice, and one that is cut off only in part about 900. The slowest lookup adds 200.
 
 The rest is catching up with too little to spare. The wait of 1,489 ms came 13 s after its kill, just as the job became protected
-again. With a fifth of the cores idle, most runs of six kills stayed under 400 ms.
+again. With a sixth of the cores idle, most runs of six kills stayed under 400 ms.
 
 ## Three ways to fall behind for good
 

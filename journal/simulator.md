@@ -111,6 +111,8 @@ Seeds 0 to 999,999 at `ba47ec5` gave no wrong output, but ten got stuck. 50,000 
   leader evicted the two ends in turn. Now whoever sends a relayed ping or pong on tests its own next link, and only
   neighbours are accused. With that one change all seven passed, three of them at the second eviction.
 
+At `da650b3` all million pass.
+
 ## Not covered
 
 - The runtime: sockets, threads, disks, real stores, lookups, and the time that copying state takes.
