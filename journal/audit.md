@@ -82,9 +82,9 @@ an etcd member's, it held output for 0.29, 0.49, 0.51 and 3.23 s.
 ## Again, at da650b3
 
 The sixteen cuts of finding 3 now caused no rollback, and the worst wait was 1.43 s. Then several parts ran, three at a time on five
-saturated cores, with the test suite on the others. `default`, `rescale` and `pair` passed. These did not:
+saturated cores, with the test suite on the others. `default`, `tolerate-2`, `rescale` and `pair` passed. These did not:
 
-- `three-hosts` waited 3.27, 2.12 and 2.34 s after three cuts, and `spilled` 11.5 s after a pause. Their output was right.
+- `three-hosts` waited 3.27, 2.12 and 2.34 s after three cuts, `two-hosts` 2.79 s after one, and `spilled` 11.5 s after a pause. Their output was right.
 - `kafka` did not work off a backlog within 60 s. Want of CPU is the likely cause of all these, but that is not shown.
 - So `kafka` ran once more, alone on seven cores. It kept up, but **one message was lost**: see [lost-markers.md](lost-markers.md).
 
@@ -150,9 +150,9 @@ left no time for a checkpoint. It now also waits for a deletion, and then cuts t
 ## Again, at da650b3
 
 The sixteen cuts of finding 3 now caused no rollback, and the worst wait was 1.43 s. Then several parts ran, three at a time on five
-saturated cores, with the test suite on the others. `default`, `rescale` and `pair` passed. These did not:
+saturated cores, with the test suite on the others. `default`, `tolerate-2`, `rescale` and `pair` passed. These did not:
 
-- `three-hosts` waited 3.27, 2.12 and 2.34 s after three cuts, and `spilled` 11.5 s after a pause. Their output was right.
+- `three-hosts` waited 3.27, 2.12 and 2.34 s after three cuts, `two-hosts` 2.79 s after one, and `spilled` 11.5 s after a pause. Their output was right.
 - `kafka` did not work off a backlog within 60 s. Want of CPU is the likely cause of all these, but that is not shown.
 - So `kafka` ran once more, alone on seven cores. It kept up, but **one message was lost**: see [lost-markers.md](lost-markers.md).
 
