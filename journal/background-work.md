@@ -48,7 +48,7 @@ cores of a Xeon VM whose other cores were busy, at 177,000 payments a second, wh
 above meant little. A sweep now has a pace of its own, and takes an eighth of the checkpoint interval.
 
 **That moved the spike and did not remove it: 42% of all samples in it were the kernel clearing pages**, most of them on the
-loop. In this kind of VM a megabyte that has never been touched costs about 2 ms. The growing state eats whatever memory the
+loop. In this kind of VM a megabyte that has never been touched costs 2.2 to 2.7 ms (timed over three fresh GiB of huge pages). The growing state eats whatever memory the
 allocator has kept, so each burst of buffers is fresh; and a loop that pauses for that has longer queues, which are fresh
 too. Now a background thread keeps about 90 MB of free memory touched, and nothing is given back while a worker is under
 two thirds of its budget.

@@ -12,7 +12,7 @@ cores 93 to 97% busy. Each scenario ran once, and no run had a wrong verdict. Th
 | `rolling` | `5f76f8d` | 366, 347, 1,102, 442, 302, 519, 508, 501, 394, 453 | met | 0.5 s: 6 of 10 |
 | `coordinator` | `5f76f8d` | killed: 260 to 670; paused: 680 to 743 | met | 1 s: met |
 | `silence`, at 70% of its own peak of 147,116 | `5f76f8d` | 801 to 1,776, with a median of 1,094 | met | 1 s: 2 of 12 |
-| `rollback`, stopped after three faults | `1d64e5c` | output stood still for about 10, 23 and 20 s | | 20 s: **missed** |
+| `rollback`, stopped after three faults | `1d64e5c` | output stood still for about 10, 23 and 20 s, as read from five-second progress lines | | 20 s: **missed** |
 | `neighbours`, on four cores at 138,597 | `da5111a` | 1,066, 456, 1,798, 241, 1,191, 417, 860, 250, 348, 646 | met | 1 s: 7 of 10 |
 | `calm`, on two cores at 110,778, for four minutes and not ten | `1d64e5c` | no false alarm; the overload's backlog took 85 s to clear | | |
 
@@ -50,7 +50,7 @@ again. With a sixth of the cores idle, most runs of six kills stayed under 400 m
 before no longer does. First it was the default of 1 GiB for a worker that is started by hand, which is now a share of the
 machine's. Then it happened with 3 GiB: standbys were placed by their count, and after six faults workers held from one to four
 copies of the one vertex that has nearly all the state. Each vertex is now spread evenly first. That run was also far above the
-peak of its setting, as we learned later: a network namespace for each worker costs more than we had assumed. Sizes of state are
+peak of its setting, as we learned later: a network namespace for each worker seems to cost more than we had assumed, though the machine's other load differed too. Sizes of state are
 still not reported to the leader, and a spilled state never goes back to being cheap.
 
 **Evictions fed the overload.** See [detection.md](detection.md).
@@ -65,7 +65,7 @@ The shorter run above drained at about 155,000 a second. The full length has not
 `sweep` kills late in the interval: ten times at 5 s, five at 30 s and at each size of state, and once at 300 s. Tarn (`5bb3491`) and
 the baseline had eight workers on three cores, at 30,000 payments a second. Flink, on RocksDB with its tuned settings and a warm spare,
 had four subtasks on four cores at 15,000, two kills (one at 300 s), and 1 s checkpoints where the state varies. On three cores it
-could not keep up with 30,000. These are not peak rates.
+could not keep up with 30,000, in a run that partly shared those cores with builds. These are not peak rates.
 
 ![Worst wait against the checkpoint interval and the state](../docs/plots/sweep.svg)
 
