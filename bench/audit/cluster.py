@@ -9,11 +9,13 @@ import subprocess
 import time
 
 from clients import AWAY
-from machines import Machine, together
-from rig import LOOM, ROOT, Job, Topics, until
+from machines import ELSEWHERE, Machine, together
+from rig import LOOM, ROOT, Job, until
+from servers import Brokers
 
-KAFKA_PORTS, ETCD_PORTS, S3_PORT, POSTGRES_PORT, STATUS_PORT = range(19092, 19095), range(12379, 12382), 19000, 15432, 7070
-MACHINES_FOR_STORES, HOSTS_MAX = 4, 4
+KAFKA_PORTS, ETCD_PORTS, S3_PORT, POSTGRES_PORT = range(11092, 11095), range(12379, 12382), 11000, 15432
+STATUS_PORT, WORKER_PORT, COORDINATOR_PORT = 7070, 7071, 7072
+MACHINES_FOR_STORES = 4
 
 
 def lose_power(machines, seconds):
@@ -23,12 +25,13 @@ def lose_power(machines, seconds):
     together(Machine.switch_on, machines)
 
 
-class Stores(Topics):
+class Stores(Brokers):
     """Three machines with a broker and an etcd member each, and one with MinIO and PostgreSQL. All sync what they confirm."""
 
     count = 3
 
-    def __init__(self, folder, places):
+    def __init__(self, folder, places, broker_settings=()):
+        self.broker_settings = ["log.flush.interval.messages=1", *broker_settings]
         self.machines = [Machine(f"store-{number}", *place, folder) for number, place in enumerate(places, 1)]
         *self.quorum, self.vault = self.machines
         endpoints = lambda ports: ",".join(f"{machine.address}:{port}" for machine, port in zip(self.quorum, ports))
@@ -40,23 +43,38 @@ class Stores(Topics):
         # MinIO confirms an object before it has synced the folder that names it.
         self.vault.disk.sync_folders()
         addresses = ",".join(machine.address for machine in self.quorum)
+        settings = " ".join(f"--set {setting}" for setting in self.broker_settings)
         for number, machine in enumerate(self.quorum, 1):
-            self.serve(machine, f"kafka-{number}", f"--address {addresses} --heap 512m --set log.flush.interval.messages=1")
-            self.serve(machine, f"etcd-{number}", f"--address {addresses}")
-        for server in ("minio", "postgres"):
-            self.serve(self.vault, server, f"--address {self.vault.address}")
-        self.await_brokers()
+            self.serve(machine, f"kafka-{number}", f"--address {addresses} --port {KAFKA_PORTS[0]} --heap 512m {settings}")
+            self.serve(machine, f"etcd-{number}", f"--address {addresses} --port {ETCD_PORTS[0]}")
+        for server, port in (("minio", S3_PORT), ("postgres", POSTGRES_PORT)):
+            self.serve(self.vault, server, f"--address {self.vault.address} --port {port}")
+        until(self.are_whole, "the brokers", 120)
         until(lambda: subprocess.run(["pg_isready", "-qd", self.postgres]).returncode == 0, "PostgreSQL")
         # What installs a server need not sync it.
         together(lambda machine: machine.shell(f"sync -f {machine.disk.path}"), self.machines)
 
-    def serve(self, machine, server, options):
+    def command(self, verb, machine, server):
         home = os.environ.get("TARN_SERVERS", ROOT / ".servers")
-        machine.start(server, f"TARN_SERVERS={home} {ROOT}/scripts/servers start {server} --dir {machine.disk.path} {options}")
+        return f"TARN_SERVERS={home} {ROOT}/scripts/servers {verb} {server} --dir {machine.disk.path}"
 
-    def await_brokers(self):
-        listing = lambda: subprocess.run(["kcat", "-L", "-m", "1", "-b", self.brokers], capture_output=True, text=True).stdout
-        until(lambda: f" {self.count} brokers:" in listing(), "the brokers", 120)
+    def serve(self, machine, server, options):
+        machine.start(server, f"{self.command('start', machine, server)} {options}")
+
+    def signal_brokers(self, members, number):
+        for member in members:
+            machine = self.quorum[member - 1]
+            machine.shell(f"kill -{int(number)} $(< {machine.disk.path}/kafka-{member}/pid) || true")
+
+    def restart_broker(self, member):
+        machine, server = self.quorum[member - 1], f"kafka-{member}"
+        machine.shell(self.command("kill", machine, server))
+        machine.start(server, machine.programs[server])
+
+    def broker_files(self):
+        """Of the first broker that is on this machine."""
+        member = next((number for number, machine in enumerate(self.quorum, 1) if machine.prefix is not ELSEWHERE), 1)
+        return self.quorum[member - 1].disk.path / f"kafka-{member}/data"
 
     def stop(self):
         together(Machine.remove, self.machines)
@@ -66,11 +84,12 @@ class Cluster(Job):
     """Each host runs a worker and a coordinator, which are named after it and restarted when they exit."""
 
     def __init__(self, folder, places, stores, settings, arguments):
-        self.stores = stores
+        self.stores, self.fixed_status = stores, None
         self.hosts = [Machine(f"host-{number}", *place, folder) for number, place in enumerate(places, 1)]
         for host in self.hosts:
-            for role, own in (("worker", ""), ("coordinator", f"--http {host.address}:{STATUS_PORT}")):
-                own += f" --name {role}.{host.name} --host {host.name} --listen {host.address}:0 --dir {host.disk.path}/{role}"
+            serving = f"--http {host.address}:{STATUS_PORT}"
+            for role, port, own in (("worker", WORKER_PORT, ""), ("coordinator", COORDINATOR_PORT, serving)):
+                own += f" --name {role}.{host.name} --host {host.name} --listen {host.address}:{port} --dir {host.disk.path}/{role}"
                 command = f"{shlex.join([LOOM, *arguments, role, *settings])} --insecure {own}"
                 keys = "AWS_ACCESS_KEY_ID=tarn AWS_SECRET_ACCESS_KEY=tarn-secret AWS_REGION=us-east-1"
                 host.start(role, f"while true; do {keys} {command}; sleep 0.2; done")
@@ -83,7 +102,7 @@ class Cluster(Job):
 
     def read_status(self):
         """A leader that has been cut off may still answer, but with an older epoch."""
-        return max(together(self.status_at, self.hosts), key=lambda status: status.get("epoch", -1))
+        return self.fixed_status or max(together(self.status_at, self.hosts), key=lambda status: status.get("epoch", -1))
 
     def status_at(self, host):
         try:

@@ -65,11 +65,12 @@ def pause_while_behind(run):
     began, backlog = time.time(), len(run.record.acknowledged) - run.record.inputs_seen
     pause_tolerated(run)
     time.sleep(max(0, began + 2 * RESUME_SECONDS - time.time()))
+    run.work_off_backlog()
+    # Until now, since the paused worker's return may hold output up too.
     gap = run.record.longest_standstill(began, time.time())
     print(f"{run.name}: output stood still for {gap:.2f} s after a pause, {backlog} inputs behind")
     if run.tolerate and gap > RESUME_SECONDS:
         return f"promise 3: output stood still for {gap:.2f} s after a pause that followed a storm"
-    run.work_off_backlog()
     if run.tolerate and run.job.settle(run.tolerate)["rollbacks"] > before:
         return "promise 3: a pause that followed a storm led to a rollback"
 

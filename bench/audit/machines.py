@@ -1,4 +1,4 @@
-"""Machines that can be cut off and switched off. All is done by shell commands, so they may be here or elsewhere."""
+"""Machines that can be cut off and switched off."""
 
 import os
 import shlex
@@ -7,6 +7,8 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 HUB, INSIDE = "198.18.0.1", "AUDIT_IS_IN_SANDBOX"
+# In place of the way into a machine: nothing is done to it from here, since it does the same to itself.
+ELSEWHERE = None
 
 
 def shell(script, prefix=()):
@@ -42,11 +44,6 @@ def namespaces(count):
         yield address, ["nsenter", f"--net=/run/netns/{name}"]
 
 
-def listed(path):
-    """The same for real machines, from lines such as `10.0.0.7 ssh root@10.0.0.7`."""
-    return [(words[0], words[1:]) for words in map(shlex.split, path.read_text().splitlines()) if words]
-
-
 class Disk:
     """An ext4 on a loop device, which forgets what was never synced when its power is cut."""
 
@@ -70,10 +67,6 @@ class Disk:
     def unmount(self):
         self.shell(f"for _ in $(seq 600); do umount {self.path} 2> /dev/null && exit; sleep 0.05; done; exit 1")
 
-    def remove(self):
-        self.unmount()
-        self.shell(f"rm {self.image}")
-
 
 class Machine:
     """Its programs keep their data on `disk`, and their logs beside it."""
@@ -83,7 +76,7 @@ class Machine:
         self.disk = Disk(self.folder / "disk", self.shell)
 
     def shell(self, script):
-        return shell(script, self.prefix)
+        return "" if self.prefix is ELSEWHERE else shell(script, self.prefix)
 
     def start(self, name, script):
         """Runs `script` in a process group of its own, now and after each power cut."""
@@ -113,8 +106,9 @@ class Machine:
         self.shell("nft add table ip audit; nft delete table ip audit")
 
     def go_dark(self):
-        """Nothing that it does from now on is seen, not even the closing of its connections. SSH is spared."""
-        self.drop(input='iif != "lo" tcp dport != 22', output='oif != "lo" tcp sport != 22')
+        """Nothing that it does from now on is seen, not even the closing of its connections. Other networks are spared."""
+        crossing = lambda near, far: f"ip protocol tcp ip {near} {self.address} ip {far} != {self.address}"
+        self.drop(input=crossing("daddr", "saddr"), output=crossing("saddr", "daddr"))
 
     def switch_off(self):
         self.disk.lose_power()
@@ -130,4 +124,4 @@ class Machine:
     def remove(self):
         self.kill_programs()
         self.heal()
-        self.disk.remove()
+        self.disk.unmount()

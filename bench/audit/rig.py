@@ -1,12 +1,10 @@
-"""Starts `tarn run` and the servers, and strikes them."""
+"""Starts `tarn run`, and strikes it."""
 
 import json
 import os
 import random
 import shutil
 import signal
-import socket
-import struct
 import subprocess
 import time
 from pathlib import Path
@@ -16,7 +14,6 @@ from clients import AWAY, request
 ROOT = Path(__file__).resolve().parents[2]
 BINARIES = Path(os.environ.get("AUDIT_BINARIES", ROOT / "target/release"))
 TARN, LOOM = str(BINARIES / "tarn"), str(BINARIES / "loom")
-CREATE_TOPICS, DELETE_TOPICS = 19, 20
 
 
 class Stuck(Exception):
@@ -39,47 +36,8 @@ def send_signal(pid, number):
         pass
 
 
-def counted(text):
-    return struct.pack(">h", len(text)) + text.encode()
-
-
-class Topics:
-    """Makes and deletes topics at `brokers`, with `count` replicas."""
-
-    def administer(self, api, entries, ending=b""):
-        """Sends version 2 of a request about topics, since kcat cannot and Kafka's own tool takes seconds."""
-        body = struct.pack(">hhihi", api, 2, 0, -1, len(entries)) + b"".join(entries) + struct.pack(">i", 20_000) + ending
-        with socket.create_connection(self.brokers.split(",")[0].split(":")) as broker:
-            broker.sendall(struct.pack(">i", len(body)) + body)
-            broker.recv(65536)
-        time.sleep(1)
-
-    def make_topics(self, topics, partitions=3):
-        shape = struct.pack(">ihii", partitions, self.count, 0, 0)
-        self.administer(CREATE_TOPICS, [counted(topic) + shape for topic in topics], ending=b"\0")
-
-    def delete_topics(self, topics):
-        self.administer(DELETE_TOPICS, [counted(topic) for topic in topics])
-
-
-class Servers(Topics):
-    """Kafka, etcd and S3, on thirty ports from `port`."""
-
-    def __init__(self, folder, port, count):
-        self.folder, self.count, self.bucket = folder, count, "s3://audit"
-        self.brokers = self.do("start", "kafka", "--port", port, "--count", count, "--heap", "512m")
-        self.etcd = self.do("start", "etcd", "--port", port + 10, "--count", count)
-        os.environ.update(AWS_ENDPOINT=f"http://{self.do('start', 's3', '--port', port + 20)}", AWS_REGION="us-east-1")
-        os.environ.update(AWS_ACCESS_KEY_ID="audit", AWS_SECRET_ACCESS_KEY="audit")
-        request(port + 20, "PUT", "/audit").read()
-
-    def do(self, verb, server, *options):
-        command = [ROOT / "scripts/servers", verb, server, "--dir", self.folder, *map(str, options)]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
-
-    def stop(self):
-        for server in ("kafka", "etcd", "s3"):
-            self.do("kill", server)
+def panics(logs):
+    return (f"{name}: {line}" for name, log in logs.items() for line in log.splitlines() if "panicked" in line)
 
 
 class Job:

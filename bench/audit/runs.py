@@ -9,9 +9,11 @@ from clients import OUTPUTS, STREAMS, Embedded, Kafka, Oracle, Record
 from cluster import Cluster
 from faults import RESUME_SECONDS
 from machines import Disk
-from rig import Launcher, Stuck, until
-from scenarios import SCENARIOS, TIMED, WITHOUT_ROLLBACK
+from markers import second_decisions
+from rig import Launcher, Stuck, panics, until
+from scenarios import TIMED, WITHOUT_ROLLBACK
 from tables import Tables
+from tears import TEARS
 
 
 def waits_between(pairs, began, ended, following):
@@ -24,37 +26,32 @@ def waits_between(pairs, began, ended, following):
 class Run:
     """One scenario, on two ports from `port`. `places` are the machines for its hosts, which reach this one at `address`."""
 
-    def __init__(self, name, folder, port, servers, places=(), address="127.0.0.1"):
-        self.name, self.servers, self.struck, self.ends = name, servers, [], []
-        scenario = self.scenario = SCENARIOS[name]
+    def __init__(self, name, scenario, folder, port, servers, places=(), address="127.0.0.1"):
+        self.name, self.scenario, self.servers, self.struck, self.ends = name, scenario, servers, [], []
         self.tolerate, self.parallelisms, self.rollbacks = scenario.tolerate, iter([5, 1, 4, 2]), 0
-        self.oracle, self.tables = Oracle(address, port + 1), None
+        self.oracle, prefix = Oracle(address, port + 1), f"{name}-"
         self.disk = Disk(folder / name) if scenario.own_disk else None
-        settings = [*scenario.settings.split(), "--tolerate", str(self.tolerate)]
-        arguments = [*scenario.arguments.split(), "--oracle", f"{address}:{port + 1}"]
-        if scenario.kafka or scenario.hosts:
-            prefix = f"{name}-{port}-"
-            servers.make_topics([prefix + stream for stream in STREAMS])
-            settings += ["--kafka", servers.brokers, "--etcd", servers.etcd, "--checkpoints", f"{servers.bucket}/{prefix}"]
-            arguments += ["--prefix", prefix]
-            self.log = Kafka(servers.brokers, prefix)
-        else:
-            settings += ["--partitions", "3"]
-            self.log = Embedded(port, 3)
-        if scenario.hosts:
-            self.tables = Tables(servers.postgres, prefix)
-            settings += ["--postgres", servers.postgres]
-            self.job = Cluster(folder / name, places[: scenario.hosts], servers, settings, [*arguments, "--tables"])
-        else:
-            self.job = Launcher(folder / name, port, settings, arguments)
+        if scenario.kafka:
+            servers.make_topics([prefix + stream for stream in STREAMS], scenario.partitions)
+        self.log = Kafka(servers.brokers, prefix) if scenario.kafka else Embedded(port, scenario.partitions)
+        self.tables = Tables(servers.postgres, prefix) if scenario.hosts else None
+        flags = scenario.flags(prefix, servers, f"{address}:{port + 1}")
+        self.job = Cluster(folder / name, places, servers, *flags) if scenario.hosts else Launcher(folder / name, port, *flags)
         self.record = Record(self.log, scenario.rate, scenario.large_share)
 
-    def strike(self, fault):
-        """Strikes a job that is protected and has caught up, and waits until it is so again."""
-        self.struck.append((fault, time.time()))
-        if breach := fault(self):
-            yield breach
+    def strike_all(self):
+        for fault in random.sample(self.scenario.faults, len(self.scenario.faults)):
+            self.struck.append((fault, time.time()))
+            if breach := fault(self):
+                yield breach
+            yield from self.recover_from(fault)
+
+    def recover_from(self, fault):
+        """Waits until the job is protected and has caught up, as it was before."""
         time.sleep(0.7)
+        if fault in TEARS:
+            self.catch_up()
+            self.servers.spread_leaders()
         self.work_off_backlog()
         self.job.settle(self.tolerate)
         # What has been sent by now must be out before the next fault, which would otherwise add to its wait.
@@ -111,9 +108,15 @@ class Run:
         if "--retention" in self.scenario.settings and not all(any(self.deleted(stream)) for stream in STREAMS):
             yield "retention: some stream has lost nothing"
 
+    def count_tears(self):
+        counts = second_decisions(self.servers.broker_files(), self.log.prefix)
+        print(f"{self.name}: transactions that ended twice in a partition: {counts}")
+        if not counts:
+            yield "the rig: no broker acted on a lost decision, so this run shows nothing about that"
+
     def deleted(self, stream):
         """How many messages each partition has lost to retention, which only a job that was given one may do."""
-        return self.log.starts(stream) if "--retention" in self.scenario.settings else [0, 0, 0]
+        return self.log.starts(stream) if "--retention" in self.scenario.settings else [0] * self.scenario.partitions
 
     def time_faults(self):
         """Every input that is under way between one fault and the next counts against the first of them."""
@@ -128,26 +131,32 @@ class Run:
                 yield f"promise 3: an input waited {worst:.2f} s after {fault.__name__}"
         print(f"{self.name}: {len(waits)} inputs; the worst seconds until output (until acknowledged):", *figures, sep="\n    ")
 
-    def breaches(self):
+    def withstand_faults(self):
+        """A job that gets stuck is struck no more, but its output is still judged: it may be late, and never wrong."""
         try:
             self.job.settle(self.tolerate)
             self.catch_up()
             yield from self.count_rollbacks("the start", are_allowed=True)
-            for fault in random.sample(self.scenario.faults, len(self.scenario.faults)):
-                yield from self.strike(fault)
+            yield from self.strike_all()
+        except Stuck as stuck:
+            yield f"after {[fault.__name__ for fault, _ in self.struck[-3:]]}: {stuck}"
+
+    def breaches(self):
+        try:
+            yield from self.withstand_faults()
             self.drain()
             yield from self.count_rollbacks("the drain", are_allowed=False)
             yield from self.judge()
             yield from self.time_faults()
+            yield from self.count_tears() if self.scenario.faults == TEARS else []
         except Stuck as stuck:
-            yield f"after {[fault.__name__ for fault, _ in self.struck[-3:]]}: {stuck}"
+            yield f"at the end: {stuck}"
         finally:
             self.record.stopped = True
             self.log.close()
             if self.tables:
                 self.tables.closed = True
             self.job.stop()
-        for name, log in self.job.logs().items():
-            yield from (f"{name}: {line}" for line in log.splitlines() if "panicked" in line)
+        yield from panics(self.job.logs())
         if self.disk:
             self.disk.unmount()

@@ -4,7 +4,9 @@ from dataclasses import dataclass, field
 
 import faults
 import outages
+import tears
 from faults import RESCALES, SERVERS, TRADES
+from tears import TEARS
 
 TIMED = faults.TOLERATED + TRADES + outages.TOLERATED
 WITHOUT_ROLLBACK = TIMED + outages.WAITED_OUT + [faults.burst_and_kill]
@@ -13,6 +15,7 @@ USUAL = faults.TOLERATED + faults.BEYOND
 ROLLBACKS = [faults.power_launcher] * 4 + [faults.wipe_too_many]
 ROLLBACKS += [faults.kill_everything, faults.storm, faults.power_after_a_deletion]
 OUTAGES = outages.TOLERATED + outages.WAITED_OUT + outages.BEYOND + [faults.kill_during_a_trade, faults.wipe_too_many]
+FOR_TEARS = dict(kafka=True, broker_settings=tears.BROKER_SETTINGS)
 
 
 @dataclass
@@ -22,13 +25,36 @@ class Scenario:
     arguments: str = ""
     tolerate: int = 1
     kafka: bool = False
+    broker_settings: list = field(default_factory=list)
+    partitions: int = 3
     hosts: int = 0  # If any, the job is started by hand, and writes tables too.
     own_disk: bool = False
     large_share: float = 0.002
     rate: int = 600
 
+    def flags(self, prefix, servers, oracle):
+        """Tarn's settings, and Loom's arguments."""
+        settings = [*self.settings.split(), "--tolerate", str(self.tolerate)]
+        arguments = [*self.arguments.split(), "--oracle", oracle]
+        if not self.kafka:
+            return [*settings, "--partitions", str(self.partitions)], arguments
+        settings += ["--kafka", servers.brokers, "--etcd", servers.etcd, "--checkpoints", f"{servers.bucket}/{prefix}"]
+        arguments += ["--prefix", prefix]
+        return ([*settings, "--postgres", servers.postgres], [*arguments, "--tables"]) if self.hosts else (settings, arguments)
 
+
+# The longest come first, so that lanes end together.
 SCENARIOS = {
+    "three-hosts": Scenario("--workers 3 --parallelism 3 --checkpoint-interval 5s", OUTAGES, kafka=True, hosts=3),
+    "two-hosts": Scenario("--workers 2 --parallelism 2 --checkpoint-interval 5s", OUTAGES, kafka=True, hosts=2),
+    "four-hosts": Scenario("--workers 4 --parallelism 2 --checkpoint-interval 5s", OUTAGES, kafka=True, hosts=4, tolerate=2),
+    "torn": Scenario("--workers 3 --parallelism 6 --checkpoint-interval 5s", TEARS, **FOR_TEARS, partitions=8, rate=3000),
+    "torn-narrow": Scenario("--workers 3 --parallelism 4 --checkpoint-interval 40s", TEARS, **FOR_TEARS, partitions=2, rate=3000),
+    "kafka": Scenario("--workers 3 --parallelism 2 --checkpoint-interval 5s", faults=USUAL + SERVERS, kafka=True),
+    "kafka-wide": Scenario("--workers 4 --parallelism 4 --checkpoint-interval 5s", tolerate=2, kafka=True, faults=USUAL + SERVERS),
+    "retention": Scenario("--workers 3 --retention 8s --checkpoint-interval 20s", ROLLBACKS * 2, own_disk=True, large_share=0.03),
+    "spilled": Scenario("--workers 3 --memory 16MiB --checkpoint-interval 5s", USUAL + TRADES, "--ballast-words 2000"),
+    "flood": Scenario("--workers 3 --memory 16MiB --checkpoint-interval 10s", large_share=0.005, rate=5000),
     "default": Scenario("--workers 3 --checkpoint-interval 2s"),
     "classic": Scenario("--workers 3 --carry classic --cut-interval 30s"),
     "tolerate-0": Scenario("--workers 2 --checkpoint-interval 1s", tolerate=0),
@@ -36,14 +62,8 @@ SCENARIOS = {
     "cramped": Scenario("--workers 3 --memory 32MiB --carry pessimistic --checkpoint-interval 3s", large_share=0.03),
     "jumpy": Scenario("--workers 4 --silence 120ms --cut-interval 20ms --checkpoint-interval 200ms"),
     "choked": Scenario("--workers 3 --memory 32MiB --backlog-limit 200 --sent-log-quota 8MiB --cut-interval 5s", large_share=0.03),
-    "flood": Scenario("--workers 3 --memory 16MiB --checkpoint-interval 10s", large_share=0.005, rate=5000),
     "rescale": Scenario("--workers 3 --checkpoint-interval 2s", faults=RESCALES),
-    "kafka": Scenario("--workers 3 --parallelism 2 --checkpoint-interval 5s", faults=USUAL + SERVERS, kafka=True),
-    "kafka-wide": Scenario("--workers 4 --parallelism 4 --checkpoint-interval 5s", tolerate=2, kafka=True, faults=USUAL + SERVERS),
     "pair": Scenario("--workers 2 --parallelism 4 --checkpoint-interval 3s", faults.TOLERATED + TRADES * 2),
-    "spilled": Scenario("--workers 3 --memory 16MiB --checkpoint-interval 5s", USUAL + TRADES, "--ballast-words 2000"),
-    "retention": Scenario("--workers 3 --retention 8s --checkpoint-interval 20s", ROLLBACKS * 2, own_disk=True, large_share=0.03),
-    "three-hosts": Scenario("--workers 3 --parallelism 3 --checkpoint-interval 5s", OUTAGES, hosts=3),
-    "two-hosts": Scenario("--workers 2 --parallelism 2 --checkpoint-interval 5s", OUTAGES, hosts=2),
-    "four-hosts": Scenario("--workers 4 --parallelism 2 --checkpoint-interval 5s", OUTAGES, hosts=4, tolerate=2),
 }
+# Its faults are in `timetable.py`.
+APART = Scenario("--workers 3 --parallelism 3 --checkpoint-interval 5s", [], **FOR_TEARS, hosts=3)

@@ -17,6 +17,10 @@ def by_lane(knots):
     return lanes
 
 
+def are_made(url, prefix):
+    return subprocess.run(["psql", "-Xd", url, "-c", f'TABLE "{prefix}tips"'], capture_output=True).returncode == 0
+
+
 class Tables:
     """`woven` gets a row for each piece of cloth, and has no key that could hide a repeat. `tips` has each lane's last."""
 
