@@ -86,7 +86,7 @@ saturated cores, with the test suite on the others. `default`, `tolerate-2`, `re
 
 - `three-hosts` waited 3.27, 2.12 and 2.34 s after three cuts, `two-hosts` 2.79 s after one, and `spilled` 11.5 s after a pause. Their output was right.
 - `kafka` did not work off a backlog within 60 s. Want of CPU is the likely cause of all these, but that is not shown.
-- So `kafka` ran once more, alone on seven cores. It kept up, but **one message was lost**: see [lost-markers.md](lost-markers.md).
+- So `kafka` ran once more, alone on seven cores. It kept up, but **one message was lost**: see [torn-transactions.md](torn-transactions.md).
 
 ## Tests that had been changed along with their code
 
@@ -154,7 +154,7 @@ saturated cores, with the test suite on the others. `default`, `tolerate-2`, `re
 
 - `three-hosts` waited 3.27, 2.12 and 2.34 s after three cuts, `two-hosts` 2.79 s after one, and `spilled` 11.5 s after a pause. Their output was right.
 - `kafka` did not work off a backlog within 60 s. Want of CPU is the likely cause of all these, but that is not shown.
-- So `kafka` ran once more, alone on seven cores. It kept up, but **one message was lost**: see [lost-markers.md](lost-markers.md).
+- So `kafka` ran once more, alone on seven cores. It kept up, but **one message was lost**: see [torn-transactions.md](torn-transactions.md).
 
 ## Tests that had been changed along with their code
 

@@ -61,9 +61,11 @@ pub trait Writer: Send {
     async fn prepare(&mut self) {}
 
     /// Commits the messages in `frames`, which [`Written::append`] filled, and `position`, in one transaction.
-    /// Messages of one stream and key keep their order.
+    /// Messages of one stream and key keep their order. The frames are the last that the position counts.
     ///
-    /// After any error the writer is spent, and only [`Output::open`] can tell whether the transaction happened.
+    /// After any error the writer is spent, and only [`Output::open`] can tell whether the transaction happened. If a
+    /// store has let half of it happen, `open` gives the count from before it and its frontier, and the new writer
+    /// leaves that half out when it is given the same frames.
     async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()>;
 }
 

@@ -10,7 +10,10 @@
 
 mod claim;
 mod client;
+mod floors;
 mod input;
+mod inquest;
+mod intent;
 mod ledger;
 mod options;
 mod output;
@@ -18,6 +21,7 @@ mod pins;
 mod positions;
 mod reader;
 mod records;
+mod tally;
 
 pub use options::Options;
 

@@ -2,6 +2,8 @@
 
 use super::Kafka;
 use super::client::{Client, Outbox, Producer, Topic};
+use super::floors::Floors;
+use super::intent::{Intent, Progress};
 use super::pins::Pin;
 use super::positions::Positions;
 use crate::{Error, Output, Position, Result, Writer, Written, partition_of};
@@ -28,13 +30,16 @@ impl Output for Kafka {
 
         let transactional_id = self.own_name(self.job.instance, sink.task);
         let producer = Producer::init(self.client.clone(), transactional_id).await?;
-        let position = positions.read(sink.task, &producer).await?;
+        let progress = positions.read(sink.task, &producer).await?;
+        let position = progress.position;
         let writer = KafkaWriter {
             client: self.client.clone(),
             task: sink.task,
             topics,
             partition_counts: outputs.iter().map(|pin| pin.partitions).collect(),
             positions,
+            progress,
+            floors: Floors::default(),
             producer: Ok(producer),
         };
         Ok((Box::new(writer), position))
@@ -76,6 +81,8 @@ struct KafkaWriter {
     /// How many partitions each output stream had when the job began.
     partition_counts: Vec<u32>,
     positions: Positions,
+    progress: Progress,
+    floors: Floors,
     /// An error once a call has failed, or has been dropped half way.
     producer: Result<Producer>,
 }
@@ -94,17 +101,25 @@ impl Writer for KafkaWriter {
     async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()> {
         let mut producer = self.take_producer()?;
         let mut outbox = self.client.outbox(&self.topics);
-        for frame in frames {
-            self.sort(frame, &mut outbox)?;
+        let first_frame = position.count.saturating_sub(frames.len() as u64);
+        for (number, frame) in (first_frame..).zip(frames) {
+            self.sort(number, frame, &mut outbox)?;
             // A commit after an outage may be tens of megabytes.
             tokio::task::consume_budget().await;
         }
-        let (topic, partition) = (self.topics.len() - 1, self.positions.partition.index as u32);
-        Positions::record(self.task, position, |message| outbox.push(topic, partition, message));
+        let outputs = outbox.partitions();
+        let all = outputs.iter().chain([&self.positions.partition]).cloned().collect();
+        let ((), floors) = tokio::try_join!(producer.include(all), self.floors.of(&self.client, &outputs))?;
 
-        let appended = producer.commit(outbox).await?;
-        self.producer = Ok(producer);
-        self.positions.keep_short(appended);
+        let intent = Intent { before: self.progress.clone(), first_frame, position, floors };
+        let fulfilled = intent.fulfilled();
+        let (topic, partition) = (self.topics.len() - 1, self.positions.partition.index as u32);
+        Positions::record(self.task, intent, |message| outbox.push(topic, partition, message));
+        let mut appended = producer.commit(outbox).await?;
+
+        (self.producer, self.progress) = (Ok(producer), fulfilled);
+        self.positions.keep_short(appended.pop().expect("the positions topic comes last").1);
+        self.floors.raise(appended);
         Ok(())
     }
 }
@@ -115,14 +130,16 @@ impl KafkaWriter {
         std::mem::replace(&mut self.producer, Err(spent))
     }
 
-    /// Puts each of a frame's messages with its partition.
-    fn sort(&self, mut frame: &[u8], outbox: &mut Outbox<'_>) -> Result<()> {
+    /// Puts each of a frame's messages with its partition, unless a torn transaction has already.
+    fn sort(&self, number: u64, mut frame: &[u8], outbox: &mut Outbox<'_>) -> Result<()> {
         let malformed = || Error::Fatal(format!("task {} made a malformed frame of output", self.task));
         while !frame.is_empty() {
             let Written { stream, message } = Written::take(&mut frame).ok_or_else(malformed)?;
             let count = *self.partition_counts.get(usize::from(stream)).ok_or_else(malformed)?;
             let partition = message.key.map_or(self.task.0 % count, |key| partition_of(key, count));
-            outbox.push(stream.into(), partition, message);
+            if !self.progress.has(&self.topics[usize::from(stream)], partition, number) {
+                outbox.push(stream.into(), partition, message);
+            }
         }
         Ok(())
     }

@@ -62,7 +62,7 @@ impl Load {
                     return;
                 }
                 let value = [format!("{task} {count}")];
-                let frames: Vec<_> = self.keys.iter().map(|key| frame(0, key.as_bytes(), &value)).collect();
+                let frames = [self.keys.iter().flat_map(|key| frame(0, key.as_bytes(), &value)).collect()];
                 let Some(()) = passing(writer.commit(&frames, position(count + 1)).await) else { break };
                 committed.store(count + 1, SeqCst);
                 tokio::time::sleep(Duration::from_millis(10)).await;

@@ -11,6 +11,7 @@ mod measure;
 mod output;
 mod outsider;
 mod security;
+mod torn;
 
 use conformance::Clients;
 use outsider::Outsider;

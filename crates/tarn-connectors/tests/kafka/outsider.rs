@@ -5,6 +5,9 @@ use bytes::Bytes;
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
+use kafka_protocol::messages::describe_producers_request::TopicRequest;
+use kafka_protocol::messages::describe_producers_response::ProducerState;
+use kafka_protocol::messages::write_txn_markers_request::{WritableTxnMarker, WritableTxnMarkerTopic};
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use std::io::{Read, Seek, Write};
@@ -75,6 +78,27 @@ impl Outsider {
         let topic = DeleteRecordsTopic::default().with_name(name(topic)).with_partitions(vec![partition]);
         let request = DeleteRecordsRequest::default().with_topics(vec![topic]).with_timeout_ms(30_000);
         assert_eq!(self.call(request, 2).topics[0].partitions[0].error_code, 0);
+    }
+
+    /// The producer whose transaction is open in partition 0, if any.
+    pub fn open_producer(&self, topic: &str) -> Option<ProducerState> {
+        let topic = TopicRequest::default().with_name(name(topic)).with_partition_indexes(vec![0]);
+        let mut response = self.call(DescribeProducersRequest::default().with_topics(vec![topic]), 0);
+        let producers = response.topics.remove(0).partitions.remove(0).active_producers;
+        producers.into_iter().find(|producer| producer.current_txn_start_offset >= 0)
+    }
+
+    /// Commits that transaction in partition 0 alone, in the name of the coordinator that last wrote a marker there.
+    pub fn write_commit_marker(&self, topic: &str, producer: &ProducerState) {
+        let topic = WritableTxnMarkerTopic::default().with_name(name(topic)).with_partition_indexes(vec![0]);
+        let marker = WritableTxnMarker::default()
+            .with_producer_id(producer.producer_id)
+            .with_producer_epoch(producer.producer_epoch as i16 + 1)
+            .with_coordinator_epoch(producer.coordinator_epoch)
+            .with_transaction_result(true)
+            .with_topics(vec![topic]);
+        let response = self.call(WriteTxnMarkersRequest::default().with_markers(vec![marker]), 1);
+        assert_eq!(response.markers[0].topics[0].partitions[0].error_code, 0);
     }
 
     /// Waits until every partition has all its three replicas in sync.

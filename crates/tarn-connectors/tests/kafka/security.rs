@@ -63,7 +63,11 @@ async fn the_documented_acls_are_enough() {
             "--resource-pattern-type prefixed --topic tarn-{name}- --transactional-id tarn-{name}- --operation All"
         ),
         format!("--topic {input} --group {name} --operation Read"),
-        format!("--topic {} --topic {} --operation Write --operation Create", job.output(0), job.output(1)),
+        format!(
+            "--topic {} --topic {} --operation Read --operation Write --operation Create",
+            job.output(0),
+            job.output(1)
+        ),
     ] {
         let arguments = ["--add", "--allow-principal", "User:guest"].into_iter().chain(grant.split(' '));
         job.outsider.tool("AclCommand", &arguments.collect::<Vec<_>>());

@@ -1,15 +1,15 @@
 //! Reading a partition: as a consumer that follows it, or all at once.
 
 use super::failure::{Attempt, Failure, check, only};
+use super::offsets::End;
 use super::{Client, Partition};
 use crate::kafka::records::{Kind, Malformed, RecordBatch};
 use crate::{Error, Message, Result};
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::{AbortedTransaction, PartitionData};
-use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
-use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -19,10 +19,6 @@ const FOLLOW_BYTES_MAX: i32 = 1 << 20;
 const SCAN_BYTES_MAX: i32 = 8 << 20;
 /// A leader that is cut off from its cluster looks just like a quiet partition, so silence is checked this often.
 const QUIET_METADATA_AGE: Duration = Duration::from_secs(2);
-
-/// The timestamps that stand for the two ends of a partition.
-const EARLIEST: i64 = -2;
-const LATEST: i64 = -1;
 
 const PROBE: Message<'_> = Message { key: None, value: &[] };
 
@@ -63,6 +59,14 @@ pub struct Scanned<'a> {
     pub value: &'a [u8],
 }
 
+/// How a search came out.
+pub enum Search<T> {
+    Found(T),
+    /// Retention, compaction or the topic's owner has removed something on the way.
+    Deleted,
+    Ended,
+}
+
 #[derive(Clone, Copy)]
 enum Isolation {
     Uncommitted = 0,
@@ -70,15 +74,6 @@ enum Isolation {
 }
 
 impl Client {
-    pub async fn first_offset(&self, partition: &Partition) -> Result<u64> {
-        self.retry(|| self.list_offset(partition, EARLIEST)).await
-    }
-
-    /// The offset after the last that is replicated, whether committed or not.
-    pub async fn end_offset(&self, partition: &Partition) -> Result<u64> {
-        self.retry(|| self.list_offset(partition, LATEST)).await
-    }
-
     /// The next batches that are in no open transaction. If the partition stays quiet for a while, there are none.
     pub async fn follow(&self, partition: &Partition, place: Place) -> Result<Fetched> {
         self.retry(|| async {
@@ -130,6 +125,41 @@ impl Client {
         }
     }
 
+    /// Shows `judge` each batch that begins at or after `floor`, committed or not, until it finds something.
+    pub async fn search<T>(
+        &self,
+        partition: &Partition,
+        floor: u64,
+        mut judge: impl FnMut(&RecordBatch) -> Option<T>,
+    ) -> Result<Search<T>> {
+        if self.describe_surely(&partition.topic).await?.is_none() {
+            return Ok(Search::Deleted);
+        }
+        let end = self.end_offset(partition).await?;
+        let mut offset = floor;
+        while offset < end {
+            let place = Place { offset, leader_epoch: None };
+            let fetch = || self.fetch(partition, place, Isolation::Uncommitted, FOLLOW_BYTES_MAX);
+            let Some(fetched) = self.retry(fetch).await? else {
+                let is_deleted = self.first_offset(partition).await? > offset;
+                return Ok(if is_deleted { Search::Deleted } else { Search::Ended });
+            };
+            if fetched.batches.is_empty() {
+                return Ok(Search::Ended);
+            }
+            for batch in &fetched.batches {
+                if batch.offsets.start > offset {
+                    return Ok(Search::Deleted);
+                }
+                if let Some(found) = (batch.offsets.start >= floor).then(|| judge(batch)).flatten() {
+                    return Ok(Search::Found(found));
+                }
+                offset = batch.offsets.end;
+            }
+        }
+        Ok(if end < floor { Search::Deleted } else { Search::Ended })
+    }
+
     /// At least one batch, or `None` if `offset` has been deleted since the scan began.
     async fn fetch_for_scan(&self, partition: &Partition, offset: u64) -> Attempt<Option<Fetched>> {
         let place = Place { offset, leader_epoch: None };
@@ -140,7 +170,7 @@ impl Client {
             Some(fetched) if !fetched.batches.is_empty() => Err(Failure::Final(Error::Fatal(format!(
                 "offset {offset} is missing from {partition}; its cleanup.policy must be delete"
             )))),
-            None if self.list_offset(partition, EARLIEST).await? > offset => Ok(None),
+            None if self.list_offset(partition, End::Earliest).await? > offset => Ok(None),
             _ => Err(Failure::Stale(format!("the leader of {partition} has not yet reached offset {offset}"))),
         }
     }
@@ -172,32 +202,19 @@ impl Client {
     }
 
     async fn out_of_range(&self, partition: &Partition, offset: u64) -> Attempt<Failure> {
-        let first = self.list_offset(partition, EARLIEST).await?;
+        let first = self.list_offset(partition, End::Earliest).await?;
         if offset < first {
             return Ok(Failure::Final(Error::Fatal(format!(
                 "the job needs offset {offset} of {partition}, but retention has deleted everything before {first}; \
                  raise the topic's retention and start the job afresh (see docs/kafka.md)"
             ))));
         }
-        let end = self.list_offset(partition, LATEST).await?;
+        let end = self.list_offset(partition, End::Latest).await?;
         Ok(if end < offset {
             Failure::Suspect(partition.truncated(offset, end))
         } else {
             Failure::Stale(format!("{partition} moved"))
         })
-    }
-
-    async fn list_offset(&self, partition: &Partition, timestamp: i64) -> Attempt<u64> {
-        let route = self.route(partition).await?;
-        let wanted = ListOffsetsPartition::default()
-            .with_partition_index(partition.index)
-            .with_current_leader_epoch(route.leader_epoch)
-            .with_timestamp(timestamp);
-        let topic = ListOffsetsTopic::default().with_name(partition.topic.name.clone()).with_partitions(vec![wanted]);
-        let request = ListOffsetsRequest::default().with_replica_id((-1).into()).with_topics(vec![topic]);
-        let result = only(only(self.send(&route.broker, &request).await?.topics)?.partitions)?;
-        check(result.error_code, format_args!("tell the offsets of {partition}"))?;
-        only(u64::try_from(result.offset))
     }
 }
 

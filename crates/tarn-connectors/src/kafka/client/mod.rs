@@ -9,6 +9,7 @@ mod fetch;
 #[cfg(test)]
 mod fuzz;
 mod metadata;
+mod offsets;
 mod pool;
 mod produce;
 mod sasl;
@@ -17,7 +18,7 @@ mod transaction;
 mod watch;
 
 pub use admin::TopicSettings;
-pub use fetch::{Fetched, Place, ScanEnd, Scanned};
+pub use fetch::{Fetched, Place, ScanEnd, Scanned, Search};
 pub use metadata::{Partition, Topic};
 pub use produce::{Appended, Outbox};
 pub use sasl::{Credentials, Mechanism};

@@ -37,6 +37,11 @@ impl Outbox<'_> {
         }
     }
 
+    /// The partitions that have messages so far, with those of one topic next to each other.
+    pub fn partitions(&self) -> Vec<Partition> {
+        self.batches.keys().map(|(topic, index)| self.topics[*topic].partition(*index)).collect()
+    }
+
     /// Finishes the batches. `stamp` is told each one's partition and number of messages, in order.
     pub(super) fn seal(self, mut stamp: impl FnMut(&Partition, i32) -> Option<Stamp>) -> Vec<Parcel> {
         let parcel = |((topic, index), builders): ((usize, u32), Vec<BatchBuilder>)| {
@@ -53,7 +58,7 @@ impl Outbox<'_> {
 
 /// All that goes to one partition.
 pub(super) struct Parcel {
-    pub partition: Partition,
+    partition: Partition,
     unsent: VecDeque<Sealed>,
     appended: Appended,
 }
@@ -102,7 +107,8 @@ impl Client {
 
     /// Appends outside any transaction, at least once. Tells where the last batch of the last partition was put.
     pub async fn append(&self, outbox: Outbox<'_>) -> Result<Appended> {
-        self.produce(None, outbox.seal(|_, _| None)).await
+        let mut appended = self.produce(None, outbox.seal(|_, _| None)).await?;
+        Ok(appended.pop().map(|(_, last)| last).unwrap_or_default())
     }
 
     /// [`Client::append`] for one message.
@@ -113,7 +119,12 @@ impl Client {
     }
 
     /// Sends in rounds of one request to each leader. A partition has one batch in a round, which keeps its order.
-    pub(super) async fn produce(&self, id: Option<&TransactionalId>, mut parcels: Vec<Parcel>) -> Result<Appended> {
+    /// Tells where each partition's last batch was put.
+    pub(super) async fn produce(
+        &self,
+        id: Option<&TransactionalId>,
+        mut parcels: Vec<Parcel>,
+    ) -> Result<Vec<(Partition, Appended)>> {
         let mut attempts = Attempts::new();
         while parcels.iter().any(|parcel| !parcel.unsent.is_empty()) {
             match self.produce_round(id, &mut parcels).await {
@@ -121,7 +132,7 @@ impl Client {
                 Err(failure) => attempts.after(failure, self).await?,
             }
         }
-        Ok(parcels.last().map(|parcel| parcel.appended).unwrap_or_default())
+        Ok(parcels.into_iter().map(|parcel| (parcel.partition, parcel.appended)).collect())
     }
 
     async fn produce_round(&self, id: Option<&TransactionalId>, parcels: &mut [Parcel]) -> Attempt<()> {

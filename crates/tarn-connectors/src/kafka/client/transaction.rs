@@ -43,7 +43,8 @@ impl Producer {
     /// Fences earlier holders of the id. It returns only once the markers of their last transaction are in every
     /// partition, because until then the coordinator answers that it is busy.
     pub async fn init(client: Arc<Client>, transactional_id: String) -> Result<Producer> {
-        let coordinator = Coordinator { client, of: TransactionalId(transactional_id.into()), at: Mutex::default() };
+        let of = TransactionalId(transactional_id.into());
+        let mut coordinator = Coordinator { client, of, at: Mutex::default(), bound_to: None };
         let request = InitProducerIdRequest::default()
             .with_transactional_id(Some(coordinator.of.clone()))
             .with_transaction_timeout_ms(coordinator.client.options.transaction_timeout_ms);
@@ -52,6 +53,7 @@ impl Producer {
             coordinator.check(response.error_code, "take over").map(|()| response)
         };
         let response = coordinator.client.retry(attempt).await?;
+        coordinator.bound_to = coordinator.at.get_mut().as_ref().map(|broker| broker.id);
         Ok(Producer {
             coordinator,
             id: response.producer_id,
@@ -79,16 +81,20 @@ impl Producer {
         Ok(())
     }
 
-    /// Commits the messages, of which there must be some, and tells where the last partition's were put.
-    /// After an error the producer must not be used again.
-    pub async fn commit(&mut self, outbox: Outbox<'_>) -> Result<Appended> {
-        let parcels = outbox.seal(|partition, count| Some(self.stamp(partition, count)));
-        let partitions: Vec<Partition> = parcels.iter().map(|parcel| parcel.partition.clone()).collect();
+    /// Puts these partitions in the transaction, unless [`Producer::begin`] has guessed them.
+    pub async fn include(&mut self, partitions: Vec<Partition>) -> Result<()> {
         self.is_steady = partitions == self.last;
         if !(std::mem::take(&mut self.has_begun) && self.is_steady) {
             self.add_partitions(&partitions).await?;
         }
         self.last = partitions;
+        Ok(())
+    }
+
+    /// Commits the messages, whose partitions must have been included, and tells where each one's last batch was put.
+    /// After an error the producer must not be used again.
+    pub async fn commit(&mut self, outbox: Outbox<'_>) -> Result<Vec<(Partition, Appended)>> {
+        let parcels = outbox.seal(|partition, count| Some(self.stamp(partition, count)));
         let appended = self.coordinator.client.produce(Some(&self.coordinator.of), parcels).await?;
         let ending_at = Instant::now();
         self.end().await?;
@@ -162,6 +168,9 @@ struct Coordinator {
     client: Arc<Client>,
     of: TransactionalId,
     at: Mutex<Option<Broker>>,
+    /// The broker that gave out the producer's epoch. If another were to confirm a commit, this one might come back
+    /// with an abort that it never replicated, and tear a transaction whose frames are gone.
+    bound_to: Option<i32>,
 }
 
 impl Coordinator {
@@ -171,6 +180,10 @@ impl Coordinator {
             Some(broker) => broker,
             None => self.client.coordinator(Coordinated::Transaction, &self.of).await?,
         };
+        if self.bound_to.is_some_and(|id| id != broker.id) {
+            let text = format!("transaction {:?} has moved to another Kafka broker", self.of.as_str());
+            return Err(Failure::Final(Error::Unavailable(text)));
+        }
         let response = self.client.send(&broker, request).await?;
         *self.at.lock() = Some(broker);
         Ok(response)

@@ -1,0 +1,126 @@
+//! What a sink writes in each transaction beside its messages: enough to tell afterwards how far it came, even if
+//! Kafka commits the transaction in some of its partitions and aborts it in others.
+
+use super::client::{Partition, Topic};
+use crate::Position;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A number for each of some partitions. Topics go by name, because new code may number its streams differently.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PerPartition(BTreeMap<String, BTreeMap<u32, u64>>);
+
+impl PerPartition {
+    pub fn get(&self, topic: &Topic, index: u32) -> Option<u64> {
+        self.0.get(topic.name.as_str())?.get(&index).copied()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Partition, u64)> + Send {
+        self.0.iter().flat_map(|(name, numbers)| {
+            let topic = Topic::named(name);
+            numbers.iter().map(move |(index, number)| (topic.partition(*index), *number))
+        })
+    }
+}
+
+/// A partition that comes twice keeps its last number.
+impl FromIterator<(Partition, u64)> for PerPartition {
+    fn from_iter<I: IntoIterator<Item = (Partition, u64)>>(numbers: I) -> PerPartition {
+        let mut topics = BTreeMap::<String, BTreeMap<u32, u64>>::new();
+        for (Partition { topic, index }, number) in numbers {
+            topics.entry(topic.name.to_string()).or_default().insert(index as u32, number);
+        }
+        PerPartition(topics)
+    }
+}
+
+/// How much of a sink's output is committed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The frames that every partition has, and a frontier that covers all that any has.
+    pub position: Position,
+    /// The partitions that a torn transaction has given more, each with its own count of frames.
+    pub ahead: PerPartition,
+}
+
+impl Progress {
+    /// Whether the partition already has its messages of the frame with this number.
+    pub fn has(&self, topic: &Topic, index: u32, frame: u64) -> bool {
+        self.ahead.get(topic, index).is_some_and(|count| frame < count)
+    }
+}
+
+/// What one transaction sets out to do.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Intent {
+    pub before: Progress,
+    /// The number of its first frame. That is `before`'s count, unless the job has just been reshaped.
+    pub first_frame: u64,
+    pub position: Position,
+    /// The partitions that get messages, each with an offset that lies before those and after the sink's earlier ones.
+    pub floors: PerPartition,
+}
+
+impl Intent {
+    /// The progress if it is committed everywhere.
+    pub fn fulfilled(&self) -> Progress {
+        self.reach(self.position.count, &[])
+    }
+
+    /// The progress if it is committed in just these of its partitions.
+    pub fn fulfilled_in(&self, committed: &[Partition]) -> Progress {
+        match committed.len() {
+            0 => self.before.clone(),
+            some if some < self.floors.iter().count() => self.reach(self.first_frame, committed),
+            _ => self.fulfilled(),
+        }
+    }
+
+    fn reach(&self, count: u64, further: &[Partition]) -> Progress {
+        let further = further.iter().map(|partition| (partition.clone(), self.position.count));
+        let ahead: PerPartition = self.before.ahead.iter().chain(further).filter(|(_, has)| *has > count).collect();
+        // A rollback replays through the frontier, and must make again every frame of which anything has been seen.
+        let floor = if ahead.is_empty() { self.position.frontier } else { self.before.position.frontier };
+        Progress { position: Position { count, frontier: self.position.frontier.max(floor) }, ahead }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use tarn_protocol::Tick;
+
+    proptest! {
+        /// Every frame has a message for each of three partitions, and any transaction may be torn in any way.
+        #[test]
+        fn however_transactions_are_torn_each_partition_gets_each_frame_once(
+            commits in prop::collection::vec((1..5u64, any::<[bool; 3]>()), 0..12)
+        ) {
+            let topic = Topic::named("out");
+            let (mut progress, mut written) = (Progress::default(), [const { Vec::new() }; 3]);
+            for (frames, fates) in commits.into_iter().chain([(5, [true; 3])]) {
+                let (first_frame, count) = (progress.position.count, progress.position.count + frames);
+                let lacking = |index| Vec::from_iter((first_frame..count).filter(|n| !progress.has(&topic, index, *n)));
+                let involved = || (0..3).filter(|index| !lacking(*index).is_empty());
+                let committed = Vec::from_iter(involved().filter(|index| fates[*index as usize]));
+                committed.iter().for_each(|index| written[*index as usize].extend(lacking(*index)));
+
+                let intent = Intent {
+                    before: progress.clone(),
+                    first_frame,
+                    position: Position { count, frontier: Tick { beat: count as _, ..Tick::default() } },
+                    floors: involved().map(|index| (topic.partition(index), 0)).collect(),
+                };
+                progress = intent.fulfilled_in(&Vec::from_iter(committed.iter().map(|index| topic.partition(*index))));
+                prop_assert!(written.iter().all(|frames| frames.len() as u64 <= progress.position.frontier.beat as u64));
+            }
+            prop_assert!(progress.ahead.is_empty());
+            prop_assert!(written.iter().all(|frames| frames.iter().copied().eq(0..progress.position.count)));
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Transactions that Kafka commits in some partitions and aborts in others. The test plays the deposed coordinator.
+
+use crate::Job;
+use crate::conformance::streams::{frame, position, role};
+use crate::servers::{Servers, assert_fatal, eventually};
+use bytes::Bytes;
+use std::ops::Range;
+use std::time::Duration;
+use tarn_connectors::kafka::Kafka;
+use tarn_connectors::{Output, Position, Writer};
+
+/// A job of one sink, whose every frame has a message for each of its two outputs.
+struct Sink {
+    job: Job,
+    kafka: Kafka,
+    writer: Box<dyn Writer>,
+    /// The outputs, and then the positions. The sink uses partition 0 of each.
+    topics: [String; 3],
+}
+
+impl Sink {
+    /// One that has committed frame 0.
+    async fn start(servers: &Servers) -> Sink {
+        let job = Job::on(&servers.endpoints);
+        (0..2).for_each(|stream| job.outsider.create_topic(job.output(stream), 1, &[]));
+        let kafka = job.claim().await;
+        let (mut writer, _) = eventually("the sink opens", async || kafka.open(role(0, 1)).await.ok()).await;
+        writer.commit(&frames(0..1), position(1)).await.unwrap();
+        let topics = [job.output(0).to_owned(), job.output(1).to_owned(), job.own_topic("positions")];
+        Sink { job, kafka, writer, topics }
+    }
+
+    /// Writes the frames and stops short of asking for the commit. Then that happens in the chosen topics alone.
+    async fn tear(&mut self, numbers: Range<u64>, committed: [bool; 3]) {
+        let (outsider, frames) = (&self.job.outsider, frames(numbers.clone()));
+        let is_settled = async || self.topics.iter().all(|topic| outsider.open_producer(topic).is_none()).then_some(());
+        eventually("the last markers are written", is_settled).await;
+        let mut commit = self.writer.commit(&frames, position(numbers.end));
+        // The runtime has one thread, so each turn takes the commit no further than its next request.
+        while outsider.open_producer(&self.topics[2]).is_none() {
+            assert!(futures::poll!(&mut commit).is_pending());
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        for (topic, _) in self.topics.iter().zip(committed).filter(|(_, is_committed)| *is_committed) {
+            let producer = eventually("the messages are in", async || outsider.open_producer(topic)).await;
+            outsider.write_commit_marker(topic, &producer);
+        }
+    }
+
+    async fn reopen(&mut self) -> Position {
+        let (writer, found) = eventually("the sink opens", async || self.kafka.open(role(0, 2)).await.ok()).await;
+        self.writer = writer;
+        found
+    }
+
+    /// Goes on from the position up to frame 9, a frame at a time, and checks the output.
+    async fn finish(&mut self) {
+        let found = self.reopen().await;
+        for number in found.count..10 {
+            self.writer.commit(&frames(number..number + 1), position(number + 1)).await.unwrap();
+        }
+        assert_eq!(self.reopen().await, position(10));
+        for output in &self.topics[..2] {
+            assert_eq!(self.job.outsider.consume(output, "%s").concat(), "0123456789", "{output}");
+        }
+    }
+}
+
+fn frames(numbers: Range<u64>) -> Vec<Bytes> {
+    numbers.map(|number| (0..2).flat_map(|stream| frame(stream, b"key", [number.to_string()])).collect()).collect()
+}
+
+/// A broker that has restarted coordinates under a new epoch.
+async fn change_coordinator(servers: &Servers) {
+    servers.order("stop", "kafka").await;
+    servers.order("start", "kafka").await;
+}
+
+#[tokio::test]
+async fn however_a_transaction_is_torn_each_message_comes_out_once() {
+    let servers = Servers::start("kafka", &["--heap", "512m"]);
+    let mut sinks = Vec::new();
+    for bits in 0..8 {
+        let committed = [1, 2, 4].map(|bit| bits & bit != 0);
+        let mut sink = Sink::start(&servers).await;
+        sink.tear(1..4, committed).await;
+        sinks.push((committed, sink));
+    }
+    change_coordinator(&servers).await;
+    for (committed, sink) in &mut sinks {
+        let expected = match committed {
+            [false, false, _] => position(1),
+            [true, true, _] => position(4),
+            // A rollback must make frames 1 to 3 again just as they were, since readers have seen half of them.
+            _ => Position { count: 1, ..position(4) },
+        };
+        assert_eq!(sink.reopen().await, expected, "{committed:?}");
+        sink.finish().await;
+    }
+}
+
+#[tokio::test]
+async fn the_transaction_that_mends_a_torn_one_may_be_torn_the_other_way() {
+    let servers = Servers::start("kafka", &["--heap", "512m"]);
+    let mut sink = Sink::start(&servers).await;
+    sink.tear(1..4, [true, false, true]).await;
+    change_coordinator(&servers).await;
+    assert_eq!(sink.reopen().await.count, 1);
+
+    // This gives the first output nothing, and the frontier must still cover what that has.
+    sink.writer.commit(&frames(1..2), position(2)).await.unwrap();
+    assert_eq!(sink.reopen().await, Position { count: 2, ..position(4) });
+    sink.tear(2..7, [false, true, false]).await;
+    change_coordinator(&servers).await;
+    assert_eq!(sink.reopen().await, Position { count: 2, ..position(7) });
+    sink.finish().await;
+}
+
+#[tokio::test]
+async fn a_doubt_that_retention_has_made_insoluble_stops_the_job_unless_the_sink_was_only_quiet() {
+    let servers = Servers::start("kafka", &["--heap", "512m"]);
+    let (mut torn, mut quiet) = (Sink::start(&servers).await, Sink::start(&servers).await);
+    torn.tear(1..4, [true, false, false]).await;
+    quiet.writer.commit(&frames(1..2), position(2)).await.unwrap();
+    quiet.writer.prepare().await;
+    for sink in [&torn, &quiet] {
+        sink.job.outsider.delete_before(&sink.topics[0], -1);
+    }
+    change_coordinator(&servers).await;
+    assert_eq!(quiet.reopen().await, position(2));
+    assert_fatal(torn.kafka.open(role(0, 2)).await, "nothing tells whether they were committed");
+}
