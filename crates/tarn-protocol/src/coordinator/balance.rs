@@ -8,14 +8,14 @@ use super::effort::Efforts;
 use super::load::Load;
 use super::relief;
 use super::roles::{promote, trade};
-use crate::{Assignment, Epoch, Move, Placement, Seat, TaskId, Tick, Topology, VertexId, WorkerId};
+use crate::{Assignment, Move, Placement, Seat, TaskId, Tick, Topology, VertexId, WorkerId};
 
 const SHORT_OF_HEAVY: f32 = 0.9;
 
 /// Plans the moves that would even out primaries, or failing that standbys, and if the job has been `steady` for
 /// long enough to be measured, its work. Returns whether it planned any.
 pub(super) fn plan(next: &mut Assignment, topology: &Topology, efforts: &Efforts, steady: bool) -> bool {
-    let mut load = Load::of(next, efforts);
+    let mut load = Load::of(next, topology, efforts);
     let is_moving = !next.leaving.is_empty() || next.tasks.iter().any(|placement| placement.moving.is_some());
     if is_moving {
         return false;
@@ -111,17 +111,14 @@ fn plan_standbys(next: &mut Assignment, load: &mut Load, must_spread_vertex: boo
     planned
 }
 
-/// Makes the trades, once `cut` is of the epoch `now`, so that their primaries have stopped. Returns whether it made any.
-pub(super) fn finish_trades(next: &mut Assignment, now: Epoch, cut: Tick) -> bool {
-    let mut traded = false;
-    for placement in next.tasks.iter_mut().filter(|_| cut.epoch == now) {
+/// Makes the trades, whose primaries have stopped at `cut`.
+pub(super) fn finish_trades(next: &mut Assignment, cut: Tick) {
+    for placement in &mut next.tasks {
         if let Some(Move::TradeWith(worker)) = placement.moving {
             trade(placement, worker, next.epoch, cut);
-            traded = true;
         }
     }
-    next.handovers += u64::from(traded);
-    traded
+    next.handovers += 1;
 }
 
 /// Makes the other moves that are ready, just as `cut` completes, when there is least to replay. Returns whether it made any.

@@ -3,7 +3,7 @@
 use super::contacts::Contacts;
 use super::effort::Efforts;
 use super::load::Load;
-use crate::{Assignment, Epoch, Move, Placement, TaskId, Tick, WorkerId};
+use crate::{Assignment, Epoch, Move, Placement, TaskId, Tick, Topology, WorkerId};
 
 /// Notes who has asked to leave, by their reports of the epoch `now`. Returns whether anyone new has.
 pub(super) fn note(next: &mut Assignment, contacts: &Contacts, now: Epoch) -> bool {
@@ -16,7 +16,13 @@ pub(super) fn note(next: &mut Assignment, contacts: &Contacts, now: Epoch) -> bo
 
 /// Lets go of the leaving workers that have no roles left, and plans the next move of each task that still has a copy
 /// on one. Returns whether it changed anything.
-pub(super) fn advance(next: &mut Assignment, efforts: &Efforts, tolerate: usize, cut: Tick) -> bool {
+pub(super) fn advance(
+    next: &mut Assignment,
+    topology: &Topology,
+    efforts: &Efforts,
+    tolerate: usize,
+    cut: Tick,
+) -> bool {
     if next.leaving.is_empty() {
         return false;
     }
@@ -24,7 +30,7 @@ pub(super) fn advance(next: &mut Assignment, efforts: &Efforts, tolerate: usize,
         |id: WorkerId, task: &Placement| task.workers().any(|w| w == id) || task.moving == Some(Move::PrimaryTo(id));
     let count = next.members.len();
     next.members.retain(|it| !next.leaving.contains(&it.id) || next.tasks.iter().any(|task| is_used(it.id, task)));
-    let (mut load, mut changed) = (Load::of(next, efforts), next.members.len() < count);
+    let (mut load, mut changed) = (Load::of(next, topology, efforts), next.members.len() < count);
     for (task, placement) in (0..).map(TaskId).zip(&mut next.tasks) {
         let is_ready = placement.standbys.len() == tolerate && placement.promotable(cut).count() == tolerate;
         if is_ready && placement.moving.is_none() {

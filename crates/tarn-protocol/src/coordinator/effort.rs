@@ -1,7 +1,7 @@
 //! What each task costs, which worker is not being given the time to work, and whether the job has too much of it.
 
 use crate::message::Effort;
-use crate::{Assignment, Config, TaskId, Time, Topology, VertexId, WorkerId};
+use crate::{Assignment, Config, TaskId, Time, WorkerId};
 use std::collections::BTreeMap;
 
 /// A task's weight is an average over about this many accounts, so that a burst moves nothing.
@@ -15,9 +15,8 @@ const OVERLOADED_AFTER: u32 = 10;
 /// silences longer.
 const OVERLOAD_PATIENCE: u32 = 8;
 
+#[derive(Default)]
 pub(super) struct Efforts {
-    /// Each task's vertex. Sizes of state are not reported, but those of one vertex's tasks are alike.
-    vertices: Vec<VertexId>,
     /// Each task's share of a core, its standbys' and links' work included.
     weights: Vec<f32>,
     losses: BTreeMap<WorkerId, Loss>,
@@ -33,15 +32,6 @@ struct Loss {
 }
 
 impl Efforts {
-    pub fn new(topology: &Topology) -> Efforts {
-        let vertices = topology.tasks().map(|task| topology.locate(task).0).collect();
-        Efforts { vertices, weights: Vec::new(), losses: BTreeMap::new() }
-    }
-
-    pub fn vertex(&self, task: TaskId) -> usize {
-        self.vertices.get(task.index()).map_or(0, |vertex| vertex.0)
-    }
-
     pub fn on_effort(&mut self, now: Time, assignment: &Assignment, worker: WorkerId, effort: Effort) {
         if assignment.member(worker).is_none() {
             return;

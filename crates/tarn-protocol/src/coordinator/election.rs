@@ -4,7 +4,8 @@
 //! workers would make a worse leader than the one that it deposed.
 
 use super::{Coordinator, roles};
-use crate::Time;
+use crate::{Time, WorkerId};
+use std::collections::BTreeSet;
 
 /// In silences: how often a leader that hears any worker writes the record, even with nothing to say; and for how long
 /// it must have failed to, with the control store in reach, before a spare that hears any worker bids.
@@ -34,11 +35,15 @@ impl Coordinator {
         if now >= self.record_seen_at.max(self.store_failed_at) + self.config.silence * LAPSE_SILENCES {
             return self.contacts.heard(now).next().is_some();
         }
-        let orphans = || self.contacts.heard(now).filter(|(_, report)| report.orphaned);
-        let orphaned_members = orphans().filter(|(contact, _)| assignment.member(contact.member.id).is_some()).count();
+        let orphaned_members = self.orphans(now).filter(|id| assignment.member(*id).is_some()).count();
         let may_be_content = |id| self.contacts.get(id).is_none_or(|contact| !contact.reset);
         let content = assignment.members.iter().filter(|member| may_be_content(member.id)).count() - orphaned_members;
-        orphans().count() > content || orphaned_members == content && self.could_do_without_the_unheard(now)
+        self.orphans(now).count() > content || orphaned_members == content && self.could_do_without_the_unheard(now)
+    }
+
+    /// The workers that say that they hear no leader.
+    fn orphans(&self, now: Time) -> impl Iterator<Item = WorkerId> {
+        self.contacts.heard(now).filter(|(_, report)| report.orphaned).map(|(contact, _)| contact.member.id)
     }
 
     /// Settles a tie, as when the leader's host has lost power and had half of the workers. A new leader evicts those at
@@ -49,9 +54,11 @@ impl Coordinator {
             return false;
         }
         let failed = self.contacts.failed(now, &self.record.assignment, 1);
-        let is_orphaned =
-            |id| self.contacts.heard(now).any(|(contact, report)| contact.member.id == id && report.orphaned);
-        let mut others = self.record.assignment.members.iter().filter(|member| !failed.contains(&member.id)).peekable();
-        others.peek().is_some() && others.all(|member| is_orphaned(member.id)) && roles::survives(&self.record, &failed)
+        let (has_failed, members) = (BTreeSet::from_iter(&failed), &self.record.assignment.members);
+        let orphans: BTreeSet<_> = self.orphans(now).collect();
+        let mut others = members.iter().filter(|member| !has_failed.contains(&member.id)).peekable();
+        others.peek().is_some()
+            && others.all(|member| orphans.contains(&member.id))
+            && roles::survives(&self.record, &failed)
     }
 }

@@ -83,7 +83,7 @@ impl Coordinator {
 
     pub(super) fn take_over(&self, failed: &[WorkerId], cause: String) -> Change {
         let mut next = self.next_assignment();
-        roles::take_over(&mut next, &self.efforts, failed, self.record.progress.cut);
+        roles::take_over(&mut next, &self.topology, &self.efforts, failed, self.record.progress.cut);
         Change { assignment: Some(next.into()), progress: self.record.progress.clone(), cause: Some(cause) }
     }
 

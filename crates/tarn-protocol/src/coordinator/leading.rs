@@ -53,8 +53,10 @@ impl Coordinator {
         let cut_completes = progress.cut != self.record.progress.cut;
         let is_idle = self.pulse.is_settled() && progress.cut.epoch == self.record.assignment.epoch;
         let may_plan = cut_completes || is_idle && now >= self.planned_at + self.config.sweep_interval();
-        let assignment = if is_healthy && may_plan { self.improve(now, cut_completes, progress.cut) } else { None };
-        let assignment = assignment.or_else(|| self.finish_trades(&progress));
+        let mut assignment = self.finish_trades(&progress);
+        if is_healthy && may_plan {
+            assignment = self.improve(now, assignment, cut_completes, progress.cut);
+        }
         let changed = assignment.is_some() || progress != self.record.progress || self.should_renew(now);
         changed.then_some(Change { assignment: assignment.map(Arc::new), progress, cause: None })
     }
@@ -71,37 +73,39 @@ impl Coordinator {
         self.fencing?.1
     }
 
-    /// A primary stands still for its trade, so that does not wait for the job to be healthy.
+    /// Once a cut of this epoch is complete, the primaries that are to trade have stopped. They stand still until it is
+    /// done, so it does not wait for the job to be healthy.
     fn finish_trades(&self, progress: &Progress) -> Option<Assignment> {
         let Assignment { epoch, tasks, .. } = &*self.record.assignment;
         let is_due = !progress.has_ended() && progress.cut.epoch == *epoch && tasks.iter().any(Placement::is_trading);
         let mut next = is_due.then(|| self.next_assignment())?;
-        balance::finish_trades(&mut next, *epoch, progress.cut).then_some(next)
+        balance::finish_trades(&mut next, progress.cut);
+        Some(next)
     }
 
-    /// The changes that can wait, gathered into one epoch: new members, new standbys, and moves.
-    fn improve(&mut self, now: Time, cut_completes: bool, cut: Tick) -> Option<Assignment> {
+    /// The changes that can wait, gathered into one epoch with any that is `begun`: new members, new standbys, and moves.
+    fn improve(&mut self, now: Time, begun: Option<Assignment>, cut_completes: bool, cut: Tick) -> Option<Assignment> {
         self.planned_at = now;
         let Config { tolerate, workers, silence, .. } = self.config;
-        let (mut next, epoch, quiet) = (self.next_assignment(), self.record.assignment.epoch, now - self.epoch_seen_at);
+        let (epoch, quiet) = (self.record.assignment.epoch, now - self.epoch_seen_at);
+        let (mut changed, mut next) = (begun.is_some(), begun.unwrap_or_else(|| self.next_assignment()));
         let newcomers = self.contacts.available(now).filter(|member| next.member(member.id).is_none());
         let newcomers: Vec<Member> = newcomers.cloned().collect();
-        let mut changed = !newcomers.is_empty();
+        changed |= !newcomers.is_empty();
         next.members.extend(newcomers);
         next.members.sort_by_key(|member| member.id);
-        changed |= balance::finish_trades(&mut next, epoch, cut);
         changed |= cut_completes && balance::finish(&mut next, tolerate, cut);
         changed |= standbys::list(&mut next, &self.contacts, epoch, quiet >= silence);
         changed |= standbys::reuse_leftovers(&mut next, &self.contacts, tolerate, &mut self.reusing);
         changed |= drain::note(&mut next, &self.contacts, epoch);
-        changed |= drain::advance(&mut next, &self.efforts, tolerate, cut);
+        changed |= drain::advance(&mut next, &self.topology, &self.efforts, tolerate, cut);
         let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
         if !changed && is_protected && self.record.is_protected(tolerate) && quiet >= silence * 2 {
             changed = balance::plan(&mut next, &self.topology, &self.efforts, quiet >= silence * STEADY_SILENCES);
         }
         // A worker that is being restarted is the best home for the standbys that are missing, so it gets a moment.
         if changed || next.members.len() >= workers || quiet >= silence {
-            changed |= standbys::fill(&mut next, &self.efforts, tolerate);
+            changed |= standbys::fill(&mut next, &self.topology, &self.efforts, tolerate);
         }
         changed.then_some(next)
     }

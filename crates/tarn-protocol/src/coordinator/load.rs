@@ -1,7 +1,7 @@
 //! How roles are spread over the members, for choosing where the next one goes.
 
 use super::effort::Efforts;
-use crate::{Assignment, Placement, TaskId, WorkerId};
+use crate::{Assignment, Placement, TaskId, Topology, VertexId, WorkerId};
 use std::collections::BTreeMap;
 
 /// A worker is heavy if it uses more than this share of its core, and this many times the average.
@@ -10,6 +10,7 @@ const HEAVY_RATIO: f32 = 1.25;
 
 /// Counts of roles, and measured work, by each member's place in the assignment.
 pub(super) struct Load<'a> {
+    topology: &'a Topology,
     efforts: &'a Efforts,
     /// In cores. It is zero until the tasks have been measured.
     pub work: Vec<f32>,
@@ -22,15 +23,17 @@ pub(super) struct Load<'a> {
     pub standbys: Vec<usize>,
     /// How many standbys the second member holds for the first.
     pairs: BTreeMap<(usize, usize), usize>,
-    /// For each vertex, how many copies of its tasks each member holds.
-    copies: BTreeMap<usize, Vec<usize>>,
+    /// For each vertex, how many copies of its tasks each member holds. Sizes of state are not reported, but those
+    /// of one vertex's tasks are alike.
+    copies: BTreeMap<VertexId, Vec<usize>>,
 }
 
 impl Load<'_> {
-    pub fn of<'a>(assignment: &Assignment, efforts: &'a Efforts) -> Load<'a> {
+    pub fn of<'a>(assignment: &Assignment, topology: &'a Topology, efforts: &'a Efforts) -> Load<'a> {
         let members = &assignment.members;
         let mut numbers = BTreeMap::new();
         let mut load = Load {
+            topology,
             efforts,
             work: vec![0.0; members.len()],
             heavy: HEAVY_WORK,
@@ -94,12 +97,12 @@ impl Load<'_> {
     }
 
     fn add_copy(&mut self, task: TaskId, index: usize) {
-        self.copies.entry(self.efforts.vertex(task)).or_insert_with(|| vec![0; self.workers.len()])[index] += 1;
+        self.copies.entry(self.topology.locate(task).0).or_insert_with(|| vec![0; self.workers.len()])[index] += 1;
     }
 
     /// How many copies the member at `index` holds of the tasks of this one's vertex.
     pub fn siblings(&self, task: TaskId, index: usize) -> usize {
-        self.copies.get(&self.efforts.vertex(task)).map_or(0, |copies| copies[index])
+        self.copies.get(&self.topology.locate(task).0).map_or(0, |copies| copies[index])
     }
 
     /// Whether the member at `index` is on a host that has no copy of the task.

@@ -121,7 +121,7 @@ impl Coordinator {
     /// A spare that has read nothing. `job` describes the job, and is stored if this is the first to lead it.
     pub fn new(me: CoordinatorId, job: String, config: Config, topology: Topology) -> Coordinator {
         Coordinator {
-            efforts: Efforts::new(&topology),
+            efforts: Efforts::default(),
             me,
             job,
             contacts: Contacts::new(config.silence),

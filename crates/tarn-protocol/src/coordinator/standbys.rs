@@ -4,15 +4,15 @@ use super::contacts::Contacts;
 use super::effort::Efforts;
 use super::load::Load;
 use crate::message::Report;
-use crate::{Assignment, Epoch, Move, Role, Seat, TaskId};
+use crate::{Assignment, Epoch, Move, Role, Seat, TaskId, Topology};
 use std::collections::BTreeSet;
 
 /// Gives every task the standbys that it lacks, as far as there are hosts for them. Returns whether it added any.
-pub(super) fn fill(next: &mut Assignment, efforts: &Efforts, tolerate: usize) -> bool {
+pub(super) fn fill(next: &mut Assignment, topology: &Topology, efforts: &Efforts, tolerate: usize) -> bool {
     if next.tasks.iter().all(|placement| placement.standbys.len() >= placement.standbys_wanted(tolerate)) {
         return false;
     }
-    let (mut load, mut added) = (Load::of(next, efforts), false);
+    let (mut load, mut added) = (Load::of(next, topology, efforts), false);
     for (task, placement) in (0..).map(TaskId).zip(&mut next.tasks) {
         while placement.standbys.len() < placement.standbys_wanted(tolerate) {
             let chosen = match placement.moving {
