@@ -144,7 +144,7 @@ impl<T: Data> Lines<T> {
     fn write_all(&mut self, state: &mut State) -> Result<()> {
         let (mut lines, mut handles) = (Vec::from_iter(self.decoded.drain()), Vec::new());
         self.decoded_bytes = 0;
-        lines.iter_mut().try_for_each(|(key, line)| self.shelves.take_back_of(state, key, line))?;
+        lines.iter_mut().try_for_each(|(key, line)| self.shelves.shelve_back_of(state, key, line))?;
         state.resolve(&Vec::from_iter(lines.iter().map(|(key, _)| &key[..])), &mut handles)?;
         let mut watch = Watch::new(false);
         let mut rows = Rows::new(state, &mut watch);
@@ -160,14 +160,14 @@ impl Shelves {
     }
 
     /// Shelves what is behind a line's front. Records of one number are never parted, which keeps them in order.
-    fn take_back_of<T: Data>(&self, state: &mut State, key: &[u8], line: &mut Line<T>) -> Result<()> {
+    fn shelve_back_of<T: Data>(&self, state: &mut State, key: &[u8], line: &mut Line<T>) -> Result<()> {
         let Some(&(last, ..)) = line.waiting.get(FRONT_RECORDS - 1) else { return Ok(()) };
         let back = line.waiting.partition_point(|(number, ..)| *number <= last);
         for (number, lineage, record) in line.waiting.drain(back..) {
-            let mut records = self.take::<T>(state, key, number)?;
+            let (row, mut bytes) = (self.row(state, key, number)?, Vec::new());
+            let mut records = records_in::<T>(state, row)?;
             line.shelved += u64::from(records.is_empty());
             records.push((lineage, record));
-            let (row, mut bytes) = (self.row(state, key, number)?, Vec::new());
             encode(&records, &mut bytes)?;
             state.set(row, ENGINE_SLOT, &bytes);
         }
@@ -177,10 +177,14 @@ impl Shelves {
     /// Empties one shelf.
     fn take<T: Data>(&self, state: &mut State, key: &[u8], number: u64) -> Result<Vec<(Lineage, T)>> {
         let row = self.row(state, key, number)?;
-        let records = state.get(row, ENGINE_SLOT).map_or(Ok(Vec::new()), decode)?;
+        let records = records_in(state, row)?;
         state.clear(row, ENGINE_SLOT);
         Ok(records)
     }
+}
+
+fn records_in<T: Data>(state: &State, shelf: Row) -> Result<Vec<(Lineage, T)>> {
+    state.get(shelf, ENGINE_SLOT).map_or(Ok(Vec::new()), decode)
 }
 
 impl<T> Line<T> {
