@@ -169,8 +169,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (dir, (mut from, mut to)) = (disk.path().join("copy"), std::io::pipe()?);
     let size_mib = snapshot.size_bytes() >> 20;
     std::thread::spawn(move || snapshot.send(&mut to));
-    Snapshot::receive(&mut from, &dir)?;
-    let (started, opened) = (Instant::now(), State::open(&new_pool()?, dir)?);
-    println!("opened {size_mib} MiB with {} rows cached in {:.2?}", opened.stats().cached_rows, started.elapsed());
+    let (started, opened) = (Instant::now(), State::receive(&new_pool()?, dir, &mut from, &Default::default())?);
+    println!("copied {size_mib} MiB with {} rows cached in {:.2?}", opened.stats().cached_rows, started.elapsed());
     Ok(())
 }

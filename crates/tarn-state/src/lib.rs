@@ -61,6 +61,7 @@ pub use changes::Row;
 pub use checkpoints::{Checkpoints, SpreadCheckpoints};
 pub use error::{Error, Result};
 pub use mask::same_bytes;
+pub use pace::Pace;
 pub use pool::Pool;
 pub use priority::{Usher, give_way};
 pub use snapshot::{PendingSnapshot, Snapshot};

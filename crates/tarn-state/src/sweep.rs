@@ -151,7 +151,7 @@ impl Sweeps {
                 return true;
             }
             let (allowed_bytes, is_done) = (work_bytes, sweep.walk(arena, self.has_spilled, &mut work_bytes, void));
-            sweep.pace.pay(allowed_bytes - work_bytes);
+            sweep.pace.pay((allowed_bytes - work_bytes) as u64);
             if is_done {
                 sweep.close_batch(Progress::through(sweep.generation));
                 sweep.jobs.drain(..).chain(sweep.promise.take().map(Job::Snapshot)).for_each(|job| store.submit(job));

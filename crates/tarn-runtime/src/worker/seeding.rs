@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::{Role, TaskId, Tick, WorkerId};
-use tarn_state::{Error, PendingSnapshot, Snapshot, State};
+use tarn_state::{Error, Pace, PendingSnapshot, Snapshot, State};
 
 const BUFFER_BYTES: usize = 256 << 10;
 /// Rows that are only compared cost no writes and no network, so they are read at this many times the rebuild rate.
@@ -33,20 +33,14 @@ pub(super) type Kept = Shared<BoxFuture<'static, tarn_state::Result<Snapshot>>>;
 /// The snapshots that this worker's primaries keep, and the pace that all copies of them share.
 pub(super) struct Snapshots {
     kept: Mutex<HashMap<(TaskId, Tick), Kept>>,
-    bytes_per_second: u64,
-    /// When the bytes sent so far will have been paid for.
-    paid_at: Mutex<Instant>,
+    pace: Mutex<Pace>,
     pub copied_bytes: AtomicU64,
 }
 
 impl Snapshots {
     pub fn new(bytes_per_second: u64) -> Snapshots {
-        Snapshots {
-            kept: Mutex::default(),
-            bytes_per_second,
-            paid_at: Mutex::new(Instant::now()),
-            copied_bytes: 0.into(),
-        }
+        let pace = Mutex::new(Pace::new(bytes_per_second as f64, Duration::ZERO));
+        Snapshots { kept: Mutex::default(), pace, copied_bytes: 0.into() }
     }
 
     pub fn keep(&self, task: TaskId, cut: Tick, snapshot: PendingSnapshot) {
@@ -68,11 +62,8 @@ impl Snapshots {
     }
 
     fn pay(&self, bytes: usize) {
-        let (now, mut paid_at) = (Instant::now(), self.paid_at.lock());
-        let start = now.max(*paid_at);
-        *paid_at = start + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
-        drop(paid_at);
-        std::thread::sleep(start - now);
+        let start = self.pace.lock().pay(bytes as u64);
+        std::thread::sleep(start.saturating_duration_since(Instant::now()));
     }
 }
 

@@ -4,6 +4,7 @@ use super::layout::{Contents, FILES, Part, fresh_file_name};
 use super::{Checkpoints, PIECE_BYTES, TRANSFERS_MAX, blocking, pieces, unavailable};
 use crate::disk::{BulkWriter, Disk};
 use crate::error::{At, Error, Result};
+use crate::pace::Pace;
 use crate::sealed::seal;
 use crate::snapshot::listing::Listed;
 use crate::snapshot::{Snapshot, SnapshotFile};
@@ -16,11 +17,10 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tarn_protocol::{Role, Tick};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep_until;
 
 /// Files up to this size go in the part itself, so that a small task's checkpoint is one request.
 const INLINE_BYTES_MAX: u64 = 16 << 10;
@@ -162,11 +162,7 @@ fn copy_file(disk: &Disk, listed: &Listed, from: &Path, to: &Path) -> Result<()>
 }
 
 /// The rate of one upload.
-struct Rate {
-    began: Instant,
-    seconds_per_byte: f64,
-    sent_bytes: AtomicU64,
-}
+struct Rate(parking_lot::Mutex<Pace>);
 
 impl Rate {
     /// Anything this slow disturbs nobody, so a small upload is not drawn out.
@@ -177,13 +173,12 @@ impl Rate {
     fn new(size_bytes: u64, time: Duration) -> Rate {
         let wanted = size_bytes as f64 / time.as_secs_f64();
         let rate = wanted.clamp(Rate::BYTES_PER_SECOND_MIN, Rate::BYTES_PER_SECOND_MAX);
-        let seconds_per_byte = if time.is_zero() { 0.0 } else { 1.0 / rate };
-        Rate { began: Instant::now(), seconds_per_byte, sent_bytes: AtomicU64::new(0) }
+        Rate(Pace::new(if time.is_zero() { f64::INFINITY } else { rate }, Duration::MAX).into())
     }
 
     async fn wait_to_send(&self, size_bytes: u64) {
-        let before = self.sent_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-        sleep_until(self.began + Duration::from_secs_f64(before as f64 * self.seconds_per_byte)).await;
+        let start = self.0.lock().pay(size_bytes);
+        sleep_until(start.into()).await;
     }
 }
 

@@ -22,6 +22,10 @@ impl Snapshot {
 
     /// Reads exactly what [`send`](Snapshot::send) wrote into `dir`, replacing whatever was there, ready for
     /// [`State::open`](crate::State::open). Blocks.
+    ///
+    /// A standby uses [`State::receive`](crate::State::receive). This is how a test gets the folder that a download
+    /// would leave, with no object store.
+    #[doc(hidden)]
     pub fn receive(from: &mut impl Read, dir: &Path) -> Result<()> {
         Arrival::begin(from, &Transfer::default())?.into_folder(dir)
     }

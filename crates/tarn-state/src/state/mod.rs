@@ -29,6 +29,9 @@ const SMALL_DUMPS_MAX: usize = 128;
 /// One request to the object store.
 const DUMP_BYTES_MAX: usize = 8 << 20;
 const TABLE_BYTES_MAX: usize = 64 << 20;
+/// Any worker can spare this much, so a small state is swept at once.
+const SWEPT_BYTES_PER_SECOND_MIN: f64 = (24 << 20) as f64;
+const SWEEP_SAVED_TIME_MAX: Duration = Duration::from_millis(20);
 /// A larger cache is freed in the background.
 const FREED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
 
@@ -129,6 +132,9 @@ impl State {
     }
 
     /// As [`snapshot`](State::snapshot), but if there is much to write, that is spread over up to about `time`.
+    ///
+    /// Every task snapshots at the same tick. At full speed that is a second in which every worker has half as much
+    /// again to do, which at peak traffic is more than it can.
     pub fn snapshot_over(&mut self, time: Duration) -> PendingSnapshot {
         self.end_step();
         let (promise, pending) = PendingSnapshot::new();
@@ -146,7 +152,9 @@ impl State {
 
     fn start_sweep(&mut self, kind: Kind, promise: Option<Promise>, time: Duration) {
         let batch_bytes_max = self.batch_bytes_max(kind == Kind::Spill || self.sweeps.has_spilled());
-        let pace = Pace::over(time, self.cache.arena.live_bytes() + self.cache.rows() * VISIT_BYTES);
+        let work_bytes = self.cache.arena.live_bytes() + self.cache.rows() * VISIT_BYTES;
+        let bytes_per_second = (work_bytes as f64 / time.as_secs_f64()).max(SWEPT_BYTES_PER_SECOND_MIN);
+        let pace = Pace::new(bytes_per_second, SWEEP_SAVED_TIME_MAX);
         self.sweeps.start(kind, &self.cache.arena, batch_bytes_max, promise, pace);
     }
 
