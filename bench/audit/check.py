@@ -103,6 +103,14 @@ def judge(acknowledged, junk, calls, output):
         yield f"rejects: {len(junk)} sent, and {len(output['rejects'])} read that are not the same"
 
 
+def report(title, breaches):
+    """Prints a few of each kind, so that a flood of one hides no other."""
+    kinds = defaultdict(list)
+    for breach in breaches:
+        kinds[breach.split(":")[0]].append(breach)
+    print(f"{title}: {len(breaches)} breaches", *(line for kind in kinds.values() for line in kind[:8]), sep="\n    ", flush=True)
+
+
 def blind_spots(acknowledged, junk, calls, output):
     """Spoils a sound record in several ways, and yields those that `judge` misses."""
     spoils = {
