@@ -70,7 +70,7 @@ impl Kafka {
 
     /// Tells, a few times in each `silence` and for ever, which brokers have answered this process within one.
     pub async fn watch_brokers(&self, silence: Duration, tell: impl FnMut(Hearing)) {
-        self.client.watch(silence, tell).await
+        self.client.watch(silence, self.job.workers, tell).await
     }
 
     /// The name of a topic or a transactional id that belongs to one instance of the job.

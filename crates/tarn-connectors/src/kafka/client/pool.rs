@@ -22,17 +22,21 @@ pub struct Pool {
     options: Arc<Options>,
     /// The most recently used come last, and are used first.
     idle: Mutex<HashMap<Arc<str>, Vec<Connection>>>,
+    /// Each request that is under way holds a clone of its broker's token.
+    asked: Mutex<HashMap<Arc<str>, Arc<()>>>,
     answered: Mutex<HashSet<Arc<str>>>,
     returned_at: Mutex<HashMap<Arc<str>, Instant>>,
 }
 
 impl Pool {
     pub fn new(options: Arc<Options>) -> Pool {
-        Pool { options, idle: Mutex::default(), answered: Mutex::default(), returned_at: Mutex::default() }
+        let (idle, asked, answered, returned_at) = Default::default();
+        Pool { options, idle, asked, answered, returned_at }
     }
 
     /// Sends a request once, and waits for its response for no longer than the request timeout.
     pub async fn send<R: Api>(&self, address: &Arc<str>, request: &R) -> Attempt<R::Response> {
+        let _under_way = self.asked.lock().entry(address.clone()).or_default().clone();
         let exchange = async {
             let mut connection = self.borrow(address).await?;
             let response = connection.send(request).await?;
@@ -83,6 +87,14 @@ impl Pool {
         if let Some(connection) = self.exercise(address).await {
             self.give_back(address, connection);
         }
+    }
+
+    /// The brokers to which a request has been under way since the last call. Greetings do not count.
+    pub fn take_asked(&self) -> HashSet<Arc<str>> {
+        let mut asked = self.asked.lock();
+        let addresses = asked.keys().cloned().collect();
+        asked.retain(|_, token| Arc::strong_count(token) > 1);
+        addresses
     }
 
     /// The brokers that have answered anything since the last call.

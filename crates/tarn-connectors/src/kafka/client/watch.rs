@@ -2,9 +2,13 @@
 //!
 //! Any response counts, so a broker that is in use is asked nothing more. Time is counted in rounds, which stand still
 //! while this process is paused or starved: that is no sign of a broker's silence.
+//!
+//! A worker of a large job uses few of the brokers. It greets the others only in its turn, so that what a broker
+//! answers does not grow with the job, and yet some workers can always vouch for it.
 
 use super::Client;
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_protocol::message::{Broker, Hearing, Reach};
@@ -18,34 +22,64 @@ const GOOD_ROUNDS: u32 = 2;
 /// Questions overlap, so that a slow answer still counts and a healed network is noticed at once.
 const ROUNDS_PER_QUESTION: u32 = 2;
 const QUESTION_SILENCES: u32 = 4;
+/// About how many of a job's workers have their turn with a broker in one round.
+const WORKERS_PER_TURN: u32 = 8;
+
+/// How many rounds a broker has been quiet, and for how many of those it has owed an answer.
+#[derive(Clone, Copy, Default)]
+struct Quiet {
+    rounds: u32,
+    owing_rounds: u32,
+}
+
+impl Quiet {
+    fn after_round(self, has_answered: bool, is_wanted: bool) -> Quiet {
+        let owing_rounds = self.owing_rounds.saturating_add((is_wanted || self.owing_rounds > 0).into());
+        if has_answered { Quiet::default() } else { Quiet { rounds: self.rounds.saturating_add(1), owing_rounds } }
+    }
+
+    /// Nothing is said of a broker that has not been asked.
+    fn reach(self) -> Option<Reach> {
+        match self.owing_rounds {
+            _ if self.rounds <= GOOD_ROUNDS => Some(Reach::Good),
+            0 => None,
+            LOST_ROUNDS.. => Some(Reach::Lost),
+            _ => Some(Reach::Unknown),
+        }
+    }
+}
 
 impl Client {
-    /// Calls `tell` a few times in each `silence`, for ever.
-    pub async fn watch(self: &Arc<Client>, silence: Duration, mut tell: impl FnMut(Hearing)) {
-        let (mut quiet_rounds, mut questions) = (BTreeMap::<Broker, u32>::new(), JoinSet::new());
-        loop {
+    /// Calls `tell` a few times in each `silence`, for ever. About `workers` processes do the same.
+    pub async fn watch(self: &Arc<Client>, silence: Duration, workers: u32, mut tell: impl FnMut(Hearing)) {
+        let (mut quiets, mut questions) = (BTreeMap::<Broker, Quiet>::new(), JoinSet::new());
+        let rounds_per_turn = u64::from(workers / WORKERS_PER_TURN).max(1);
+        for round in RandomState::new().hash_one(()) % rounds_per_turn.. {
             sleep(silence / ROUNDS_PER_SILENCE).await;
             while questions.try_join_next().is_some() {}
-            let (answered, before) = (self.pool.take_answered(), std::mem::take(&mut quiet_rounds));
+            let (asked, answered) = (self.pool.take_asked(), self.pool.take_answered());
+            let before = std::mem::take(&mut quiets);
             let known = self.brokers().into_iter().map(|broker| (Broker::Numbered(broker.id), Some(broker.address)));
-            for (broker, address) in known.chain([(Broker::Any, None)]) {
+            for (turn, (broker, address)) in (round..).zip(known.chain([(Broker::Any, None)])) {
                 let has_answered = address.as_ref().map_or(!answered.is_empty(), |it| answered.contains(it));
-                let rounds = if has_answered { 0 } else { before.get(&broker).map_or(1, |it| it.saturating_add(1)) };
-                quiet_rounds.insert(broker, rounds);
-                if has_answered && before.get(&broker).is_some_and(|rounds| reach_after(*rounds) == Reach::Lost) {
+                let is_wanted = turn % rounds_per_turn == 0 || address.as_ref().is_none_or(|it| asked.contains(it));
+                let before = before.get(&broker).copied().unwrap_or_default();
+                let quiet = before.after_round(has_answered, is_wanted);
+                quiets.insert(broker, quiet);
+                if has_answered && before.reach() == Some(Reach::Lost) {
                     address.iter().for_each(|address| self.pool.note_return(address));
                 }
-                if rounds % ROUNDS_PER_QUESTION == 1 {
-                    let question = self.clone().rouse(address, rounds, silence);
+                if quiet.owing_rounds % ROUNDS_PER_QUESTION == 1 {
+                    let question = self.clone().rouse(address, quiet.owing_rounds, silence);
                     questions.spawn(timeout(silence * QUESTION_SILENCES, question));
                 }
             }
-            tell(Hearing(quiet_rounds.iter().map(|(broker, rounds)| (*broker, reach_after(*rounds))).collect()));
+            tell(Hearing(quiets.iter().filter_map(|(broker, quiet)| Some((*broker, quiet.reach()?))).collect()));
         }
     }
 
     /// Tries for an answer from a quiet broker, or with no `address`, from any.
-    async fn rouse(self: Arc<Client>, address: Option<Arc<str>>, quiet_rounds: u32, silence: Duration) {
+    async fn rouse(self: Arc<Client>, address: Option<Arc<str>>, owing_rounds: u32, silence: Duration) {
         let greeting = async {
             if let Some(address) = &address {
                 self.pool.greet(address).await;
@@ -53,7 +87,7 @@ impl Client {
         };
         let search = async {
             // It may have left the cluster or moved, or no broker may be known yet.
-            if quiet_rounds > GOOD_ROUNDS {
+            if owing_rounds > GOOD_ROUNDS {
                 let _ = self.refresh_if_older(silence).await;
             }
         };
@@ -61,10 +95,17 @@ impl Client {
     }
 }
 
-fn reach_after(quiet_rounds: u32) -> Reach {
-    match quiet_rounds {
-        ..=GOOD_ROUNDS => Reach::Good,
-        LOST_ROUNDS.. => Reach::Lost,
-        _ => Reach::Unknown,
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_broker_that_is_not_asked_is_not_blamed_and_one_that_was_asked_once_goes_on_owing() {
+        let pass = |quiet: Quiet, rounds| (0..rounds).fold(quiet, |quiet, _| quiet.after_round(false, false));
+        let unasked = pass(Quiet::default(), 50);
+        assert_eq!([pass(Quiet::default(), 2), unasked].map(Quiet::reach), [Some(Reach::Good), None]);
+        let asked = unasked.after_round(false, true);
+        assert_eq!([3, 4].map(|rounds| pass(asked, rounds).reach()), [Some(Reach::Unknown), Some(Reach::Lost)]);
+        assert_eq!(pass(asked, 9).after_round(true, false).reach(), Some(Reach::Good));
     }
 }
