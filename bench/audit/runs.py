@@ -120,13 +120,16 @@ class Run:
 
     def time_faults(self):
         """Every input that is under way between one fault and the next counts against the first of them."""
-        waits, figures = self.record.waits(self.tables.read_at if self.tables else {}), []
+        in_streams, figures = self.record.waits({}), []
+        waits = self.record.waits(self.tables.read_at) if self.tables else in_streams
         nexts = [began for _, began in self.struck[1:]] + [math.inf]
         for (fault, began), ended, following in zip(self.struck, self.ends, nexts):
             worst_of = lambda pairs: max(waits_between(pairs, began, ended, following), default=(0, 0))
             (worst, sent), (worst_append, _) = worst_of(waits), max(map(worst_of, self.record.appends.values()))
             clock = time.strftime("%T", time.gmtime(began)) + f".{began % 1 * 10 // 1:.0f}"
             figures.append(f"{clock} {fault.__name__} {worst:.2f} ({worst_append:.2f}), for an input of {sent:+.1f} s")
+            if self.tables:
+                figures[-1] += f"; {worst_of(in_streams)[0]:.2f} without the table"
             if fault in TIMED and self.tolerate and worst > RESUME_SECONDS:
                 yield f"promise 3: an input waited {worst:.2f} s after {fault.__name__}"
         print(f"{self.name}: {len(waits)} inputs; the worst seconds until output (until acknowledged):", *figures, sep="\n    ")

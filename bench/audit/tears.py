@@ -1,4 +1,4 @@
-"""Faults that make Kafka decide one transaction in two ways, as `journal/lost-markers.md` tells.
+"""Faults that make Kafka decide one transaction in two ways, as `journal/torn-transactions.md` tells.
 
 A broker writes its decision to its own log alone, dies, and is back before the others have dropped it. It then acts on
 that decision, while its successor, who never heard of it, makes another.
@@ -7,6 +7,8 @@ that decision, while its successor, who never heard of it, makes another.
 import random
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP
+
+from faults import stop_and_rescale
 
 # A follower's waiting fetch would carry the decision into its socket, stopped or not. So that must run out first.
 BROKER_SETTINGS = ["replica.fetch.wait.max.ms=50"]
@@ -56,6 +58,21 @@ def tear_and_go_on_killing(run):
         run.job.kill(run.job.workers(random.choice([1, 1, 99])))
 
 
+def tear_and_rescale(run):
+    tear_commits(run, killed=1)
+    stop_and_rescale(run)
+
+
+def tear_and_stay_down(run):
+    """Nobody is there to abort until the broker is back, and leads again what it led."""
+    tear_commits(run, killed=99)
+    run.job.process.kill()
+    run.job.process.wait()
+    time.sleep(12)
+    run.servers.spread_leaders()
+    run.job.start()
+
+
 def tear_an_abort(run):
     """The lost decision is a successor's abort, and the worker that it fenced wakes up still wanting to commit."""
     sleepers = run.job.workers(1)
@@ -64,5 +81,5 @@ def tear_an_abort(run):
     run.job.kill(sleepers, number=SIGCONT)
 
 
-TEARS = [tear_and_kill_nobody, tear_and_kill_late, tear_an_abort]
+TEARS = [tear_and_kill_nobody, tear_and_kill_late, tear_and_rescale, tear_and_stay_down, tear_an_abort]
 TEARS += [tear_and_kill_a_worker, tear_and_kill_every_worker, tear_and_go_on_killing] * 2
