@@ -28,7 +28,8 @@ worst waits of 1,142 to 1,391 ms, and up to 1,604 beside two other cases.
 
 At first every worker greeted every idle broker four times a second. By arithmetic, 600 workers and 56 brokers would have made 130,000
 greetings a second, several times the writes to the ledger. From 16 workers on they now take turns, so that a broker gets about 64 a second
-from those that do not use it. A broker that a worker is waiting for is still judged within a silence.
+from those that do not use it. A broker that a worker is waiting for is still judged within a silence. One that it
+only greets is never held against it: hosts that lost it together would find out one by one, and be evicted one by one.
 
 **Workers elect the leader.** A spare bids when most of the workers that it hears say that they hear no leader. Had it
 judged by its own link to the leader, a partition between the two would have them depose each other for ever.

@@ -43,7 +43,11 @@ in its cut's tail. The protocol did not change at all.
   successor has confirmed. Then the frames would be gone. So a writer whose coordinator moves gives up, and opens again.
 
 `tests/kafka/torn.rs` writes the deposed coordinator's markers itself, to a real broker, in all eight combinations of two outputs and
-the position. It passes on 3.9.1 and 4.2.0, and all three of its tests fail if the inquest is taken out.
+the position. It passes on 3.9.1 and 4.2.0, and its tests of tears fail if the inquest is taken out. The audit's part `torn` makes real
+tears with signals alone. It lost output in three runs of three before this change, and none after it.
+
+A review found three gaps in the first form. A verdict was not written down, so a quiet sink could be stopped later by retention. An output
+that had been created again was searched for ever. And a missing right to read showed only once Kafka had failed.
 
 ## What it does not cover
 

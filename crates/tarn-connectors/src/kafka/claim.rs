@@ -69,7 +69,10 @@ impl Kafka {
     }
 
     async fn adopt(&self, name: String, settings: TopicSettings) -> Result<Pin> {
-        self.client.ensure_topic(&Topic::named(&name), settings).await?;
+        let topic = Topic::named(&name);
+        self.client.ensure_topic(&topic, settings).await?;
+        // An output is read only when Kafka has just failed, which would be a bad time to find an ACL missing.
+        self.client.check_readable(&topic.partition(0)).await?;
         self.pins.get_or_pin(&name).await
     }
 

@@ -20,7 +20,7 @@ enum Finding {
     Aborted,
     /// It has none of the transaction's messages.
     Absent,
-    /// The place where they would be has been deleted.
+    /// The place where they would be has been deleted, perhaps with the whole topic.
     Deleted,
 }
 
@@ -62,6 +62,10 @@ pub async fn hold(
 }
 
 async fn examine(client: &Client, transaction: &Transaction, partition: &Partition, floor: u64) -> Result<Finding> {
+    let id = client.describe_surely(&partition.topic).await?.map(|layout| layout.id.as_u128());
+    if id.as_ref() != transaction.intent.topic_ids.get(partition.topic.name.as_str()) {
+        return Ok(Finding::Deleted);
+    }
     let mut has_messages = false;
     let judge = |batch: &RecordBatch| match batch.kind {
         _ if batch.producer_id != transaction.producer_id => None,

@@ -63,6 +63,8 @@ pub struct Intent {
     pub position: Position,
     /// The partitions that get messages, each with an offset that lies before those and after the sink's earlier ones.
     pub floors: PerPartition,
+    /// Which topics had those names.
+    pub topic_ids: BTreeMap<String, u128>,
 }
 
 impl Intent {
@@ -115,6 +117,7 @@ mod tests {
                     first_frame,
                     position: Position { count, frontier: Tick { beat: count as _, ..Tick::default() } },
                     floors: involved().map(|index| (topic.partition(index), 0)).collect(),
+                    ..Intent::default()
                 };
                 progress = intent.fulfilled_in(&Vec::from_iter(committed.iter().map(|index| topic.partition(*index))));
                 prop_assert!(written.iter().all(|frames| frames.len() as u64 <= progress.position.frontier.beat as u64));

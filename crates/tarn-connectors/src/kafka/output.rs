@@ -111,7 +111,11 @@ impl Writer for KafkaWriter {
         let all = outputs.iter().chain([&self.positions.partition]).cloned().collect();
         let ((), floors) = tokio::try_join!(producer.include(all), self.floors.of(&self.client, &outputs))?;
 
-        let intent = Intent { before: self.progress.clone(), first_frame, position, floors };
+        let mut intent = Intent { before: self.progress.clone(), first_frame, position, floors, ..Intent::default() };
+        for same in outputs.chunk_by(|a, b| a.topic == b.topic) {
+            let topic = &same[0].topic;
+            intent.topic_ids.insert(topic.name.to_string(), self.client.topic_id(topic).await?.as_u128());
+        }
         let fulfilled = intent.fulfilled();
         let (topic, partition) = (self.topics.len() - 1, self.positions.partition.index as u32);
         Positions::record(self.task, intent, |message| outbox.push(topic, partition, message));

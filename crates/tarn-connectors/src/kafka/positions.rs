@@ -16,7 +16,7 @@ use std::time::Duration;
 use tarn_protocol::TaskId;
 use tokio::task::JoinHandle;
 
-/// A partition is summarised when it has this many offsets. A commit takes two, and about 220 bytes.
+/// A partition is summarised when it has this many offsets. A commit takes two, and about 270 bytes.
 const OFFSETS_MAX: u64 = 2048;
 /// A summary that has failed is not tried again at once.
 const SUMMARY_PAUSE: Duration = Duration::from_secs(2);
@@ -47,17 +47,19 @@ impl Positions {
     pub async fn read(&self, task: TaskId, producer: &Producer) -> Result<Progress> {
         let (Tally(mut tally), _) = self.tally().await?;
         let Some(last) = tally.remove(&task) else { return Ok(Progress::default()) };
-        let (producer_id, epoch) = producer.identity();
-        match last.fate {
-            // The producer's next marker would decide its fate. One of a later epoch is only a successor at work.
-            Fate::Open if last.producer_id == producer_id && last.producer_epoch < epoch => Err(Error::Fatal(format!(
+        if last.has_lost_marker(producer.identity()) {
+            return Err(Error::Fatal(format!(
                 "Kafka has ended task {task}'s last transaction without marking it in {}, so nothing tells whether \
                  it was committed; Kafka 4.3 and 4.4 can do that, so use another release and start the job afresh \
                  (see docs/kafka.md)",
                 self.partition
-            ))),
-            _ => self.progress(task, &last).await,
+            )));
         }
+        let progress = self.progress(task, &last).await?;
+        if matches!(last.fate, Fate::InDoubt { .. }) {
+            self.append(Note::Verdict(last.offset, progress.clone())).await?;
+        }
+        Ok(progress)
     }
 
     /// Kafka confirms a commit before it writes the markers, so a position without one may yet turn out committed.
@@ -101,9 +103,12 @@ impl Positions {
 
     async fn summarise(&self) -> Result<()> {
         let (tally, covers_below) = self.tally().await?;
-        let value = Note::Summary { covers_below, tally }.encode();
-        self.client.append_one(&self.partition, Message { key: Some(KEY), value: &value }).await?;
+        self.append(Note::Summary { covers_below, tally }).await?;
         self.client.delete_before(&self.partition, covers_below).await
+    }
+
+    async fn append(&self, note: Note) -> Result<()> {
+        self.client.append_one(&self.partition, Message { key: Some(KEY), value: &note.encode() }).await.map(drop)
     }
 
     /// The tally of everything acknowledged so far, and the offset where that ends.

@@ -5,7 +5,7 @@
 //! *torn*. That takes a change of coordinator just before an abort, which the markers show.
 
 use super::client::Scanned;
-use super::intent::Intent;
+use super::intent::{Intent, Progress};
 use super::records::Kind;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -16,6 +16,8 @@ use tarn_protocol::TaskId;
 pub enum Note {
     /// Written in a sink's transaction.
     Intent(TaskId, Intent),
+    /// What an inquest found of the intent at this offset, kept in case the evidence is deleted.
+    Verdict(u64, Progress),
     /// Written by anyone, at any time: it stays true, however late it arrives.
     Summary { covers_below: u64, tally: Tally },
 }
@@ -30,6 +32,8 @@ impl Note {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Transaction {
     pub intent: Intent,
+    /// Where the intent is.
+    pub offset: u64,
     pub producer_id: i64,
     pub producer_epoch: i16,
     pub fate: Fate,
@@ -53,6 +57,11 @@ pub enum Fate {
 }
 
 impl Transaction {
+    /// Whether it is still open although its producer has reached this later epoch, whose first marker would decide it.
+    pub fn has_lost_marker(&self, (producer_id, epoch): (i64, i16)) -> bool {
+        self.fate == Fate::Open && self.producer_id == producer_id && self.producer_epoch < epoch
+    }
+
     /// An abort that follows a commit is usually that of a later transaction, which got no further than beginning.
     fn mark(&mut self, is_commit: bool, coordinator_epoch: i32) {
         let is_same_coordinator = self.coordinator_epoch.replace(coordinator_epoch) == Some(coordinator_epoch);
@@ -73,6 +82,7 @@ pub struct Tally(pub BTreeMap<TaskId, Transaction>);
 
 enum Event {
     Began(TaskId, Transaction),
+    Judged(u64, Progress),
     Marked { producer_id: i64, is_commit: bool, coordinator_epoch: i32 },
 }
 
@@ -98,9 +108,11 @@ impl Reading {
             Kind::Plain | Kind::Transactional => match postcard::from_bytes(value).ok()? {
                 Note::Intent(task, intent) => {
                     let (fate, coordinator_epoch) = (Fate::Open, None);
-                    let transaction = Transaction { intent, producer_id, producer_epoch, fate, coordinator_epoch };
+                    let transaction =
+                        Transaction { intent, offset, producer_id, producer_epoch, fate, coordinator_epoch };
                     self.events.push((offset, Event::Began(task, transaction)));
                 }
+                Note::Verdict(of, progress) => self.events.push((offset, Event::Judged(of, progress))),
                 Note::Summary { covers_below, tally } if covers_below > self.covered_below => {
                     (self.covered_below, self.summary) = (covers_below, tally);
                     self.events.retain(|(offset, _)| *offset >= covers_below);
@@ -119,6 +131,12 @@ impl Reading {
                 Event::Began(task, transaction) => {
                     let coordinator_epoch = last.get(&task).and_then(|before| before.coordinator_epoch);
                     last.insert(task, Transaction { coordinator_epoch, ..transaction });
+                }
+                Event::Judged(offset, progress) => {
+                    // It is then as if that had been reached before, and this transaction had added nothing.
+                    if let Some(transaction) = last.values_mut().find(|transaction| transaction.offset == offset) {
+                        (transaction.intent.before, transaction.fate) = (progress, Fate::Aborted);
+                    }
                 }
                 Event::Marked { producer_id, is_commit, coordinator_epoch } => {
                     let own = last.values_mut().filter(|transaction| transaction.producer_id == producer_id);
@@ -168,6 +186,19 @@ mod tests {
         assert_eq!(fate("i c3 i a3 a4"), Fate::Aborted);
         assert_eq!(fate("i c3 a3 a4"), Fate::Confirmed);
         assert_eq!(fate("i c3 c4 a4"), Fate::Confirmed);
+    }
+
+    #[test]
+    fn only_an_earlier_epochs_unmarked_intent_shows_that_a_marker_was_lost() {
+        let has_lost_marker = |story: &[&str], producer| {
+            let mut reading = Reading::default();
+            read(&mut reading, story, 0);
+            reading.tally().0[&TaskId(0)].has_lost_marker(producer)
+        };
+        assert!(has_lost_marker(&["i"], (7, 6)));
+        assert!(!has_lost_marker(&["i"], (7, 4)), "a zombie sees its successor at work");
+        assert!(!has_lost_marker(&["i"], (8, 6)), "another producer is at work");
+        assert!(!has_lost_marker(&["i", "a3"], (7, 6)));
     }
 
     #[test]

@@ -80,6 +80,11 @@ impl Outsider {
         assert_eq!(self.call(request, 2).topics[0].partitions[0].error_code, 0);
     }
 
+    /// The number of the broker that coordinates a transactional id.
+    pub fn coordinator_of(&self, id: &str) -> i32 {
+        self.call(FindCoordinatorRequest::default().with_key_type(1).with_key(name(id).0), 3).node_id.0
+    }
+
     /// The producer whose transaction is open in partition 0, if any.
     pub fn open_producer(&self, topic: &str) -> Option<ProducerState> {
         let topic = TopicRequest::default().with_name(name(topic)).with_partition_indexes(vec![0]);

@@ -53,27 +53,29 @@ async fn a_wrong_password_authority_or_user_is_fatal_and_the_password_is_not_sho
 }
 
 #[tokio::test]
-async fn the_documented_acls_are_enough() {
+async fn the_documented_acls_are_enough_and_an_unreadable_output_is_refused_at_the_start() {
     let job = Job::new().await;
     let (name, input) = (&job.identity.name, format!("{}-input", job.identity.name));
     job.outsider.create_topic(&input, 1, &[]);
     job.outsider.produce(&input, &["a:1"], &[]);
+    let outputs = format!("--topic {} --topic {}", job.output(0), job.output(1));
+    let allow = |grant: &str| {
+        let arguments = ["--add", "--allow-principal", "User:guest"].into_iter().chain(grant.split(' '));
+        job.outsider.tool("AclCommand", &arguments.collect::<Vec<_>>());
+    };
     for grant in [
         format!(
             "--resource-pattern-type prefixed --topic tarn-{name}- --transactional-id tarn-{name}- --operation All"
         ),
         format!("--topic {input} --group {name} --operation Read"),
-        format!(
-            "--topic {} --topic {} --operation Read --operation Write --operation Create",
-            job.output(0),
-            job.output(1)
-        ),
+        format!("{outputs} --operation Write --operation Create"),
     ] {
-        let arguments = ["--add", "--allow-principal", "User:guest"].into_iter().chain(grant.split(' '));
-        job.outsider.tool("AclCommand", &arguments.collect::<Vec<_>>());
+        allow(&grant);
     }
-
     let kafka = connect(&job, "SCRAM-SHA-512", "guest", "guest-secret", "ca.pem");
+    assert_fatal(kafka.claim(true).await, "could not read partition 0");
+    allow(&format!("{outputs} --operation Read"));
+
     kafka.claim(true).await.unwrap();
     kafka.warm_up().await.unwrap();
     assert_eq!(read(&mut kafka.read(&input, 0, 0), 1).await, ["a:1"]);

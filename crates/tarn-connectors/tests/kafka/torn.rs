@@ -7,7 +7,7 @@ use bytes::Bytes;
 use std::ops::Range;
 use std::time::Duration;
 use tarn_connectors::kafka::Kafka;
-use tarn_connectors::{Output, Position, Writer};
+use tarn_connectors::{Error, Output, Position, Writer};
 
 /// A job of one sink, whose every frame has a message for each of its two outputs.
 struct Sink {
@@ -117,16 +117,37 @@ async fn the_transaction_that_mends_a_torn_one_may_be_torn_the_other_way() {
 }
 
 #[tokio::test]
-async fn a_doubt_that_retention_has_made_insoluble_stops_the_job_unless_the_sink_was_only_quiet() {
+async fn deleted_evidence_stops_the_job_unless_the_doubt_was_settled_or_the_sink_only_quiet() {
     let servers = Servers::start("kafka", &["--heap", "512m"]);
-    let (mut torn, mut quiet) = (Sink::start(&servers).await, Sink::start(&servers).await);
-    torn.tear(1..4, [true, false, false]).await;
+    let start = || Sink::start(&servers);
+    let (mut torn, mut emptied, mut judged, mut quiet) = (start().await, start().await, start().await, start().await);
+    for sink in [&mut torn, &mut emptied, &mut judged] {
+        sink.tear(1..4, [true, false, false]).await;
+    }
     quiet.writer.commit(&frames(1..2), position(2)).await.unwrap();
     quiet.writer.prepare().await;
-    for sink in [&torn, &quiet] {
+    change_coordinator(&servers).await;
+    let verdict = judged.reopen().await;
+    for sink in [&torn, &judged, &quiet] {
         sink.job.outsider.delete_before(&sink.topics[0], -1);
     }
-    change_coordinator(&servers).await;
-    assert_eq!(quiet.reopen().await, position(2));
-    assert_fatal(torn.kafka.open(role(0, 2)).await, "nothing tells whether they were committed");
+    emptied.job.outsider.delete_topic(&emptied.topics[0]);
+    emptied.job.outsider.create_topic(&emptied.topics[0], 1, &[]);
+    emptied.job.outsider.produce(&emptied.topics[0], &["other:writer"; 10], &[]);
+
+    assert_eq!([judged.reopen().await, quiet.reopen().await], [verdict, position(2)]);
+    for sink in [torn, emptied] {
+        assert_fatal(sink.kafka.open(role(0, 2)).await, "nothing tells whether they were committed");
+    }
+}
+
+#[tokio::test]
+async fn a_writer_whose_coordinator_has_moved_asks_the_new_one_for_no_commit() {
+    let servers = Servers::start("kafka", &["--count", "3", "--heap", "256m"]);
+    let mut sink = Sink::start(&servers).await;
+    let coordinator = sink.job.outsider.coordinator_of(&sink.job.own_topic("0"));
+    servers.order("stop", &format!("kafka-{coordinator}")).await;
+    let outcome = sink.writer.commit(&frames(1..2), position(2)).await;
+    assert!(matches!(&outcome, Err(Error::Unavailable(text)) if text.contains("has moved")), "{outcome:?}");
+    sink.finish().await;
 }

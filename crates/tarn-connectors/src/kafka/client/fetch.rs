@@ -62,7 +62,7 @@ pub struct Scanned<'a> {
 /// How a search came out.
 pub enum Search<T> {
     Found(T),
-    /// Retention, compaction or the topic's owner has removed something on the way.
+    /// Retention or compaction has removed something on the way.
     Deleted,
     Ended,
 }
@@ -93,6 +93,11 @@ impl Client {
         let place = Place { offset, leader_epoch: None };
         // A broker gives the first batch whole, whatever the limit.
         Ok(self.retry(|| self.fetch(partition, place, Isolation::Committed, 1)).await?.unwrap_or_default())
+    }
+
+    /// Fails unless this client may read the partition. A fetch from beyond its end is answered at once.
+    pub async fn check_readable(&self, partition: &Partition) -> Result<()> {
+        self.look_back(partition, i64::MAX as u64).await.map(drop)
     }
 
     /// Folds a whole partition, open and aborted transactions included, and tells which offsets that covered.
@@ -132,9 +137,6 @@ impl Client {
         floor: u64,
         mut judge: impl FnMut(&RecordBatch) -> Option<T>,
     ) -> Result<Search<T>> {
-        if self.describe_surely(&partition.topic).await?.is_none() {
-            return Ok(Search::Deleted);
-        }
         let end = self.end_offset(partition).await?;
         let mut offset = floor;
         while offset < end {
@@ -157,7 +159,7 @@ impl Client {
                 offset = batch.offsets.end;
             }
         }
-        Ok(if end < floor { Search::Deleted } else { Search::Ended })
+        Ok(Search::Ended)
     }
 
     /// At least one batch, or `None` if `offset` has been deleted since the scan began.

@@ -181,6 +181,11 @@ impl Client {
         self.retry(|| self.existing_layout(topic)).await
     }
 
+    /// The id that the topic had at the last refresh.
+    pub async fn topic_id(&self, topic: &Topic) -> Result<Uuid> {
+        Ok(self.retry(|| self.existing_layout(topic)).await?.id)
+    }
+
     /// Fetches metadata that is newer than this call. Calls that overlap share a request.
     pub(super) async fn refresh(&self) -> Attempt<()> {
         self.refresh_if_older(Duration::ZERO).await

@@ -25,24 +25,41 @@ const QUESTION_SILENCES: u32 = 4;
 /// About how many of a job's workers have their turn with a broker in one round.
 const WORKERS_PER_TURN: u32 = 8;
 
-/// How many rounds a broker has been quiet, and for how many of those it has owed an answer.
+/// Why a broker should answer in some round.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Interest {
+    #[default]
+    None,
+    /// It is this worker's turn. Turns come at different times, so a loss that several hosts share would look like one
+    /// host's after another, and none may be blamed for it.
+    Turn,
+    Need,
+}
+
+/// How many rounds a broker has been quiet, for how many of those it has owed an answer, and why.
 #[derive(Clone, Copy, Default)]
 struct Quiet {
     rounds: u32,
     owing_rounds: u32,
+    interest: Interest,
 }
 
 impl Quiet {
-    fn after_round(self, has_answered: bool, is_wanted: bool) -> Quiet {
-        let owing_rounds = self.owing_rounds.saturating_add((is_wanted || self.owing_rounds > 0).into());
-        if has_answered { Quiet::default() } else { Quiet { rounds: self.rounds.saturating_add(1), owing_rounds } }
+    fn after_round(self, has_answered: bool, interest: Interest) -> Quiet {
+        let interest = interest.max(self.interest);
+        let owing_rounds = self.owing_rounds.saturating_add((interest > Interest::None).into());
+        if has_answered {
+            Quiet::default()
+        } else {
+            Quiet { rounds: self.rounds.saturating_add(1), owing_rounds, interest }
+        }
     }
 
-    /// Nothing is said of a broker that has not been asked.
+    /// Of a broker that it does not need, a worker says nothing but good.
     fn reach(self) -> Option<Reach> {
         match self.owing_rounds {
             _ if self.rounds <= GOOD_ROUNDS => Some(Reach::Good),
-            0 => None,
+            _ if self.interest < Interest::Need => None,
             LOST_ROUNDS.. => Some(Reach::Lost),
             _ => Some(Reach::Unknown),
         }
@@ -62,9 +79,14 @@ impl Client {
             let known = self.brokers().into_iter().map(|broker| (Broker::Numbered(broker.id), Some(broker.address)));
             for (turn, (broker, address)) in (round..).zip(known.chain([(Broker::Any, None)])) {
                 let has_answered = address.as_ref().map_or(!answered.is_empty(), |it| answered.contains(it));
-                let is_wanted = turn % rounds_per_turn == 0 || address.as_ref().is_none_or(|it| asked.contains(it));
+                let is_needed = rounds_per_turn == 1 || address.as_ref().is_none_or(|it| asked.contains(it));
+                let interest = match turn % rounds_per_turn {
+                    _ if is_needed => Interest::Need,
+                    0 => Interest::Turn,
+                    _ => Interest::None,
+                };
                 let before = before.get(&broker).copied().unwrap_or_default();
-                let quiet = before.after_round(has_answered, is_wanted);
+                let quiet = before.after_round(has_answered, interest);
                 quiets.insert(broker, quiet);
                 if has_answered && before.reach() == Some(Reach::Lost) {
                     address.iter().for_each(|address| self.pool.note_return(address));
@@ -100,12 +122,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_broker_that_is_not_asked_is_not_blamed_and_one_that_was_asked_once_goes_on_owing() {
-        let pass = |quiet: Quiet, rounds| (0..rounds).fold(quiet, |quiet, _| quiet.after_round(false, false));
+    fn only_a_broker_that_has_been_needed_is_called_lost_and_it_stays_so_until_it_answers() {
+        let pass = |quiet: Quiet, rounds| (0..rounds).fold(quiet, |quiet, _| quiet.after_round(false, Interest::None));
         let unasked = pass(Quiet::default(), 50);
         assert_eq!([pass(Quiet::default(), 2), unasked].map(Quiet::reach), [Some(Reach::Good), None]);
-        let asked = unasked.after_round(false, true);
-        assert_eq!([3, 4].map(|rounds| pass(asked, rounds).reach()), [Some(Reach::Unknown), Some(Reach::Lost)]);
-        assert_eq!(pass(asked, 9).after_round(true, false).reach(), Some(Reach::Good));
+        assert_eq!(pass(unasked.after_round(false, Interest::Turn), 50).reach(), None);
+
+        let needed = unasked.after_round(false, Interest::Need);
+        assert_eq!([3, 4].map(|rounds| pass(needed, rounds).reach()), [Some(Reach::Unknown), Some(Reach::Lost)]);
+        assert_eq!(pass(needed, 50).after_round(true, Interest::None).reach(), Some(Reach::Good));
     }
 }
