@@ -58,13 +58,13 @@ class Run:
         self.ends.append(time.time())
         time.sleep(0.5)  # Counts cannot show that later records have overtaken one that waits for a lookup.
         self.catch_up()
-        yield from self.count_rollbacks(fault.__name__, are_allowed=not self.tolerate or fault not in WITHOUT_ROLLBACK)
+        yield from self.charge_rollbacks(self.job.settle(self.tolerate)["rollbacks"], fault)
 
-    def count_rollbacks(self, cause, are_allowed):
+    def charge_rollbacks(self, count, fault):
         """Each count starts where the last ended, so that no rollback falls between two."""
-        before, self.rollbacks = self.rollbacks, self.job.settle(self.tolerate)["rollbacks"]
-        if self.rollbacks > before and not are_allowed:
-            yield f"promise 3: {cause} led to a rollback"
+        before, self.rollbacks = self.rollbacks, count
+        if count > before and self.tolerate and fault in WITHOUT_ROLLBACK:
+            yield f"promise 3: {fault.__name__} led to a rollback"
 
     def work_off_backlog(self):
         until(self.catches_up_promptly, "the backlog to be worked off")
@@ -139,7 +139,7 @@ class Run:
         try:
             self.job.settle(self.tolerate)
             self.catch_up()
-            yield from self.count_rollbacks("the start", are_allowed=True)
+            self.rollbacks = self.job.settle(self.tolerate)["rollbacks"]
             yield from self.strike_all()
         except Stuck as stuck:
             yield f"after {[fault.__name__ for fault, _ in self.struck[-3:]]}: {stuck}"
@@ -148,7 +148,8 @@ class Run:
         try:
             yield from self.withstand_faults()
             self.drain()
-            yield from self.count_rollbacks("the drain", are_allowed=False)
+            if self.job.settle(self.tolerate)["rollbacks"] > self.rollbacks:
+                yield "promise 3: there was a rollback after the last fault"
             yield from self.judge()
             yield from self.time_faults()
             yield from self.count_tears() if self.scenario.faults == TEARS else []
