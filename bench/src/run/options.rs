@@ -29,6 +29,9 @@ pub struct Options {
     /// Go through Kafka: these brokers, or else one that is started for the run
     #[arg(long, value_name = "BROKERS")]
     pub kafka: Option<Option<String>>,
+    /// Have Kafka delete payments this old, to spare its disk; a rollback or a backlog must not reach further back
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub input_retention: Option<Duration>,
     /// How many writers share the payments [default: by the rate]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=64))]
     pub lanes: Option<u64>,

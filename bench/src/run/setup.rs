@@ -14,6 +14,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+/// Kafka deletes only whole segments.
+const SEGMENT_MS: &str = "10000";
+
 /// A run's own topics, and its own broker unless it was lent some.
 pub struct Topics {
     kafka: Arc<Kafka>,
@@ -23,7 +26,7 @@ pub struct Topics {
 }
 
 impl Topics {
-    fn create(lent_brokers: Option<&str>, partitions: u32, folder: &Path) -> Result<Topics> {
+    fn create(lent_brokers: Option<&str>, options: &Options, folder: &Path) -> Result<Topics> {
         let (brokers, server) = match lent_brokers {
             Some(brokers) => (brokers.to_owned(), None),
             None => {
@@ -32,7 +35,14 @@ impl Topics {
         };
         let prefix = format!("bench-{:08x}-", rand::random::<u32>());
         let kafka = Arc::new(Kafka::new(&brokers, &prefix));
-        kafka.create_topics(&Stream::ALL.map(Stream::name), partitions)?;
+        let retention_ms = options.input_retention.map(|time| time.as_millis().to_string());
+        for stream in Stream::ALL {
+            let settings = match &retention_ms {
+                Some(ms) if stream == Stream::Payments => &[("retention.ms", ms.as_str()), ("segment.ms", SEGMENT_MS)],
+                _ => &[][..],
+            };
+            kafka.create_topics_with(&[stream.name()], options.engine.parallelism(), settings)?;
+        }
         Ok(Topics { kafka, brokers, prefix, server })
     }
 }
@@ -64,7 +74,7 @@ impl Run {
             if options.engine.is_cluster { sandbox::CLIENTS } else { Ipv4Addr::LOCALHOST },
             folder,
         )?;
-        let topics = options.kafka.as_ref().map(|lent| Topics::create(lent.as_deref(), parallelism, folder));
+        let topics = options.kafka.as_ref().map(|lent| Topics::create(lent.as_deref(), options, folder));
         let topics = topics.transpose()?;
         engine_options.extra_flags.extend(topics.iter().map(|topics| format!("--kafka={}", topics.brokers)));
         let job = options.kestrel(&risk.address, topics.as_ref().map(|topics| topics.prefix.as_str()));

@@ -80,7 +80,7 @@ impl Scenario {
             Scenario::Saturate(setup) => setup.through_kafka().perform(|it| peak::saturate("saturate", &it.options)),
             Scenario::Calm(setup) => setup.at_full_size().perform(quiet::calm),
             Scenario::Idle(setup) => setup.at_full_size().perform(quiet::idle),
-            Scenario::Crash(setup) => setup.perform(recovery::crash),
+            Scenario::Crash(setup) => setup.at_full_size().perform(recovery::crash),
             Scenario::Silence(flags) => silence::run(flags),
             Scenario::Coordinator(setup) => setup.at_full_size().perform(recovery::coordinator),
             Scenario::Neighbours(setup) => setup.at_full_size().tolerating(2).perform(recovery::neighbours),

@@ -1,7 +1,8 @@
 //! How much an engine can do: its rate with a backlog always waiting, and the highest rate that it holds.
 //!
-//! The first is an upper bound of the second, and takes one short run to find. Long trials then step down from just
-//! below it, until one holds. Every trial is a whole run on a fresh engine, with every answer checked.
+//! The first is near the second, and takes one short run to find. Long trials step down from just below it until one
+//! holds, and then up until one does not, so that a disturbed run cannot alone make the peak low.
+//! Every trial is a whole run on a fresh engine, with every answer checked.
 
 use crate::clock::{SECOND_US, Span, now_us};
 use crate::run::{Options, Report, Run};
@@ -10,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 const SHORT_TRIAL_SECONDS: u64 = 12;
-const STEP_DOWN_PERCENT: u64 = 7;
+const STEP_PERCENT: u64 = 7;
 const RATE_MIN: u64 = 100;
 /// A rate holds if p99 wait is below this, and the backlog does not grow.
 const WAIT_MAX_US: u64 = SECOND_US;
@@ -28,19 +29,25 @@ pub fn search(name: &str, options: &Options) -> Result<Report> {
     if !bound.correct {
         return Ok(bound);
     }
-    let mut rate = bound.achieved_rate;
-    loop {
-        rate = rate * (100 - STEP_DOWN_PERCENT) / 100;
+    let (mut rate, mut highest) = (bound.achieved_rate * (100 - STEP_PERCENT) / 100, None);
+    let mut report = loop {
         ensure!(rate >= RATE_MIN, "the engine holds no rate of {RATE_MIN} payments a second or more");
-        let (mut report, has_held) = trial(name, &Options { rate: Some(rate), ..options.clone() }, true)?;
+        let (report, has_held) = trial(name, &Options { rate: Some(rate), ..options.clone() }, true)?;
         let verb = if has_held { "held" } else { "did not hold" };
         eprintln!("{rate} a second {verb}: p99 wait {} ms", report.p99_wait_ms);
-        if has_held || !report.correct {
-            report.peak_rate = has_held.then_some(rate);
-            report.figures.insert("saturated_rate".to_owned(), bound.achieved_rate.into());
-            return Ok(report);
+        if !report.correct {
+            break report;
+        } else if has_held {
+            highest = Some(Report { peak_rate: Some(rate), ..report });
+            rate = rate * 100 / (100 - STEP_PERCENT);
+        } else if let Some(highest) = highest {
+            break highest;
+        } else {
+            rate = rate * (100 - STEP_PERCENT) / 100;
         }
-    }
+    };
+    report.figures.insert("saturated_rate".to_owned(), bound.achieved_rate.into());
+    Ok(report)
 }
 
 /// Sends as much as keeps a few seconds of work waiting. The waits of such a run mean nothing.

@@ -52,12 +52,18 @@ impl Kafka {
     }
 
     /// Creates a topic for each stream, with as many replicas as there are brokers, up to three.
+    pub fn create_topics(&self, streams: &[&str], partitions: u32) -> Result<()> {
+        self.create_topics_with(streams, partitions, &[])
+    }
+
+    /// The same, with these of Kafka's settings.
     #[tokio::main(flavor = "current_thread")]
-    pub async fn create_topics(&self, streams: &[&str], partitions: u32) -> Result<()> {
+    pub async fn create_topics_with(&self, streams: &[&str], partitions: u32, settings: &[(&str, &str)]) -> Result<()> {
         let admin: AdminClient<DefaultClientContext> = self.config().create()?;
         let brokers = self.brokers()?;
         for topic in streams.iter().map(|stream| self.topic(stream)) {
             let new = NewTopic::new(&topic, partitions as i32, TopicReplication::Fixed(brokers.min(3) as i32));
+            let new = settings.iter().fold(new, |new, (key, value)| new.set(key, value));
             let options = AdminOptions::new().operation_timeout(Some(REQUEST_TIMEOUT));
             for outcome in admin.create_topics([&new], &options).await? {
                 outcome.map_err(|(topic, code)| anyhow!("cannot create topic {topic}: {code}"))?;
