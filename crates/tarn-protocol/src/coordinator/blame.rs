@@ -43,9 +43,14 @@ impl Coordinator {
         }
         // The first complaint may come from the culprit, so the others get a moment to speak.
         let since = *self.troubles.broken_link.get_or_insert(now);
-        // If no one worker explains much of it, the cause is more likely overload, which an eviction would worsen.
-        let is_diffuse = most * 6 < blame.values().map(|blame| blame.links).sum();
-        let wait = if is_diffuse { self.config.silence * DIFFUSE_SILENCES } else { self.config.sweep_interval() * 2 };
+        let wait = if most * 6 < blame.values().map(|blame| blame.links).sum() {
+            // No one worker explains much of it, so the cause is more likely overload, which an eviction would worsen.
+            self.config.silence * DIFFUSE_SILENCES
+        } else if self.has_mutual_complaint() {
+            self.config.sweep_interval() * 2
+        } else {
+            self.config.sweep_interval() * 2 + self.config.silence / 2
+        };
         if now < since + wait + self.efforts.grace(now, &self.config) {
             return Verdict::Waiting;
         }
@@ -69,6 +74,14 @@ impl Coordinator {
             }
         }
         blame
+    }
+
+    /// Two workers that complain of each other are both at work, so it is their link that is broken. One that makes no
+    /// complaint may only be in a long round, and about to answer.
+    fn has_mutual_complaint(&self) -> bool {
+        let report = |worker| self.contacts.report(worker, self.record.assignment.epoch);
+        let complains = |accuser, accused| report(accuser).is_some_and(|it| it.unreachable.contains(&accused));
+        self.reports().any(|(accuser, it)| it.unreachable.iter().any(|accused| complains(*accused, accuser)))
     }
 
     fn weigh(&self, worker: WorkerId, Blame { accusers, .. }: Blame) -> Suspect {

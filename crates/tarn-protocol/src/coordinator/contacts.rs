@@ -148,10 +148,11 @@ impl Contacts {
     /// The members that have been reset, or silent, deaf or cut off from a broker for `silences` silences.
     pub fn failed(&self, now: Time, assignment: &Assignment, silences: u32) -> Vec<WorkerId> {
         let has_failed = |contact: &Contact| {
-            let has_lasted = |since: Time| now >= since + self.silence * silences;
+            let patience = self.silence * silences;
             contact.reset
-                || has_lasted(contact.heard_at)
-                || contact.cut_off_since.is_some_and(has_lasted)
+                || now >= contact.heard_at + patience
+                // It has waited for that broker already. The rest is for others to say that they lack it too.
+                || contact.cut_off_since.is_some_and(|since| now >= since + patience - self.silence / 2)
                 || self.is_deaf(now, contact, silences)
         };
         assignment.members.iter().map(|member| member.id).filter(|id| self.get(*id).is_none_or(has_failed)).collect()

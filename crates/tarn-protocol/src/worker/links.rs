@@ -98,9 +98,10 @@ impl Links {
         driver.send(neighbour, message);
     }
 
+    /// A doubt begins when an answer is half a silence late, so it takes only the other half to complain.
     pub fn unreachable(&self, now: Time, silence: Duration) -> Vec<WorkerId> {
         let is_overdue = |doubt: &Doubt| {
-            now >= doubt.silent_since + silence || now >= doubt.unanswered_since + silence * UNANSWERED_SILENCES
+            now >= doubt.silent_since + silence / 2 || now >= doubt.unanswered_since + silence * UNANSWERED_SILENCES
         };
         self.doubted_neighbours.iter().filter(|(_, doubt)| is_overdue(doubt)).map(|(worker, _)| *worker).collect()
     }

@@ -3,6 +3,7 @@
 mod brokers;
 mod corners;
 mod found;
+mod links;
 mod operations;
 mod rules;
 mod trades;
