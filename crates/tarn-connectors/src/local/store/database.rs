@@ -109,8 +109,12 @@ impl Witness {
     fn advance(&mut self) -> std::io::Result<()> {
         self.writes += 1;
         self.file.write_all_at([self.writes.to_le_bytes(), (!self.writes).to_le_bytes()].as_flattened(), 0)?;
-        if self.writes == 1 || self.synced_at.elapsed() > WITNESS_SYNC_INTERVAL {
+        if self.writes == 1 {
             self.file.sync_data()?;
+        } else if self.synced_at.elapsed() > WITNESS_SYNC_INTERVAL {
+            // On a busy disk this takes tenths of a second, and a takeover may be waiting for the write.
+            let file = self.file.try_clone()?;
+            std::thread::Builder::new().name("witness".into()).spawn(move || file.sync_data())?;
             self.synced_at = Instant::now();
         }
         Ok(())
