@@ -14,6 +14,7 @@ use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, DB, DBCompactionStyle, DBCompressionType, DBRawIterator, Env,
     IngestExternalFileOptions, LogLevel, Options, ReadOptions, SstFileWriter, UniversalCompactOptions, properties,
 };
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc;
@@ -24,8 +25,12 @@ use std::{fs, thread};
 const RUNS_BEFORE_COMPACTION: i32 = 16;
 /// Ingestion knows no write stalls, so it waits here for compaction to catch up.
 const YOUNG_TABLES_MAX: u64 = 96;
+/// Beside those, each of RocksDB's other levels is one run.
+const OLD_RUNS_MAX: usize = 6;
 /// A scan has this much memory for each sorted run. Left alone, it asks the disk for a block or two at a time.
-const SCAN_READAHEAD_BYTES: usize = 256 << 10;
+const SCAN_READAHEAD_BYTES: RangeInclusive<usize> = 16 << 10..=256 << 10;
+/// All of them together get this fraction of the pool's budget, since a worker may mend several states at once.
+const SCAN_BUDGET_DIVISOR: usize = 24;
 /// Merging old tables takes minutes, and young ones pile up unless some thread is free for them meanwhile.
 const COMPACTORS: i32 = 12;
 const COMPACTORS_OF_A_STATE: i32 = 4;
@@ -39,11 +44,13 @@ pub(crate) struct Rocks {
     db: DB,
     table_options: Options,
     reads: AtomicU32,
+    scan_bytes: usize,
 }
 
 impl Rocks {
     fn new(pool: &Pool, db: DB) -> Rocks {
-        Rocks { db, table_options: table_options(pool), reads: 0.into() }
+        let scan_bytes = pool.budget_bytes() / SCAN_BUDGET_DIVISOR;
+        Rocks { db, table_options: table_options(pool), reads: 0.into(), scan_bytes }
     }
 
     pub(super) fn create(pool: &Pool, dir: &Path) -> Result<Rocks> {
@@ -118,7 +125,8 @@ impl Rocks {
     pub fn scan(&self) -> Scan<'_> {
         let mut once_through = ReadOptions::default();
         once_through.fill_cache(false);
-        once_through.set_readahead_size(SCAN_READAHEAD_BYTES);
+        let share_bytes = self.scan_bytes / (self.number(&properties::num_files_at_level(0)) as usize + OLD_RUNS_MAX);
+        once_through.set_readahead_size(share_bytes.clamp(*SCAN_READAHEAD_BYTES.start(), *SCAN_READAHEAD_BYTES.end()));
         let mut rows = self.db.raw_iterator_opt(once_through);
         rows.seek_to_first();
         Scan { rows, path: self.db.path() }
