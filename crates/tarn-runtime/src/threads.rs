@@ -11,7 +11,7 @@ pub(crate) fn runtime(name: &str) -> Result<Handle> {
     start(Builder::new_multi_thread().thread_name(name))
 }
 
-/// The same for copies of state, at a low priority.
+/// The same for checkpoints, at a low priority.
 pub(crate) fn bulk_runtime() -> Result<Handle> {
     start(Builder::new_multi_thread().thread_name("bulk").on_thread_start(tarn_state::give_way))
 }

@@ -25,7 +25,7 @@ const WRITERS_MAX: usize = 4;
 /// Readers mostly wait for the disk, so there may be more of them than cores.
 pub(crate) const READERS_MAX: usize = 32;
 /// Each waits for one on another worker, so none may be left waiting for a thread.
-const MENDERS_MAX: usize = 4096;
+const COPIERS_MAX: usize = 4096;
 
 /// One worker's memory budget and background threads, shared by all its [`State`](crate::State)s.
 ///
@@ -50,7 +50,7 @@ struct Shared {
     writers: Threads,
     spillers: Threads,
     readers: Threads,
-    menders: Threads,
+    copiers: Threads,
 }
 
 #[derive(Default)]
@@ -73,10 +73,10 @@ impl Pool {
             usages: Mutex::default(),
             block_cache: OnceLock::new(),
             spares: Spares::default(),
-            writers: Threads::patient("state-write", WRITERS_MAX)?,
+            writers: Threads::crowd("state-write", WRITERS_MAX)?,
             spillers: Threads::urgent("state-spill", WRITERS_MAX)?,
             readers: Threads::crowd("state-read", READERS_MAX)?,
-            menders: Threads::crowd("state-mend", MENDERS_MAX)?,
+            copiers: Threads::crowd("state-copy", COPIERS_MAX)?,
         })))
     }
 
@@ -107,11 +107,11 @@ impl Pool {
         let _ = self.0.waker.set(Box::new(waker));
     }
 
-    /// Runs either end of a [mending](crate::State::mend). The two go in step and wait for the disk at every turn, so
-    /// on threads that give way to everything, a busy machine would leave its task unprotected for many minutes.
-    pub async fn run_mending<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    /// Runs either end of a copy to a new standby, or of a [mending](crate::State::mend). On threads that give way to
+    /// everything, a busy machine would leave the task unprotected for minutes.
+    pub async fn run_copy<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
         let (reply, outcome) = tokio::sync::oneshot::channel();
-        self.0.menders.run(move || _ = reply.send(work()));
+        self.0.copiers.run(move || _ = reply.send(work()));
         outcome.await.unwrap_or(Err(Error::Abandoned))
     }
 

@@ -1,6 +1,6 @@
 //! The priority of background work.
 //!
-//! A checkpoint or a copy of state is a second or so of work for each worker, and at peak traffic records would wait for
+//! Uploading a checkpoint is a second or so of work for each worker, and at peak traffic records would wait for
 //! as long. The lowest niceness is not enough: a core that runs such a thread does not count as free, so threads that
 //! wake crowd onto the others. Linux's idle class mends that, but can starve a thread, so it is used only under watch.
 

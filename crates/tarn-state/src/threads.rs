@@ -3,7 +3,7 @@
 //! A thread is born with the priority of the one that starts it, and may not raise it again.
 
 use crate::error::{At, Result};
-use crate::priority::{NICENESS, give_way, gives_way};
+use crate::priority::{NICENESS, gives_way};
 use rustix::process::{getpriority_process, setpriority_process};
 use std::cell::Cell;
 use std::path::Path;
@@ -24,26 +24,15 @@ pub(crate) fn is_lowered() -> bool {
 /// Tokio's blocking pool: its threads start when there is work and end when there has been none.
 pub(crate) struct Threads {
     runtime: Option<Runtime>,
-    is_urgent: bool,
 }
 
 impl Threads {
-    /// For work that no step waits for.
-    pub fn patient(name: &str, count_max: usize) -> Result<Threads> {
-        let runtime = Builder::new_current_thread()
-            .thread_name(name)
-            .max_blocking_threads(count_max)
-            .on_thread_start(give_way)
-            .build();
-        Ok(Threads { runtime: Some(runtime.at(Path::new(name))?), is_urgent: false })
-    }
-
     /// For work that steps wait for. One idle thread is kept, to start the others for callers that give way.
     pub fn urgent(name: &str, count_max: usize) -> Result<Threads> {
         Threads::nicer_by(0, name, count_max)
     }
 
-    /// The same, for so many threads that on equal terms they would starve the loop, and the compactions that they need.
+    /// For work that must not starve, but that on equal terms would starve the loop and the compactions.
     pub fn crowd(name: &str, count_max: usize) -> Result<Threads> {
         Threads::nicer_by(CROWD_NICENESS, name, count_max)
     }
@@ -60,12 +49,12 @@ impl Threads {
                 IS_IN_CROWD.set(steps > 0);
             })
             .build();
-        Ok(Threads { runtime: Some(runtime.at(Path::new(name))?), is_urgent: true })
+        Ok(Threads { runtime: Some(runtime.at(Path::new(name))?) })
     }
 
     pub fn run(&self, work: impl FnOnce() + Send + 'static) {
         let runtime = self.runtime.as_ref().expect("it is there until it is dropped");
-        if self.is_urgent && is_lowered() {
+        if is_lowered() {
             runtime.spawn(async { drop(tokio::task::spawn_blocking(work)) });
         } else {
             runtime.spawn_blocking(work);
@@ -93,11 +82,14 @@ mod tests {
 
     #[test]
     fn urgent_work_keeps_its_priority_whoever_asks_for_it() {
-        for asker in [Threads::patient("patient", 1).unwrap(), Threads::crowd("crowd", 1).unwrap()] {
+        for gives_way in [true, false] {
             let (urgent, (reply, answer)) =
                 (std::sync::Arc::new(Threads::urgent("urgent", 1).unwrap()), mpsc::channel());
-            let asked = urgent.clone();
+            let (asker, asked) = (Threads::crowd("crowd", 1).unwrap(), urgent.clone());
             asker.run(move || {
+                if gives_way {
+                    crate::give_way();
+                }
                 let was_lowered = is_lowered();
                 asked.run(move || reply.send((was_lowered, niceness())).unwrap());
             });

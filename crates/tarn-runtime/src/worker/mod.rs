@@ -66,7 +66,7 @@ struct Process {
     snapshots: seeding::Snapshots,
     leftovers: leftovers::Leftovers,
     /// A thread for each kind of waiting, so that none is held up by another: the stores on a record's way; the job's
-    /// own lookups; and copies of state. Heartbeats have a fourth.
+    /// own lookups; and checkpoints. Heartbeats have a fourth.
     stores: Handle,
     lookups: Handle,
     bulk: Handle,

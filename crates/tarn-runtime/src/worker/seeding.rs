@@ -97,7 +97,7 @@ pub(super) async fn serve(
 ) -> Result<()> {
     let kept = process.snapshots.get(task, cut).with_context(|| format!("task {task} keeps no snapshot of {cut}"))?;
     let (snapshot, stream) = (unless_disk(kept.await)?, blocking(stream)?);
-    let (bulk, pool) = (process.bulk.clone(), process.pool.clone());
+    let pool = process.pool.clone();
     let send = move || {
         let mut stream = Paced(&process.snapshots, stream);
         unless_disk(match has_leftover {
@@ -106,8 +106,7 @@ pub(super) async fn serve(
             false => snapshot.send(&mut BufWriter::with_capacity(BUFFER_BYTES, stream)),
         })
     };
-    let sent = if has_leftover { pool.run_mending(send).await } else { bulk.spawn_blocking(send).await? };
-    Ok(sent?)
+    Ok(pool.run_copy(send).await?)
 }
 
 /// The standby's side. It tries until it succeeds or is dropped.
@@ -137,11 +136,11 @@ async fn copy_once(
     let transfer = process.tray.lock().begin(Work::Copy);
     if let Some(leftover) = leftover {
         // Damage to it says little about the disk as it is now, and the next try does without it.
-        return Ok(process.pool.run_mending(move || State::mend(&pool, leftover.await_path(), &mut stream)).await?);
+        return Ok(process.pool.run_copy(move || State::mend(&pool, leftover.await_path(), &mut stream)).await?);
     }
     let receive =
         move || unless_disk(State::receive(&pool, dir, &mut BufReader::with_capacity(BUFFER_BYTES, stream), &transfer));
-    Ok(tokio::task::spawn_blocking(receive).await??)
+    Ok(process.pool.run_copy(receive).await?)
 }
 
 struct ShutOnDrop(TcpStream);
