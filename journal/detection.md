@@ -7,14 +7,18 @@ for every task. No one signal covers every failure.
 | --- | --- | --- |
 | The process died | Its connection to the leader is reset | a millisecond or two |
 | Paused, cut off, or without power | No heartbeat | one silence, 500 ms |
-| Heard by the leader, but stuck or cut off from a peer | A probe, and then pings, go unanswered | about 900 ms |
+| Heard by the leader, but cut off from a peer | A probe, and then pings, go unanswered at both ends | about 700 ms |
+| Heard by the leader, but stuck | The same, at one end | about 950 ms |
 | Answering, but starved of CPU or disk | It loses 70% of its time, while two thirds of the workers lose under 30% | about 750 ms |
-| Answering, but cut off from Kafka | A broker does not answer it, and answers the other hosts | about 1.2 s |
+| Answering, but cut off from Kafka | A broker does not answer it, and answers the other hosts | about 950 ms |
 
 ## Choices
 
 **Heartbeats have their own thread**, so a long step accuses nobody. The price is that a heartbeat proves little, which is
-why the last three rows exist.
+why the last four rows exist.
+
+**Two complaints are believed sooner than one.** Workers that complain of each other are both running their rounds, so
+only the link can be at fault. One that makes no complaint may be in a long round, and is given half a silence more.
 
 **Slowness is judged by lost time, not by backlog.** A worker with a hot key has a backlog too, and its standby would have
 the same one. Time in which the loop had work and was not running is something that a standby can cure. It is compared with
