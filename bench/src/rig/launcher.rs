@@ -124,6 +124,9 @@ impl Processes for Launcher {
 
     fn logs(&self) -> Vec<PathBuf> {
         let files = fs::read_dir(&self.data).into_iter().flatten().flatten().map(|entry| entry.path());
-        files.filter(|path| path.extension().is_some_and(|it| it == "log")).chain([self.log.clone()]).collect()
+        files
+            .filter(|path| path.extension().is_some_and(|it| it == "log" || it == "old"))
+            .chain([self.log.clone()])
+            .collect()
     }
 }

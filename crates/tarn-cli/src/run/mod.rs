@@ -4,6 +4,7 @@ mod defaults;
 mod folder;
 mod job;
 mod leader;
+mod log;
 mod narrator;
 mod supervisor;
 

@@ -1,13 +1,13 @@
 //! Keeps the job's processes running. Recovery is the coordinators' business: a restarted worker is just a new one.
 
 use super::job::Job;
+use super::log::Log;
 use super::narrator::say;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Seek, SeekFrom};
+use std::fs;
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
@@ -24,8 +24,6 @@ const RESTART_DELAY_MIN: Duration = Duration::from_millis(200);
 const RESTART_DELAY_MAX: Duration = Duration::from_secs(5);
 /// A process that dies younger than this will probably do so again, and waits twice as long as last time.
 const HEALTHY_AGE: Duration = Duration::from_secs(2);
-/// A log this large is set aside at the next restart, in place of the one set aside before.
-const LOG_BYTES_MAX: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -78,7 +76,7 @@ impl Supervisor {
                 (job.clone(), given.clone(), dir.to_owned(), roster.clone(), refuser.clone());
             Crew::start(count, move |number| {
                 let name = format!("{}-{number}", kind.subcommand());
-                let (dir, log) = (dir.join(&name), dir.join(format!("{name}.log")));
+                let (dir, log) = (dir.join(&name), Log::new(dir.join(format!("{name}.log"))));
                 let (job, given, roster, refusals) = (job.clone(), given.clone(), roster.clone(), refuser.clone());
                 Keeper { job, given, kind, number, name, dir, log, roster, refusals }
             })
@@ -134,7 +132,7 @@ struct Keeper {
     name: String,
     dir: PathBuf,
     /// Outside `dir`, so that it outlives the loss of that folder.
-    log: PathBuf,
+    log: Log,
     roster: Roster,
     refusals: mpsc::Sender<String>,
 }
@@ -180,6 +178,7 @@ impl Keeper {
         let ended = tokio::select! {
             status = child.wait() => status.map(|status| Some(format!("(pid {pid}) {}", self.explain(status)))),
             () = dismiss => child.kill().await.map(|()| None),
+            never = self.log.keep_short() => match never {},
         };
         self.roster.lock().remove(&(self.kind, self.number));
         Ok(ended?)
@@ -187,7 +186,7 @@ impl Keeper {
 
     fn spawn(&self, http: Option<SocketAddr>) -> Result<Child> {
         fs::create_dir_all(&self.dir).with_context(|| format!("cannot make {}", self.dir.display()))?;
-        let log = self.open_log().with_context(|| format!("cannot write {}", self.log.display()))?;
+        let log = self.log.open().with_context(|| format!("cannot write {}", self.log))?;
         let mut given = self.given.clone();
         given.set("name", &self.name);
         given.set("host", &self.name);
@@ -202,33 +201,17 @@ impl Keeper {
         Ok(command.process_group(0).stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).spawn()?)
     }
 
-    fn open_log(&self) -> std::io::Result<File> {
-        if self.log.metadata().is_ok_and(|log| log.len() > LOG_BYTES_MAX) {
-            fs::rename(&self.log, self.log.with_extension("log.old"))?;
-        }
-        File::options().create(true).append(true).open(&self.log)
-    }
-
     fn explain(&self, status: ExitStatus) -> String {
-        let words = status.code().and_then(|_| last_words(&self.log));
+        let words = status.code().and_then(|_| self.log.last_words());
         if let Some(words) = words.as_ref().filter(|_| status.code() == Some(REFUSED_EXIT_CODE.into())) {
             let _ = self.refusals.try_send(words.trim_start_matches("error: ").to_owned());
         }
         match words {
             _ if status.success() => "has left, as it was asked to".to_owned(),
-            Some(words) => format!("exited, saying \"{words}\" (see {})", self.log.display()),
+            Some(words) => format!("exited, saying \"{words}\" (see {})", self.log),
             None => format!("died ({status})"),
         }
     }
-}
-
-/// The last line of a log that is not a panic's advice.
-fn last_words(log: &Path) -> Option<String> {
-    let mut file = File::open(log).ok()?;
-    file.seek(SeekFrom::Start(file.metadata().ok()?.len().saturating_sub(4096))).ok()?;
-    let lines = BufReader::new(file).split(b'\n').map_while(Result::ok);
-    let line = lines.filter(|line| !line.is_empty() && !line.starts_with(b"note: ")).last()?;
-    Some(String::from_utf8_lossy(&line).into_owned())
 }
 
 /// If something else takes the port first, the coordinator fails to start and is given another.

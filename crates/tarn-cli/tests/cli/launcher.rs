@@ -95,3 +95,18 @@ fn a_port_that_is_taken_is_refused() {
     let flags = format!("--http {}", taken.local_addr().unwrap());
     assert_refused(&mut tarn_run(dir.path(), &flags), "choose another --http");
 }
+
+#[test]
+fn a_log_that_grows_large_is_set_aside_while_its_process_runs_on() {
+    let dir = TempDir::new().unwrap();
+    let (launcher, log) = (Launcher::start(&dir, ""), dir.path().join("worker-1.log"));
+    let pids = launcher.pids();
+    // The idle job logs whatever comes to its input.
+    let mut input = fs::File::options().write(true).open(format!("/proc/{}/fd/0", pids[2])).unwrap();
+    input.write_all(&vec![b'\n'; 17 << 20]).unwrap();
+    wait_for_text(&log.with_extension("log.old"), "TARN_HOST=worker-1");
+    eventually("the log is short", || (log.metadata().unwrap().len() <= 2 << 20).then_some(()));
+    input.write_all(b"and so on\n").unwrap();
+    wait_for_text(&log, "and so on");
+    assert!(log.metadata().unwrap().len() <= 2 << 20 && launcher.pids() == pids);
+}
