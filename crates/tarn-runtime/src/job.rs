@@ -67,13 +67,17 @@ impl Job {
 
     /// Call it inside the Tokio runtime that the stores should use.
     pub fn instance(&self, id: u64) -> Result<Instance> {
-        let (name, outputs) = (self.plan.name.clone(), self.plan.outputs.clone());
-        let checkpoints = SpreadCheckpoints::new(&self.checkpoints_url, &name, id)?
+        let checkpoints = SpreadCheckpoints::new(&self.checkpoints_url, &self.plan.name, id)?
             .with_upload_time(self.settings.checkpoint_interval / 5);
         let checkpoints = checkpoints.with_upload_memory(self.settings.memory_bytes / 16);
+        Ok(Instance { id, stores: self.stores(id)?, checkpoints })
+    }
+
+    /// The part of an [`instance`](Job::instance) that records pass through.
+    pub fn stores(&self, instance: u64) -> Result<Stores> {
+        let (name, outputs) = (self.plan.name.clone(), self.plan.outputs.clone());
         let (tasks, workers) = (self.topology.task_count() as u32, self.settings.workers);
-        let identity = JobIdentity { name, instance: id, outputs, tasks, workers };
-        Ok(Instance { id, stores: Stores::new(&self.settings, &self.plan, identity)?, checkpoints })
+        Stores::new(&self.settings, &self.plan, JobIdentity { name, instance, outputs, tasks, workers })
     }
 
     pub fn config(&self) -> Config {

@@ -38,6 +38,7 @@ pub const CASES: &[Case] = &[
     long("slow-disk", disks::slow, "a slow or stalled disk costs a takeover at most"),
     long("cut-each-role", roles::cut_off, "a worker that is cut off, even one way, is replaced while the cut lasts"),
     long("cut-from-kafka", roles::cut_from_kafka, "a worker that alone cannot reach Kafka is replaced, and kept out"),
+    long("never-reached-kafka", roles::never_reached_kafka, "a worker that starts out of Kafka's reach gets no role meanwhile"),
     long("cut-between-two", roles::cut_between, "one of two workers that cannot talk is evicted"),
     long("cut-leader", roles::cut_leader, "a spare replaces a leader that is cut off, even one way"),
     long("signal-each-role", roles::signal, "a worker or leader that is killed or paused is replaced"),

@@ -6,6 +6,7 @@ use crate::faults::workers::{expect_takeover, expect_takeover_alone};
 use crate::rig::{Worker, sandbox};
 use crate::run::{Aftermath, Direction, Options, Report, Run};
 use anyhow::{Context, Result, ensure};
+use std::time::Instant;
 
 /// A stage of a source, of a task in the middle, and of a sink.
 const STAGES: [&str; 3] = ["decode", "merchant", "decide"];
@@ -66,6 +67,24 @@ pub fn cut_from_kafka(name: &str, options: Options) -> Result<Report> {
     })?;
     report.list_faults();
     Ok(report)
+}
+
+pub fn never_reached_kafka(name: &str, options: Options) -> Result<Report> {
+    conduct(name, options, &[], |run, site| {
+        let status = run.engine.await_settled()?;
+        let victim = status.holders_of("decide")?[0];
+        let address = site.cluster.machine(&victim.name)?.address;
+        expect_takeover(&run.strike(&format!("{} is restarted out of Kafka's reach", victim.name), |run| {
+            let _cut = Direction::Both.cut(address, &[sandbox::KAFKA])?;
+            run.engine.kill(&[victim])?;
+            let (noticed, began) = (run.engine.await_dismissal(&[victim])?, Instant::now());
+            while began.elapsed() < OUTAGE / 3 {
+                ensure!(run.engine.status()?.worker(&victim.name).is_err(), "{} was let in", victim.name);
+                run.hold(RUN_UP / 20)?;
+            }
+            Ok(noticed)
+        })?)
+    })
 }
 
 pub fn cut_between(name: &str, options: Options) -> Result<Report> {

@@ -68,6 +68,11 @@ impl Kafka {
         Ok(Kafka { client, job, group, pins, appends, opens })
     }
 
+    /// Succeeds once any broker has answered.
+    pub async fn reach(&self) -> Result<()> {
+        self.client.reach().await
+    }
+
     /// Tells, a few times in each `silence` and for ever, which brokers have answered this process within one.
     pub async fn watch_brokers(&self, silence: Duration, tell: impl FnMut(Hearing)) {
         self.client.watch(silence, self.job.workers, tell).await

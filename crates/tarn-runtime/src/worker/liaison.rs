@@ -3,8 +3,9 @@
 use super::Process;
 use super::inbox::Note;
 use super::links::GIVE_UP_SILENCES;
+use crate::job::Job;
 use crate::net::{self, DialError, FromWorker, Notice, Purpose, ToWorker};
-use crate::retry::{self, Backoff};
+use crate::retry::{self, Backoff, persist};
 use crate::threads::{self, Errand, die};
 use anyhow::Result;
 use std::collections::HashMap;
@@ -68,6 +69,7 @@ impl Liaison {
 
 /// Keeps one connection to each coordinator on the notice board.
 async fn find_coordinators(process: Arc<Process>, outbox: Outbox) {
+    await_kafka(&process.job).await;
     let (lost, mut interval) = (Arc::new(Notify::new()), NOTICES_INTERVALS[0]);
     let mut known: HashMap<CoordinatorId, Errand> = HashMap::new();
     let mut backoff = Backoff::new("find the coordinators");
@@ -92,6 +94,23 @@ async fn find_coordinators(process: Arc<Process>, outbox: Outbox) {
             Ok(()) => NOTICES_INTERVALS[0],
             Err(_) => interval.mul_f32(1.3).min(NOTICES_INTERVALS[1]),
         };
+    }
+}
+
+/// The leader learns which brokers a worker hears only once it has let it in, so one that hears none stays out of sight.
+/// But a job that has never started is joined anyway: it has no output to hold up, and its status will say what is wrong.
+async fn await_kafka(job: &Job) {
+    let Some(kafka) = job.stores(0).ok().and_then(|stores| stores.kafka) else { return };
+    let is_new = async {
+        sleep(job.settings.silence).await;
+        if persist("reach the control store", || job.read_record()).await.is_ok_and(|record| record.progress.started) {
+            std::future::pending().await
+        }
+    };
+    // A refusal for good is met again by this worker's first task, which stops the job and says why.
+    tokio::select! {
+        _ = persist("join the job before a Kafka broker has answered", || kafka.reach()) => {}
+        () = is_new => {}
     }
 }
 

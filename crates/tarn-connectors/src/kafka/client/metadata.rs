@@ -186,6 +186,11 @@ impl Client {
         Ok(self.retry(|| self.existing_layout(topic)).await?.id)
     }
 
+    /// Succeeds once any broker has answered.
+    pub async fn reach(&self) -> Result<()> {
+        self.retry(|| self.refresh()).await
+    }
+
     /// Fetches metadata that is newer than this call. Calls that overlap share a request.
     pub(super) async fn refresh(&self) -> Attempt<()> {
         self.refresh_if_older(Duration::ZERO).await
