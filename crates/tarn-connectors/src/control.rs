@@ -29,6 +29,9 @@ pub trait ControlStore: Send + Sync {
     /// Posts how to reach the coordinator called `name`, in place of whatever was posted under that name.
     async fn announce(&self, name: &str, notice: Bytes) -> Result<()>;
 
-    /// Every coordinator's latest notice, in order of name. Some of them may be long dead.
+    /// Removes what was posted under `name`, if anything was.
+    async fn withdraw(&self, name: &str) -> Result<()>;
+
+    /// Every coordinator's latest notice, in order of name. Some of them may be dead.
     async fn notices(&self) -> Result<Vec<Bytes>>;
 }

@@ -48,6 +48,8 @@ pub(crate) struct Notice {
     pub address: String,
     pub http: Option<String>,
     pub pid: u32,
+    /// How often it has been posted, which shows that its coordinator lives.
+    pub renewals: u64,
 }
 
 /// From a coordinator to a worker.

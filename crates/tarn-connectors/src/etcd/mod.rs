@@ -87,6 +87,11 @@ impl ControlStore for Etcd {
         self.gateway.call("kv/put", &request, Repeat::Freely).await.map(drop)
     }
 
+    async fn withdraw(&self, name: &str) -> Result<()> {
+        let request = json!({ "key": self.key(&format!("coordinators/{name}")) });
+        self.gateway.call("kv/deleterange", &request, Repeat::Freely).await.map(drop)
+    }
+
     async fn notices(&self) -> Result<Vec<Bytes>> {
         // '0' is the character after '/'.
         let request = json!({ "key": self.key("coordinators/"), "range_end": self.key("coordinators0") });

@@ -219,6 +219,10 @@ impl ControlStore for ControlClient {
         call!(self.connection, Request::Announce { job: self.job.clone(), name: name.into(), notice })
     }
 
+    async fn withdraw(&self, name: &str) -> Result<()> {
+        call!(self.connection, Request::Withdraw { job: self.job.clone(), name: name.into() })
+    }
+
     async fn notices(&self) -> Result<Vec<Bytes>> {
         call!(self.connection, Request::Notices { job: self.job.clone() }, Reply::Notices(notices) => notices)
     }

@@ -116,8 +116,9 @@ async fn answer(store: &Store, request: Request) -> Result<Reply> {
             store.control(move |control| control.swap(&job, version, assignment, progress)).await.map(Reply::Swapped)
         }
         Request::Announce { job, name, notice } => {
-            store.control(move |control| control.announce(&job, name, notice)).await.map(done)
+            store.control(move |control| control.post(&job, name, Some(notice))).await.map(done)
         }
+        Request::Withdraw { job, name } => store.control(move |control| control.post(&job, name, None)).await.map(done),
         Request::Notices { job } => store.control(move |control| control.notices(&job)).await.map(Reply::Notices),
     }
 }

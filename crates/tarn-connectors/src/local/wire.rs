@@ -42,6 +42,7 @@ pub enum Request {
     Notices { job: String },
     FirstOffset { stream: String, partition: u32 },
     Release { stream: String, offsets: Vec<(u32, u64)> },
+    Withdraw { job: String, name: String },
 }
 
 /// The answer to a call that succeeded.

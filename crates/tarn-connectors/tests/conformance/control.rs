@@ -43,3 +43,14 @@ pub async fn notices_replace_their_namesakes_and_come_in_order_of_name(subject: 
     assert_eq!(subject.connect().notices().await.unwrap(), ["aa", "new b"]);
     assert_eq!(store.read().await, Ok(Stored::default()));
 }
+
+pub async fn withdrawing_a_notice_removes_no_other(subject: &impl Controls) {
+    let store = subject.connect();
+    for name in ["a", "aa", "b"] {
+        store.announce(name, name.into()).await.unwrap();
+    }
+    for name in ["a", "a", "never posted"] {
+        store.withdraw(name).await.unwrap();
+    }
+    assert_eq!(subject.connect().notices().await.unwrap(), ["aa", "b"]);
+}

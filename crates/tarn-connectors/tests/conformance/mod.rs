@@ -70,7 +70,8 @@ macro_rules! control_tests {
             a_swap_needs_the_present_version,
             a_swap_without_an_assignment_keeps_the_last_one,
             of_racing_swaps_exactly_one_wins,
-            notices_replace_their_namesakes_and_come_in_order_of_name
+            notices_replace_their_namesakes_and_come_in_order_of_name,
+            withdrawing_a_notice_removes_no_other
         );
     };
 }

@@ -4,15 +4,12 @@ use super::release::release_input;
 use super::{Note, Process};
 use crate::command::Refusal;
 use crate::job::{Instance, Job};
-use crate::net::Notice;
-use crate::retry::{Backoff, persist};
+use crate::retry::persist;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::sync::Arc;
-use std::time::Duration;
 use tarn_connectors::{Error, LedgerMark};
 use tarn_protocol::{Course, Epoch, Record, Role, Tick, wire};
 
-const NOTICES_INTERVAL: Duration = Duration::from_millis(250);
 const FENCES_AT_ONCE: usize = 64;
 
 /// Waits until the control store shows that this job may use it. Until then this coordinator keeps out of sight, since
@@ -20,28 +17,6 @@ const FENCES_AT_ONCE: usize = 64;
 pub(super) async fn check_in(job: &Job) -> anyhow::Result<()> {
     let record = persist("reach the control store", || job.read_record()).await.map_err(Refusal)?;
     Ok(job.check_against(&record)?)
-}
-
-/// Keeps this coordinator's notice on the board, and a copy of the others'.
-pub(super) async fn announce(process: Arc<Process>) {
-    let (control, me, mut backoff) = (&process.job.control, &process.me, Backoff::new("reach the control store"));
-    let refresh = || async {
-        let notices: Vec<Notice> = control.notices().await?.iter().filter_map(|n| wire::decode(n).ok()).collect();
-        if !notices.contains(me) {
-            control.announce(&me.name, wire::encode(me)).await?;
-        }
-        process.notices.send_replace(notices);
-        Ok::<(), Error>(())
-    };
-    loop {
-        match refresh().await {
-            Ok(()) => {
-                backoff.reset();
-                tokio::time::sleep(NOTICES_INTERVAL).await
-            }
-            Err(error) => backoff.wait(error).await,
-        }
-    }
 }
 
 pub(super) async fn read(process: Arc<Process>) {

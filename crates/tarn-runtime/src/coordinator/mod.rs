@@ -2,6 +2,7 @@
 
 mod admin;
 mod attendance;
+mod board;
 mod chores;
 mod chronicle;
 mod http;
@@ -117,6 +118,7 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         address: settings.advertised(listener.local_addr()?),
         http: web.as_ref().map(|web| anyhow::Ok(http::advertised(&settings, web.local_addr()?))).transpose()?,
         pid: std::process::id(),
+        renewals: 0,
     };
     tracing::info!("coordinator {} is listening at {}", me.name, me.address);
     let (job, (notes, mut inbox)) = (Job::new(settings, program)?, mpsc::channel(NOTES_MAX));
@@ -129,7 +131,7 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         checked = chores::check_in(&process.job) => checked?,
         () = turn_away(&mut inbox) => {}
     }
-    let _announcing = Errand::start(&here, chores::announce(process.clone()));
+    let _announcing = Errand::start(&here, board::tend(process.clone()));
     let mut desk = Desk {
         process,
         coordinator,

@@ -48,10 +48,14 @@ impl Control {
         self.database.write(&batch).map(|()| true)
     }
 
-    pub fn announce(&self, job: &str, name: String, notice: Bytes) -> Result<()> {
+    /// Replaces the notice under `name`, or with `None` removes it.
+    pub fn post(&self, job: &str, name: String, notice: Option<Bytes>) -> Result<()> {
         let _changing = self.changing.lock();
         let mut notices = self.notices_by_name(job)?;
-        notices.insert(name, notice);
+        match notice {
+            Some(notice) => notices.insert(name, notice),
+            None => notices.remove(&name),
+        };
         let mut batch = WriteBatch::new();
         batch.put(encode(&(job, NOTICES)), encode(&notices));
         self.database.write(&batch)
