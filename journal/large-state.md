@@ -48,6 +48,8 @@ trouble: the frontier moved again in 100 to 200 ms.
 replay's log and a standby's chunks. Their rows are now read in the background, up to 1,024 ahead, and input is offered to
 a step only once its rows have come. The loop's wait fell to a few percent. Input that has waited 200 ms goes ahead anyway,
 or a dead disk would never be noticed. Small rows go to standbys whole, so that only a large row can cost one a read.
+The rows of windows and joins also depend on a record's time. Queued records are not decoded, so that is guessed to be the
+last one's. Of a join's bucket only the head is read ahead. Neither has been timed.
 
 **2. Bulk work flooded the disk.** A checkpoint read 1.5 GB/s, with the kernel's 8 MB of read-ahead, and a row then took 8 ms.
 Bulk work now moves 256 KB at a time, syncs every 4 MB, and stands back while rows queue, down to 40 MB/s. A task uploads

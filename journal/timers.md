@@ -27,5 +27,10 @@ harm, and a job's keys stay exactly the bytes that they are routed by.
 Kestrel's `terminal` stage, with its timers, state and shuffle, takes about 410 ns a payment on a shared 32-core Xeon
 VM, against about 340 ns for the merchant's two stages, which have no timers and fewer keys.
 
-**Limits.** A primary keeps all of its timers in memory as well, outside the state's budget, and reads them all at a
-takeover. A timer cannot be cancelled.
+**Limits.** A primary keeps all of its timers in memory as well, and reads them all at a takeover. They count against the
+state's budget, but the cache gives up only half of its room to them: with none left, the job would all but stop. A timer
+cannot be cancelled.
+
+**Expiry** of collections and of a join's buckets runs on the same timers. At first one timer cleared its whole collection,
+however large. Now a step removes 1,024 entries, and two more for each that it wrote, so removal cannot fall behind. A
+record that opens a collection still waits for all that has expired in it to go, since its length must be right.

@@ -135,6 +135,9 @@ pub trait Stages {
     /// Whether it can take more records. False while too many wait for lookups, which pushes back.
     fn has_room(&self) -> bool;
 
+    /// The memory that its timers take, beside their rows in state.
+    fn timer_bytes(&self) -> usize;
+
     /// The earliest clock reading at which a step would fire a timer.
     fn next_timer_us(&self) -> Option<u64>;
 
@@ -144,8 +147,9 @@ pub trait Stages {
     /// Those answers, compactly encoded for the decision log; empty if there are none. The next step is given them.
     fn take_answers(&mut self) -> Vec<u8>;
 
-    /// The keys of the rows that a step would probably resolve for this frame of [`StepInput::frames`].
-    fn keys_of<'a>(&self, from: VertexId, frame: &'a [u8]) -> Vec<&'a [u8]>;
+    /// The keys of the rows that a step would probably resolve for this frame of [`StepInput::frames`]. Those that
+    /// are not in the frame itself are kept in `made`, which starts empty.
+    fn keys_of<'a>(&self, from: VertexId, frame: &'a [u8], made: &'a mut Vec<Vec<u8>>) -> Vec<&'a [u8]>;
 
     /// Takes one step. Given the same state and input, it must write the same bytes to `output`.
     fn run(&mut self, input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure>;

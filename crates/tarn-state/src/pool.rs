@@ -14,6 +14,8 @@ use std::sync::{Arc, OnceLock};
 const ROWS_PERCENT: usize = 76;
 const ROWS_CONGESTED_PERCENT: usize = 86;
 const BLOCK_CACHE_PERCENT: usize = 8;
+/// The most that rows give up to what is kept beside them. With no cache left, a job would all but stop.
+const ROOM_LEFT_PERCENT_MAX: usize = 38;
 /// A small budget is what is left of a larger memory, and so has more state for its size. Every read needs several
 /// filters and only some need a given row, so up to this much is taken from the rows, within a quarter of the budget.
 const BLOCK_CACHE_BYTES_WANTED: usize = 24 << 20;
@@ -37,6 +39,7 @@ pub struct Pool(Arc<Shared>);
 struct Shared {
     budget_bytes: usize,
     cached_bytes: AtomicUsize,
+    room_left_bytes: AtomicUsize,
     store_reads: AtomicU64,
     awaited_reads: AtomicU64,
     disk: Arc<Disk>,
@@ -65,6 +68,7 @@ impl Pool {
         Ok(Pool(Arc::new(Shared {
             budget_bytes: memory_bytes,
             cached_bytes: AtomicUsize::new(0),
+            room_left_bytes: AtomicUsize::new(0),
             store_reads: AtomicU64::new(0),
             awaited_reads: AtomicU64::new(0),
             disk: Arc::default(),
@@ -78,6 +82,12 @@ impl Pool {
             readers: Threads::crowd("state-read", READERS_MAX)?,
             copiers: Threads::crowd("state-copy", COPIERS_MAX)?,
         })))
+    }
+
+    /// From now on, has its states leave `size_bytes` of the budget for what cannot be evicted, such as timers. They give
+    /// up half of the rows' share at most.
+    pub fn leave_room_for(&self, size_bytes: usize) {
+        self.0.room_left_bytes.store(size_bytes.min(self.share_bytes(ROOM_LEFT_PERCENT_MAX)), Relaxed);
     }
 
     /// The memory that its states use, as of each one's last [`maintain`](crate::State::maintain).
@@ -151,7 +161,12 @@ impl Pool {
     /// so a small budget also has more room in which to wait for the disk before it is congested.
     fn rows_bytes(&self) -> usize {
         let taken_bytes = |_| self.block_cache_bytes() - self.share_bytes(BLOCK_CACHE_PERCENT);
-        self.share_bytes(ROWS_PERCENT) - self.0.block_cache.get().map_or(0, taken_bytes)
+        let others_bytes = self.0.block_cache.get().map_or(0, taken_bytes) + self.0.room_left_bytes.load(Relaxed);
+        self.share_bytes(ROWS_PERCENT).saturating_sub(others_bytes)
+    }
+
+    fn rows_congested_bytes(&self) -> usize {
+        self.share_bytes(ROWS_CONGESTED_PERCENT) - self.0.room_left_bytes.load(Relaxed)
     }
 
     /// How much more could be cached before anything is evicted.
@@ -217,7 +232,7 @@ impl Account {
     }
 
     pub fn is_far_over(&self) -> bool {
-        self.is_above_level(self.pool.share_bytes(ROWS_CONGESTED_PERCENT))
+        self.is_above_level(self.pool.rows_congested_bytes())
     }
 
     /// Whether the states would overfill that limit even if none were larger than this one.

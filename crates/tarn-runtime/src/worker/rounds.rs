@@ -209,7 +209,9 @@ impl Rounds {
         process.health.lock().note(process, worker.record());
         process.counters.state_reads.set(process.pool.store_reads());
         meter.excuse_reads(process.pool.take_awaited_reads());
-        let is_behind = hands.holdings.values().filter_map(|it| it.running.as_ref()).any(Running::is_behind);
+        let primaries = || hands.holdings.values().filter_map(|holding| holding.running.as_ref());
+        process.pool.leave_room_for(primaries().map(Running::timer_bytes).sum());
+        let is_behind = primaries().any(Running::is_behind);
         let running =
             hands.holdings.iter_mut().filter_map(|(role, holding)| Some((role.task, holding.running.as_mut()?)));
         let stepping = running.map(|(task, running)| (task, std::mem::take(&mut running.stepping))).collect();

@@ -118,7 +118,12 @@ impl Running {
     }
 
     pub fn read_ahead(&self, state: &mut State, producer: TaskId, frame: &[u8]) {
-        state.read_ahead(&self.stages.keys_of(self.process.job.topology.locate(producer).0, frame), frame.len());
+        let from = self.process.job.topology.locate(producer).0;
+        state.read_ahead(&self.stages.keys_of(from, frame, &mut Vec::new()), frame.len());
+    }
+
+    pub fn timer_bytes(&self) -> usize {
+        self.stages.timer_bytes()
     }
 
     pub fn next_timer_us(&self) -> Option<u64> {

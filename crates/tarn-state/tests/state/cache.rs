@@ -175,3 +175,20 @@ fn a_snapshot_outlives_its_state_and_then_the_disk_and_the_pool_are_empty() {
         assert!(worker.pool.block_bytes() <= if memory_bytes == ROOMY { 0 } else { CRAMPED / 4 });
     }
 }
+
+#[test]
+fn rows_give_way_to_what_is_kept_beside_them_but_never_altogether() {
+    const BUDGET_BYTES: usize = 16 << 20;
+    let worker = Worker::new(BUDGET_BYTES);
+    let mut state = worker.create();
+    write(&mut state, 0..15_000, 1).unwrap();
+    assert!(state.stats().evictions == 0 && state.stats().cached_bytes as usize > BUDGET_BYTES / 2);
+
+    worker.pool.leave_room_for(usize::MAX);
+    let cached_bytes = eventually(|| {
+        while state.maintain().unwrap() {}
+        Some(state.stats().cached_bytes as usize).filter(|cached_bytes| *cached_bytes < BUDGET_BYTES / 4)
+    });
+    assert!(cached_bytes > BUDGET_BYTES / 10 && !state.is_congested());
+    verify(&mut state, 0..15_000, 1).unwrap();
+}

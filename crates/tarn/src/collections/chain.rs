@@ -3,6 +3,7 @@
 //! State cannot list its keys, so the entries are linked to each other, from the least recently written on. That is
 //! also the order in which they expire.
 
+use super::allowance::Allowance;
 use crate::encoding::{put_field, take_field};
 use crate::fault::{Fault, Result};
 use crate::operators::ENGINE_SLOT;
@@ -156,12 +157,25 @@ impl<'a> Chain<'a> {
         self.write_head()
     }
 
-    /// Removes the entries that have expired by `now_us`.
-    pub fn expire(&mut self, now_us: u64) -> Result<()> {
+    /// Removes its oldest entries, as many as `allowance` covers.
+    pub fn trim(&mut self, allowance: &mut Allowance) -> Result<()> {
+        if allowance.take(self.len()) {
+            return self.clear();
+        }
+        while let Some(first) = self.first().filter(|_| allowance.take(1)) {
+            self.follow(&first)?;
+            self.remove(&first)?;
+        }
+        Ok(())
+    }
+
+    /// Removes the entries that have expired by `now_us`, as many as `allowance` covers.
+    pub fn expire(&mut self, now_us: u64, allowance: &mut Allowance) -> Result<()> {
         // No entry expires before the purge that is set for it.
         while self.head.purge_us.is_some_and(|purge_us| purge_us <= now_us)
             && let Some(first) = self.first()
             && self.follow(&first)?.0.expires_us <= now_us
+            && allowance.take(1)
         {
             self.remove(&first)?;
         }
@@ -176,10 +190,10 @@ impl<'a> Chain<'a> {
         Ok(self.head.purge_us)
     }
 
-    /// Removes what has expired, and gives the time of the next purge. A timer that is left over from before the chain
-    /// was last emptied does nothing.
-    pub fn purge(&mut self, now_us: u64) -> Result<Option<u64>> {
-        self.expire(now_us)?;
+    /// Removes what has expired, and gives the time of the next purge, which has passed already if `allowance` ran out.
+    /// A timer that is left over from before the chain was last emptied does nothing.
+    pub fn purge(&mut self, now_us: u64, allowance: &mut Allowance) -> Result<Option<u64>> {
+        self.expire(now_us, allowance)?;
         self.head.purge_us.take_if(|purge_us| *purge_us <= now_us);
         self.plan_purge()
     }

@@ -1,11 +1,12 @@
 //! One key's collections while a stage has them open. Each is a typed view of a [`Chain`].
 
 use super::Declared;
+use super::allowance::Allowance;
 use super::chain::{Chain, NEVER, chain_name};
+use super::purges::Purges;
 use crate::context::StateContext;
 use crate::encoding::{Data, decode, encode};
 use crate::fault::Result;
-use crate::operators::timers::Timers;
 use crate::rows::Rows;
 use crate::time::micros;
 use std::marker::PhantomData;
@@ -14,15 +15,14 @@ use std::marker::PhantomData;
 pub(crate) struct Store<'a> {
     pub rows: Rows<'a>,
     pub slot: u8,
-    /// For each chain that has entries to expire, a timer with its name.
-    pub purges: &'a mut Timers,
+    pub purges: &'a mut Purges,
 }
 
 struct Opened<'a> {
     chain: Chain<'a>,
     /// For what is written now.
     expires_us: u64,
-    purges: &'a mut Timers,
+    purges: &'a mut Purges,
 }
 
 /// A key's value. See [`ValueState`](super::ValueState).
@@ -54,7 +54,7 @@ impl<Key> StateContext<'_, Key> {
         let (now_us, Store { rows, slot, purges }) = (self.context.now_us(), &mut self.store);
         let name = chain_name(*slot, self.context.key, &[kind, declared.name.as_bytes()]);
         let mut chain = sure(Chain::open(rows.reborrow(), name));
-        sure(chain.expire(now_us));
+        sure(chain.expire(now_us, &mut { Allowance::BOUNDLESS }));
         Opened { chain, expires_us: declared.time_to_live.map_or(NEVER, |time| now_us + micros(time)), purges }
     }
 }
@@ -160,10 +160,8 @@ impl Opened<'_> {
             Some(id) => self.chain.insert(id, &encoded(value), self.expires_us),
             None => self.chain.push(&encoded(value), self.expires_us),
         });
-        if self.expires_us != NEVER
-            && let Some(purge_us) = sure(self.chain.plan_purge())
-        {
-            self.purges.set(purge_us, self.chain.name());
+        if self.expires_us != NEVER {
+            sure(self.purges.note_write(&mut self.chain));
         }
     }
 

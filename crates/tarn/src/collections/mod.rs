@@ -31,11 +31,14 @@
 //! # Ok::<(), tarn::Error>(())
 //! ```
 
+pub(crate) mod allowance;
 pub(crate) mod chain;
 mod handles;
+mod purges;
 
 pub(crate) use handles::Store;
 pub use handles::{List, Map, Value};
+pub(crate) use purges::Purges;
 
 use std::marker::PhantomData;
 use std::time::Duration;
@@ -61,7 +64,8 @@ impl<C> Declared<C> {
     }
 
     /// Makes each element vanish this long after it was last written, by the clock that
-    /// [`Context::now`](crate::Context::now) reads. Its room is freed then too, even if its key never comes again.
+    /// [`Context::now`](crate::Context::now) reads. Its room is freed then too, even if its key never comes again:
+    /// about a thousand elements in each step, or all that remain when the collection is next opened.
     ///
     /// Elements expire in order, so one that earlier code wrote with no time to live keeps those after it too.
     pub const fn time_to_live(self, time_to_live: Duration) -> Self {

@@ -3,14 +3,14 @@
 mod rows;
 
 use crate::format::Json;
+use crate::task::workbench::{Bench, nothing};
 use crate::{CallId, Job, Lookup, Service};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 use tarn_fuzz::Fuzz;
 use tarn_protocol::VertexId;
-use tarn_runtime::program::{Failure, Fetched, Program, Stages, StepInput, StepOutput, TaskSetting};
-use tarn_state::{Pool, State};
+use tarn_runtime::program::{Stages, StepInput, StepOutput};
+use tarn_state::State;
 
 type Record = (String, Vec<u32>, Option<BTreeMap<u8, char>>);
 
@@ -31,14 +31,6 @@ impl Service for Echo {
     }
 }
 
-/// Makes the tasks of a job.
-struct Bench {
-    program: Arc<dyn Program>,
-    runtime: tokio::runtime::Runtime,
-    pool: Pool,
-    dir: tempfile::TempDir,
-}
-
 impl Bench {
     /// With a job whose frames have all that a frame can: edges, keys and lineages.
     fn new() -> Bench {
@@ -51,36 +43,6 @@ impl Bench {
             .lookup("ask", lookup, |record| Some(record.1.len()), |record, _| record)
             .sink("out", Json);
         Bench::of(job)
-    }
-
-    fn of(job: Job) -> Bench {
-        Bench {
-            program: job.build().unwrap(),
-            runtime: tokio::runtime::Builder::new_current_thread().build().unwrap(),
-            pool: Pool::new(256 << 20).unwrap(),
-            dir: tempfile::tempdir().unwrap(),
-        }
-    }
-
-    fn state(&self) -> State {
-        State::create(&self.pool, self.dir.path().join("state"))
-    }
-
-    fn task(&self, vertex: usize, memo: &[u8], state: &mut State) -> Result<Box<dyn Stages>, Failure> {
-        let (plan, runtime) = (Arc::new(self.program.plan(1)), self.runtime.handle().clone());
-        let setting =
-            TaskSetting { plan, instance: 0, vertex: VertexId(vertex), index: 0, runtime, wake: Arc::new(|| ()) };
-        let mut stages = self.program.instantiate(setting);
-        stages.restore(memo, state).map(|()| stages)
-    }
-
-    fn frame(&self, value: &[u8]) -> Vec<u8> {
-        let (mut state, mut output) =
-            (self.state(), StepOutput { channels: vec![Vec::new()], ..StepOutput::default() });
-        let message = tarn_connectors::Message { key: None, value };
-        let input = StepInput { messages: &[Fetched { partition: 0, offset: 0, message }], ..nothing() };
-        self.task(0, &[], &mut state).unwrap().run(input, &mut state, &mut output).unwrap();
-        output.channels.remove(0)
     }
 
     /// The memo of a task that waits for the answers about a frame's records.
@@ -103,11 +65,6 @@ impl Bench {
     }
 }
 
-fn nothing() -> StepInput<'static> {
-    let watermark = Default::default();
-    StepInput { clock_us: 0, seed: 0, answers: &[], messages: &[], frames: &[], shares: None, watermark }
-}
-
 fn step(task: &mut dyn Stages, state: &mut State, frame: &[u8], answers: &[u8]) -> bool {
     let input = StepInput { frames: &[(VertexId(0), frame)], answers, ..nothing() };
     let outcome = task.run(input, state, &mut StepOutput::default());
@@ -119,7 +76,9 @@ fn step(task: &mut dyn Stages, state: &mut State, frame: &[u8], answers: &[u8]) 
 fn frames() {
     let bench = Bench::new();
     bench.run(Fuzz::new("frames between tasks").examples([bench.frame(RECORD)]), |frame, state| {
-        step(&mut *bench.task(1, &[], state).unwrap(), state, frame, &[])
+        let mut task = bench.task(1, &[], state).unwrap();
+        task.keys_of(VertexId(0), frame, &mut Vec::new());
+        step(&mut *task, state, frame, &[])
     });
 }
 

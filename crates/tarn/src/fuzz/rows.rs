@@ -1,14 +1,14 @@
 //! Any bytes at all, as a row or the memo of a task that has every kind of timer, window and collection.
 
-use super::{Bench, nothing};
 use crate::collections::{ListState, MapState};
 use crate::format::Json;
+use crate::task::workbench::{Bench, nothing};
 use crate::{Job, Timed, Watermarks, Windows};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tarn_fuzz::Fuzz;
 use tarn_protocol::{VertexId, Watermark};
-use tarn_runtime::program::{Failure, StepInput, StepOutput};
+use tarn_runtime::program::{Failure, Legacy, StepInput, StepOutput};
 use tarn_state::State;
 
 const SPAN: Duration = Duration::from_micros(10);
@@ -57,33 +57,66 @@ fn go_on(bench: &Bench, memo: &[u8], state: &mut State, frame: &[u8], time_us: u
     outcome
 }
 
+/// A sound task's rows and memo, of which an input replaces one. Its first byte says which; the memo comes last.
+struct Sound {
+    rows: Vec<(Vec<u8>, u8, Vec<u8>)>,
+    memo: Vec<u8>,
+}
+
+impl Sound {
+    /// With enough records out of turn that some are shelved.
+    fn new(bench: &Bench) -> Sound {
+        let (mut state, mut memo, mut rows) = (bench.state(), Vec::new(), Vec::new());
+        for (message, copies, time_us) in [(b"20", 8, 1), (b"21", 1, 5)] {
+            memo = go_on(bench, &memo, &mut state, &bench.frame(message).repeat(copies), time_us).unwrap();
+        }
+        let keep = |key: &[u8], slot, value: &[u8]| {
+            rows.push((key.to_vec(), slot, value.to_vec()));
+            Ok::<_, tarn_state::Error>(())
+        };
+        state.scan(keep).unwrap();
+        Sound { rows, memo }
+    }
+
+    fn examples(&self) -> impl Iterator<Item = Vec<u8>> {
+        let values = self.rows.iter().map(|(.., value)| value).chain([&self.memo]);
+        (0..).zip(values).map(|(index, value)| [&[index], &value[..]].concat())
+    }
+
+    /// Writes the rows, and gives the memo.
+    fn forge<'a>(&'a self, input: &'a [u8], state: &mut State) -> &'a [u8] {
+        let (choice, forged) = input.split_first().unwrap_or((&0, &[]));
+        let (index, mut resolved) = (usize::from(*choice) % (self.rows.len() + 1), Vec::new());
+        state.resolve(&Vec::from_iter(self.rows.iter().map(|(key, ..)| &key[..])), &mut resolved).unwrap();
+        for (at, (row, (_, slot, value))) in resolved.into_iter().zip(&self.rows).enumerate() {
+            state.set(row, *slot, if at == index { forged } else { value });
+        }
+        if index == self.rows.len() { forged } else { &self.memo }
+    }
+}
+
 #[test]
 fn rows() {
     let bench = Bench::of(job());
-    let (mut state, mut memo, mut rows) = (bench.state(), Vec::new(), Vec::new());
-    for (message, time_us) in [(b"20", 1), (b"21", 5)] {
-        memo = go_on(&bench, &memo, &mut state, &bench.frame(message), time_us).unwrap();
-    }
-    let keep = |key: &[u8], slot, value: &[u8]| {
-        rows.push((key.to_vec(), slot, value.to_vec()));
-        Ok::<_, tarn_state::Error>(())
-    };
-    state.scan(keep).unwrap();
-    drop(state);
-
-    // An input's first byte says which row the rest replaces. The memo comes after the last.
-    let values = rows.iter().map(|(.., value)| value).chain([&memo]);
-    let examples = (0..).zip(values).map(|(index, value)| [&[index], &value[..]].concat());
-    let (keys, frame): (Vec<_>, _) = (rows.iter().map(|(key, ..)| &key[..]).collect(), bench.frame(b"22"));
-    bench.run(Fuzz::new("rows of timers, windows, joins and collections").examples(examples), |input, state| {
-        let Some((&choice, forged)) = input.split_first() else { return false };
-        let (index, mut resolved) = (usize::from(choice) % (rows.len() + 1), Vec::new());
-        state.resolve(&keys, &mut resolved).unwrap();
-        for (at, (row, (_, slot, value))) in resolved.into_iter().zip(&rows).enumerate() {
-            state.set(row, *slot, if at == index { forged } else { value });
-        }
+    // The second record lets the shelved ones go.
+    let (sound, frame) = (Sound::new(&bench), [bench.frame(b"22"), bench.frame(b"19")].concat());
+    let fuzz = Fuzz::new("rows of timers, windows, joins, shelves and collections").examples(sound.examples());
+    bench.run(fuzz, |input, state| {
+        let memo = sound.forge(input, state);
         // At the earlier time only some timers are due and some elements expired.
-        let time_us = if input.len() % 2 == 0 { 12 } else { 100 };
-        go_on(&bench, if index == rows.len() { forged } else { &memo }, state, &frame, time_us).is_ok()
+        go_on(&bench, memo, state, &frame, if input.len() % 2 == 0 { 12 } else { 100 }).is_ok()
+    });
+}
+
+#[test]
+fn legacies() {
+    let bench = Bench::of(job());
+    let (sound, heirs) =
+        (Sound::new(&bench), ["collect", "window", "session", "join", "reorder"].map(String::from).into());
+    bench.run(Fuzz::new("the same, inherited from a stopped job").examples(sound.examples()), |input, left| {
+        let (memo, mut state) = (sound.forge(input, left), bench.state());
+        left.end_step();
+        let legacy = Legacy { version: 0, heirs: &heirs, memo, state: left };
+        bench.task(1, &[], &mut state).unwrap().inherit(legacy, &mut state).is_ok()
     });
 }

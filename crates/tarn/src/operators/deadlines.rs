@@ -17,14 +17,20 @@ pub(super) struct Deadlines {
 }
 
 impl Deadlines {
+    /// Moves its watermark up to the step's, and gives it.
+    pub fn follow(&mut self, step: &Step<'_>) -> u64 {
+        self.watermark_us = self.watermark_us.max(step.watermark.time_us);
+        self.watermark_us
+    }
+
     /// Follows the step's watermark, and gives the keys of the timers that it has reached. `set_count` is how many
     /// the step may have set.
     ///
     /// If some must wait for another step, so must the watermark that the stages after this one see.
     pub fn advance(&mut self, step: &mut Step<'_>, set_count: usize) -> Vec<Vec<u8>> {
         let mut due = Vec::new();
-        self.watermark_us = self.watermark_us.max(step.watermark.time_us);
-        self.timers.fire(self.watermark_us, STEP_TIMERS_MAX + set_count, |key| due.push(key.to_vec()));
+        let watermark_us = self.follow(step);
+        self.timers.fire(watermark_us, STEP_TIMERS_MAX + set_count, |key| due.push(key.to_vec()));
         if let Some(overdue_us) = self.overdue_us() {
             step.watermark = Watermark::at(step.watermark.time_us.min(overdue_us - 1));
         }

@@ -5,6 +5,7 @@
 
 use super::deadlines::Deadlines;
 use super::{Bequest, Operator, Pipes, Restore};
+use crate::collections::allowance::Allowance;
 use crate::collections::chain::{Chain, NEVER, chain_name};
 use crate::encoding::{Data, decode, encode};
 use crate::fault::Result;
@@ -14,6 +15,7 @@ use crate::step::Step;
 use crate::time::{Timed, time_of};
 use crate::windowed::Joined;
 use either::Either;
+use std::ops::RangeInclusive;
 use tarn_state::State;
 
 pub(crate) struct IntervalJoin<L, R> {
@@ -26,6 +28,8 @@ struct Buckets {
     /// For each side, how much later than one of its records a match may be.
     reach_us: [u64; 2],
     deadlines: Deadlines,
+    /// The time of the last record. It only guides reading ahead.
+    last_us: Option<u64>,
 }
 
 const LEFT: usize = 0;
@@ -33,7 +37,8 @@ const RIGHT: usize = 1;
 
 impl<L, R> IntervalJoin<L, R> {
     pub fn new(pipes: Pipes<Either<L, R>, Joined<L, R>, Either<L, R>>, before_us: u64, after_us: u64) -> Self {
-        let buckets = Buckets { slot: 0, reach_us: [after_us, before_us], deadlines: Deadlines::default() };
+        let buckets =
+            Buckets { slot: 0, reach_us: [after_us, before_us], deadlines: Deadlines::default(), last_us: None };
         IntervalJoin { pipes, buckets }
     }
 }
@@ -43,9 +48,21 @@ impl Buckets {
         self.reach_us[LEFT] + self.reach_us[RIGHT] + 1
     }
 
+    fn name(&self, key: &[u8], side: usize, bucket: u64) -> Vec<u8> {
+        chain_name(self.slot, key, &[&[side as u8], &bucket.to_be_bytes()])
+    }
+
+    /// The times of the records that one at `time_us` on `side` matches.
+    fn within(&self, side: usize, time_us: u64) -> RangeInclusive<u64> {
+        time_us.saturating_sub(self.reach_us[1 - side])..=time_us + self.reach_us[side]
+    }
+
+    fn covering(&self, times: &RangeInclusive<u64>) -> RangeInclusive<u64> {
+        times.start() / self.width_us()..=times.end() / self.width_us()
+    }
+
     fn open<'a>(&self, step: &'a mut Step<'_>, tag: Tag, side: usize, bucket: u64) -> Result<Chain<'a>> {
-        let name = chain_name(self.slot, step.keys.bytes(tag.key), &[&[side as u8], &bucket.to_be_bytes()]);
-        Chain::open(step.rows.reborrow(), name)
+        Chain::open(step.rows.reborrow(), self.name(step.keys.bytes(tag.key), side, bucket))
     }
 
     /// Gives `matched` each of the other side's records that `record` matches, and keeps it for those to come.
@@ -56,8 +73,9 @@ impl Buckets {
         mut matched: impl FnMut(Lineage, Other),
     ) -> Result<()> {
         let (time_us, width_us, other_side) = (time_of(record), self.width_us(), 1 - side);
-        let within = time_us.saturating_sub(self.reach_us[other_side])..=time_us + self.reach_us[side];
-        for bucket in within.start() / width_us..=within.end() / width_us {
+        let within = self.within(side, time_us);
+        self.last_us = Some(time_us);
+        for bucket in self.covering(&within) {
             let mut chain = self.open(step, tag, other_side, bucket)?;
             let mut cursor = chain.cursor();
             while let Some((_, entry)) = chain.advance(&mut cursor)? {
@@ -75,6 +93,20 @@ impl Buckets {
             self.deadlines.timers.set((bucket + 1) * width_us + self.reach_us[side], chain.name());
         }
         chain.push(&entry, NEVER)
+    }
+
+    /// Nothing in a spent bucket can match, and removing it makes no output. So it may go a little at a time, and the
+    /// watermark need not wait for that.
+    fn remove_spent(&mut self, step: &mut Step<'_>, record_count: usize) -> Result<()> {
+        let (watermark_us, mut allowance) = (self.deadlines.follow(step), Allowance::after_writing(record_count));
+        while let Some(name) = allowance.next_due(&mut self.deadlines.timers, watermark_us) {
+            let mut chain = Chain::open(step.rows.reborrow(), name)?;
+            chain.trim(&mut allowance)?;
+            if chain.len() > 0 {
+                self.deadlines.timers.set(watermark_us, chain.name());
+            }
+        }
+        Ok(())
     }
 }
 
@@ -98,11 +130,17 @@ impl<L: Data + Timed, R: Data + Timed> Operator for IntervalJoin<L, R> {
             }
             Ok(())
         })?;
-        // These timers make no output, so there is no need for the watermark to wait for them.
-        let watermark = step.watermark;
-        let spent = buckets.deadlines.advance(step, record_count);
-        step.watermark = watermark;
-        spent.into_iter().try_for_each(|name| Chain::open(step.rows.reborrow(), name)?.clear())
+        buckets.remove_spent(step, record_count)
+    }
+
+    /// Only the buckets' heads. Their entries cannot be named until those have been read.
+    fn guess_rows(&self, keys: &[&[u8]], rows: &mut Vec<Vec<u8>>) {
+        let Some(time_us) = self.buckets.last_us else { return };
+        for side in [LEFT, RIGHT] {
+            for bucket in self.buckets.covering(&self.buckets.within(1 - side, time_us)) {
+                rows.extend(keys.iter().map(|key| self.buckets.name(key, side, bucket)));
+            }
+        }
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
@@ -117,6 +155,10 @@ impl<L: Data + Timed, R: Data + Timed> Operator for IntervalJoin<L, R> {
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         self.buckets.deadlines.cut(state)
+    }
+
+    fn timer_bytes(&self) -> usize {
+        self.buckets.deadlines.timers.size_bytes()
     }
 
     fn next_timer_us(&self) -> Option<u64> {

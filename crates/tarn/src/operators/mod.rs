@@ -42,6 +42,10 @@ pub(crate) trait Operator {
         Vec::new()
     }
 
+    /// Adds the rows, other than their own, that it would probably use for records with these keys. Queued records are
+    /// not decoded for this, so a stage that goes by their times takes them to be close to the last that it saw.
+    fn guess_rows(&self, _keys: &[&[u8]], _rows: &mut Vec<Vec<u8>>) {}
+
     fn restore(&mut self, _from: Restore<'_>) -> Result<()> {
         Ok(())
     }
@@ -74,6 +78,10 @@ pub(crate) trait Operator {
 
     fn has_room(&self) -> bool {
         true
+    }
+
+    fn timer_bytes(&self) -> usize {
+        0
     }
 
     fn next_timer_us(&self) -> Option<u64> {

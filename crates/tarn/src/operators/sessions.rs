@@ -125,6 +125,10 @@ where
         self.deadlines.cut(state)
     }
 
+    fn timer_bytes(&self) -> usize {
+        self.deadlines.timers.size_bytes()
+    }
+
     fn next_timer_us(&self) -> Option<u64> {
         self.deadlines.next_timer_us()
     }

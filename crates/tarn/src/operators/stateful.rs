@@ -3,8 +3,7 @@
 use super::timers::{Purpose, STEP_TIMERS_MAX, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Restore};
-use crate::collections::Store;
-use crate::collections::chain::Chain;
+use crate::collections::{Purges, Store};
 use crate::context::{Context, StateContext, TimerContext};
 use crate::encoding::Data;
 use crate::fault::Result;
@@ -34,7 +33,7 @@ struct Memory<K, S> {
     keeps_lineage: bool,
     /// When the timers that the call at hand has asked for are due. They are set only if it succeeds.
     new_timers: Vec<u64>,
-    purges: Timers,
+    purges: Purges,
     key: PhantomData<K>,
 }
 
@@ -78,19 +77,6 @@ impl<K, S: Data + Default> Memory<K, S> {
             due.push((Tag { rank: Rank::FIRST, key: step.keys.add(key), lineage: Lineage(lineage) }, ()));
         });
     }
-
-    /// Frees the room of elements whose time to live is over.
-    fn purge(&mut self, step: &mut Step<'_>, limit: usize) -> Result<()> {
-        let (now_us, mut names) = (step.input.clock_us, Vec::new());
-        self.purges.fire(now_us, limit, |name| names.push(name.to_vec()));
-        for name in names {
-            let mut chain = Chain::open(step.rows.reborrow(), name)?;
-            if let Some(next_us) = chain.purge(now_us)? {
-                self.purges.set(next_us, chain.name());
-            }
-        }
-        Ok(())
-    }
 }
 
 impl<T: Data, U, K, S: Data + Default, F, G, I, J> Operator for Stateful<T, U, K, S, F, G>
@@ -103,7 +89,6 @@ where
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let ((on_record, on_timer), memory) = (&*self.functions, &mut self.memory);
         let (records, mut output) = (self.input.read(), self.output.write());
-        memory.purge(step, STEP_TIMERS_MAX + records.len())?;
         memory.take_due(step, STEP_TIMERS_MAX + records.len(), &mut self.due);
         memory.values.begin_step(step)?;
         step.attempt_each(self.due.drain(..), &mut output, |step, output, tag, ()| {
@@ -116,7 +101,8 @@ where
             output.extend(tag, on_record(record, value, &mut cx)?);
             memory.close(step, tag)
         })?;
-        memory.values.end_step(&mut step.rows)
+        memory.values.end_step(&mut step.rows)?;
+        memory.purges.end_step(&mut step.rows, step.input.clock_us)
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
@@ -125,7 +111,7 @@ where
             if from.memo.is_empty() { Default::default() } else { postcard::from_bytes(from.memo)? };
         (memory.slot, memory.values) = (slot, Values::new(slot)?);
         memory.timers = Timers::restore(slot, Purpose::Stage, timers, from.state)?;
-        memory.purges = Timers::restore(slot, Purpose::Purges, purges, from.state)?;
+        memory.purges.timers = Timers::restore(slot, Purpose::Purges, purges, from.state)?;
         Ok(())
     }
 
@@ -141,7 +127,7 @@ where
             portion.has_key(key).then(|| [lineage, key].concat())
         });
         let purges = Timers::restore(former_slot, Purpose::Purges, purges, state)?;
-        memory.purges.inherit(purges, |_, name| portion.chain(name, slot));
+        memory.purges.timers.inherit(purges, |_, name| portion.chain(name, slot));
         Ok(())
     }
 
@@ -150,11 +136,15 @@ where
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        let parts = (self.memory.timers.cut(state)?, self.memory.purges.cut(state)?);
+        let parts = (self.memory.timers.cut(state)?, self.memory.purges.timers.cut(state)?);
         Ok(if parts == Default::default() { Vec::new() } else { postcard::to_stdvec(&parts)? })
     }
 
+    fn timer_bytes(&self) -> usize {
+        self.memory.timers.size_bytes() + self.memory.purges.timers.size_bytes()
+    }
+
     fn next_timer_us(&self) -> Option<u64> {
-        self.memory.timers.next_us().into_iter().chain(self.memory.purges.next_us()).min()
+        self.memory.timers.next_us().into_iter().chain(self.memory.purges.timers.next_us()).min()
     }
 }

@@ -99,6 +99,12 @@ impl Timers {
         }
     }
 
+    /// The memory that it takes, beside its rows.
+    pub fn size_bytes(&self) -> usize {
+        let runs = self.closed.values().chain([&self.open]).map(|run| run.bytes.capacity());
+        runs.sum::<usize>() + self.strays.capacity() * size_of::<(Turn, KeyBytes)>()
+    }
+
     pub fn next_us(&self) -> Option<u64> {
         self.next_turns().into_iter().flatten().min().map(|turn| turn.due_us)
     }
@@ -216,7 +222,8 @@ impl Run {
     fn peek(&self) -> Option<(Turn, &[u8], &[u8])> {
         let (due_us, rest) = self.bytes.get(self.fired_bytes..)?.split_first_chunk()?;
         let (serial, mut rest) = rest.split_first_chunk()?;
-        let turn = Turn { due_us: u64::from_le_bytes(*due_us), serial: u64::from_le_bytes(*serial) };
+        // Only a damaged row has the highest serial, which would be due for ever and never fire.
+        let turn = Turn { due_us: u64::from_le_bytes(*due_us), serial: u64::from_le_bytes(*serial).min(u64::MAX - 1) };
         Some((turn, take_field(&mut rest)?, rest))
     }
 

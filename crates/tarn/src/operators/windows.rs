@@ -19,22 +19,26 @@ pub(crate) struct FixedWindows<T, K, A, F> {
     fold: Arc<F>,
     values: Values<Option<A>>,
     deadlines: Deadlines,
+    /// The time of the last record that was not late. It only guides reading ahead.
+    last_us: Option<u64>,
 }
 
 impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T)> FixedWindows<T, K, A, F> {
     pub fn new(pipes: Pipes<T, Window<K, A>, T>, windows: Windows, fold: Arc<F>) -> Self {
-        FixedWindows { pipes, windows, fold, values: Values::default(), deadlines: Deadlines::default() }
+        FixedWindows { pipes, windows, fold, values: Values::default(), deadlines: Deadlines::default(), last_us: None }
     }
 
     /// Gives the number of windows that it touched.
     fn fold_records(&mut self, step: &mut Step<'_>) -> Result<usize> {
         let (mut timely, mut places, mut row_key) = (Vec::new(), Vec::new(), Vec::new());
         step.attempt_each(self.pipes.input.read(), &mut self.pipes.side.write(), |step, late, tag, record| {
-            let (mut ends, first_place) = (self.windows.ends_around(time_of(&record)).peekable(), places.len());
+            let time_us = time_of(&record);
+            let (mut ends, first_place) = (self.windows.ends_around(time_us).peekable(), places.len());
             if ends.peek().is_some_and(|end_us| *end_us <= self.deadlines.watermark_us) {
                 late.push(tag, record);
                 return Ok(());
             }
+            self.last_us = Some(time_us);
             for end_us in ends {
                 row_key.clear();
                 row_key.extend(step.keys.bytes(tag.key).iter().chain(&end_us.to_be_bytes()));
@@ -87,6 +91,12 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T)> Operator fo
         self.close_windows(step, touched_count)
     }
 
+    fn guess_rows(&self, keys: &[&[u8]], rows: &mut Vec<Vec<u8>>) {
+        for end_us in self.last_us.into_iter().flat_map(|time_us| self.windows.ends_around(time_us)) {
+            rows.extend(keys.iter().map(|key| [key, &end_us.to_be_bytes()[..]].concat()));
+        }
+    }
+
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let (deadlines, slot) = Deadlines::restore(from)?;
         (self.deadlines, self.values) = (deadlines, Values::new(slot)?);
@@ -108,6 +118,10 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T)> Operator fo
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         self.deadlines.cut(state)
+    }
+
+    fn timer_bytes(&self) -> usize {
+        self.deadlines.timers.size_bytes()
     }
 
     fn next_timer_us(&self) -> Option<u64> {

@@ -1,6 +1,10 @@
 //! One primary's operators, as the runtime sees them.
 
 mod inheritance;
+#[cfg(test)]
+mod tests;
+#[cfg(test)]
+pub(crate) mod workbench;
 
 use crate::fault::{Fault, Result, blame};
 use crate::graph::{Label, Wiring};
@@ -170,6 +174,10 @@ impl Stages for Task {
         self.operators().all(Operator::has_room)
     }
 
+    fn timer_bytes(&self) -> usize {
+        self.operators().map(Operator::timer_bytes).sum()
+    }
+
     fn next_timer_us(&self) -> Option<u64> {
         self.operators().filter_map(Operator::next_timer_us).min()
     }
@@ -186,8 +194,11 @@ impl Stages for Task {
         answers
     }
 
-    fn keys_of<'a>(&self, from: VertexId, frame: &'a [u8]) -> Vec<&'a [u8]> {
-        self.members[0].operator.keys_of(from, frame)
+    fn keys_of<'a>(&self, from: VertexId, frame: &'a [u8], made: &'a mut Vec<Vec<u8>>) -> Vec<&'a [u8]> {
+        let mut keys = self.members[0].operator.keys_of(from, frame);
+        self.operators().for_each(|operator| operator.guess_rows(&keys, made));
+        keys.extend(made.iter().map(Vec::as_slice));
+        keys
     }
 
     fn run(&mut self, input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure> {

@@ -139,3 +139,47 @@ fn a_change_to_a_large_collection_sends_the_standby_little() -> Outcome {
     assert_eq!(take::<(usize, usize)>(&mut run, "out").pop(), Some((10_001, 10_000)));
     Ok(())
 }
+
+/// Keeps each number in its key's list, and gives the list's length.
+fn expiring_lists(key_of: fn(&u32) -> u32, copies: usize) -> Result<TestRun, tarn::Error> {
+    let job = Job::new("test");
+    let keep = move |_, (): &mut (), cx: &mut StateContext<u32>| {
+        (0..copies).for_each(|_| cx.list(LIST).push(&0));
+        [cx.list(LIST).len()]
+    };
+    job.source("read", "in", Json).key_by(key_of).process("keep", keep).sink("out", Json);
+    TestRun::with_faults(job, 1, 0)
+}
+
+#[test]
+fn a_great_collection_expires_over_many_steps_yet_is_never_seen_half_gone() -> Outcome {
+    for is_opened in [false, true] {
+        let mut run = expiring_lists(|_| 0, 1)?;
+        send(&mut run, "in", 0..10_000);
+        run.step()?;
+        run.advance(LIFE);
+        run.step()?;
+        assert!((8000..10_000).contains(&run.rows()?));
+        if is_opened {
+            send(&mut run, "in", [0]);
+            run.step()?;
+            assert_eq!(take::<usize>(&mut run, "out").pop(), Some(1));
+            run.advance(LIFE);
+        }
+        (0..10).try_for_each(|_| run.step())?;
+        assert_eq!(run.rows()?, 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn expiry_keeps_up_however_much_each_step_writes() -> Outcome {
+    let mut run = expiring_lists(|number| *number, 50)?;
+    for round in 0..5 {
+        send(&mut run, "in", round * 100..(round + 1) * 100);
+        run.step()?;
+        assert!(run.rows()? < 6000);
+        run.advance(LIFE);
+    }
+    Ok(())
+}

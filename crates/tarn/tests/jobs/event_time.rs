@@ -237,3 +237,24 @@ fn a_window_with_no_watermark_or_no_length_is_refused() {
         "{error}"
     );
 }
+
+#[test]
+fn a_joins_great_bucket_goes_over_many_steps_and_matches_nothing_meanwhile() -> Outcome {
+    let (job, watermarks) = (Job::new("test"), Watermarks::lagging(us(0)));
+    let (pairs, _) =
+        keyed(&job, "left", watermarks).interval_join("join", keyed(&job, "right", watermarks), us(5), us(5));
+    pairs.sink("out", Json);
+    let mut run = TestRun::with_faults(job, 1, 0)?;
+    send(&mut run, "left", [Event(0, 1); 10_000]);
+    run.step()?;
+    for time_us in [100, 200] {
+        send(&mut run, "left", [Event(1, time_us)]);
+        send(&mut run, "right", [Event(0, time_us)]);
+        run.step()?;
+    }
+    assert!((7000..10_000).contains(&run.rows()?));
+    run.end_input();
+    (0..12).try_for_each(|_| run.step())?;
+    assert_eq!((run.rows()?, run.written("out")), (0, 0));
+    Ok(())
+}

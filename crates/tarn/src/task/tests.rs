@@ -1,0 +1,92 @@
+//! What a task tells its worker, beside its output.
+
+use super::workbench::{Bench, nothing};
+use crate::format::Json;
+use crate::{Job, Stream, Timed, Watermarks, Windows};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tarn_protocol::{VertexId, Watermark};
+use tarn_runtime::program::{Stages, StepInput, StepOutput};
+use tarn_state::State;
+
+const SPAN: Duration = Duration::from_micros(100);
+
+/// A key and a time.
+#[derive(Clone, Serialize, Deserialize)]
+struct Event(u32, u64);
+
+impl Timed for Event {
+    fn event_time_us(&self) -> u64 {
+        self.1
+    }
+}
+
+struct Subject {
+    bench: Bench,
+    task: Box<dyn Stages>,
+    state: State,
+}
+
+impl Subject {
+    fn new(describe: impl FnOnce(Stream<Event, u32>)) -> Subject {
+        let job = Job::new("test");
+        describe(job.timed_source("read", "in", Json, Watermarks::lagging(SPAN)).key_by(|event: &Event| event.0));
+        let bench = Bench::of(job);
+        let mut state = bench.state();
+        Subject { task: bench.task(1, &[], &mut state).unwrap(), bench, state }
+    }
+
+    fn windows() -> Subject {
+        let count = |count: &mut u8, _: &Event| *count += 1;
+        Subject::new(|events| events.window("count", Windows::sliding(SPAN, SPAN / 2), count).0.sink("out", Json))
+    }
+
+    fn frame(&self, event: Event) -> Vec<u8> {
+        self.bench.frame(&serde_json::to_vec(&event).unwrap())
+    }
+
+    fn step(&mut self, frame: &[u8], watermark_us: u64) {
+        let input = StepInput { frames: &[(VertexId(0), frame)], watermark: Watermark::at(watermark_us), ..nothing() };
+        self.task.run(input, &mut self.state, &mut StepOutput::default()).unwrap();
+        self.state.end_step();
+    }
+
+    fn rows(&mut self) -> BTreeSet<Vec<u8>> {
+        let mut rows = BTreeSet::new();
+        self.state.scan(|key, _, _| Ok::<_, tarn_state::Error>(_ = rows.insert(key.to_vec()))).unwrap();
+        rows
+    }
+
+    /// After one key's record, how many of the rows that another's makes were named beforehand, and how many were not.
+    fn foresight(mut self) -> [usize; 2] {
+        self.step(&self.frame(Event(1, 1010)), 0);
+        let (frame, before, mut made) = (self.frame(Event(2, 1020)), self.rows(), Vec::new());
+        let named = self.task.keys_of(VertexId(0), &frame, &mut made);
+        self.step(&frame, 0);
+        let new = &self.rows() - &before;
+        [true, false].map(|wanted| new.iter().filter(|row| named.contains(&&row[..]) == wanted).count())
+    }
+}
+
+#[test]
+fn the_rows_of_a_queued_records_windows_are_named_for_reading_ahead() {
+    assert_eq!(Subject::windows().foresight(), [2, 0]);
+}
+
+#[test]
+fn the_heads_of_a_queued_records_buckets_are_named_for_reading_ahead() {
+    let join = Subject::new(|events| events.clone().interval_join("join", events, SPAN, SPAN).0.sink("out", Json));
+    assert_eq!(join.foresight(), [2, 2]);
+}
+
+#[test]
+fn timers_are_counted_from_when_they_are_set_until_they_fire() {
+    let mut subject = Subject::windows();
+    let frame: Vec<u8> = (0..5000).flat_map(|key| subject.frame(Event(key, 1010))).collect();
+    subject.step(&frame, 0);
+    subject.task.cut(&mut subject.state).unwrap();
+    let set_bytes = subject.task.timer_bytes();
+    subject.step(&[], 2000);
+    assert!(set_bytes - subject.task.timer_bytes() >= 10_000 * 28);
+}

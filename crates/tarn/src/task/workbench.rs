@@ -1,0 +1,52 @@
+//! For tests that drive one task by hand.
+
+use crate::Job;
+use std::sync::Arc;
+use tarn_protocol::VertexId;
+use tarn_runtime::program::{Failure, Fetched, Program, Stages, StepInput, StepOutput, TaskSetting};
+use tarn_state::{Pool, State};
+
+/// Makes the tasks of a job.
+pub struct Bench {
+    program: Arc<dyn Program>,
+    runtime: tokio::runtime::Runtime,
+    pool: Pool,
+    dir: tempfile::TempDir,
+}
+
+impl Bench {
+    pub fn of(job: Job) -> Bench {
+        Bench {
+            program: job.build().unwrap(),
+            runtime: tokio::runtime::Builder::new_current_thread().build().unwrap(),
+            pool: Pool::new(256 << 20).unwrap(),
+            dir: tempfile::tempdir().unwrap(),
+        }
+    }
+
+    pub fn state(&self) -> State {
+        State::create(&self.pool, self.dir.path().join("state"))
+    }
+
+    pub fn task(&self, vertex: usize, memo: &[u8], state: &mut State) -> Result<Box<dyn Stages>, Failure> {
+        let (plan, runtime) = (Arc::new(self.program.plan(1)), self.runtime.handle().clone());
+        let setting =
+            TaskSetting { plan, instance: 0, vertex: VertexId(vertex), index: 0, runtime, wake: Arc::new(|| ()) };
+        let mut stages = self.program.instantiate(setting);
+        stages.restore(memo, state).map(|()| stages)
+    }
+
+    pub fn frame(&self, value: &[u8]) -> Vec<u8> {
+        let (mut state, mut output) =
+            (self.state(), StepOutput { channels: vec![Vec::new()], ..StepOutput::default() });
+        let message = tarn_connectors::Message { key: None, value };
+        let input = StepInput { messages: &[Fetched { partition: 0, offset: 0, message }], ..nothing() };
+        self.task(0, &[], &mut state).unwrap().run(input, &mut state, &mut output).unwrap();
+        output.channels.remove(0)
+    }
+}
+
+pub fn nothing() -> StepInput<'static> {
+    let watermark = Default::default();
+    StepInput { clock_us: 0, seed: 0, answers: &[], messages: &[], frames: &[], shares: None, watermark }
+}
