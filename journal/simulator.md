@@ -27,7 +27,7 @@ a shared 32-core Xeon VM. One test runs 1,000 workers through a crash, a pause a
 
 We expected the rules' small clauses to be where the code went wrong. They were not: with sound stores and deterministic
 code, no seed has ever committed wrong output. The bugs were in what the model left out. Each has a scenario in
-`tests/scenarios/found.rs`, which fails if its fix is undone.
+`tests/scenarios/found.rs` or `evictions.rs`, which fails if its fix is undone.
 
 | bug | how it showed | fix |
 | --- | --- | --- |
