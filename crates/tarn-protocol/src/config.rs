@@ -66,7 +66,7 @@ pub struct Limits {
 }
 
 /// The safeguards that the simulator takes away in turn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
 pub enum Safeguard {
     /// Rule 3: a tick is reported only once its steps are in the ledger.
     LedgerGate,

@@ -2,7 +2,7 @@
 //! reaches the rare paths.
 
 /// Something that has just happened on a worker.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray)]
 pub enum Mark {
     /// A standby became a primary.
     Promoted,

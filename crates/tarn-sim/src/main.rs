@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::process::ExitCode;
 use strum::VariantArray;
 use tarn_protocol::Safeguard;
-use tarn_sim::{Failure, FailureKind, Moment, Operation, SAFEGUARDS, Trial};
+use tarn_sim::{Failure, FailureKind, Moment, Operation, Trial};
 
 const FAILURES_SHOWN: usize = 8;
 
@@ -89,7 +89,7 @@ fn main() -> ExitCode {
             failure.is_none()
         }
         Command::Without { safeguard, seeds } => {
-            take_away(&safeguard.map_or(SAFEGUARDS.to_vec(), |safeguard| vec![safeguard]), &seeds)
+            take_away(&safeguard.map_or(Safeguard::VARIANTS.to_vec(), |safeguard| vec![safeguard]), &seeds)
         }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -135,5 +135,9 @@ fn take_away(safeguards: &[Safeguard], seeds: &Seeds) -> bool {
 
 fn parse_safeguard(name: &str) -> Result<Safeguard, String> {
     let is_named = |safeguard: &Safeguard| format!("{safeguard:?}").eq_ignore_ascii_case(&name.replace('-', ""));
-    SAFEGUARDS.into_iter().find(is_named).ok_or_else(|| format!("the safeguards are {SAFEGUARDS:?}"))
+    Safeguard::VARIANTS
+        .iter()
+        .copied()
+        .find(is_named)
+        .ok_or_else(|| format!("the safeguards are {:?}", Safeguard::VARIANTS))
 }

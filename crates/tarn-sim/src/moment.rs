@@ -1,7 +1,7 @@
 //! Moments that are counted to show that rare paths are reached, and at which faults are aimed.
 
 use std::fmt;
-use strum::IntoEnumIterator;
+use strum::{IntoEnumIterator, VariantArray};
 use tarn_protocol::{Course, Mark, Record, TaskId};
 
 /// Something that has just happened.
@@ -68,7 +68,7 @@ pub enum Moment {
 }
 
 /// The moments of what an operator asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
 pub enum Operation {
     /// A worker that was leaving was let go, with no roles left.
     Drained,
@@ -90,15 +90,10 @@ pub enum Operation {
     Cancelled,
 }
 
-pub(crate) const OPERATIONS: [Operation; 9] = {
-    use Operation::*;
-    [Drained, Stopping, AtRest, RestUndone, Stopped, Reshaping, ReshapingAgain, Reshaped, Cancelled]
-};
-
 impl Operation {
     /// Every kind.
     pub fn all() -> impl Iterator<Item = Moment> {
-        OPERATIONS.into_iter().map(Moment::Operator)
+        Operation::VARIANTS.iter().copied().map(Moment::Operator)
     }
 
     fn is_in_swap(self, old: &Record, new: &Record) -> bool {
@@ -118,37 +113,10 @@ impl Operation {
     }
 }
 
-const MARKS: [Mark; 24] = [
-    Mark::Promoted,
-    Mark::Demoted,
-    Mark::Settled,
-    Mark::WentLive,
-    Mark::CheckFailed,
-    Mark::FirstCommit,
-    Mark::ExtendedByCarried,
-    Mark::ExtendedByFellow,
-    Mark::StoppedAtZombieStep,
-    Mark::InheritedSeal,
-    Mark::ReplaysLedger,
-    Mark::OverruledInLedger,
-    Mark::AnswerHeldBack,
-    Mark::LogNeedsMore,
-    Mark::AskedAgain,
-    Mark::Carried,
-    Mark::Resent,
-    Mark::ReadArchive,
-    Mark::Relayed,
-    Mark::Rerouted,
-    Mark::HeldForEpoch,
-    Mark::Fenced,
-    Mark::SinkReopened,
-    Mark::CutAbandoned,
-];
-
 impl Moment {
     /// Every kind of moment that needs no operator.
     pub fn all() -> impl Iterator<Item = Moment> {
-        MARKS.into_iter().map(Moment::Worker).chain(Moment::iter())
+        Mark::VARIANTS.iter().copied().map(Moment::Worker).chain(Moment::iter())
     }
 
     /// What a swap from `old` to `new` amounts to, with the task that each moment concerns.
@@ -167,7 +135,7 @@ impl Moment {
             (Moment::Halt, old.progress.halt.is_none() && new.progress.halt.is_some()),
         ];
         let mut moments: Vec<_> = of_job.into_iter().filter_map(|(moment, is)| is.then_some((moment, None))).collect();
-        let operations = OPERATIONS.into_iter().filter(|operation| operation.is_in_swap(old, new));
+        let operations = Operation::VARIANTS.iter().copied().filter(|operation| operation.is_in_swap(old, new));
         moments.extend(operations.map(|operation| (Moment::Operator(operation), None)));
         if after.epoch == before.epoch || after.rollback != before.rollback {
             return moments;

@@ -1,6 +1,6 @@
 //! The end of every run: everything is healed, and the job must finish its input and come to rest.
 
-use crate::nodes::{Life, node_of};
+use crate::nodes::{Holding, Life, node_of};
 use crate::world::{Node, Weather};
 use crate::{Failure, FailureKind, Setup, Sim};
 use tarn_protocol::worker::Backlog;
@@ -87,15 +87,17 @@ impl Sim {
 
     /// Whether each task's watermark is the lowest of its producers'.
     fn watermarks_have_arrived(&self) -> bool {
-        let watermark_us = |task: TaskId| {
-            let Node::Worker(primary) = self.primary(task) else { unreachable!("only workers run tasks") };
-            let mut of_task = self.workers[primary].holdings.iter().filter(|(role, _)| role.task == task);
-            of_task.find_map(|(_, holding)| Some(holding.event_time.as_ref()?.watermark_us))
-        };
+        let watermark_us = |task| self.held_for(task).find_map(|it| Some(it.event_time.as_ref()?.watermark_us));
         let Setup { topology, event_time, .. } = &self.world.setup;
         let lowest_before = |task| topology.producers(task).into_iter().map(watermark_us).min();
         let has_arrived = |task| lowest_before(task).is_none_or(|lowest| lowest == watermark_us(task));
         !event_time || self.members_are_sound() && topology.tasks().all(has_arrived)
+    }
+
+    /// What the worker of a task's primary holds for that task.
+    fn held_for(&self, task: TaskId) -> impl Iterator<Item = &Holding> {
+        let Node::Worker(primary) = self.primary(task) else { unreachable!("only workers run tasks") };
+        self.workers[primary].holdings.iter().filter(move |(role, _)| role.task == task).map(|(_, holding)| holding)
     }
 
     /// Whether the job has started, and every member is running.
@@ -118,9 +120,7 @@ impl Sim {
             for (role, holding) in &worker.holdings {
                 require(holding.snapshots.is_empty(), "a snapshot was never released")?;
                 require(holding.archive.is_empty(), "an archive was never trimmed")?;
-                let Node::Worker(primary) = self.primary(role.task) else { unreachable!("only workers run tasks") };
-                let mut running = self.workers[primary].holdings.iter().filter(|(other, _)| other.task == role.task);
-                let rows = running.find_map(|(_, holding)| holding.stages.as_ref()).map(|stages| &stages.rows);
+                let rows = self.held_for(role.task).find_map(|it| it.stages.as_ref()).map(|stages| &stages.rows);
                 require(holding.stages.is_some() || holding.rows.as_ref() == rows, "a standby's state differs")?;
             }
         }

@@ -1,6 +1,6 @@
 //! Running seeds, one or many.
 
-use crate::nemesis::{Nemesis, Regime, check_regime};
+use crate::nemesis::{Nemesis, Regime};
 use crate::{Failure, FailureKind, Moment, Setup, Sim};
 use fastrand::Rng;
 use rayon::prelude::*;
@@ -9,19 +9,6 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use tarn_protocol::Safeguard;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-/// Every safeguard that can be taken away.
-pub const SAFEGUARDS: [Safeguard; 9] = [
-    Safeguard::LedgerGate,
-    Safeguard::CarryOrWait,
-    Safeguard::OrphanCheck,
-    Safeguard::Fence,
-    Safeguard::OwnerCheck,
-    Safeguard::InFlightTail,
-    Safeguard::Seal,
-    Safeguard::WatermarkWait,
-    Safeguard::RestBeforeStop,
-];
 
 /// How to run seeds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,7 +60,7 @@ impl Trial {
         let run = AssertUnwindSafe(|| {
             Nemesis::attack(&mut sim, regime, rng);
             sim.heal_and_check()?;
-            check_regime(&sim, regime)
+            regime.check(&sim)
         });
         let result = catch_unwind(run).unwrap_or_else(|panic| {
             let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());

@@ -1,7 +1,8 @@
 //! A few thousand seeds, and the evidence that they would notice a bug.
 
+use strum::VariantArray;
 use tarn_protocol::{Safeguard, TaskId};
-use tarn_sim::{Moment, Operation, SAFEGUARDS, Setup, Sim, Trial};
+use tarn_sim::{Moment, Operation, Setup, Sim, Trial};
 
 #[test]
 fn seeds_keep_every_promise_and_reach_every_rare_path() {
@@ -35,7 +36,7 @@ fn a_seed_repeats_its_run_exactly() {
 
 #[test]
 fn taking_away_any_safeguard_makes_some_seed_fail() {
-    for safeguard in SAFEGUARDS {
+    for &safeguard in Safeguard::VARIANTS {
         let trial = Trial { without: Some(safeguard), ..Trial::default() };
         let (seed, _) = trial.first_failure(0..20_000).unwrap_or_else(|| panic!("no seed needs {safeguard:?}"));
         let (event_time, operated) = (safeguard == Safeguard::WatermarkWait, safeguard == Safeguard::RestBeforeStop);

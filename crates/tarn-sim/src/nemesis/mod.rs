@@ -1,38 +1,22 @@
-//! Decides which faults strike, and when. What a run must show depends on how hard it is hit.
+//! Decides which faults strike a run, under each [`Regime`].
 
 mod faults;
 mod operations;
 mod plots;
+mod regime;
+mod timing;
 
-use crate::setup::{pick, up_to};
+pub(crate) use regime::Regime;
+
+use crate::setup::pick;
 use crate::world::Weather;
-use crate::{Failure, FailureKind, Moment, Node, Setup, Sim};
+use crate::{FailureKind, Moment, Node, Sim};
 use fastrand::Rng;
 use faults::{AVOIDABLE, Fault, HOST_LOSSES, Remedy};
 use std::time::Duration;
 use strum::VariantArray;
 use tarn_protocol::{Mark, TaskId, Time};
-
-/// How hard a run is hit.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Regime {
-    /// No faults, so nobody may be replaced.
-    Calm,
-    /// A protected job loses at most f hosts at a time, so it may not roll back.
-    Tolerable,
-    /// One fault never ends, and the job must get round it.
-    Lasting,
-    /// Anything goes, but the job may not stop.
-    Chaos,
-    /// Each worker in turn is asked to leave, and nothing else happens.
-    RollingRestart,
-    /// An operator drains, stops, cancels and upgrades, and anything may go wrong meanwhile.
-    Operated,
-    /// In the last three, the job may stop, and must rather than commit wrong output.
-    NondeterministicStage,
-    ForgetfulLedger,
-    ForgetfulOutput,
-}
+use timing::PATIENCE;
 
 /// The middles of things, at which faults are aimed.
 const AMBUSHES: [Moment; 11] = [
@@ -48,6 +32,8 @@ const AMBUSHES: [Moment; 11] = [
     Moment::TargetStored,
     Moment::Checkpoint,
 ];
+/// So many of those, from the first, come between a takeover and the return of protection.
+const IN_TAKEOVER: usize = 6;
 
 pub(crate) struct Nemesis<'a> {
     sim: &'a mut Sim,
@@ -55,28 +41,6 @@ pub(crate) struct Nemesis<'a> {
     silence: Duration,
     /// The remedies that are due, the soonest last.
     remedies: Vec<(Time, Remedy)>,
-}
-
-impl Regime {
-    pub fn draw_operated(rng: &mut Rng) -> Regime {
-        if rng.u8(..8) == 0 { Regime::RollingRestart } else { Regime::Operated }
-    }
-
-    pub fn draw(rng: &mut Rng, setup: &mut Setup) -> Regime {
-        let regime = match rng.u8(..100) {
-            0..3 => Regime::Calm,
-            3..30 if setup.config.tolerate > 0 => Regime::Tolerable,
-            30..33 => Regime::NondeterministicStage,
-            33..37 => Regime::ForgetfulLedger,
-            37..40 => Regime::ForgetfulOutput,
-            40..46 if setup.hosts.len() > 1 && setup.coordinators > 1 => Regime::Lasting,
-            _ => Regime::Chaos,
-        };
-        if regime == Regime::NondeterministicStage {
-            setup.nondeterministic = Some(TaskId(rng.u32(..setup.topology.task_count() as u32)));
-        }
-        regime
-    }
 }
 
 impl Nemesis<'_> {
@@ -109,7 +73,7 @@ impl Nemesis<'_> {
                 let victim = self.sim.worker_near(near);
                 self.take_host(victim);
                 if self.rng.bool() {
-                    near = self.lie_in_wait(&AMBUSHES[..6]).unwrap_or(near);
+                    near = self.lie_in_wait(&AMBUSHES[..IN_TAKEOVER]).unwrap_or(near);
                 }
             }
             if self.rng.u8(..5) == 0 {
@@ -135,7 +99,7 @@ impl Nemesis<'_> {
     }
 
     fn strike_for_good(&mut self) {
-        self.wait_for(self.silence * 400, |sim| !sim.record().assignment.tasks.is_empty());
+        self.wait_for(self.silence * PATIENCE, |sim| !sim.record().assignment.tasks.is_empty());
         self.wait_up_to(self.silence * 6);
         let (task, fault) = (self.any_task(), pick(&mut self.rng, &AVOIDABLE));
         let victim = self.sim.worker_near(task);
@@ -144,7 +108,7 @@ impl Nemesis<'_> {
         self.sim.set_input_flowing(false);
         let cut = self.sim.record().progress.cut;
         let goes_on = |sim: &Sim| sim.record().progress.cut > cut && sim.world.output.audit.missing().is_none();
-        if !self.wait_for(self.silence * 400, goes_on) {
+        if !self.wait_for(self.silence * PATIENCE, goes_on) {
             self.sim.world.fail(FailureKind::Stuck.because(format!("the job never gets round {fault:?}")));
         }
     }
@@ -222,84 +186,11 @@ impl Nemesis<'_> {
         self.plan(remedies);
     }
 
-    /// Some faults end before anyone notices, some just as they do, and some long after.
-    fn plan(&mut self, remedies: Vec<Remedy>) {
-        let longest = self.silence * pick(&mut self.rng, &[1, 2, 2, 7]);
-        let mut delays: Vec<Duration> = remedies.iter().map(|_| up_to(&mut self.rng, longest)).collect();
-        delays.sort();
-        self.remedies.extend(delays.into_iter().map(|delay| self.sim.world.now + delay).zip(remedies));
-        self.remedies.sort_by_key(|(at, _)| std::cmp::Reverse(*at));
-    }
-
-    /// Waits a random time, or until just after one of `moments`. Gives the task that the moment concerned.
-    fn lie_in_wait(&mut self, moments: &[Moment]) -> Option<TaskId> {
-        let wanted: Vec<Moment> = (0..self.rng.u8(..4)).map(|_| pick(&mut self.rng, moments)).collect();
-        let longest = up_to(&mut self.rng, self.silence * if wanted.is_empty() { 2 } else { 5 });
-        let task = self.wait_for_any(longest, &wanted);
-        let reflex = self.silence * pick(&mut self.rng, &[0, 1, 4]) / 16;
-        self.wait_up_to(reflex);
-        task
-    }
-
-    fn wait_for_any(&mut self, longest: Duration, wanted: &[Moment]) -> Option<TaskId> {
-        let (mut seen, mut found) = (self.sim.world.moments.len(), None);
-        self.wait_for(longest, |sim| {
-            found = sim.world.moments[seen..].iter().find(|(moment, _)| wanted.contains(moment)).copied();
-            seen = sim.world.moments.len();
-            found.is_some()
-        });
-        found?.1
-    }
-
-    fn wait_until_protected(&mut self) {
-        if !self.wait_for(self.silence * 400, Sim::is_protected) {
-            self.sim.world.fail(FailureKind::Stuck.because("the job does not become protected"));
-        }
-    }
-
-    fn wait_up_to(&mut self, longest: Duration) {
-        let duration = up_to(&mut self.rng, longest);
-        self.wait(duration);
-    }
-
-    fn wait(&mut self, duration: Duration) {
-        self.wait_for(duration, |_| false);
-    }
-
-    /// Runs, ending faults as they fall due, until `condition` holds or time is up. Returns whether it holds.
-    fn wait_for(&mut self, longest: Duration, mut condition: impl FnMut(&Sim) -> bool) -> bool {
-        let deadline = self.sim.world.now + longest;
-        while !condition(self.sim) {
-            if self.sim.step(self.remedies.last().map_or(deadline, |(at, _)| deadline.min(*at))) {
-                continue;
-            }
-            match self.remedies.pop_if(|(at, _)| *at <= deadline) {
-                Some((_, remedy)) => self.sim.apply(remedy),
-                None => return false,
-            }
-        }
-        true
-    }
-
     fn has_started(&self) -> bool {
         !self.sim.record().assignment.tasks.is_empty()
     }
 
     fn any_task(&mut self) -> TaskId {
         TaskId(self.rng.u32(..self.sim.world.setup.topology.task_count() as u32))
-    }
-}
-
-/// Checks what a regime promises beyond the usual, once the run is over.
-pub(crate) fn check_regime(sim: &Sim, regime: Regime) -> Result<(), Failure> {
-    let alarms = [Moment::Alarm, Moment::NewLeader];
-    match regime {
-        Regime::Calm if alarms.iter().any(|alarm| sim.count(*alarm) > 0) => {
-            Err(FailureKind::FalseAlarm.because("a sound process was replaced"))
-        }
-        Regime::Tolerable if sim.count(Moment::Rollback) > 0 => {
-            Err(FailureKind::RolledBack.because("a protected job lost no more hosts than it tolerates"))
-        }
-        _ => Ok(()),
     }
 }

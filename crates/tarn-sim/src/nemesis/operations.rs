@@ -2,9 +2,9 @@
 
 use super::Nemesis;
 use super::faults::Fault;
-use crate::moment::OPERATIONS;
+use super::timing::PATIENCE;
 use crate::setup::pick;
-use crate::{FailureKind, Moment, Sim};
+use crate::{FailureKind, Moment, Operation, Sim};
 use strum::VariantArray;
 use tarn_protocol::coordinator::Ending;
 
@@ -15,12 +15,12 @@ impl Nemesis<'_> {
         for worker in self.sim.living().into_iter().filter(|node| node.is_worker()) {
             let workers = self.sim.world.setup.hosts.len();
             let is_whole = |sim: &Sim| sim.is_protected() && sim.record().assignment.members.len() == workers;
-            self.wait_for(self.silence * 400, |sim| is_whole(sim) && sim.record().has_cut());
+            self.wait_for(self.silence * PATIENCE, |sim| is_whole(sim) && sim.record().has_cut());
             let (has_room, takeovers) =
                 (self.sim.world.setup.host_count() > tolerate + 1, self.sim.count(Moment::Takeover));
             self.sim.terminate(worker);
             let mut was_unprotected = false;
-            let has_left = self.wait_for(self.silence * 400, |sim| {
+            let has_left = self.wait_for(self.silence * PATIENCE, |sim| {
                 was_unprotected |= !sim.is_protected();
                 !sim.living().contains(&worker)
             });
@@ -68,7 +68,7 @@ impl Nemesis<'_> {
 
     fn perhaps_strike(&mut self) {
         while self.rng.u8(..5) < 2 {
-            let mut moments = OPERATIONS.map(Moment::Operator).to_vec();
+            let mut moments = Vec::from_iter(Operation::all());
             moments.extend([Moment::MovePlanned, Moment::Handover, Moment::TargetStored]);
             let task = self.lie_in_wait(&moments).unwrap_or_else(|| self.any_task());
             let victim = if self.has_started() { self.sim.worker_near(task) } else { self.sim.any_worker() };

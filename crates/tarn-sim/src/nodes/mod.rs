@@ -5,6 +5,7 @@ mod driver;
 mod worker;
 
 pub(crate) use coordinator::CoordinatorNode;
+pub(crate) use driver::Holding;
 pub(crate) use worker::WorkerNode;
 
 use crate::world::{Cargo, Node, World};

@@ -1,10 +1,12 @@
 //! All that is outside the processes: the clock, the network, the stores and the input.
 
+mod agenda;
 mod network;
 mod output;
 mod packet;
 mod stores;
 
+pub(crate) use agenda::Due;
 pub use network::BarrierId;
 pub(crate) use network::{Effect, Weather};
 pub(crate) use packet::{Call, Cargo, Reply};
@@ -12,9 +14,8 @@ pub use packet::{Node, Packet, Store};
 
 use crate::setup::up_to;
 use crate::{Failure, Moment, Setup};
+use agenda::Agenda;
 use fastrand::Rng;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::fmt;
 use std::io::Write;
 use std::time::Duration;
@@ -44,24 +45,6 @@ pub(crate) struct World {
     agenda: Agenda,
 }
 
-/// Something that is due at some time.
-pub(crate) enum Due {
-    Arrival(Packet),
-    /// A worker's round, or a coordinator's poll.
-    Turn(Node),
-    Heartbeat(usize),
-    Input,
-}
-
-/// What is due, by microsecond and then in the order in which it was put here.
-#[derive(Default)]
-struct Agenda {
-    order: BinaryHeap<Reverse<(u64, u32, u32)>>,
-    slots: Vec<Option<Due>>,
-    free_slots: Vec<u32>,
-    added: u32,
-}
-
 impl World {
     pub fn new(setup: Setup) -> World {
         World {
@@ -84,28 +67,14 @@ impl World {
     }
 
     pub fn schedule(&mut self, delay: Duration, due: Due) {
-        let Agenda { order, slots, free_slots, added } = &mut self.agenda;
-        let slot = free_slots.pop().unwrap_or_else(|| {
-            slots.push(None);
-            slots.len() as u32 - 1
-        });
-        slots[slot as usize] = Some(due);
-        *added += 1;
-        order.push(Reverse(((self.now + delay).as_nanos().div_ceil(1000) as u64, *added, slot)));
+        self.agenda.add(self.now + delay, due);
     }
 
     /// Moves the clock to the next thing that is due and gives it, or else to `deadline` if that comes first.
     pub fn advance(&mut self, deadline: Time) -> Option<Due> {
-        let Agenda { order, slots, free_slots, .. } = &mut self.agenda;
-        let next = order.peek().map(|Reverse((micros, _, slot))| (Time::from_micros(*micros), *slot));
-        let Some((at, slot)) = next.filter(|(at, _)| *at <= deadline) else {
-            self.now = self.now.max(deadline);
-            return None;
-        };
-        order.pop();
-        free_slots.push(slot);
-        self.now = at;
-        slots[slot as usize].take()
+        let (at, due) = self.agenda.take_by(deadline).unzip();
+        self.now = at.unwrap_or(self.now.max(deadline));
+        due
     }
 
     /// Appends an input to a source's partition.

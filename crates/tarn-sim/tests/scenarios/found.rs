@@ -1,9 +1,8 @@
-//! The bugs that seeds have found.
+//! The bugs that seeds have found, other than those in [`evictions`].
 
 use super::*;
-use std::time::Duration;
+use tarn_protocol::Mark;
 use tarn_protocol::message::FromStandby;
-use tarn_protocol::{Carry, Mark};
 use tarn_sim::Moment;
 
 #[test]
@@ -19,38 +18,6 @@ fn a_lost_request_to_resend_is_made_again_under_steady_traffic() {
     let committed = sim.committed();
     sim.run_for_millis(500);
     assert!(sim.committed() > committed);
-    sim.finish();
-}
-
-#[test]
-fn a_worker_is_not_evicted_for_accusing_a_host_that_has_died() {
-    let mut setup = chain(1);
-    // The middle and the source's standby share a host, so the source is on more broken links than either.
-    setup.hosts[3] = setup.hosts[1];
-    let mut sim = Sim::protected(setup);
-    sim.vanish(sim.primary(MIDDLE));
-    sim.vanish(sim.standbys(SOURCE)[0]);
-    // A leader that has stalled gives the dead a whole silence more, and meanwhile the source complains.
-    sim.run_for_millis(300);
-    sim.pause(sim.leader());
-    sim.run_for_millis(300);
-    sim.resume(sim.leader());
-    sim.run_until_protected();
-    sim.finish();
-    assert_eq!((sim.count(Moment::Eviction), sim.count(Moment::Rollback)), (0, 0));
-}
-
-#[test]
-fn a_worker_that_returns_with_a_bad_link_does_not_get_a_primary_evicted() {
-    let mut sim = Sim::protected(chain(1));
-    let (flaky, sink) = (sim.primary(MIDDLE), sim.primary(SINK));
-    sim.lose(move |packet| (packet.from, packet.to) == (flaky, sink));
-    let cut_off = sim.lose(move |packet| [packet.from, packet.to].contains(&flaky));
-    sim.run_for_millis(1000);
-    sim.lift(cut_off);
-    sim.run_until_next(Moment::Eviction);
-    sim.run_for_millis(100);
-    assert_eq!(sim.primary(SINK), sink);
     sim.finish();
 }
 
@@ -114,41 +81,6 @@ fn a_leader_that_ticks_but_cannot_reach_the_control_store_is_deposed() {
 }
 
 #[test]
-fn a_worker_that_alone_cannot_reach_the_ledger_is_replaced() {
-    let mut sim = Sim::protected(Setup { roles_apart: false, hosts: vec![0, 1, 2, 3], ..Setup::chain(&[2, 2], 1) });
-    let worker = sim.primary(SOURCE);
-    sim.lose(move |packet| packet.from == worker && is_for(packet, Store::Ledger));
-    sim.run_until_task(SOURCE, Mark::WentLive);
-    sim.finish();
-    assert_eq!(sim.count(Moment::Rollback), 0);
-}
-
-#[test]
-fn a_ledger_that_is_away_for_everyone_gets_nobody_evicted() {
-    let mut sim = Sim::protected(Setup { roles_apart: false, hosts: vec![0, 1, 2, 3], ..Setup::chain(&[2, 2], 1) });
-    sim.lose(|packet| is_for(packet, Store::Ledger));
-    sim.run_for_millis(5000);
-    sim.finish();
-    assert_eq!(sim.count(Moment::Takeover), 0);
-}
-
-#[test]
-fn the_last_worker_to_hear_from_a_ledger_that_is_back_is_not_evicted() {
-    for lag_millis in [300, 3000] {
-        let mut sim = Sim::protected(Setup { roles_apart: false, hosts: vec![0, 1, 2, 3], ..Setup::chain(&[2, 2], 1) });
-        let worker = sim.primary(SOURCE);
-        let for_one = sim.hold(move |packet| packet.from == worker && is_for(packet, Store::Ledger));
-        let for_the_rest = sim.hold(move |packet| packet.from != worker && is_for(packet, Store::Ledger));
-        sim.run_for_millis(2000);
-        sim.lift(for_the_rest);
-        sim.run_for_millis(lag_millis);
-        sim.lift(for_one);
-        sim.finish();
-        assert_eq!(sim.count(Moment::Takeover), 0, "it was {lag_millis} ms behind the rest");
-    }
-}
-
-#[test]
 fn a_control_store_that_is_away_for_everyone_stops_no_output_and_deposes_nobody() {
     let mut sim = Sim::protected(chain(1));
     sim.lose(|packet| is_for(packet, Store::Control));
@@ -158,120 +90,6 @@ fn a_control_store_that_is_away_for_everyone_stops_no_output_and_deposes_nobody(
     assert!(sim.committed() > committed);
     sim.finish();
     assert_eq!(sim.count(Moment::NewLeader), 0);
-}
-
-#[test]
-fn a_worker_that_is_heard_but_cannot_hear_its_leader_is_replaced() {
-    let mut sim = Sim::protected(chain(1));
-    let deaf = sim.primary(MIDDLE);
-    sim.lose(move |packet| packet.to == deaf && packet.from.is_coordinator());
-    sim.run_until_task(MIDDLE, Moment::Takeover);
-    sim.run_until_protected();
-    sim.finish();
-    assert_eq!(sim.count(Moment::Rollback), 0);
-}
-
-#[test]
-fn a_relay_that_is_cut_off_is_evicted_and_not_the_workers_at_either_end() {
-    let mut setup = chain(1);
-    setup.config.relays_from = 0;
-    let mut sim = Sim::protected(setup);
-    let (sender, receiver) = (sim.primary(MIDDLE), sim.primary(SINK));
-    let (_, relay) = sim.run_until_sent(move |packet| packet.from == sender && has_frames_for(packet, SINK));
-    assert_ne!(relay, receiver);
-    sim.lose(move |&Packet { from, to, .. }| from.is_worker() && to.is_worker() && [from, to].contains(&relay));
-    sim.run_until_next(Moment::Eviction);
-    sim.run_for_millis(500);
-    assert_eq!((sim.primary(MIDDLE), sim.primary(SINK)), (sender, receiver));
-    sim.finish();
-}
-
-/// Nothing that the receiver sends is ever overdue, and the sender's frames take another way.
-#[test]
-fn a_relay_that_only_answers_pass_through_is_evicted_when_it_is_cut_off() {
-    // The grid is laid out by host, so this puts workers with no roles at the corners between the two primaries.
-    let mut setup = Setup { hosts: vec![0, 3, 1, 2], ..Setup::chain(&[1, 1], 0) };
-    (setup.config.workers, setup.config.relays_from) = (4, 0);
-    let mut sim = Sim::protected(setup);
-    let (sender, receiver) = (sim.primary(SOURCE), sim.primary(MIDDLE));
-    let is_ack = |packet: &Packet| matches!(packet.body(), Some(Body::Ack(_)));
-    let (_, relay) = sim.run_until_sent(move |packet| packet.from == receiver && is_ack(packet));
-    assert_ne!(relay, sender);
-    sim.lose(move |&Packet { from, to, .. }| from.is_worker() && to.is_worker() && [from, to].contains(&relay));
-    sim.run_for_millis(5000);
-    assert_eq!((sim.primary(SOURCE), sim.primary(MIDDLE)), (sender, receiver));
-    assert!(sim.count(Moment::Eviction) > 0);
-    sim.finish();
-    assert_eq!(sim.count(Moment::Rollback), 0);
-}
-
-#[test]
-fn nobody_is_evicted_for_the_answers_that_a_dead_relay_did_not_pass_on() {
-    // The grid is laid out by host, so this puts workers with no roles at the corners between the two primaries.
-    let mut setup = Setup { hosts: vec![0, 4, 6, 7, 1, 2, 3, 5], ..Setup::chain(&[1, 1], 1) };
-    setup.config.relays_from = 0;
-    let mut sim = Sim::protected(setup);
-    let (sender, receiver) = (sim.primary(SOURCE), sim.primary(MIDDLE));
-    let is_ack = |packet: &Packet| matches!(packet.body(), Some(Body::Ack(_)));
-    let (_, relay) = sim.run_until_sent(move |packet| packet.from == receiver && is_ack(packet));
-    assert_ne!(relay, sender);
-    sim.vanish(relay);
-    // The leader stalls twice, and each time gives the relay a whole silence more.
-    for _ in 0..2 {
-        sim.run_for_millis(150);
-        sim.pause(sim.leader());
-        sim.run_for_millis(260);
-        sim.resume(sim.leader());
-    }
-    sim.run_until_protected();
-    sim.finish();
-    assert_eq!(sim.count(Moment::Eviction), 0);
-}
-
-#[test]
-fn with_relays_the_job_gets_round_the_loss_of_any_one_link() {
-    let links = (0..6).flat_map(|from| (0..6).map(move |to| (Node::Worker(from), Node::Worker(to))));
-    for (tolerate, link) in links.flat_map(|link| [(0, link), (3, link), (5, link)]) {
-        let mut setup = Setup::chain(&[1, 1, 1, 1], tolerate);
-        (setup.hosts, setup.config.workers, setup.config.relays_from) = ((0..6).collect(), 6, 0);
-        (setup.config.silence, setup.input_interval) = (Duration::from_millis(100), Duration::from_millis(20));
-        setup.config.carry = Carry::Pessimistic;
-        let mut sim = Sim::protected(setup);
-        sim.lose(move |packet| (packet.from, packet.to) == link);
-        sim.run_for_millis(100);
-        let committed = sim.committed();
-        sim.run_until(|sim| sim.committed() > committed + 10);
-        sim.finish();
-    }
-}
-
-#[test]
-fn a_standby_that_talks_but_does_not_hear_its_primary_is_noticed() {
-    let mut setup = Setup::chain(&[2], 1);
-    (setup.hosts, setup.config.workers) = (vec![0, 1], 2);
-    // Each of the two workers holds the other's standby, so each has something to say to the other.
-    let mut sim = Sim::protected(setup);
-    let link = (sim.primary(SOURCE), sim.standbys(SOURCE)[0]);
-    sim.lose(move |packet| {
-        (packet.from, packet.to) == link && packet.letter().is_none_or(|letter| letter.to == SOURCE)
-    });
-    sim.run_until_next(Moment::Eviction);
-    sim.finish();
-}
-
-#[test]
-fn when_evicting_one_end_of_a_broken_link_does_not_help_the_other_goes() {
-    let mut setup = Setup::chain(&[1, 1], 0);
-    (setup.hosts, setup.config.workers) = (vec![0, 1, 2], 3);
-    let mut sim = Sim::protected(setup);
-    let culprit = sim.primary(SOURCE);
-    sim.lose(move |&Packet { from, to, .. }| from.is_worker() && to.is_worker() && [from, to].contains(&culprit));
-    // With no standbys each eviction is a rollback, which the coordinator puts off for a minute.
-    sim.run_for_millis(130_000);
-    let committed = sim.committed();
-    sim.run_for_millis(100);
-    assert!(sim.committed() > committed);
-    sim.finish();
 }
 
 #[test]

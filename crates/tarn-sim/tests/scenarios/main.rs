@@ -2,6 +2,7 @@
 
 mod brokers;
 mod corners;
+mod evictions;
 mod found;
 mod links;
 mod operations;
