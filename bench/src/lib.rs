@@ -10,6 +10,7 @@ pub mod faults;
 pub mod fleet;
 pub mod history;
 pub mod load;
+pub mod patience;
 pub mod reader;
 pub mod rig;
 pub mod risk;

@@ -62,5 +62,5 @@ fn a_service_that_is_away_answers_nothing_until_it_is_back() {
     let mut service = Service::start("away");
     assert!(service.ask(1, 10).is_empty());
     writeln!(service.process.stdin.as_mut().unwrap(), "slow 10ms").unwrap();
-    tarn_bench::rig::wait_for("answers", || Ok((service.ask(1, 10).len() == 10).then_some(()))).unwrap();
+    tarn_bench::patience::wait_for("answers", || Ok((service.ask(1, 10).len() == 10).then_some(()))).unwrap();
 }

@@ -1,7 +1,8 @@
 //! The job in `hidden-clock/`, one of whose stages reads the system clock itself, loses that stage's worker.
 
 use super::RUN_UP;
-use crate::rig::{Engine, Job, Status, wait_for};
+use crate::patience::wait_for;
+use crate::rig::{Engine, Job, Status};
 use crate::run::{Options, Report, in_folder};
 use crate::transport::{Batch, Http, Stop, Transport, Writer};
 use anyhow::{Result, ensure};

@@ -1,7 +1,8 @@
 //! Every kind of connection under mutual TLS, with strangers at every port.
 
 use super::workers::expect_takeover;
-use crate::rig::{Signal, wait_for};
+use crate::patience::wait_for;
+use crate::rig::Signal;
 use crate::run::{Options, Report, Run};
 use anyhow::{Result, ensure};
 use std::net::SocketAddr;

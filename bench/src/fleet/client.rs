@@ -2,12 +2,12 @@
 
 use super::plan::Plan;
 use super::sender::Sender;
+use super::shared::Shared;
 use super::wire::{self, Progress, Remark, Reply};
 use crate::check::streaming::{Answers, Checker, Summary, Transcript};
 use crate::clock::now_us;
 use crate::contract::Stream;
 use crate::transport::Stop;
-use crate::waits::Waits;
 use crate::workload::Workload;
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::{Mutex, RwLock};
@@ -18,23 +18,6 @@ use std::time::Duration;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 const CLOCK_READINGS: usize = 50;
-
-/// What a client's threads share.
-pub struct Shared {
-    pub workload: RwLock<Arc<Workload>>,
-    pub progress: Mutex<Progress>,
-    pub stop: Stop,
-    waits: Mutex<Waits>,
-    /// Added to this machine's clock, it gives the judge's.
-    offset_us: i64,
-}
-
-impl Shared {
-    /// The judge's clock, by which every client sends and sees.
-    pub fn now_us(&self) -> u64 {
-        now_us().saturating_add_signed(self.offset_us)
-    }
-}
 
 /// Plays client number `place`, until it has handed in its summary.
 pub fn run(plan: &Plan, place: usize) -> Result<()> {

@@ -8,7 +8,7 @@ use super::timetable::Timetable;
 use super::usage::Readings;
 use crate::clock::{SECOND_US, Span, micros, millis, now_us};
 use crate::contract::Stream;
-use crate::rig::{PATIENCE, wait_at_most};
+use crate::patience::{PATIENCE, wait_at_most};
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use std::net::{TcpListener, UdpSocket};

@@ -13,6 +13,7 @@ mod plan;
 mod processes;
 mod report;
 mod sender;
+mod shared;
 mod timetable;
 mod usage;
 mod wire;

@@ -1,7 +1,6 @@
 //! The plan: which machine does what, and what load they get.
 
 use super::Role;
-use super::timetable::Step;
 use crate::check::Tolerances;
 use crate::check::streaming::Terms;
 use crate::contract::{Parameters, Stream};
@@ -11,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
+use std::str::FromStr;
 use std::time::Duration;
 
 /// About this many verdicts are in the checkers' sample, which costs the judge 150 bytes for each.
@@ -90,6 +90,26 @@ pub struct Plan {
     /// Settings for every worker and coordinator
     #[arg(last = true)]
     pub settings: Vec<String>,
+}
+
+/// A stretch of even load.
+#[derive(Clone, Copy, Debug)]
+pub struct Step {
+    /// Payments a second.
+    pub rate: u64,
+    pub duration: Duration,
+}
+
+impl FromStr for Step {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Step> {
+        let (rate, duration) = text.split_once(':').context("write a step as RATE:DURATION, such as 100000:60s")?;
+        let step = Step { rate: rate.parse()?, duration: humantime::parse_duration(duration)? };
+        ensure!((1..=100_000_000).contains(&step.rate), "the rate must be from 1 to 100000000");
+        ensure!((1..=86_400).contains(&step.duration.as_secs()), "the duration must be from 1s to 24h");
+        Ok(step)
+    }
 }
 
 /// How far each server's ports are from the plan's first. `scripts/servers` takes nine for each kind.

@@ -1,7 +1,7 @@
 //! One client's share of the load.
 
-use super::client::Shared;
 use super::plan::Plan;
+use super::shared::Shared;
 use crate::check::streaming::Answers;
 use crate::contract::{Stream, partition_of};
 use crate::transport::{Batch, Pipeline};

@@ -3,30 +3,8 @@
 use super::plan::Plan;
 use crate::clock::{Span, micros};
 use crate::workload::Workload;
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use std::str::FromStr;
-use std::time::Duration;
-
-/// A stretch of even load.
-#[derive(Clone, Copy, Debug)]
-pub struct Step {
-    /// Payments a second.
-    pub rate: u64,
-    pub duration: Duration,
-}
-
-impl FromStr for Step {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Step> {
-        let (rate, duration) = text.split_once(':').context("write a step as RATE:DURATION, such as 100000:60s")?;
-        let step = Step { rate: rate.parse()?, duration: humantime::parse_duration(duration)? };
-        ensure!((1..=100_000_000).contains(&step.rate), "the rate must be from 1 to 100000000");
-        ensure!((1..=86_400).contains(&step.duration.as_secs()), "the duration must be from 1s to 24h");
-        Ok(step)
-    }
-}
 
 /// When things happen, by the judge's clock. The judge changes only what lies well ahead.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use super::timetable::Timetable;
 use crate::check::streaming::{Answers, Summary};
-use crate::rig::wait_at_most;
+use crate::patience::wait_at_most;
 use anyhow::{Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

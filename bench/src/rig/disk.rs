@@ -1,7 +1,7 @@
 //! A real file system on a loop device, which can fill up, stall and lose what was never synced.
 
 use super::process::{Undertaker, execute};
-use super::wait_for;
+use crate::patience::wait_for;
 use anyhow::{Context, Result};
 use std::fs::{self, File};
 use std::io::Write;

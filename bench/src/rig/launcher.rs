@@ -1,11 +1,11 @@
 //! An engine whose processes are started, and restarted, by `tarn run`, or by the script that does as much for Flink.
 
-use super::engine::Processes;
 use super::options::{EngineOptions, Job};
 use super::place::{Ports, log_file, read_log};
 use super::process::{Group, Signal, send_signal};
+use super::processes::Processes;
 use super::usage::{self, Cpu};
-use super::wait_for;
+use crate::patience::wait_for;
 use anyhow::{Context, Result, ensure};
 use std::ffi::OsString;
 use std::fs;

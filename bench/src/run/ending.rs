@@ -1,12 +1,12 @@
 //! A run from its warm-up on: the measured script, the drain, the check and the report.
 
+use super::reckoning::Totals;
 use super::report::rounded;
 use super::{Report, Run};
 use crate::check::check;
 use crate::clock::{Span, millis, now_us};
 use crate::contract::Stream;
 use crate::history::History;
-use crate::rig::{Cpu, Watch};
 use crate::transport::Batch;
 use anyhow::Result;
 use std::time::{Duration, Instant};
@@ -15,15 +15,6 @@ use std::time::{Duration, Instant};
 const QUIET: Duration = Duration::from_secs(3);
 /// How long the reader goes on after the last verdict that is owed, in case of one that is not.
 const LINGER: Duration = Duration::from_millis(500);
-
-/// The running totals, at one end of the measured time.
-#[derive(Default)]
-pub struct Totals {
-    pub at_us: u64,
-    pub payments: u64,
-    pub cpu: Cpu,
-    pub watch: Watch,
-}
 
 impl Run {
     pub(super) fn perform(mut self, script: impl FnOnce(&mut Run) -> Result<()>) -> Report {

@@ -6,6 +6,7 @@ mod injuries;
 mod machines;
 mod narrator;
 mod options;
+mod reckoning;
 mod report;
 mod setup;
 
@@ -16,8 +17,9 @@ pub use report::{FaultReport, Report};
 
 use crate::clock::{SECOND_US, Span, micros, now_us};
 use crate::load::Load;
+use crate::patience::{PATIENCE, wait_at_most};
 use crate::reader::Reader;
-use crate::rig::{Engine, Folder, PATIENCE, RiskService, Status, wait_at_most};
+use crate::rig::{Engine, Folder, RiskService, Status};
 use crate::transport::Transport;
 use crate::waits::Waits;
 use anyhow::Result;
@@ -54,7 +56,7 @@ pub struct Run {
     /// How long the engine took to start, until it was protected.
     start_time: Duration,
     /// The totals at the start of the measured time.
-    first: ending::Totals,
+    first: reckoning::Totals,
     /// Whether the job has been stopped for good, on purpose.
     is_over: bool,
     topics: Option<setup::Topics>,

@@ -1,6 +1,7 @@
 //! When to strike the faults of a recovery figure, and whom.
 
-use crate::rig::{PATIENCE, Status, Worker, wait_at_most};
+use crate::patience::{PATIENCE, wait_at_most};
+use crate::rig::{Status, Worker};
 use crate::run::{Aftermath, Run};
 use anyhow::{Context, Result, ensure};
 use std::ops::Range;

@@ -1,7 +1,8 @@
 //! The scenarios in which nothing fails.
 
 use super::setup::Setup;
-use crate::rig::{Status, cpu_seconds, wait_at_most};
+use crate::patience::wait_at_most;
+use crate::rig::{Status, cpu_seconds};
 use crate::run::{Report, Run};
 use anyhow::Result;
 use std::time::{Duration, Instant};

@@ -7,7 +7,7 @@ mod pipeline;
 pub use pipeline::Pipeline;
 
 use super::{Batch, Stop, Transport, Writer};
-use crate::rig::wait_for;
+use crate::patience::wait_for;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use rdkafka::admin::{

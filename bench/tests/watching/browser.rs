@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use tarn_bench::rig::wait_for;
+use tarn_bench::patience::wait_for;
 
 const WIDTH: u32 = 1360;
 const FLAGS: &str = "--headless --disable-gpu --disable-quic --disable-dev-shm-usage --disable-background-networking \

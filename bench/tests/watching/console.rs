@@ -5,7 +5,8 @@ use crate::{ONE_AT_A_TIME, agent, binaries, with_job};
 use anyhow::{Result, ensure};
 use std::fs;
 use std::process::{Command, Stdio};
-use tarn_bench::rig::{Group, wait_for};
+use tarn_bench::patience::wait_for;
+use tarn_bench::rig::Group;
 use tarn_bench::risk::Mood;
 use tarn_bench::run::Run;
 

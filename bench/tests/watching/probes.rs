@@ -5,7 +5,8 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use std::fs::{self, File};
 use std::process::{Command, Stdio};
-use tarn_bench::rig::{Ports, wait_for};
+use tarn_bench::patience::wait_for;
+use tarn_bench::rig::Ports;
 
 /// The metrics at `url`, if `promtool` has nothing against them.
 fn checked_metrics(url: &str) -> Result<String> {

@@ -3,7 +3,8 @@
 use super::{OUTAGE, conduct, expect_no_rollback, force_rollback, with_flags};
 use crate::faults::RUN_UP;
 use crate::faults::workers::expect_takeover;
-use crate::rig::{Machine, wait_for};
+use crate::patience::wait_for;
+use crate::rig::Machine;
 use crate::run::{Options, Report, Run};
 use anyhow::{Result, ensure};
 use std::time::Duration;

@@ -2,7 +2,8 @@
 
 use super::{Kind, Site, conduct};
 use crate::faults::RUN_UP;
-use crate::rig::{Status, wait_for};
+use crate::patience::wait_for;
+use crate::rig::Status;
 use crate::run::{Options, Report, Run};
 use crate::transport::{Batch, Stop, Transport};
 use anyhow::{Context, Result, ensure};

@@ -3,7 +3,8 @@
 use super::{conduct, force_rollback};
 use crate::faults::RUN_UP;
 use crate::faults::workers::expect_takeover;
-use crate::rig::{Server, wait_for};
+use crate::patience::wait_for;
+use crate::rig::Server;
 use crate::run::{Options, Report, Run};
 use anyhow::{Result, ensure};
 use std::collections::BTreeSet;

@@ -3,7 +3,8 @@
 use super::{Kind, OUTAGE, Site, conduct, expect_no_recovery, expect_no_rollback};
 use crate::faults::RUN_UP;
 use crate::faults::workers::expect_takeover;
-use crate::rig::{Cut, Server, sandbox, wait_for};
+use crate::patience::wait_for;
+use crate::rig::{Cut, Server, sandbox};
 use crate::risk::Mood;
 use crate::run::{Aftermath, Options, Report, Run};
 use anyhow::Result;

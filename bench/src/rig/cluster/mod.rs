@@ -6,8 +6,8 @@ mod network;
 pub use machine::Machine;
 pub use network::Cut;
 
-use super::engine::Processes;
 use super::options::{EngineOptions, Job};
+use super::processes::Processes;
 use super::sandbox::{CLIENTS, ETCD, KAFKA, S3};
 use super::usage::Cpu;
 use anyhow::{Context, Result, bail};

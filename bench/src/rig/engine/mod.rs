@@ -1,48 +1,25 @@
 //! A running job, and what can be done to it whoever starts its processes.
 
+mod awaiting;
+
 use super::cluster::Cluster;
 use super::flink::{self, Interpreter};
 use super::launcher::Launcher;
 use super::options::{EngineOptions, Job};
 use super::place::read_log;
 use super::process::{Signal, send_signal};
+use super::processes::Processes;
 use super::quarters::Quarters;
-use super::status::{Coordinator, Status, Worker};
+use super::status::Worker;
 use super::usage::{self, Cpu};
-use super::wait_for;
 use super::watch::{Watch, Watcher};
+use crate::patience::wait_for;
 use anyhow::{Context, Result, bail, ensure};
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-
-/// An assignment that has stood this long is taken to be settled.
-const SETTLING: Duration = Duration::from_secs(1);
-
-/// Whatever starts a job's processes, and restarts those that die.
-pub(super) trait Processes: Send + Sync {
-    /// Where the status may be had.
-    fn urls(&self) -> Vec<String>;
-    fn start(&mut self) -> Result<()>;
-    /// Leaves no time for any process to react to another's death.
-    fn kill_all(&mut self) -> Result<()>;
-    /// For the next start.
-    fn set_parallelism(&mut self, _parallelism: u32) -> Result<()> {
-        bail!("only a job under `tarn run` can be given another parallelism")
-    }
-    fn worker_folder(&self, name: &str) -> Result<PathBuf>;
-    fn launcher_pid(&self) -> Option<u32>;
-    fn pids(&self) -> Result<Vec<u32>>;
-    /// Whether `pid` is one of the workers or coordinators.
-    fn owns(&self, pid: u32) -> bool;
-    /// Fails if a process that died would no longer be restarted.
-    fn ensure_supervised(&self) -> Result<()>;
-    fn cpu(&self) -> Result<Cpu>;
-    fn logs(&self) -> Vec<PathBuf>;
-}
 
 /// A job's workers and coordinators, under `tarn run` or on a [`Cluster`]. All are killed when this is dropped.
 pub struct Engine {
@@ -158,85 +135,6 @@ impl Engine {
 
     fn signal_all(&self, workers: &[&Worker], signal: Signal) -> Result<()> {
         workers.iter().try_for_each(|worker| self.signal(worker.pid, signal))
-    }
-
-    /// The status, once it can be had.
-    pub fn status(&self) -> Result<Status> {
-        self.await_status("a status", |_| true)
-    }
-
-    /// Waits for a status that `is_wanted`. Fails at once if the launcher exits or, unless that is wanted, the job fails.
-    pub fn await_status(&self, what: &str, mut is_wanted: impl FnMut(&Status) -> bool) -> Result<Status> {
-        wait_for(what, || {
-            let status = self.watcher.ask().ok().filter(&mut is_wanted);
-            if status.is_none() {
-                self.ensure_healthy()?;
-            }
-            Ok(status)
-        })
-        .with_context(|| {
-            let Status { state, protected, epoch, workers, .. } = self.watch().status;
-            format!("the job is {state:?} at epoch {epoch}, with {} workers and protected {protected}", workers.len())
-        })
-    }
-
-    /// Waits until every task is live and has its standbys.
-    pub fn await_protected(&self) -> Result<Status> {
-        self.await_status("the job to be running and protected", |status| self.is_protected(status))
-    }
-
-    /// Waits until the job is protected, with all its workers and a spare coordinator up.
-    pub fn await_well(&self) -> Result<Status> {
-        self.await_status("the job to be running and protected, with every process up", |status| self.is_well(status))
-    }
-
-    /// Waits until the job is well and its assignment has stopped changing, so that a worker's role is what it seems.
-    pub fn await_settled(&self) -> Result<Status> {
-        let (mut epoch, mut since) = (None, Instant::now());
-        self.await_status("the job to be well, with no more tasks to move", |status| {
-            let is_copying = status.workers.iter().flat_map(|worker| &worker.tasks).any(|task| task.role == "joining");
-            if epoch.replace(status.epoch) != Some(status.epoch) || is_copying {
-                since = Instant::now();
-            }
-            self.is_well(status) && since.elapsed() >= SETTLING
-        })
-    }
-
-    /// Waits until a job that has failed is running again.
-    pub fn await_resumption(&self) -> Result<Status> {
-        let running = || Ok(self.watcher.ask().ok().filter(Status::is_running));
-        wait_for("the job to run again", running).with_context(|| format!("it says {:?}", self.watch().status.error))
-    }
-
-    /// Waits until another checkpoint completes.
-    pub fn await_checkpoint(&self) -> Result<Status> {
-        let count = self.status()?.checkpoints;
-        self.await_status("a checkpoint", |status| status.checkpoints > count)
-    }
-
-    /// Waits until the job has been reassigned, and none of `victims` has its old part in it.
-    pub fn await_dismissal(&self, victims: &[&Worker]) -> Result<Status> {
-        let is_unchanged = |now: &Worker, victim: &Worker| {
-            now.pid == victim.pid && now.tasks.iter().any(|task| victim.tasks.contains(task))
-        };
-        self.await_status("the victims' tasks to be moved", |status| {
-            let is_any_left = status.workers.iter().any(|now| victims.iter().any(|victim| is_unchanged(now, victim)));
-            !status.workers.is_empty() && !is_any_left
-        })
-    }
-
-    /// Waits until a coordinator other than `old` leads.
-    pub fn await_new_leader(&self, old: &Coordinator) -> Result<Status> {
-        self.await_status("another leader", |status| status.leader().is_ok_and(|leader| leader.pid != old.pid))
-    }
-
-    fn is_well(&self, status: &Status) -> bool {
-        let is_whole = status.workers.len() == self.options.workers() as usize && status.coordinators.len() > 1;
-        self.is_protected(status) && (is_whole || self.options.flink.is_some())
-    }
-
-    fn is_protected(&self, status: &Status) -> bool {
-        status.is_running() && (status.protected || self.options.tolerate == 0)
     }
 
     /// Fails if the job has failed or the launcher has exited.

@@ -1,0 +1,27 @@
+//! What an [`Engine`](super::Engine) needs of `tarn run` or of a cluster.
+
+use super::usage::Cpu;
+use anyhow::{Result, bail};
+use std::path::PathBuf;
+
+/// Whatever starts a job's processes, and restarts those that die.
+pub(super) trait Processes: Send + Sync {
+    /// Where the status may be had.
+    fn urls(&self) -> Vec<String>;
+    fn start(&mut self) -> Result<()>;
+    /// Leaves no time for any process to react to another's death.
+    fn kill_all(&mut self) -> Result<()>;
+    /// For the next start.
+    fn set_parallelism(&mut self, _parallelism: u32) -> Result<()> {
+        bail!("only a job under `tarn run` can be given another parallelism")
+    }
+    fn worker_folder(&self, name: &str) -> Result<PathBuf>;
+    fn launcher_pid(&self) -> Option<u32>;
+    fn pids(&self) -> Result<Vec<u32>>;
+    /// Whether `pid` is one of the workers or coordinators.
+    fn owns(&self, pid: u32) -> bool;
+    /// Fails if a process that died would no longer be restarted.
+    fn ensure_supervised(&self) -> Result<()>;
+    fn cpu(&self) -> Result<Cpu>;
+    fn logs(&self) -> Vec<PathBuf>;
+}
