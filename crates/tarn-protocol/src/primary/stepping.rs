@@ -9,8 +9,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// A replay yields to the worker's other tasks after this many steps, or this many messages' worth of output.
 const REPLAY_STEPS_MAX: usize = 64;
 const REPLAY_MESSAGES_MAX: usize = 8;
-/// How many times a live task's backlog a replay may make before it slows down.
-const REPLAY_BACKLOG_FACTOR: usize = 8;
+/// How many times a live task's backlog a replay may make before it slows down. It needs the room that the steps had
+/// when they were live. With much more, tasks that are ahead take the cores from those that all output waits for.
+const REPLAY_BACKLOG_FACTOR: usize = 2;
 
 impl Primary {
     /// Takes one live step, if there is anything to do and room for the result. Returns whether frames are left over.
