@@ -1,27 +1,34 @@
 //! What a cut holds beside keyed state, and the pieces in which cuts travel to standbys.
 
 use crate::flow::take_bytes;
-use crate::{Epoch, Tick, wire};
+use crate::{Epoch, TaskId, Tick, Topology, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
+/// A tail with fewer bytes than this is encoded with its cut, since a piece of its own would cost more than copying it.
+const INLINE_TAIL_BYTES: usize = 1 << 10;
+
 /// One task as of a cut's tick, less its keyed state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Cut {
+pub(crate) struct Cut<Counts = Vec<u64>, Tails = Vec<Tail>> {
     pub tick: Tick,
     /// How many steps came before it, and who chose the last of them.
     pub offset: u64,
     pub by: Epoch,
     /// How many frames those steps took from each input.
-    pub taken: Vec<u64>,
+    pub taken: Counts,
     /// One for each channel, and then one for the sink if there is one.
-    pub tails: Vec<Tail>,
+    pub tails: Tails,
     /// The latest event time that a consumer could have taken from it as a watermark.
     pub promised_us: u64,
     /// What the driver needs in order to go on: source offsets, unanswered lookups and the like.
     pub memo: Bytes,
 }
+
+/// A cut as standbys are sent it. It lists, by place, only the counts and tails that may differ from the previous one's,
+/// so that a channel on which nothing has happened costs nothing. A standby's first lists them all.
+pub(crate) type Revision = Cut<Vec<(usize, u64)>, Vec<(usize, Tail)>>;
 
 /// The frames from `first` up to `end` of one channel: those not known to be consumed, or committed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,19 +41,70 @@ pub(crate) struct Tail {
 }
 
 impl Tail {
-    fn follows(&self, older: Option<&Tail>) -> bool {
-        let Some(own_first) = self.end.checked_sub(self.frames.len() as u64) else { return false };
-        let has_the_rest = |older: &Tail| older.first <= self.first && self.first < own_first && older.end == own_first;
-        own_first == self.first || older.is_some_and(has_the_rest)
+    fn is_whole(&self) -> bool {
+        self.end.checked_sub(self.first) == Some(self.frames.len() as u64)
+    }
+
+    /// Whether `older` has the frames that it leaves out.
+    fn follows(&self, older: &Tail) -> bool {
+        let has_the_rest = |own_first| older.first <= self.first && self.first < own_first && older.end == own_first;
+        self.end.checked_sub(self.frames.len() as u64).is_some_and(has_the_rest)
     }
 }
 
 impl Cut {
-    /// The cut in pieces of about `piece_bytes`.
+    /// One that has a place for each of a task's inputs and tails, and nothing in them.
+    pub fn blank(topology: &Topology, task: TaskId) -> Cut {
+        let tails = topology.consumers(task).len() + usize::from(topology.is_sink(task));
+        Cut { taken: vec![0; topology.input_count(task)], tails: vec![Tail::default(); tails], ..Cut::default() }
+    }
+
+    /// Reads a checkpoint's part.
+    pub fn decode(part: &[u8]) -> Result<Cut, String> {
+        let cut: Cut = wire::decode(part).map_err(|error| error.to_string())?;
+        match cut.tails.iter().position(|tail| !tail.is_whole()) {
+            Some(channel) => Err(format!("cut {} skips frames of channel {channel}", cut.tick)),
+            None => Ok(cut),
+        }
+    }
+
+    /// Checks that `next` will fit once the `pending` revisions have been made, the oldest first.
+    pub fn check<'a>(
+        &'a self,
+        pending: impl DoubleEndedIterator<Item = &'a Revision> + Clone,
+        next: &Revision,
+    ) -> Result<(), String> {
+        if !are_places(&next.taken, self.taken.len()) || !are_places(&next.tails, self.tails.len()) {
+            return Err(format!("cut {} lists channels that the task does not have", next.tick));
+        }
+        let older = |place| pending.clone().rev().find_map(|it| it.tail(place)).unwrap_or(&self.tails[place]);
+        match next.tails.iter().find(|(place, tail)| !tail.is_whole() && !tail.follows(older(*place))) {
+            Some((channel, _)) => Err(format!("cut {} skips frames of channel {channel}", next.tick)),
+            None => Ok(()),
+        }
+    }
+
+    /// Becomes the next cut, which has passed the [check](Cut::check).
+    pub fn revise(&mut self, Cut { tick, offset, by, taken, tails, promised_us, memo }: Revision) {
+        (self.tick, self.offset, self.by, self.promised_us, self.memo) = (tick, offset, by, promised_us, memo);
+        taken.into_iter().for_each(|(input, count)| self.taken[input] = count);
+        for (place, mut tail) in tails {
+            let older = &mut self.tails[place];
+            while !tail.is_whole() {
+                tail.frames.push_front(older.frames.pop_back().expect("the previous cut's tail is whole"));
+            }
+            *older = tail;
+        }
+    }
+}
+
+impl Revision {
+    /// In pieces of about `piece_bytes`.
     pub fn into_pieces(mut self, piece_bytes: usize) -> Vec<Piece> {
         let mut pieces = Vec::new();
-        for (index, Tail { frames, .. }) in self.tails.iter_mut().enumerate() {
-            while !frames.is_empty() {
+        for (index, (_, Tail { frames, .. })) in self.tails.iter_mut().enumerate() {
+            let is_long = frames.iter().map(Bytes::len).sum::<usize>() >= INLINE_TAIL_BYTES.min(piece_bytes);
+            while is_long && !frames.is_empty() {
                 let count = take_bytes(frames.iter(), piece_bytes, |frame| frame.len()).count();
                 pieces.push(Piece::Tail { index, frames: frames.drain(..count).collect() });
             }
@@ -58,34 +116,34 @@ impl Cut {
         pieces
     }
 
-    /// Puts one together from its pieces: its encoding, and `frames` of its tails. It may leave out no frames but those
-    /// that `previous` has, or will have once it is completed.
-    pub fn assemble(bytes: &[u8], frames: Vec<(usize, Vec<Bytes>)>, previous: Option<&Cut>) -> Result<Cut, String> {
-        let mut cut: Cut = wire::decode(bytes).map_err(|error| error.to_string())?;
-        for (channel, frames) in frames {
-            cut.tails.get_mut(channel).ok_or_else(|| format!("it has no channel {channel}"))?.frames.extend(frames);
+    /// Puts one together from its pieces: its encoding, and `frames` of its tails.
+    pub fn assemble(bytes: &[u8], frames: Vec<(usize, Vec<Bytes>)>) -> Result<Revision, String> {
+        let mut revision: Revision = wire::decode(bytes).map_err(|error| error.to_string())?;
+        for (index, frames) in frames {
+            let (_, tail) = revision.tails.get_mut(index).ok_or_else(|| format!("it has no tail {index}"))?;
+            tail.frames.extend(frames);
         }
-        let older = |channel| previous.and_then(|previous| previous.tails.get(channel));
-        match cut.tails.iter().enumerate().find(|(channel, tail)| !tail.follows(older(*channel))) {
-            Some((channel, _)) => Err(format!("cut {} skips frames of channel {channel}", cut.tick)),
-            None => Ok(cut),
-        }
+        Ok(revision)
     }
 
-    /// Fills in the frames that were left out because `previous` had them.
-    pub fn complete_from(&mut self, previous: Cut) {
-        for (tail, mut older) in self.tails.iter_mut().zip(previous.tails) {
-            let missing = (tail.end - tail.first) as usize - tail.frames.len();
-            for _ in 0..missing {
-                tail.frames.push_front(older.frames.pop_back().expect("the previous cut's tail is whole"));
-            }
-        }
+    /// Whether it leaves nothing of `cut` as it was.
+    pub fn replaces(&self, cut: &Cut) -> bool {
+        self.taken.len() == cut.taken.len() && self.tails.len() == cut.tails.len()
     }
+
+    fn tail(&self, place: usize) -> Option<&Tail> {
+        self.tails.binary_search_by_key(&place, |(place, _)| *place).ok().map(|index| &self.tails[index].1)
+    }
+}
+
+/// Whether the listed places rise, and are all below `count`.
+fn are_places<T>(listed: &[(usize, T)], count: usize) -> bool {
+    listed.iter().map(|(place, _)| *place).chain([count]).is_sorted_by(|a, b| a < b)
 }
 
 /// The driver's memo, out of the `part` that a task uploaded for a checkpoint.
 pub fn memo_of_part(part: &[u8]) -> Result<Bytes, String> {
-    Cut::assemble(part, Vec::new(), None).map(|cut| cut.memo)
+    Cut::decode(part).map(|cut| cut.memo)
 }
 
 /// An item in the flow of cuts from a primary to its standbys.
@@ -95,14 +153,14 @@ pub fn memo_of_part(part: &[u8]) -> Result<Bytes, String> {
 pub enum Piece {
     /// Changes to keyed state, in the driver's own format.
     Changes(Bytes),
-    /// The next frames of one of the coming cut's tails. They go as they are, which spares both ends two copies.
+    /// The next frames of one of the coming cut's longer tails. They go as they are, which spares both ends two copies.
     Tail {
-        /// Its place among the tails.
+        /// Its place among the tails that the cut lists.
         index: usize,
         /// The frames.
         frames: Vec<Bytes>,
     },
-    /// A slice of the encoded cut that the preceding pieces lead up to, without its tails' frames.
+    /// A slice of the encoded cut that the preceding pieces lead up to, without the frames that they held.
     Cut {
         /// The slice.
         bytes: Bytes,

@@ -1,6 +1,6 @@
 //! Any bytes at all, as each thing that the protocol sends or stores.
 
-use crate::cut::{Cut, Tail};
+use crate::cut::{Cut, Revision, Tail};
 use crate::message::{Message, Order, Report, Steps};
 use crate::shorthand::{Shorthand, Sign};
 use crate::{Record, wire};
@@ -71,14 +71,17 @@ fn cuts() {
 
 #[test]
 fn cuts_that_leave_out_frames() {
-    let cut =
-        |first, end| Cut { tails: vec![Tail { first, end, frames: vec!["frame".into(); 2].into() }], ..Cut::default() };
-    Fuzz::new("cuts, each completed from the last").value(&[cut(1, 3), cut(2, 5)]).run(|input| {
-        let Ok([older, newer]) = postcard::from_bytes::<[Cut; 2]>(input) else { return false };
-        let Ok(older) = Cut::assemble(&wire::encode(&older), Vec::new(), None) else { return false };
-        let Ok(mut newer) = Cut::assemble(&wire::encode(&newer), Vec::new(), Some(&older)) else { return false };
-        newer.complete_from(older);
-        assert!(newer.tails.iter().all(|tail| tail.end - tail.first == tail.frames.len() as u64));
+    let tail = |first, end| Tail { first, end, frames: vec!["frame".into(); 2].into() };
+    let revision = |first, end| Revision { tails: vec![(1, tail(first, end))], ..Revision::default() };
+    let example = [revision(1, 3), Revision::default(), revision(2, 5)];
+    Fuzz::new("cuts, each completed from the last").value(&example).run(|input| {
+        let Ok(revisions) = postcard::from_bytes::<[Revision; 3]>(input) else { return false };
+        let mut cut = Cut { taken: vec![0; 4], tails: vec![Tail::default(); 4], ..Cut::default() };
+        if (0..revisions.len()).any(|next| cut.check(revisions[..next].iter(), &revisions[next]).is_err()) {
+            return false;
+        }
+        revisions.into_iter().for_each(|revision| cut.revise(revision));
+        assert!(cut.tails.iter().all(|tail| tail.end - tail.first == tail.frames.len() as u64));
         true
     });
 }

@@ -1,7 +1,7 @@
 //! A standby. It holds its task's last complete cut, later ones that may yet complete, and the log since.
 //! It runs no user code.
 
-use crate::cut::{Cut, Piece};
+use crate::cut::{Cut, Piece, Revision};
 use crate::flow::{Inflow, Receipt};
 use crate::log::Fragments;
 use crate::message::{Body, FromStandby, ToStandby};
@@ -34,7 +34,7 @@ struct Feed {
     tails: Vec<(usize, Vec<Bytes>)>,
     slices: Vec<u8>,
     /// Whole cuts that are not known to be complete, each with the size of the changes that lead up to it.
-    held: VecDeque<(usize, Cut)>,
+    held: VecDeque<(usize, Revision)>,
 }
 
 impl Standby {
@@ -49,11 +49,10 @@ impl Standby {
 
     /// Rule 6: applies what has become complete. If the primary has been replaced, the rest never will be.
     pub fn follow(&mut self, cx: &mut Cx) {
-        while let Some((size_bytes, mut cut)) = self.feed.held.pop_front_if(|(_, cut)| cut.tick <= cx.progress().cut) {
+        while let Some((size_bytes, cut)) = self.feed.held.pop_front_if(|(_, cut)| cut.tick <= cx.progress().cut) {
             cx.driver.apply(self.role, size_bytes);
-            cut.complete_from(self.applied.take().expect("a cut is held only after the first"));
             self.log.drop_before(cut.offset);
-            self.applied = Some(cut);
+            self.applied.as_mut().expect("a cut is held only after the first").revise(cut);
         }
         let from = cx.placement(self.role.task).incarnation;
         if from != self.feed.from {
@@ -137,26 +136,33 @@ impl Standby {
             Piece::Cut { bytes, last } => {
                 self.feed.slices.extend_from_slice(&bytes);
                 if last {
-                    let previous = self.feed.held.back().map(|(_, cut)| cut).or(self.applied.as_ref());
                     let (bytes, frames) = (take(&mut self.feed.slices), take(&mut self.feed.tails));
-                    let cut = Cut::assemble(&bytes, frames, previous).map_err(|error| {
+                    Revision::assemble(&bytes, frames).and_then(|cut| self.hold(cx, cut)).map_err(|error| {
                         let task = self.role.task;
                         format!("task {task} sent its standby a bad cut ({error}); run one build of the job everywhere")
                     })?;
-                    self.hold(cx, cut);
                 }
             }
         }
         Ok(())
     }
 
-    fn hold(&mut self, cx: &mut Cx, cut: Cut) {
-        if self.applied.is_some() {
-            return self.feed.held.push_back((take(&mut self.feed.change_bytes), cut));
+    fn hold(&mut self, cx: &mut Cx, cut: Revision) -> Result<(), String> {
+        if let Some(applied) = &self.applied {
+            applied.check(self.feed.held.iter().map(|(_, held)| held), &cut)?;
+            self.feed.held.push_back((take(&mut self.feed.change_bytes), cut));
+            return Ok(());
+        }
+        let mut first = Cut::blank(&cx.shared.topology, self.role.task);
+        first.check(std::iter::empty(), &cut)?;
+        if !cut.replaces(&first) {
+            return Err(format!("cut {} is the first, and leaves out channels", cut.tick));
         }
         // A new standby's flow starts at a cut for which its primary keeps a snapshot. That cut need never complete:
         // any later one includes it, and a standby that is not yet promotable goes when its primary does.
         cx.driver.copy_snapshot(self.role, cx.placement(self.role.task).primary, cut.tick);
-        self.applied = Some(cut);
+        first.revise(cut);
+        self.applied = Some(first);
+        Ok(())
     }
 }

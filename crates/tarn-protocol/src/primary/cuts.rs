@@ -2,7 +2,7 @@
 
 use super::standbys::Standbys;
 use super::{Phase, Primary};
-use crate::cut::{Cut, Piece, Tail};
+use crate::cut::{Cut, Piece, Revision, Tail};
 use crate::worker::Cx;
 use crate::{Course, Mark, Safeguard, Tick, wire};
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 pub(super) struct Cuts {
     /// Those that may yet complete, oldest first.
     recorded: VecDeque<Recorded>,
-    /// Where each tail ended in the last cut that the standbys were sent.
+    /// Where each tail ended in the last cut. It is empty if the next must be described in full.
     sent_ends: Vec<u64>,
     /// Those whose snapshots the driver keeps.
     snapshots: Vec<Tick>,
@@ -26,7 +26,8 @@ pub(super) struct Cuts {
 struct Recorded {
     tick: Tick,
     offset: u64,
-    tail_firsts: Vec<u64>,
+    /// For each channel whose tail it has moved.
+    tail_firsts: Vec<(usize, u64)>,
     pieces_end: u64,
 }
 
@@ -70,12 +71,12 @@ impl Primary {
         if seeds {
             self.cuts.sent_ends.clear();
         }
-        let cut = self.describe(cx, tick, changed.memo, &self.cuts.sent_ends);
-        if cx.progress().course == Course::Stopping && self.is_at_rest(cx, &cut) {
+        let cut = self.describe_changes(cx, tick, changed.memo);
+        if cx.progress().course == Course::Stopping && self.is_at_rest(cx) {
             self.cuts.rested = tick;
         }
         if cx.placement(self.role.task).is_trading() {
-            self.standstill.add(self.describe(cx, tick, cut.memo.clone(), &[]));
+            self.standstill.add(self.describe(cx, &cut));
         }
         if seeds || tick.is_checkpoint() {
             cx.driver.keep_snapshot(self.role, tick);
@@ -83,12 +84,12 @@ impl Primary {
         }
         if tick.is_checkpoint() {
             // The upload need not wait for the cut to complete: the coordinator waits for both.
-            cx.driver.upload(self.role, tick, wire::encode(&self.describe(cx, tick, cut.memo.clone(), &[])));
+            cx.driver.upload(self.role, tick, wire::encode(&self.describe(cx, &cut)));
             self.release_snapshots(cx);
         }
-        let tail_firsts = cut.tails.iter().map(|tail| tail.first).collect();
+        let of_channels = cut.tails.iter().filter(|(place, _)| *place < self.outlets.len());
+        let tail_firsts = of_channels.map(|(channel, tail)| (*channel, tail.first)).collect();
         if self.standbys.any_fed() {
-            self.cuts.sent_ends = cut.tails.iter().map(|tail| tail.end).collect();
             cut.into_pieces(cx.config().limits.message_bytes).into_iter().for_each(|piece| self.standbys.push(piece));
         }
         let pieces_end = self.standbys.pieces_end();
@@ -97,28 +98,38 @@ impl Primary {
     }
 
     /// If this holds for every task at one cut, no frame or answer is left to cause another step.
-    fn is_at_rest(&self, cx: &mut Cx, cut: &Cut) -> bool {
-        let is_passed_on = cut.tails.iter().all(|tail| tail.first == tail.end);
+    fn is_at_rest(&self, cx: &mut Cx) -> bool {
+        let mut tails = (0..self.tail_count()).map(|place| self.tail(cx, place, u64::MAX));
+        let is_passed_on = tails.all(|tail| tail.first == tail.end);
         is_passed_on && !cx.driver.awaits_answers(self.role) || !cx.config().keeps(Safeguard::RestBeforeStop)
     }
 
-    /// The task as it is now, for a reader that has each tail up to its number in `known_ends`.
-    fn describe(&self, cx: &Cx, tick: Tick, memo: Bytes, known_ends: &[u64]) -> Cut {
-        let logs = self.outlets.logs().chain(self.sink.iter().map(|sink| (sink.log(), 0)));
-        let tails = logs.enumerate().map(|(index, (log, consumed))| -> Tail {
-            let first = if cx.config().keeps(Safeguard::InFlightTail) { consumed } else { log.end() };
-            log.tail(first, known_ends.get(index).copied().unwrap_or(0))
-        });
+    /// The task as it is now, for a reader that has the last cut.
+    fn describe_changes(&mut self, cx: &Cx, tick: Tick, memo: Bytes) -> Revision {
+        let (in_full, tail_count) = (self.cuts.sent_ends.is_empty(), self.tail_count());
+        self.cuts.sent_ends.resize(tail_count, 0);
+        let places = self.outlets.take_uncut(in_full).into_iter().chain(self.outlets.len()..tail_count);
+        let tails: Vec<_> = places.map(|place| (place, self.tail(cx, place, self.cuts.sent_ends[place]))).collect();
+        tails.iter().for_each(|(place, tail)| self.cuts.sent_ends[*place] = tail.end);
         let promised_us = self.promises.as_ref().map_or(0, |promises| promises.highest_us);
-        Cut {
-            tick,
-            offset: self.offset,
-            by: self.by,
-            taken: self.inlets.taken(),
-            tails: tails.collect(),
-            promised_us,
-            memo,
-        }
+        Cut { tick, offset: self.offset, by: self.by, taken: self.inlets.take_uncut(in_full), tails, promised_us, memo }
+    }
+
+    /// The cut that has just been described, for a reader that has nothing.
+    fn describe(&self, cx: &Cx, &Cut { tick, offset, by, promised_us, ref memo, .. }: &Revision) -> Cut {
+        let tails = (0..self.tail_count()).map(|place| self.tail(cx, place, 0)).collect();
+        Cut { tick, offset, by, taken: self.inlets.taken(), tails, promised_us, memo: memo.clone() }
+    }
+
+    fn tail_count(&self) -> usize {
+        self.outlets.len() + usize::from(self.sink.is_some())
+    }
+
+    /// A channel's tail, or after those the sink's, for a reader that has it up to `known_end`.
+    fn tail(&self, cx: &Cx, place: usize, known_end: u64) -> Tail {
+        let of_sink = self.sink.as_ref().filter(|_| place == self.outlets.len()).map(|sink| (sink.log(), 0));
+        let (log, consumed) = of_sink.unwrap_or_else(|| self.outlets.log(place));
+        log.tail(if cx.config().keeps(Safeguard::InFlightTail) { consumed } else { log.end() }, known_end)
     }
 
     /// Rule 6: once a cut is complete, drops the decisions before it and the frames before its tails.
@@ -130,7 +141,8 @@ impl Primary {
             self.log.drop_before(cut.offset);
             self.outlets.trim(cx, &cut.tail_firsts);
         }
-        while self.cuts.recorded.pop_front_if(|cut| cut.tick.epoch < cx.assignment().epoch).is_some() {
+        while let Some(cut) = self.cuts.recorded.pop_front_if(|cut| cut.tick.epoch < cx.assignment().epoch) {
+            self.outlets.cut_again(&cut.tail_firsts);
             cx.driver.mark(self.role.task, Mark::CutAbandoned);
         }
     }

@@ -8,6 +8,7 @@ use crate::topology::place_of;
 use crate::worker::Cx;
 use crate::{Epoch, Mark, TaskId, Tick};
 use bytes::Bytes;
+use fixedbitset::FixedBitSet;
 use std::collections::{BTreeSet, VecDeque};
 
 /// Acknowledging this much promptly is cheaper than having it copied into the producer's next cut.
@@ -15,6 +16,7 @@ const PROMPT_ACK_BYTES: usize = 4 << 10;
 /// Any longer, and the producer would probe.
 const PUT_OFF_SWEEPS: u8 = 2;
 
+#[derive(Default)]
 pub(super) struct Inlets {
     task: TaskId,
     inlets: Vec<Inlet>,
@@ -24,6 +26,10 @@ pub(super) struct Inlets {
     previewed: usize,
     /// The inputs whose acknowledgement should not wait for the sweep.
     urgent: Vec<usize>,
+    /// Those that a sweep may have work for, and those from which frames were taken since the last cut. In a wide job
+    /// they are few, and nothing that is done periodically looks at the rest.
+    unsettled: FixedBitSet,
+    uncut: FixedBitSet,
     /// The inputs whose producer has asked what is held of its log, and awaits the answer.
     asked: BTreeSet<usize>,
     /// See [`Ack::relied_us`].
@@ -69,11 +75,22 @@ impl Inlets {
             Inlet { producer, credit_bytes, flow: Inflow::starting_at(taken), consumed: taken, ..Inlet::default() }
         };
         let inlets: Vec<Inlet> = cx.shared.topology.producers(task).into_iter().enumerate().map(inlet).collect();
-        Inlets { task, inlets, arrivals: None, previewed: 0, urgent: Vec::new(), asked: BTreeSet::new(), relied_us: 0 }
+        let none = FixedBitSet::with_capacity(inlets.len());
+        Inlets { task, inlets, unsettled: none.clone(), uncut: none, ..Inlets::default() }
     }
 
     pub fn taken(&self) -> Vec<u64> {
         self.inlets.iter().map(Inlet::taken).collect()
+    }
+
+    /// The counts that have changed since this was last called, or else `all`, each with its input.
+    pub fn take_uncut(&mut self, all: bool) -> Vec<(usize, u64)> {
+        if all {
+            self.uncut.insert_range(..);
+        }
+        let counts = self.uncut.ones().map(|input| (input, self.inlets[input].taken())).collect();
+        self.uncut.clear();
+        counts
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -112,6 +129,7 @@ impl Inlets {
             }
         }
         inlet.untold = true;
+        self.unsettled.insert(input);
         if is_probe || inlet.flow.wants_resend() {
             self.hurry(input);
         }
@@ -137,6 +155,7 @@ impl Inlets {
                 continue;
             }
             has_all = false;
+            self.unsettled.insert(input);
             let needs = inlet.taken() + run.len() as u64;
             // The step may have been logged under larger limits, and then ordinary credit would never cover it.
             let is_news = std::mem::replace(&mut inlet.step_needs, needs) < needs;
@@ -200,6 +219,8 @@ impl Inlets {
             let (producer, (_, payload)) = (inlet.producer, inlet.queue.pop_front().expect("it was vouched for"));
             inlet.previewed = inlet.previewed.saturating_sub(1);
             inlet.untold = true;
+            self.unsettled.insert(*input as usize);
+            self.uncut.insert(*input as usize);
             inlet.untold_bytes += payload.len() + FRAME_OVERHEAD_BYTES;
             if inlet.untold_bytes >= inlet.credit_bytes / 4 {
                 self.hurry(*input as usize);
@@ -215,6 +236,7 @@ impl Inlets {
             let inlet = &mut self.inlets[input as usize];
             inlet.consumed += 1;
             inlet.untold = true;
+            self.unsettled.insert(input as usize);
             if inlet.untold_bytes >= PROMPT_ACK_BYTES {
                 self.hurry(input as usize);
             }
@@ -249,14 +271,16 @@ impl Inlets {
     }
 
     pub fn sweep(&mut self, cx: &Cx) {
-        for input in 0..self.inlets.len() {
+        for input in self.unsettled.clone().ones() {
             let inlet = &mut self.inlets[input];
             inlet.carried.drop_final(cx.shared.frontier);
             // On a quiet channel, one acknowledgement can say both that a frame arrived and that it was consumed.
             inlet.put_off = inlet.put_off.saturating_add(u8::from(inlet.untold));
             let is_due = inlet.untold && (inlet.consumed == inlet.flow.received || inlet.put_off > PUT_OFF_SWEEPS);
             // A replay that is kept waiting says so again and again, in case its producer has nothing to send.
-            if is_due || inlet.step_needs > inlet.flow.received {
+            let is_kept_waiting = inlet.step_needs > inlet.flow.received;
+            self.unsettled.set(input, inlet.untold && !is_due || is_kept_waiting || inlet.carried.len() > 0);
+            if is_due || is_kept_waiting {
                 self.hurry(input);
             }
         }

@@ -83,7 +83,7 @@ impl Primary {
     /// Rule 9: starts from a checkpoint, to replay the ledger through the target. Nobody has anything to be asked for.
     pub fn roll_back(cx: &mut Cx, role: Role, part: Option<Bytes>, ledger: Vec<Bytes>) -> Result<Primary, String> {
         let damaged = |what: &str, error: String| format!("task {}'s {what} is damaged: {error}", role.task);
-        let cut = part.map(|part| Cut::assemble(&part, Vec::new(), None));
+        let cut = part.map(|part| Cut::decode(&part));
         let cut = cut.transpose().map_err(|error| damaged("checkpoint", error))?;
         let (mut steps, mut is_contested) = (Fragments::default(), false);
         for entry in ledger {

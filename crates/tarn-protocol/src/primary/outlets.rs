@@ -12,6 +12,7 @@ use crate::topology::place_of;
 use crate::worker::Cx;
 use crate::{Epoch, Mark, Role, TaskId, Tick};
 use bytes::Bytes;
+use fixedbitset::FixedBitSet;
 use std::collections::VecDeque;
 
 pub(super) struct Outlets {
@@ -19,6 +20,11 @@ pub(super) struct Outlets {
     outlets: Vec<Outlet>,
     /// The channels that may have something to send, so that a round never visits them all.
     active: Vec<usize>,
+    /// Those that may be waiting for the consumer's word, and those whose tail may have changed since the last cut.
+    /// In a wide job they are few, and nothing that is done periodically looks at the rest.
+    unsettled: FixedBitSet,
+    uncut: FixedBitSet,
+    has_archive: bool,
     pub sizes: Sizes,
 }
 
@@ -74,7 +80,9 @@ impl Outlets {
         };
         let outlets: Vec<_> = topology.consumers(role.task).into_iter().zip(tails).map(outlet).collect();
         let sizes = outlets.iter().fold(Sizes::default(), |all, outlet| all.replace(Sizes::default(), outlet.sizes()));
-        Outlets { role, outlets, active: Vec::new(), sizes }
+        let mut all = FixedBitSet::with_capacity(outlets.len());
+        all.insert_range(..);
+        Outlets { role, outlets, active: Vec::new(), unsettled: all.clone(), uncut: all, has_archive: false, sizes }
     }
 
     pub fn len(&self) -> usize {
@@ -89,9 +97,25 @@ impl Outlets {
         place_of(&self.outlets, consumer, |outlet| outlet.consumer)
     }
 
-    /// Each channel's sent log, with the first frame that is not known to be consumed.
+    /// A channel's sent log, with the first frame that is not known to be consumed.
+    pub fn log(&self, channel: usize) -> (&SentLog, u64) {
+        (&self.outlets[channel].log, self.outlets[channel].consumed)
+    }
+
     pub fn logs(&self) -> impl Iterator<Item = (&SentLog, u64)> {
-        self.outlets.iter().map(|outlet| (&outlet.log, outlet.consumed))
+        (0..self.len()).map(|channel| self.log(channel))
+    }
+
+    /// The channels whose tails may have changed since this was last called, or else `all`.
+    pub fn take_uncut(&mut self, all: bool) -> Vec<usize> {
+        let channels = if all { (0..self.len()).collect() } else { self.uncut.ones().collect() };
+        self.uncut.clear();
+        channels
+    }
+
+    /// Leaves it to the next cut to free what an abandoned one would have.
+    pub fn cut_again(&mut self, firsts: &[(usize, u64)]) {
+        firsts.iter().for_each(|(channel, _)| self.uncut.insert(*channel));
     }
 
     /// Whether, after a [`send`](Outlets::send), frames are left waiting for the standbys.
@@ -111,7 +135,8 @@ impl Outlets {
 
     /// How much of the log has no frame that is not known to be consumed.
     pub fn consumed_log_end(&self) -> u64 {
-        let unconsumed = self.logs().filter_map(|(log, consumed)| log.from(consumed).next());
+        let logs = self.unsettled.ones().map(|channel| self.log(channel));
+        let unconsumed = logs.filter_map(|(log, consumed)| log.from(consumed).next());
         unconsumed.map(|sent| sent.log_end.saturating_sub(1)).min().unwrap_or(u64::MAX)
     }
 
@@ -142,6 +167,7 @@ impl Outlets {
     }
 
     pub fn push(&mut self, channel: usize, payload: Bytes, tick: Tick, log_end: u64) {
+        self.uncut.insert(channel);
         self.change(channel, |outlet| outlet.log.push(payload, tick, log_end));
     }
 
@@ -150,6 +176,9 @@ impl Outlets {
         let peer = &self.outlets[channel].peer;
         if ack.receipt.resend && peer.flow.sent > ack.receipt.received {
             cx.driver.mark(self.role.task, Mark::Resent);
+        }
+        if ack.consumed > self.outlets[channel].consumed {
+            self.uncut.insert(channel);
         }
         self.change(channel, |outlet| {
             outlet.consumed = outlet.consumed.max(ack.consumed);
@@ -180,17 +209,17 @@ impl Outlets {
         }
     }
 
-    /// Rule 6: drops the frames before a complete cut's tails.
-    pub fn trim(&mut self, cx: &mut Cx, firsts: &[u64]) {
-        let archived = self.outlets.iter().any(|outlet| outlet.floor < outlet.log.first());
-        for (channel, &first) in firsts.iter().enumerate().take(self.len()) {
+    /// Rule 6: drops the frames before a complete cut's tails, given the first of each that it has moved.
+    pub fn trim(&mut self, cx: &mut Cx, firsts: &[(usize, u64)]) {
+        for &(channel, first) in firsts {
             self.change(channel, |outlet| {
                 outlet.floor = outlet.floor.max(first);
                 outlet.log.drop_before(first);
             });
         }
-        if archived {
-            cx.driver.trim_archive(self.role, &firsts[..self.len()]);
+        if self.has_archive {
+            cx.driver.trim_archive(self.role, &self.outlets.iter().map(|outlet| outlet.floor).collect::<Vec<_>>());
+            self.has_archive = self.outlets.iter().any(|outlet| outlet.floor < outlet.log.first());
         }
     }
 
@@ -200,10 +229,11 @@ impl Outlets {
             return;
         }
         if needless {
-            let consumed: Vec<u64> = self.logs().map(|(log, consumed)| consumed.min(log.end())).collect();
+            let consumed: Vec<_> = self.logs().map(|(log, consumed)| consumed.min(log.end())).enumerate().collect();
             return self.trim(cx, &consumed);
         }
         let role = self.role;
+        self.has_archive = true;
         for channel in 0..self.len() {
             self.change(channel, |outlet| {
                 let first = outlet.log.first();
@@ -216,23 +246,28 @@ impl Outlets {
     }
 
     pub fn sweep(&mut self, cx: &mut Cx) {
-        for outlet in &mut self.outlets {
+        for channel in self.unsettled.clone().ones() {
+            let outlet = &mut self.outlets[channel];
+            self.unsettled.set(channel, outlet.is_unsettled());
             // While the frontier stands still nothing is consumed anywhere, which is no reason for a storm of probes.
             let (is_stuck, config) = (outlet.is_undelivered(), cx.config());
             let patience = if is_stuck { config.probe_after() } else { config.silence * 4 };
-            if outlet.peer.flow.probe_is_due(cx.now, is_stuck || outlet.consumed < outlet.log.end(), patience) {
+            if outlet.peer.flow.probe_is_due(cx.now, outlet.is_unsettled(), patience) {
                 outlet.probe(cx, self.role.task);
                 cx.doubt(outlet.consumer);
             }
         }
     }
 
-    /// Changes one channel, keeping the totals and the active list true.
+    /// Changes one channel, keeping the totals and the lists true.
     fn change(&mut self, channel: usize, change: impl FnOnce(&mut Outlet)) {
         let outlet = &mut self.outlets[channel];
         let before = outlet.sizes();
         change(outlet);
         self.sizes = self.sizes.replace(before, outlet.sizes());
+        if outlet.is_unsettled() {
+            self.unsettled.insert(channel);
+        }
         if !outlet.active && outlet.peer.flow.sent < outlet.log.end() {
             outlet.active = true;
             self.active.push(channel);
@@ -253,6 +288,10 @@ impl Sizes {
 impl Outlet {
     fn is_undelivered(&self) -> bool {
         !self.peer.located || self.peer.flow.acked < self.log.end()
+    }
+
+    fn is_unsettled(&self) -> bool {
+        self.is_undelivered() || self.consumed < self.log.end()
     }
 
     fn sizes(&self) -> Sizes {
