@@ -19,6 +19,7 @@ pub struct Step {
     /// The driver's own decisions: the clock, the seed, source offsets and lookup answers. Empty only in a seal.
     pub choices: Bytes,
     /// Of its output.
+    #[serde(with = "postcard::fixint::le")]
     pub checksum: u32,
     /// The driver's hints as to which stage is to blame if the checksum differs.
     pub witnesses: Vec<u8>,
@@ -36,7 +37,7 @@ impl Step {
 
     /// Roughly its size on the wire.
     pub(crate) fn size_bytes(&self) -> usize {
-        13 + self.inputs.len() + self.choices.len() + self.witnesses.len()
+        12 + self.inputs.len() + self.choices.len() + self.witnesses.len()
     }
 }
 

@@ -1,8 +1,9 @@
 //! How messages are written on a link.
 //!
 //! In a wide job most frames hold one record, and a letter's heading and acknowledgement would cost half as much again.
-//! But the letters of one packet mostly share their epoch, sender and tick. So these are written only when they change,
-//! and the commonest letters have forms that leave out what is usual.
+//! But the letters of one packet mostly share their epoch and tick, so these are written only when they change. Their
+//! senders come in order, so each is written as a short step from the last. And the commonest letters have forms that
+//! leave out what is usual.
 
 use crate::message::{Ack, Body, Frames, FromStandby, Letter, Message, Receipt, Steps, ToStandby};
 use crate::{Epoch, TaskId, Tick};
@@ -16,31 +17,39 @@ pub struct Sign(Form);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Form {
     Whole(Message),
-    /// These three hold for the rest of the packet.
+    /// These two hold for the rest of the packet.
     Epoch(Epoch),
-    From(TaskId),
     Tick(Tick),
+    /// In these, `from` is how far the sender's number is from the last one's.
     Frame {
+        from: i32,
         to: TaskId,
         first: u64,
         payload: Bytes,
     },
     /// All that has arrived has been consumed by final steps.
     Consumed {
+        from: i32,
         to: TaskId,
         count: u64,
     },
     /// All that has arrived has been taken.
     Taken {
+        from: i32,
         to: TaskId,
         count: u64,
         consumed: u64,
     },
     Steps {
-        floor: u64,
+        from: i32,
+        /// How far the floor is below the first of them.
+        unacked: u64,
         steps: Steps,
     },
-    StepsReceipt(Receipt),
+    StepsReceived {
+        from: i32,
+        count: u64,
+    },
 }
 
 /// What has been said so far in one packet. Writer and reader each start every packet with a new one.
@@ -56,13 +65,12 @@ impl Shorthand {
     pub fn write(&mut self, message: &Message, mut put: impl FnMut(&Sign)) {
         let mut put = |form| put(&Sign(form));
         let Message::Letter(letter) = message else { return put(Form::Whole(message.clone())) };
-        let Some(form) = short_form(letter) else { return put(Form::Whole(message.clone())) };
+        let from = letter.from.0.wrapping_sub(self.from.0).cast_signed();
+        let Some(form) = short_form(from, letter) else { return put(Form::Whole(message.clone())) };
         if std::mem::replace(&mut self.epoch, letter.epoch) != letter.epoch {
             put(Form::Epoch(letter.epoch));
         }
-        if std::mem::replace(&mut self.from, letter.from) != letter.from {
-            put(Form::From(letter.from));
-        }
+        self.from = letter.from;
         if let Body::Frames(Frames { tick, .. }) = letter.body
             && std::mem::replace(&mut self.tick, tick) != tick
         {
@@ -79,43 +87,54 @@ impl Shorthand {
         };
         match form {
             Form::Epoch(epoch) => self.epoch = epoch,
-            Form::From(from) => self.from = from,
             Form::Tick(tick) => self.tick = tick,
-            _ => {}
+            Form::Frame { from, .. }
+            | Form::Consumed { from, .. }
+            | Form::Taken { from, .. }
+            | Form::Steps { from, .. }
+            | Form::StepsReceived { from, .. } => self.from = TaskId(self.from.0.wrapping_add_signed(from)),
+            Form::Whole(_) => {}
         }
         let (to, body) = match form {
             Form::Whole(message) => return Some(message),
-            Form::Epoch(_) | Form::From(_) | Form::Tick(_) => return None,
-            Form::Frame { to, first, payload } => {
+            Form::Epoch(_) | Form::Tick(_) => return None,
+            Form::Frame { to, first, payload, .. } => {
                 (to, Body::Frames(Frames { first, payloads: vec![payload], tick: self.tick, carried: None }))
             }
-            Form::Consumed { to, count } => (to, ack(count, count)),
-            Form::Taken { to, count, consumed } => (to, ack(count, consumed)),
-            Form::Steps { floor, steps } => (self.from, Body::ToStandby(ToStandby::Steps { floor, steps })),
-            Form::StepsReceipt(receipt) => (self.from, Body::FromStandby(FromStandby::Steps(receipt))),
+            Form::Consumed { to, count, .. } => (to, ack(count, count)),
+            Form::Taken { to, count, consumed, .. } => (to, ack(count, consumed)),
+            Form::Steps { unacked, steps, .. } => {
+                (self.from, Body::ToStandby(ToStandby::Steps { floor: steps.first.wrapping_sub(unacked), steps }))
+            }
+            Form::StepsReceived { count, .. } => {
+                (self.from, Body::FromStandby(FromStandby::Steps(Receipt { received: count, resend: false })))
+            }
         };
         Some(Message::Letter(Letter { epoch: self.epoch, from: self.from, to, body }))
     }
 }
 
-fn short_form(&Letter { from, to, ref body, .. }: &Letter) -> Option<Form> {
-    Some(match *body {
+fn short_form(from: i32, letter: &Letter) -> Option<Form> {
+    let (to, is_within_task) = (letter.to, letter.from == letter.to);
+    Some(match letter.body {
         Body::Frames(Frames { first, ref payloads, carried: None, .. }) if payloads.len() == 1 => {
-            Form::Frame { to, first, payload: payloads[0].clone() }
+            Form::Frame { from, to, first, payload: payloads[0].clone() }
         }
         Body::Ack(Ack { receipt: Receipt { received: count, resend: false }, credited, consumed, relied_us: 0 })
             if credited == count =>
         {
             if consumed == count {
-                Form::Consumed { to, count }
+                Form::Consumed { from, to, count }
             } else {
-                Form::Taken { to, count, consumed }
+                Form::Taken { from, to, count, consumed }
             }
         }
-        Body::ToStandby(ToStandby::Steps { floor, ref steps }) if from == to => {
-            Form::Steps { floor, steps: steps.clone() }
+        Body::ToStandby(ToStandby::Steps { floor, ref steps }) if is_within_task => {
+            Form::Steps { from, unacked: steps.first.wrapping_sub(floor), steps: steps.clone() }
         }
-        Body::FromStandby(FromStandby::Steps(receipt)) if from == to => Form::StepsReceipt(receipt),
+        Body::FromStandby(FromStandby::Steps(Receipt { received: count, resend: false })) if is_within_task => {
+            Form::StepsReceived { from, count }
+        }
         _ => return None,
     })
 }

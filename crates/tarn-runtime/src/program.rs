@@ -223,6 +223,8 @@ pub struct Fetched<'a> {
 pub struct StepOutput {
     /// One buffer for each consumer, numbered as in [`Topology::consumers`].
     pub channels: Vec<Vec<u8>>,
+    /// Those that the step has [written to](StepOutput::channel), so that nobody need look through them all.
+    pub written: Vec<usize>,
     /// Messages to commit, as [`Written::append`](tarn_connectors::Written::append) lays them out.
     pub sink: Vec<u8>,
     /// For each stage of the vertex, in the plan's order, a byte of a hash over a sample of what it emitted, or 0.
@@ -230,6 +232,18 @@ pub struct StepOutput {
     pub witnesses: Vec<u8>,
     /// How many records came in, for the metrics.
     pub records: u64,
+}
+
+impl StepOutput {
+    /// A channel's buffer, to add a record to.
+    #[inline]
+    pub fn channel(&mut self, channel: usize) -> &mut Vec<u8> {
+        let buffer = &mut self.channels[channel];
+        if buffer.is_empty() {
+            self.written.push(channel);
+        }
+        buffer
+    }
 }
 
 /// Why a task cannot go on.

@@ -9,11 +9,15 @@ use std::time::{Duration, Instant};
 /// A period has one flush interval for each so many links, or so many primaries, whichever gives more.
 const LINKS_PER_FLUSH_INTERVAL: usize = 5;
 const PRIMARIES_PER_FLUSH_INTERVAL: usize = 12;
+/// Every round looks at every role, so rounds are a flush interval apart for each so many primaries.
+const PRIMARIES_PER_ROUND_INTERVAL: usize = 48;
 /// A worker whose period would be shorter than this many flush intervals steps and writes in every round.
 const FLUSH_INTERVALS_MIN: u32 = 4;
 
 pub(super) struct Cadence {
     period: Duration,
+    /// The least time between rounds that have no backlog.
+    pub pace: Duration,
     steps_from: Instant,
     writes_from: Instant,
     /// Whether it has stepped since it last wrote to all links.
@@ -22,13 +26,14 @@ pub(super) struct Cadence {
 
 impl Cadence {
     pub fn new(now: Instant) -> Cadence {
-        Cadence { period: Duration::ZERO, steps_from: now, writes_from: now, has_stepped: false }
+        Cadence { period: Duration::ZERO, pace: Duration::ZERO, steps_from: now, writes_from: now, has_stepped: false }
     }
 
     pub fn resize(&mut self, links: usize, primaries: usize, flush_interval: Duration, longest: Duration) {
         let intervals = (links / LINKS_PER_FLUSH_INTERVAL).max(primaries / PRIMARIES_PER_FLUSH_INTERVAL);
         let period = (flush_interval * intervals as u32).min(longest);
         self.period = if period < flush_interval * FLUSH_INTERVALS_MIN { Duration::ZERO } else { period };
+        self.pace = (flush_interval * (primaries / PRIMARIES_PER_ROUND_INTERVAL) as u32).min(self.period / 4);
     }
 
     pub fn has_period(&self) -> bool {

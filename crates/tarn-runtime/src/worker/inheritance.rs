@@ -97,7 +97,7 @@ impl Heir {
         let mut state = State::create(&process.pool, state_dir(&process, role));
         stages.restore(&[], &mut state).map_err(stop_job)?;
         while let Some((forebear, mut left, its_memo)) = forebears.blocking_recv() {
-            let Memo { positions, clock_us, stages: its_memo } =
+            let Memo { positions, clock_us, stages: its_memo, .. } =
                 postcard::from_bytes(&its_memo).map_err(|error| format!("the stopping point is damaged: {error}"))?;
             let is_own = |(partition, _): &(u32, u64)| forebear.has_positions && partition % parallelism == index;
             memo.positions.extend(positions.into_iter().filter(is_own));

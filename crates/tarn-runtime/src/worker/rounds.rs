@@ -154,7 +154,7 @@ impl Rounds {
         let writes = if cadence.has_period() { 0 } else { writes };
         let pace = (settings.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL).max(settings.flush_interval);
         // Short rounds would use up whatever the records leave of a shared core, and background work needs that.
-        let pace = pace.max(settings.flush_interval.mul_f32(1.0 + self.meter.crowding()));
+        let pace = pace.max(settings.flush_interval.mul_f32(1.0 + self.meter.crowding())).max(cadence.pace);
         let (next_round, longest_wait) = (started + pace.min(settings.silence / 16), settings.silence / 8);
         let has_chores = self.keep_house(started, if busy { started } else { next_round });
         // Spare time is not all for upkeep: the worker's other threads, and other workers, may share the core.

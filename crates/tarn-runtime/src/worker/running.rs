@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use tarn_protocol::worker::{Changed, Made, Offer};
 use tarn_protocol::{Role, TaskId, VertexId, Watermark};
 use tarn_state::State;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A step should take about this long at most, since the worker's links and other tasks wait for it.
 const STEP_TIME: Duration = Duration::from_millis(4);
@@ -31,8 +32,10 @@ const CLOCK_HOLD_US: u64 = 1_000_000;
 /// A step's decisions, beside the order of its frames.
 #[derive(Serialize, Deserialize)]
 struct Choices<'a> {
-    clock_us: u64,
-    seed: [u8; 8],
+    /// How far the clock has moved since the last step.
+    elapsed_us: i64,
+    /// Only an incarnation's first step draws one. Later ones count on from it.
+    seed: Option<[u8; 8]>,
     reads: Vec<Read>,
     answers: &'a [u8],
 }
@@ -49,6 +52,7 @@ struct Timing {
 pub(crate) struct Memo {
     pub positions: Positions,
     pub clock_us: u64,
+    pub seed: u64,
     pub stages: Bytes,
 }
 
@@ -59,7 +63,10 @@ pub(super) struct Running {
     source: Option<Source>,
     output: StepOutput,
     budget_bytes: usize,
+    /// Those of the last step.
     clock_us: u64,
+    seed: u64,
+    has_drawn_seed: bool,
     /// If it goes by event time, what its live steps were last told.
     timing: Option<(EventTime, Timing)>,
     pub is_live: bool,
@@ -100,6 +107,8 @@ impl Running {
             output: StepOutput { channels, ..StepOutput::default() },
             budget_bytes: 16 << 10,
             clock_us: memo.clock_us,
+            seed: memo.seed,
+            has_drawn_seed: false,
             is_live: false,
             was_full: false,
             stepping: Duration::ZERO,
@@ -158,7 +167,9 @@ impl Running {
         if !has_frames && is_news != Some(true) && reads.is_empty() && !timer_due && !self.stages.has_answers() {
             return None;
         }
-        let choices = Choices { clock_us, seed: rand::random(), reads, answers: &self.stages.take_answers() };
+        let elapsed_us = clock_us.wrapping_sub(self.clock_us).cast_signed();
+        let seed = (!std::mem::replace(&mut self.has_drawn_seed, true)).then(rand::random);
+        let choices = Choices { elapsed_us, seed, reads, answers: &self.stages.take_answers() };
         let encoded =
             timing.map_or_else(|| postcard::to_stdvec(&choices), |timing| postcard::to_stdvec(&(&choices, timing)));
         Some(encoded.expect("choices can always be encoded").into())
@@ -193,15 +204,17 @@ impl Running {
     }
 
     pub fn run(&mut self, state: &mut State, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
-        let ((Choices { clock_us, seed, reads, answers }, timing), started) = (decode(choices)?, Instant::now());
+        let ((Choices { elapsed_us, seed, reads, answers }, timing), started) = (decode(choices)?, Instant::now());
+        self.clock_us = self.clock_us.wrapping_add_signed(elapsed_us);
+        self.seed = seed.map_or(self.seed.wrapping_add(1), u64::from_le_bytes);
         assert!(self.source.as_mut().is_none_or(|source| source.has(&reads)), "a step's messages have been fetched");
         let topology = &self.process.job.topology;
         let frames: Vec<_> =
             frames.iter().map(|(producer, frame)| (topology.locate(*producer).0, &frame[..])).collect();
         let messages = self.source.as_ref().map_or(Vec::new(), |source| source.messages(&reads));
         let input = StepInput {
-            clock_us,
-            seed: u64::from_le_bytes(seed),
+            clock_us: self.clock_us,
+            seed: xxh3_64(&self.seed.to_le_bytes()),
             answers,
             messages: &messages,
             frames: &frames,
@@ -216,7 +229,7 @@ impl Running {
             frames.iter().map(|(_, frame)| frame.len()).chain(messages.iter().map(|m| m.message.value.len() + 16));
         let taken_bytes = sizes.sum();
         self.source.iter_mut().for_each(|source| source.advance(&reads));
-        (self.clock_us, self.was_full) = (clock_us, taken_bytes >= self.budget_bytes / 4 * 3);
+        self.was_full = taken_bytes >= self.budget_bytes / 4 * 3;
         let (took, (reads, read_time)) = (started.elapsed(), state.reads());
         (self.stepping, self.replaying) = (self.stepping + took, self.replaying + took);
         let is_few = reads - reads_before.0 <= OVERLAPPED_READS;
@@ -239,9 +252,11 @@ impl Running {
     }
 
     fn take_output(&mut self) -> Made {
-        let StepOutput { channels, sink, witnesses, records } = &mut self.output;
-        let filled = channels.iter_mut().enumerate().filter(|(_, buffer)| !buffer.is_empty());
-        let frames: Vec<_> = filled.map(|(channel, buffer)| (channel, take_frame(buffer))).collect();
+        let StepOutput { channels, written, sink, witnesses, records } = &mut self.output;
+        written.sort_unstable();
+        let mut frames: Vec<_> = written.drain(..).map(|at| (at, take_frame(&mut channels[at]))).collect();
+        // A record that could not be encoded leaves nothing behind.
+        frames.retain(|(_, frame)| !frame.is_empty());
         let counters = &self.process.counters;
         counters.steps.add(1);
         self.records += *records;
@@ -254,7 +269,7 @@ impl Running {
         let stages = self.stages.cut(state).map_err(stop_job)?.into();
         state.end_step();
         let positions = self.source.as_ref().map(Source::positions).unwrap_or_default();
-        let memo = postcard::to_stdvec(&Memo { positions, clock_us: self.clock_us, stages });
+        let memo = postcard::to_stdvec(&Memo { positions, clock_us: self.clock_us, seed: self.seed, stages });
         Ok(Changed { chunks: state.cut(wanted), memo: memo.expect("a memo can always be encoded").into() })
     }
 

@@ -95,7 +95,7 @@ impl<T: Data> Operator for Exit<T> {
                 Route::SameKey | Route::NewKey(_) => partition_of(key, self.consumers),
             };
             let size_bytes = measure(record)?;
-            let frame = &mut step.output.channels[self.first_channel + consumer as usize];
+            let frame = step.output.channel(self.first_channel + consumer as usize);
             if let Some(edge) = self.edge {
                 put_number(edge, frame);
                 put_number(tag.rank.0, frame);

@@ -212,6 +212,7 @@ impl Primary {
             shares: inbox.share.as_ref().map(std::slice::from_ref),
             watermark: inbox.watermark,
         };
+        self.output.written.clear();
         self.output.channels.iter_mut().chain([&mut self.output.sink]).for_each(Vec::clear);
         let start = Instant::now();
         self.stages.run(input, &mut self.state, &mut self.output)?;
