@@ -117,7 +117,7 @@ async fn send_calls(socket: WriteHalf<Socket>, queued: &mut mpsc::Receiver<Call>
     while let Some(call) = queued.recv().await {
         waiting.lock().insert(call.number, call.caller);
         socket.write_all(&call.frame).await?;
-        if queued.is_empty() {
+        if wire::is_last_for_now(queued).await {
             socket.flush().await?;
         }
     }

@@ -77,7 +77,7 @@ async fn send_replies(socket: WriteHalf<Socket>, mut queued: mpsc::Receiver<Answ
     loop {
         let (frame, _weight) = queued.recv().await.ok_or(ErrorKind::BrokenPipe)?;
         socket.write_all(&frame?).await?;
-        if queued.is_empty() {
+        if wire::is_last_for_now(&queued).await {
             socket.flush().await?;
         }
     }

@@ -113,3 +113,13 @@ fn check_length(length: usize) -> io::Result<()> {
 fn invalid(reason: String) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, reason)
 }
+
+/// Whether the frame that was just taken from `queue` should be flushed.
+///
+/// Tokio runs a task as soon as the one that woke it is done, so without yielding each frame would be a system call.
+pub async fn is_last_for_now<T>(queue: &tokio::sync::mpsc::Receiver<T>) -> bool {
+    if queue.is_empty() {
+        tokio::task::yield_now().await;
+    }
+    queue.is_empty()
+}

@@ -15,7 +15,7 @@ const PRIMARIES_PER_ROUND_INTERVAL: usize = 48;
 const FLUSH_INTERVALS_MIN: u32 = 4;
 
 pub(super) struct Cadence {
-    period: Duration,
+    pub period: Duration,
     /// The least time between rounds that have no backlog.
     pub pace: Duration,
     steps_from: Instant,

@@ -42,6 +42,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 use tarn_protocol::{Member, WorkerId};
 use tarn_state::Pool;
 use tokio::runtime::Handle;
@@ -63,6 +64,8 @@ struct Process {
     counters: counters::Counters,
     tray: Mutex<gauges::Tray>,
     health: Mutex<http::Health>,
+    /// The least time between a source's small fetches, which follows the cadence.
+    fetch_interval: Mutex<Duration>,
     snapshots: seeding::Snapshots,
     leftovers: leftovers::Leftovers,
     /// A thread for each kind of waiting, so that none is held up by another: the stores on a record's way; the job's
@@ -99,6 +102,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         counters: counters::Counters::default(),
         tray: Mutex::default(),
         health: Mutex::default(),
+        fetch_interval: Mutex::new(job.settings.flush_interval),
         clock: Clock::start(),
         stores: stores.clone(),
         job,

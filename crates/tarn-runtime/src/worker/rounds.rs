@@ -131,6 +131,7 @@ impl Rounds {
         self.hands.links.follow(&record.assignment);
         let (links, primaries) = self.hands.links.size();
         self.cadence.resize(links, primaries, job.settings.flush_interval, job.settings.silence / 16);
+        *self.process.fetch_interval.lock() = (self.cadence.period / 2).max(job.settings.flush_interval);
         Ok(())
     }
 

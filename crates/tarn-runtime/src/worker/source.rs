@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 /// How far each partition is read ahead, beyond the batch that is being fetched.
 const AHEAD_BYTES: usize = 1 << 20;
-/// After a batch smaller than this, the next fetch waits for the next round, so that it brings more.
+/// After a batch smaller than this, the next fetch waits a little, so that it brings more.
 const SMALL_BATCH_BYTES: usize = 64 << 10;
 const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
 const PUBLISHES_PER_DISCOVERY: u32 = 5;
@@ -235,7 +235,7 @@ impl Origin {
     async fn fetch(self, partition: u32, offset: u64, batches: mpsc::Sender<Batch>, waiting_since: WaitingSince) {
         let (mut reader, mut backoff) = (self.input.read(&self.stream, partition, offset), Backoff::new("read input"));
         loop {
-            let next_at = Instant::now() + self.process.job.settings.flush_interval;
+            let next_at = Instant::now() + *self.process.fetch_interval.lock();
             *waiting_since.lock() = Some(Instant::now());
             let outcome = reader.next().await;
             *waiting_since.lock() = None;

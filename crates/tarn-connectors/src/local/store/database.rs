@@ -175,10 +175,15 @@ fn families() -> [ColumnFamilyDescriptor; 3] {
         options.set_max_write_buffer_number(4);
         options
     };
+    // Each partition and each task only appends. Remembering where spares a search for every key of a wide job.
+    let appended = |bytes, prefix_bytes: usize| {
+        let hint = format!("memtable_insert_with_hint_prefix_extractor=fixed:{prefix_bytes}");
+        buffered(bytes).get_options_from_string(hint).expect("RocksDB has this option")
+    };
     // Partitions interleave, so compaction would copy every message again and again. Blobs stay where they are put.
-    let mut messages = buffered(32 << 20);
+    let mut messages = appended(32 << 20, 8);
     messages.set_enable_blob_files(true);
     messages.set_min_blob_size(512);
-    [(TABLES, buffered(4 << 20)), (MESSAGES, messages), (LEDGER, buffered(16 << 20))]
+    [(TABLES, buffered(4 << 20)), (MESSAGES, messages), (LEDGER, appended(16 << 20, 16))]
         .map(|(name, options)| ColumnFamilyDescriptor::new(name, options))
 }
