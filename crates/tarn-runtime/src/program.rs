@@ -225,6 +225,8 @@ pub struct StepOutput {
     pub channels: Vec<Vec<u8>>,
     /// Those that the step has [written to](StepOutput::channel), so that nobody need look through them all.
     pub written: Vec<usize>,
+    /// Empty buffers for channels that have none. In a wide job a few serve them all, and stay in the processor's cache.
+    pub spares: Vec<Vec<u8>>,
     /// Messages to commit, as [`Written::append`](tarn_connectors::Written::append) lays them out.
     pub sink: Vec<u8>,
     /// For each stage of the vertex, in the plan's order, a byte of a hash over a sample of what it emitted, or 0.
@@ -241,6 +243,9 @@ impl StepOutput {
         let buffer = &mut self.channels[channel];
         if buffer.is_empty() {
             self.written.push(channel);
+            if buffer.capacity() == 0 {
+                *buffer = self.spares.pop().unwrap_or_default();
+            }
         }
         buffer
     }

@@ -3,7 +3,7 @@
 use super::standbys::Standbys;
 use crate::log::{Log, Steps};
 use crate::worker::Cx;
-use crate::{Carry, Safeguard, TaskId, WorkerId};
+use crate::{Carry, Epoch, Safeguard, TaskId, WorkerId};
 
 /// The rule, as it stands for one task at one moment.
 pub(super) struct Rule<'a> {
@@ -32,6 +32,11 @@ impl<'a> Rule<'a> {
     /// How much of the log every standby has. Frames made within it need nothing carried.
     pub fn stable(&self) -> u64 {
         self.acked.first().map_or(u64::MAX, |(acked, _)| *acked)
+    }
+
+    /// Changes whenever frames that had to wait might no longer.
+    pub fn version(&self, cx: &Cx) -> (Epoch, u64) {
+        (cx.assignment().epoch, self.acked.iter().map(|(acked, _)| acked).sum())
     }
 
     /// How much of the log would be safe if it were carried to `consumer`.

@@ -1,15 +1,16 @@
 //! The receiving ends of a task's channels.
 
+use super::arrivals::{Arrival, Arrivals};
 use super::sent_log::FRAME_OVERHEAD_BYTES;
-use crate::flow::{Inflow, take_bytes};
+use crate::flow::Inflow;
 use crate::log::Fragments;
 use crate::message::{Ack, Body, Frames};
 use crate::topology::place_of;
 use crate::worker::Cx;
-use crate::{Epoch, Mark, TaskId, Tick};
+use crate::{Epoch, Mark, TaskId};
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 /// Acknowledging this much promptly is cheaper than having it copied into the producer's next cut.
 const PROMPT_ACK_BYTES: usize = 4 << 10;
@@ -20,10 +21,7 @@ const PUT_OFF_SWEEPS: u8 = 2;
 pub(super) struct Inlets {
     task: TaskId,
     inlets: Vec<Inlet>,
-    /// The input of each queued frame, in order of arrival. It is kept only once the task is live.
-    arrivals: Option<VecDeque<u32>>,
-    /// How many of those the driver has been shown.
-    previewed: usize,
+    pub arrivals: Arrivals,
     /// The inputs whose acknowledgement should not wait for the sweep.
     urgent: Vec<usize>,
     /// Those that a sweep may have work for, and those from which frames were taken since the last cut. In a wide job
@@ -42,11 +40,8 @@ struct Inlet {
     incarnation: Epoch,
     credit_bytes: usize,
     flow: Inflow,
-    /// Frames that have arrived and not been taken, each with its tick.
-    queue: VecDeque<(Tick, Bytes)>,
-    /// How many of those the driver has been shown.
-    previewed: usize,
-    /// How many frames final steps have consumed.
+    /// How many frames steps have taken, and how many final steps have.
+    taken: u64,
     consumed: u64,
     /// How many the inherited log consumes, and how many its next step needs.
     log_needs: u64,
@@ -61,26 +56,27 @@ struct Inlet {
     urgent: bool,
 }
 
-impl Inlet {
-    fn taken(&self) -> u64 {
-        self.flow.received - self.queue.len() as u64
-    }
-}
-
 impl Inlets {
     pub fn new(cx: &Cx, task: TaskId, taken: &[u64]) -> Inlets {
         let inlet = |(input, producer)| {
             let taken = taken.get(input).copied().unwrap_or(0);
             let credit_bytes = cx.config().limits.credit_bytes(&cx.shared.topology, producer, task);
-            Inlet { producer, credit_bytes, flow: Inflow::starting_at(taken), consumed: taken, ..Inlet::default() }
+            Inlet {
+                producer,
+                credit_bytes,
+                flow: Inflow::starting_at(taken),
+                taken,
+                consumed: taken,
+                ..Inlet::default()
+            }
         };
         let inlets: Vec<Inlet> = cx.shared.topology.producers(task).into_iter().enumerate().map(inlet).collect();
-        let none = FixedBitSet::with_capacity(inlets.len());
-        Inlets { task, inlets, unsettled: none.clone(), uncut: none, ..Inlets::default() }
+        let (none, arrivals) = (FixedBitSet::with_capacity(inlets.len()), Arrivals::new(inlets.len()));
+        Inlets { task, inlets, arrivals, unsettled: none.clone(), uncut: none, ..Inlets::default() }
     }
 
     pub fn taken(&self) -> Vec<u64> {
-        self.inlets.iter().map(Inlet::taken).collect()
+        self.inlets.iter().map(|inlet| inlet.taken).collect()
     }
 
     /// The counts that have changed since this was last called, or else `all`, each with its input.
@@ -88,13 +84,9 @@ impl Inlets {
         if all {
             self.uncut.insert_range(..);
         }
-        let counts = self.uncut.ones().map(|input| (input, self.inlets[input].taken())).collect();
+        let counts = self.uncut.ones().map(|input| (input, self.inlets[input].taken)).collect();
         self.uncut.clear();
         counts
-    }
-
-    pub fn queued_bytes(&self) -> usize {
-        self.inlets.iter().flat_map(|inlet| &inlet.queue).map(|(_, payload)| payload.len()).sum()
     }
 
     pub fn carried_steps(&self) -> usize {
@@ -124,8 +116,7 @@ impl Inlets {
                 inlet.carried.add(steps);
             }
             for payload in frames.payloads.into_iter().skip(repeats) {
-                inlet.queue.push_back((frames.tick, payload));
-                self.arrivals.iter_mut().for_each(|arrivals| arrivals.push_back(input as u32));
+                self.arrivals.push(Arrival { input: input as u32, tick: frames.tick, payload });
             }
         }
         inlet.untold = true;
@@ -139,7 +130,7 @@ impl Inlets {
     pub fn count_inherited(&mut self, inputs: &[u32]) {
         for input in inputs {
             let inlet = &mut self.inlets[*input as usize];
-            inlet.log_needs = inlet.log_needs.max(inlet.taken()) + 1;
+            inlet.log_needs = inlet.log_needs.max(inlet.taken) + 1;
         }
     }
 
@@ -151,73 +142,32 @@ impl Inlets {
         for run in sorted.chunk_by(|a, b| a == b) {
             let input = run[0] as usize;
             let inlet = &mut self.inlets[input];
-            if inlet.queue.len() >= run.len() {
+            let needs = inlet.taken + run.len() as u64;
+            if inlet.flow.received >= needs {
                 continue;
             }
             has_all = false;
             self.unsettled.insert(input);
-            let needs = inlet.taken() + run.len() as u64;
             // The step may have been logged under larger limits, and then ordinary credit would never cover it.
             let is_news = std::mem::replace(&mut inlet.step_needs, needs) < needs;
-            if is_news && (!inlet.queue.is_empty() || inlet.untold_bytes > 0) {
+            if is_news && (inlet.flow.received > inlet.taken || inlet.untold_bytes > 0) {
                 self.hurry(input);
             }
         }
         has_all
     }
 
-    pub fn go_live(&mut self) {
-        let queued = self.inlets.iter().enumerate();
-        let mut queued: Vec<(Tick, u32)> =
-            queued.flat_map(|(input, inlet)| inlet.queue.iter().map(move |(tick, _)| (*tick, input as u32))).collect();
-        queued.sort_unstable();
-        self.arrivals = Some(queued.into_iter().map(|(_, input)| input).collect());
+    /// The earliest frame that has not been previewed, with its producer. A replay names the input.
+    pub fn preview(&mut self, input: Option<u32>) -> Option<(TaskId, &[u8])> {
+        self.arrivals.preview(input).map(|frame| (self.inlets[frame.input as usize].producer, &frame.payload[..]))
     }
 
-    pub fn has_arrivals(&self) -> bool {
-        self.arrivals.as_ref().is_some_and(|arrivals| !arrivals.is_empty())
-    }
-
-    /// The earliest arrival that has not been previewed, with its producer.
-    pub fn preview_arrival(&mut self) -> Option<(TaskId, &[u8])> {
-        let input = *self.arrivals.as_ref()?.get(self.previewed)?;
-        self.previewed += 1;
-        self.preview(input)
-    }
-
-    /// The same for one input.
-    pub fn preview(&mut self, input: u32) -> Option<(TaskId, &[u8])> {
-        let inlet = &mut self.inlets[input as usize];
-        let (_, payload) = inlet.queue.get(inlet.previewed)?;
-        inlet.previewed += 1;
-        Some((inlet.producer, payload))
-    }
-
-    /// Picks the earliest arrivals, about `room_bytes` of them, for a live step. Also gives their highest tick.
-    pub fn offer(&self, room_bytes: usize) -> (Vec<u32>, Tick) {
-        let Some(arrivals) = self.arrivals.as_ref().filter(|arrivals| room_bytes > 0 && !arrivals.is_empty()) else {
-            return (Vec::new(), Tick::ZERO);
-        };
-        let mut seen = vec![0u32; self.inlets.len()];
-        let frames = arrivals.iter().map(|&input| {
-            let index = &mut seen[input as usize];
-            *index += 1;
-            (input, &self.inlets[input as usize].queue[*index as usize - 1])
-        });
-        let mut highest = Tick::ZERO;
-        let chosen = take_bytes(frames, room_bytes, |(_, (_, payload))| payload.len());
-        let inputs = chosen.inspect(|(_, (tick, _))| highest = highest.max(*tick)).map(|(input, _)| input).collect();
-        (inputs, highest)
-    }
-
-    /// Takes the frames of a step, which [`has`](Inlets::has) or [`offer`](Inlets::offer) has vouched for.
+    /// Takes the frames of a step, which [`has`](Inlets::has) or [`offer`](Arrivals::offer) has vouched for.
     pub fn take(&mut self, inputs: &[u32]) -> Vec<(TaskId, Bytes)> {
-        self.arrivals.iter_mut().for_each(|arrivals| drop(arrivals.drain(..inputs.len())));
-        self.previewed = self.previewed.saturating_sub(inputs.len());
         let take_one = |input: &u32| {
             let inlet = &mut self.inlets[*input as usize];
-            let (producer, (_, payload)) = (inlet.producer, inlet.queue.pop_front().expect("it was vouched for"));
-            inlet.previewed = inlet.previewed.saturating_sub(1);
+            let (producer, payload) = (inlet.producer, self.arrivals.take(*input));
+            inlet.taken += 1;
             inlet.untold = true;
             self.unsettled.insert(*input as usize);
             self.uncut.insert(*input as usize);
@@ -262,7 +212,7 @@ impl Inlets {
     pub fn send_acks(&mut self, cx: &mut Cx) {
         while let Some(input) = self.urgent.pop() {
             let inlet = &mut self.inlets[input];
-            let credited = inlet.taken().max(inlet.step_needs);
+            let credited = inlet.taken.max(inlet.step_needs);
             let ack =
                 Ack { receipt: inlet.flow.receipt(), credited, consumed: inlet.consumed, relied_us: self.relied_us };
             (inlet.untold, inlet.untold_bytes, inlet.put_off, inlet.urgent) = (false, 0, 0, false);

@@ -3,6 +3,7 @@
 //! It begins from a cut and a log, which come from its standby self or from a checkpoint and the ledger. It replays
 //! that log, checks that nobody has seen more than the log explains, and only then makes decisions of its own.
 
+mod arrivals;
 mod carry;
 mod cuts;
 mod inlets;
@@ -256,7 +257,7 @@ impl Primary {
     pub fn backlog(&self) -> Backlog {
         let uncommitted_bytes = self.sink.as_ref().map_or(0, |sink| sink.log().bytes_from(0));
         Backlog {
-            input_bytes: self.inlets.queued_bytes(),
+            input_bytes: self.inlets.arrivals.size_bytes(),
             output_bytes: self.outlets.sizes.unconsumed + self.outlets.sizes.kept + uncommitted_bytes,
             steps: (self.log.end() - self.log.first()) as usize + self.inlets.carried_steps(),
             cut_bytes: self.standbys.unheld_bytes,

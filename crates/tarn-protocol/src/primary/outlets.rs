@@ -15,11 +15,15 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use std::collections::VecDeque;
 
+#[derive(Default)]
 pub(super) struct Outlets {
     role: Role,
     outlets: Vec<Outlet>,
     /// The channels that may have something to send, so that a round never visits them all.
     active: Vec<usize>,
+    /// Those whose frames wait for the standbys. They are left alone while the rule is at this version.
+    held: Vec<usize>,
+    held_at: (Epoch, u64),
     /// Those that may be waiting for the consumer's word, and those whose tail may have changed since the last cut.
     /// In a wide job they are few, and nothing that is done periodically looks at the rest.
     unsettled: FixedBitSet,
@@ -45,7 +49,10 @@ struct Outlet {
     consumed: u64,
     /// Frames below this are gone. Those from here up to the log's first are in the archive.
     floor: u64,
-    active: bool,
+    /// As they were last counted.
+    sizes: Sizes,
+    is_active: bool,
+    is_held: bool,
     peer: Peer,
 }
 
@@ -75,14 +82,17 @@ impl Outlets {
             consumed: tail.first,
             floor: tail.first,
             log: SentLog::from_tail(tail),
-            active: false,
+            sizes: Sizes::default(),
+            is_active: false,
+            is_held: false,
             peer: Peer::default(),
         };
-        let outlets: Vec<_> = topology.consumers(role.task).into_iter().zip(tails).map(outlet).collect();
-        let sizes = outlets.iter().fold(Sizes::default(), |all, outlet| all.replace(Sizes::default(), outlet.sizes()));
+        let mut outlets: Vec<_> = topology.consumers(role.task).into_iter().zip(tails).map(outlet).collect();
+        let mut sizes = Sizes::default();
+        outlets.iter_mut().for_each(|outlet| outlet.recount(&mut sizes));
         let mut all = FixedBitSet::with_capacity(outlets.len());
         all.insert_range(..);
-        Outlets { role, outlets, active: Vec::new(), unsettled: all.clone(), uncut: all, has_archive: false, sizes }
+        Outlets { role, outlets, unsettled: all.clone(), uncut: all, sizes, ..Outlets::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -120,7 +130,7 @@ impl Outlets {
 
     /// Whether, after a [`send`](Outlets::send), frames are left waiting for the standbys.
     pub fn await_standbys(&self) -> bool {
-        !self.active.is_empty()
+        !self.held.is_empty()
     }
 
     /// Whether every consumer has spoken.
@@ -199,13 +209,17 @@ impl Outlets {
 
     /// Sends whatever credit and rule 2 allow.
     pub fn send(&mut self, cx: &mut Cx, rule: &Rule) {
-        let role = self.role;
-        for channel in std::mem::take(&mut self.active) {
+        if std::mem::replace(&mut self.held_at, rule.version(cx)) != self.held_at {
+            self.held.iter().for_each(|channel| self.outlets[*channel].release());
+            self.active.append(&mut self.held);
+        }
+        for channel in self.active.drain(..) {
             let outlet = &mut self.outlets[channel];
-            let before = outlet.sizes();
-            outlet.active = outlet.send(cx, role, channel, rule);
-            self.sizes = self.sizes.replace(before, outlet.sizes());
-            self.active.extend(outlet.active.then_some(channel));
+            outlet.is_active = false;
+            if outlet.send(cx, self.role, channel, rule) && !std::mem::replace(&mut outlet.is_held, true) {
+                self.held.push(channel);
+            }
+            outlet.recount(&mut self.sizes);
         }
     }
 
@@ -262,25 +276,14 @@ impl Outlets {
     /// Changes one channel, keeping the totals and the lists true.
     fn change(&mut self, channel: usize, change: impl FnOnce(&mut Outlet)) {
         let outlet = &mut self.outlets[channel];
-        let before = outlet.sizes();
         change(outlet);
-        self.sizes = self.sizes.replace(before, outlet.sizes());
+        outlet.recount(&mut self.sizes);
         if outlet.is_unsettled() {
             self.unsettled.insert(channel);
         }
-        if !outlet.active && outlet.peer.flow.sent < outlet.log.end() {
-            outlet.active = true;
+        if !outlet.is_active && outlet.peer.flow.sent < outlet.log.end() {
+            outlet.is_active = true;
             self.active.push(channel);
-        }
-    }
-}
-
-impl Sizes {
-    fn replace(self, old: Sizes, new: Sizes) -> Sizes {
-        Sizes {
-            unsent: self.unsent - old.unsent + new.unsent,
-            unconsumed: self.unconsumed - old.unconsumed + new.unconsumed,
-            kept: self.kept - old.kept + new.kept,
         }
     }
 }
@@ -294,10 +297,21 @@ impl Outlet {
         self.is_undelivered() || self.consumed < self.log.end()
     }
 
-    fn sizes(&self) -> Sizes {
+    /// Brings its share of the task's `totals` up to date.
+    fn recount(&mut self, totals: &mut Sizes) {
         let unconsumed = self.log.bytes_from(self.consumed);
         let unsent = self.log.bytes_from(self.consumed.max(self.peer.flow.sent));
-        Sizes { unsent, unconsumed, kept: self.log.bytes_from(0) - unconsumed }
+        let new = Sizes { unsent, unconsumed, kept: self.log.bytes_from(0) - unconsumed };
+        let old = std::mem::replace(&mut self.sizes, new);
+        totals.unsent = totals.unsent - old.unsent + new.unsent;
+        totals.unconsumed = totals.unconsumed - old.unconsumed + new.unconsumed;
+        totals.kept = totals.kept - old.kept + new.kept;
+    }
+
+    /// Also touches the frame that was held. Done for many channels in a row, that lets their cache misses overlap.
+    fn release(&mut self) {
+        self.is_held = false;
+        std::hint::black_box(self.log.from(self.peer.flow.sent).next().and_then(|sent| sent.payload.first().copied()));
     }
 
     /// Returns whether frames are left waiting for the standbys. Any other wait ends with a message on this channel.
@@ -365,6 +379,11 @@ impl Peer {
         if ack.receipt.resend {
             // The decisions that those frames carried were lost with them.
             self.carried_end = 0;
+        }
+        if self.credited >= self.flow.sent {
+            // The usual case, which needs no look at the frames.
+            self.owed.clear();
+            self.owed_bytes = 0;
         }
         while let Some((_, bytes)) = self.owed.pop_back_if(|(number, _)| *number >= self.flow.sent) {
             self.owed_bytes -= bytes;

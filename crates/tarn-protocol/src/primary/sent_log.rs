@@ -20,13 +20,15 @@ pub(super) struct Sent {
 pub(super) struct SentLog {
     first: u64,
     frames: VecDeque<Sent>,
+    /// The size of all frames before the first, and up to the end. Kept here, they spare a look at any frame.
+    first_bytes: usize,
     end_bytes: usize,
 }
 
 impl SentLog {
     /// A complete cut's frames are final and their decisions are safe, so they need neither tick nor offset.
     pub fn from_tail(tail: Tail) -> SentLog {
-        let mut log = SentLog { first: tail.first, frames: VecDeque::new(), end_bytes: 0 };
+        let mut log = SentLog { first: tail.first, frames: VecDeque::new(), first_bytes: 0, end_bytes: 0 };
         tail.frames.into_iter().for_each(|payload| log.push(payload, Tick::ZERO, 0));
         assert_eq!(log.end(), tail.end, "a tail is whole before it is used");
         log
@@ -62,12 +64,16 @@ impl SentLog {
 
     /// The size of the frames from `number` on.
     pub fn bytes_from(&self, number: u64) -> usize {
-        self.frames.get(self.index(number)).map_or(0, |sent| self.end_bytes - sent.start_bytes)
+        match self.index(number) {
+            0 => self.end_bytes - self.first_bytes,
+            index => self.frames.get(index).map_or(0, |sent| self.end_bytes - sent.start_bytes),
+        }
     }
 
     /// Removes the frames below `number`, whether or not the result is read.
     pub fn take_before(&mut self, number: u64) -> impl Iterator<Item = Bytes> {
         let count = self.index(number);
+        self.first_bytes = self.end_bytes - self.bytes_from(number);
         self.first += count as u64;
         self.frames.drain(..count).map(|sent| sent.payload)
     }

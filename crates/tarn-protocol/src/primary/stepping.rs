@@ -24,7 +24,7 @@ impl Primary {
         }
         self.preview_arrivals(cx);
         let room_bytes = cx.driver.room_bytes(self.role);
-        let (inputs, frames_tick) = self.inlets.offer(room_bytes);
+        let (inputs, frames_tick) = self.inlets.arrivals.offer(room_bytes);
         // Rule 1: a step's tick is at least that of each frame that it consumes.
         self.advance(cx, frames_tick)?;
         if self.standstill.holds_in(cx.assignment().epoch) {
@@ -40,7 +40,7 @@ impl Primary {
         assert!(!step.is_seal(), "a live step has decisions");
         self.finish_step(cx, &step, made);
         self.log.push(step);
-        Ok(room_bytes > 0 && self.inlets.has_arrivals())
+        Ok(room_bytes > 0 && self.inlets.arrivals.are_waiting())
     }
 
     /// Replays a few steps of the inherited log. Returns whether it could go on at once.
@@ -83,9 +83,9 @@ impl Primary {
     }
 
     fn preview_arrivals(&mut self, cx: &mut Cx) {
-        while self.inlets.has_arrivals()
+        while self.inlets.arrivals.are_waiting()
             && cx.driver.wants_preview(self.role)
-            && let Some((producer, frame)) = self.inlets.preview_arrival()
+            && let Some((producer, frame)) = self.inlets.preview(None)
         {
             cx.driver.preview(self.role, producer, frame);
         }
@@ -101,7 +101,7 @@ impl Primary {
                 (*offset, *place) = (*offset + 1, 0);
                 continue;
             };
-            let Some((producer, frame)) = self.inlets.preview(input) else { return };
+            let Some((producer, frame)) = self.inlets.preview(Some(input)) else { return };
             cx.driver.preview(self.role, producer, frame);
             *place += 1;
         }

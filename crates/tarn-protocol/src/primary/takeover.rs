@@ -136,7 +136,7 @@ impl Primary {
             return;
         }
         self.phase = Phase::Live;
-        self.inlets.go_live();
+        self.inlets.arrivals.go_live();
         // Its input may have woken while it was down.
         self.promises.iter_mut().for_each(|promises| promises.wake());
         self.sink.iter_mut().for_each(|sink| sink.go_live());

@@ -252,9 +252,16 @@ impl Running {
     }
 
     fn take_output(&mut self) -> Made {
-        let StepOutput { channels, written, sink, witnesses, records } = &mut self.output;
+        let StepOutput { channels, written, spares, sink, witnesses, records } = &mut self.output;
         written.sort_unstable();
-        let mut frames: Vec<_> = written.drain(..).map(|at| (at, take_frame(&mut channels[at]))).collect();
+        let take = |channel: usize| {
+            let frame = take_frame(&mut channels[channel]);
+            if (1..COPIED_BYTES_MAX).contains(&channels[channel].capacity()) {
+                spares.push(std::mem::take(&mut channels[channel]));
+            }
+            (channel, frame)
+        };
+        let mut frames: Vec<_> = written.drain(..).map(take).collect();
         // A record that could not be encoded leaves nothing behind.
         frames.retain(|(_, frame)| !frame.is_empty());
         let counters = &self.process.counters;
