@@ -40,6 +40,7 @@ class Run:
         self.record = Record(self.log, scenario.rate, scenario.large_share)
 
     def strike_all(self):
+        self.work_off_backlog()  # Of what was sent while the job started.
         for fault in random.sample(self.scenario.faults, len(self.scenario.faults)):
             self.struck.append((fault, time.time()))
             if breach := fault(self):
