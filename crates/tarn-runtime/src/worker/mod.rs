@@ -14,6 +14,7 @@ mod excerpts;
 mod folder;
 mod gauges;
 mod hands;
+mod headroom;
 mod holding;
 mod http;
 mod inbox;

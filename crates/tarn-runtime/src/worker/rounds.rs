@@ -10,6 +10,7 @@ use super::cadence::Cadence;
 use super::effort::Meter;
 use super::gauges::Gauges;
 use super::hands::Hands;
+use super::headroom::{Headroom, resident_bytes};
 use super::holding::Holding;
 use super::inbox::{Note, WAKER};
 use super::liaison::Liaison;
@@ -41,6 +42,7 @@ struct Rounds {
     meter: Meter,
     cadence: Cadence,
     upkeep: Upkeep,
+    headroom: Headroom,
     is_exiting: bool,
 }
 
@@ -61,7 +63,8 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
     };
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
     let (meter, cadence) = (Meter::start(), Cadence::new(Instant::now()));
-    let mut rounds = Rounds { process, worker, hands, meter, cadence, upkeep: Upkeep::default(), is_exiting: false };
+    let (upkeep, headroom) = (Upkeep::default(), Headroom::new(process.job.settings.memory_bytes));
+    let mut rounds = Rounds { process, worker, hands, meter, cadence, upkeep, headroom, is_exiting: false };
     rounds.review_leftovers();
     let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
     loop {
@@ -204,14 +207,15 @@ impl Rounds {
     }
 
     fn take_readings(&mut self) {
-        let Rounds { process, worker, hands, meter, .. } = self;
+        let Rounds { process, worker, hands, meter, headroom, .. } = self;
         let readings = hands.gauges.read(process, worker, &hands.holdings, meter.busy());
         hands.liaison.mention(FromWorker::Readings(Box::new(readings)));
         process.health.lock().note(process, worker.record());
         process.counters.state_reads.set(process.pool.store_reads());
         meter.excuse_reads(process.pool.take_awaited_reads());
         let primaries = || hands.holdings.values().filter_map(|holding| holding.running.as_ref());
-        process.pool.leave_room_for(primaries().map(Running::timer_bytes).sum());
+        let timer_bytes: usize = primaries().map(Running::timer_bytes).sum();
+        process.pool.leave_room_for(timer_bytes + headroom.review(resident_bytes().unwrap_or(0)));
         let is_behind = primaries().any(Running::is_behind);
         let running =
             hands.holdings.iter_mut().filter_map(|(role, holding)| Some((role.task, holding.running.as_mut()?)));

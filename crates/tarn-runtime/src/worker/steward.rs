@@ -4,6 +4,7 @@
 //! megabytes at once, and paying for them then makes queues longer, which needs more. So a busy worker has some of its
 //! allocator's free memory touched in advance.
 
+use super::headroom::resident_bytes;
 use super::{FRUGAL_BELOW_BYTES, Process};
 use anyhow::{Context, Result};
 use std::sync::Arc;
@@ -48,9 +49,4 @@ fn touch_blocks() {
         block.spare_capacity_mut().iter_mut().step_by(PAGE_BYTES).for_each(|byte| _ = byte.write(0));
         std::hint::black_box(&mut block);
     }
-}
-
-fn resident_bytes() -> Option<u64> {
-    let pages: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * rustix::param::page_size() as u64)
 }
