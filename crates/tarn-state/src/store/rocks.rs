@@ -31,6 +31,10 @@ const OLD_RUNS_MAX: usize = 6;
 const SCAN_READAHEAD_BYTES: RangeInclusive<usize> = 16 << 10..=256 << 10;
 /// All of them together get this fraction of the pool's budget, since a worker may mend several states at once.
 const SCAN_BUDGET_DIVISOR: usize = 24;
+/// A merge reads this far ahead in each table, into the page cache, and in all of them by this fraction of the budget.
+/// If that is more than the page cache holds, it is dropped before its turn and read again a block at a time.
+const MERGE_READAHEAD_BYTES: RangeInclusive<usize> = 64 << 10..=1 << 20;
+const MERGE_BUDGET_DIVISOR: usize = 14;
 /// Merging old tables takes minutes, and young ones pile up unless some thread is free for them meanwhile.
 const COMPACTORS: i32 = 12;
 const COMPACTORS_OF_A_STATE: i32 = 4;
@@ -68,17 +72,12 @@ impl Rocks {
     }
 
     /// Adds a batch of whole records, unless `check` fails while it waits for its turn.
-    pub(super) fn ingest(&self, mut batch: &[u8], check: impl Fn() -> Result<()>) -> Result<()> {
-        let mut records: Vec<_> = std::iter::from_fn(|| Record::take(&mut batch))
-            .map(|record| (sort_prefix(record.key), record.key, record.data))
-            .collect();
-        records.sort_unstable_by_key(|&(prefix, key, _)| (prefix, key));
-
+    pub(super) fn ingest(&self, batch: &[u8], check: impl Fn() -> Result<()>) -> Result<()> {
         // Never a name that was used before, which a crash could have left as a link to a table.
         let path = sibling(&self.db.path().join("table"), "incoming");
         let mut table = SstFileWriter::create(&self.table_options);
         table.open(&path).at(&path)?;
-        for (_, key, body) in records {
+        for Record { key, data: body, .. } in in_order(batch) {
             if body.is_empty() { table.delete(key) } else { table.put(key, body) }.at(&path)?;
         }
         table.finish().at(&path)?;
@@ -149,6 +148,17 @@ impl Scan<'_> {
     }
 }
 
+/// A batch's records, by key. It sorts only their places, since for small rows anything more would outweigh the batch.
+fn in_order(batch: &[u8]) -> impl Iterator<Item = Record<'_>> {
+    let (mut places, mut rest) = (Vec::new(), batch);
+    while let (offset, Some(record)) = (batch.len() - rest.len(), Record::take(&mut rest)) {
+        places.push((sort_prefix(record.key), offset));
+    }
+    let record_at = |offset| Record::take(&mut &batch[offset..]).expect("it has just been read");
+    places.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| record_at(a.1).key.cmp(record_at(b.1).key)));
+    places.into_iter().map(move |(_, offset)| record_at(offset))
+}
+
 /// Orders most keys without a look at the batch.
 fn sort_prefix(key: &[u8]) -> u64 {
     u64::from_be_bytes(std::array::from_fn(|place| key.get(place).copied().unwrap_or(0)))
@@ -214,7 +224,9 @@ fn table_options(pool: &Pool) -> Options {
     // Pages that wait to be written cannot be reclaimed, and the loop's reads would queue behind a burst of them.
     options.set_bytes_per_sync(1 << 20);
     options.set_writable_file_max_buffer_size(256 << 10);
-    options.set_compaction_readahead_size(1 << 20);
+    let share_bytes = pool.budget_bytes() / MERGE_BUDGET_DIVISOR / YOUNG_TABLES_MAX as usize;
+    options
+        .set_compaction_readahead_size(share_bytes.clamp(*MERGE_READAHEAD_BYTES.start(), *MERGE_READAHEAD_BYTES.end()));
     options.set_max_file_opening_threads(2);
     options.set_max_manifest_file_size(256 << 10);
     options.set_manifest_preallocation_size(0);
