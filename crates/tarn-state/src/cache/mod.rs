@@ -14,8 +14,8 @@ pub(crate) use spares::Spares;
 use index::Index;
 use std::hash::BuildHasher;
 
-/// How many keys have their cache misses overlapped.
-pub(crate) const GROUP_KEYS: usize = 32;
+/// How many keys ahead of its use a row starts loading. Its part of the index starts twice as far ahead.
+pub(crate) const LEAD_KEYS: usize = 12;
 
 #[derive(Default)]
 pub(crate) struct Cache {
@@ -41,6 +41,12 @@ impl Cache {
         let hash = self.hash(key);
         self.index.prefetch(hash);
         hash
+    }
+
+    /// Starts loading the part of the index that moving or removing this row will change.
+    #[inline]
+    pub fn prepare_to_move(&self, address: Address) {
+        self.prepare(self.arena.row(address).key());
     }
 
     /// Where the row with this hash probably is, without waiting for the row to load.

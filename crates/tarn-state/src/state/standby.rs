@@ -1,11 +1,12 @@
 //! Applying records that were made elsewhere.
 
 use super::{State, room_for};
-use crate::cache::{Address, Area, Flag, GROUP_KEYS, HEADER_BYTES, Hash, Header};
+use crate::cache::{Address, Area, Flag, HEADER_BYTES, Hash, Header, LEAD_KEYS};
 use crate::changes::{records_of, unchecked_records_of};
 use crate::error::{Error, Result};
 use crate::mask::Mask;
 use crate::record::Record;
+use std::collections::VecDeque;
 
 /// Whether the store already has the records that are being applied.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,20 +45,23 @@ impl State {
     }
 
     pub(super) fn apply_records(&mut self, mut records: &[u8], stored: Stored) -> Result<()> {
-        let mut group = Vec::with_capacity(GROUP_KEYS);
-        while !records.is_empty() {
-            while group.len() < GROUP_KEYS && !records.is_empty() {
+        let mut coming = VecDeque::with_capacity(2 * LEAD_KEYS + 1);
+        // How many of those have had their rows prefetched.
+        let mut prefetched = 0;
+        loop {
+            while coming.len() < 2 * LEAD_KEYS && !records.is_empty() {
                 let record = Record::take(&mut records).ok_or_else(|| Error::transfer("a row is cut short"))?;
-                group.push((self.cache.prepare(record.key), record));
+                coming.push_back((self.cache.prepare(record.key), record));
             }
-            for (hash, record) in &group {
+            while prefetched < coming.len().min(LEAD_KEYS) {
+                let (hash, record) = &coming[prefetched];
                 self.prefetch_target(*hash, record);
+                prefetched += 1;
             }
-            for (hash, record) in group.drain(..) {
-                self.apply_record(hash, &record, stored)?;
-            }
+            let Some((hash, record)) = coming.pop_front() else { return Ok(()) };
+            prefetched -= 1;
+            self.apply_record(hash, &record, stored)?;
         }
-        Ok(())
     }
 
     #[inline]

@@ -1,7 +1,7 @@
 //! What a primary's step does with its rows.
 
 use super::{State, room_for};
-use crate::cache::{Address, Area, Flag, GROUP_KEYS, HEADER_BYTES, Hash, Header};
+use crate::cache::{Address, Area, Flag, HEADER_BYTES, Hash, Header, LEAD_KEYS};
 use crate::changes::{Before, Row};
 use crate::error::Result;
 use crate::mask::{Mask, block_shift};
@@ -21,19 +21,22 @@ impl State {
         self.is_in_step = true;
         rows.reserve(keys.len());
         self.usual_row_bytes = self.cache.usual_row_bytes();
-        // The first rows will be used at once. Of the rest only the keys are needed yet, and `prefetch` does more.
-        let mut wanted_bytes = self.usual_row_bytes;
-        let first_new = self.unsettled.len();
-        for group in keys.chunks(GROUP_KEYS) {
-            let mut hashes = [Hash::MIN; GROUP_KEYS];
-            for (hash, key) in hashes.iter_mut().zip(group) {
-                *hash = self.cache.prepare(key);
+        let (first_new, mut hashes) = (self.unsettled.len(), [Hash::MIN; 2 * LEAD_KEYS]);
+        for turn in 0..keys.len() + hashes.len() {
+            let behind = |count: usize| Some((keys.get(turn.checked_sub(count)?)?, (turn - count) % (2 * LEAD_KEYS)));
+            if let Some((key, place)) = behind(2 * LEAD_KEYS) {
+                rows.push(self.resolve_one(hashes[place], key));
             }
-            for address in hashes[..group.len()].iter().filter_map(|&hash| self.cache.guess(hash)) {
+            if let Some((key, place)) = behind(LEAD_KEYS)
+                && let Some(address) = self.cache.guess(hashes[place])
+            {
+                // The first rows will be used at once. Of the rest only the keys are needed yet, and `prefetch` does more.
+                let wanted_bytes = if turn < 2 * LEAD_KEYS { self.usual_row_bytes } else { HEADER_BYTES + key.len() };
                 self.cache.arena.prefetch(address, 0..wanted_bytes);
             }
-            wanted_bytes = HEADER_BYTES + group[0].len();
-            rows.extend(group.iter().zip(hashes).map(|(key, hash)| self.resolve_one(hash, key)));
+            if let Some((key, place)) = behind(0) {
+                hashes[place] = self.cache.prepare(key);
+            }
         }
         if self.holds_all || first_new == self.unsettled.len() {
             return Ok(());
@@ -171,7 +174,10 @@ impl State {
             return;
         }
         let mut unsettled = std::mem::take(&mut self.unsettled);
-        for row in unsettled.drain(..) {
+        for (place, &row) in unsettled.iter().enumerate() {
+            if let Some(later) = unsettled.get(place + LEAD_KEYS).and_then(|&later| self.changes.address_of(later)) {
+                self.cache.prepare_to_move(later);
+            }
             let Some(address) = self.changes.address_of(row) else { continue };
             let header = *self.cache.arena.row(address).header;
             if header.is_void() {
@@ -180,6 +186,7 @@ impl State {
                 self.relocate(address, Area::Log, room_for(header.body_bytes()));
             }
         }
+        unsettled.clear();
         self.unsettled = unsettled;
         self.cache.arena.clear_scratch();
     }

@@ -4,7 +4,7 @@
 //! end, and any other is dropped, as soon as the store has it.
 
 use super::State;
-use crate::cache::{Address, Area, Flag, Header, Position, SEGMENTS_MAX};
+use crate::cache::{Address, Area, Flag, Header, LEAD_KEYS, Position, SEGMENTS_MAX};
 use crate::error::Result;
 use crate::sweep::{Kind, Progress, VISIT_BYTES};
 use std::time::Duration;
@@ -113,10 +113,13 @@ impl State {
         while let Some(aim) = self.aim() {
             self.cache.arena.close_oldest();
             let (sequence, progress) = (self.cache.arena.sequences().start, self.store.written().progress);
+            let mut scout = Position { sequence, offset: self.hand_offset };
+            (0..LEAD_KEYS).for_each(|_| self.look_ahead(&mut scout));
             while let Some(address) = self.cache.arena.address_at(Position { sequence, offset: self.hand_offset }) {
                 if work_bytes >= SLICE_BYTES {
                     return true;
                 }
+                self.look_ahead(&mut scout);
                 let size_bytes = self.cache.arena.row(address).header.size_bytes();
                 if !self.clear_out(address, aim, progress) {
                     return false;
@@ -129,6 +132,16 @@ impl State {
             self.report_memory();
         }
         false
+    }
+
+    /// Passes one row that the hand will soon come to, so that it need not wait for memory then.
+    fn look_ahead(&self, scout: &mut Position) {
+        let Some(address) = self.cache.arena.address_at(*scout) else { return };
+        let header = self.cache.arena.row(address).header;
+        scout.offset += header.size_bytes();
+        if !header.is(Flag::Dead) {
+            self.cache.prepare_to_move(address);
+        }
     }
 
     /// Moves or drops the row under the hand. False if it must wait until the store has it.

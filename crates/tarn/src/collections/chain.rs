@@ -53,9 +53,11 @@ pub(crate) struct Cursor {
 
 /// The name of one of the chains that the stage with `slot` has for `key`. No name is the start of another.
 pub(crate) fn chain_name(slot: u8, key: &[u8], parts: &[&[u8]]) -> Vec<u8> {
-    let mut name = vec![MARKER, slot];
+    let rest = parts.concat();
+    let mut name = Vec::with_capacity(key.len() + rest.len() + size_of::<u64>());
+    name.extend([MARKER, slot]);
     put_field(key, &mut name);
-    put_field(&parts.concat(), &mut name);
+    put_field(&rest, &mut name);
     name
 }
 

@@ -47,8 +47,8 @@ struct Lines<T> {
 struct Line<T> {
     /// The number whose turn it is.
     next: u64,
-    /// In the order of their numbers, all of which are beyond `next`.
-    waiting: VecDeque<(u64, Lineage, T)>,
+    /// In the order of their numbers, all of which are beyond `next`. Boxed, since each one that joins moves others.
+    waiting: VecDeque<(u64, Lineage, Box<T>)>,
     /// How many more numbers have records on a shelf. Those came before any of the same number that are here.
     shelved: u64,
 }
@@ -85,7 +85,7 @@ impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
             if number > line.next {
                 let position = line.waiting.partition_point(|(other, ..)| *other <= number);
                 match catch(|| as_stored(&record, &mut lines.buffer)) {
-                    Ok(stored) => line.waiting.insert(position, (number, tag.lineage, stored)),
+                    Ok(stored) => line.waiting.insert(position, (number, tag.lineage, Box::new(stored))),
                     // Those that wait must not be set aside with it.
                     Err(fault) => return lines.put_back(&mut step.rows, key, row, line).and(Err(fault)),
                 }
@@ -167,7 +167,7 @@ impl Shelves {
             let (row, mut bytes) = (self.row(state, key, number)?, Vec::new());
             let mut records = records_in::<T>(state, row)?;
             line.shelved += u64::from(records.is_empty());
-            records.push((lineage, record));
+            records.push((lineage, *record));
             encode(&records, &mut bytes)?;
             state.set(row, ENGINE_SLOT, &bytes);
         }
@@ -205,7 +205,7 @@ impl<T> Line<T> {
             shelved.into_iter().for_each(|(lineage, record)| leave(lineage, record));
             while let Some((_, lineage, record)) = self.waiting.pop_front_if(|(number, ..)| *number <= turn) {
                 self.pass(turn);
-                leave(lineage, record);
+                leave(lineage, *record);
             }
             if self.next == turn {
                 return Ok(());
