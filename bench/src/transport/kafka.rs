@@ -190,7 +190,8 @@ impl Kafka {
             .set("enable.idempotence", "true")
             .set("enable.gapless.guarantee", "true")
             .set("partitioner", "murmur2_random")
-            .set("linger.ms", "0.5")
+            // The client spins through any shorter wait.
+            .set("linger.ms", "1")
             .set("message.timeout.ms", "0")
             .set("queue.buffering.max.messages", "0")
             .set("delivery.report.only.error", "true")
