@@ -232,7 +232,9 @@ impl Primary {
         self.standbys.send_steps(cx, &self.log);
         self.outlets.send(cx, &carry::Rule::new(cx, self.role.task, &self.log, &self.standbys));
         self.inlets.send_acks(cx);
-        self.feed_early_changes(cx);
+        if cx.driver.is_step_time() {
+            self.feed_early_changes(cx);
+        }
         self.standbys.send_pieces(cx);
         self.outlets.shed(cx, self.cuts.none_recorded() && !cx.shared.record.has_cut());
         self.sink.as_mut().map_or(Ok(()), |sink| sink.commit(cx))

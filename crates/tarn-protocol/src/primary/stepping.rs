@@ -23,6 +23,9 @@ impl Primary {
             return Ok(false);
         }
         self.preview_arrivals(cx);
+        if !cx.driver.is_step_time() {
+            return Ok(false);
+        }
         let room_bytes = cx.driver.room_bytes(self.role);
         let (inputs, frames_tick) = self.inlets.arrivals.offer(room_bytes);
         // Rule 1: a step's tick is at least that of each frame that it consumes.

@@ -57,6 +57,11 @@ pub trait Driver {
     /// Replay is over, so services may be called.
     fn go_live(&mut self, primary: Role);
 
+    /// Whether this round is one in which live steps may be taken at all.
+    fn is_step_time(&self) -> bool {
+        true
+    }
+
     /// How many bytes of frames a live step could take now. One frame is given if this is not zero.
     fn room_bytes(&mut self, primary: Role) -> usize;
 

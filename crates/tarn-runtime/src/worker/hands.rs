@@ -86,7 +86,7 @@ impl Hands {
 
     /// Only a cut makes this room, so a replay, which takes none, does not wait for it.
     fn may_step_live(&mut self, role: Role) -> bool {
-        self.is_step_time && self.may_step(role) && self.pushback().is_none()
+        self.may_step(role) && self.pushback().is_none()
     }
 
     /// What keeps all of this worker's primaries from taking live steps.
@@ -217,6 +217,10 @@ impl Driver for Hands {
         let holding = self.holding(primary);
         holding.is_catching_up = true;
         holding.running.iter_mut().for_each(Running::go_live);
+    }
+
+    fn is_step_time(&self) -> bool {
+        self.is_step_time
     }
 
     fn room_bytes(&mut self, primary: Role) -> usize {

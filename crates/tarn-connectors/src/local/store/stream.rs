@@ -290,7 +290,9 @@ impl Recent {
     fn read(&self, offset: u64, end: u64) -> Option<Vec<Run>> {
         self.runs.front().filter(|oldest| oldest.first <= offset)?;
         let mut size_bytes = 0;
-        let runs = self.runs.range(self.runs.partition_point(|run| run.end <= offset)..).take_while(|run| {
+        // A reader that keeps up wants the last few, and a search would begin with runs that have long gone cold.
+        let unread = self.runs.iter().rev().take_while(|run| run.end > offset).count();
+        let runs = self.runs.range(self.runs.len() - unread..).take_while(|run| {
             let is_wanted = run.end <= end && size_bytes < READ_BYTES;
             size_bytes += run.packed.len();
             is_wanted
@@ -303,8 +305,10 @@ impl Recent {
 pub(super) struct Sorted {
     stream: Arc<Stream>,
     keyless_partition: u32,
-    /// For each partition, runs of packed messages and how many each has.
-    runs: Vec<Vec<(Vec<u8>, u64)>>,
+    /// Runs of packed messages, each with its partition and its count. A sink's few fill few of many partitions.
+    runs: Vec<(u32, Vec<u8>, u64)>,
+    /// For each partition, its last run's place, counted from 1.
+    last_runs: Vec<u32>,
     /// What a partition's first run is expected to need.
     share_bytes: usize,
 }
@@ -317,18 +321,20 @@ impl Sorted {
         Sorted {
             stream,
             keyless_partition: (keyless % count as u64) as u32,
-            runs: vec![Vec::new(); count],
+            runs: Vec::new(),
+            last_runs: vec![0; count],
             share_bytes,
         }
     }
 
     pub fn push(&mut self, message: Message<'_>) {
         let partition = message.key.map_or(self.keyless_partition, |key| partition_of(key, self.stream.partitions()));
-        let runs = &mut self.runs[partition as usize];
-        if runs.last().is_none_or(|(run, _)| run.len() >= RUN_BYTES) {
-            runs.push((Vec::with_capacity(self.share_bytes), 0));
+        let last = &mut self.last_runs[partition as usize];
+        if *last == 0 || self.runs[*last as usize - 1].1.len() >= RUN_BYTES {
+            self.runs.push((partition, Vec::with_capacity(self.share_bytes), 0));
+            *last = self.runs.len() as u32;
         }
-        let (run, count) = runs.last_mut().expect("one was just added");
+        let (_, run, count) = &mut self.runs[*last as usize - 1];
         packed::append(run, message);
         *count += 1;
     }
@@ -336,17 +342,16 @@ impl Sorted {
     /// Gives the messages their offsets, and adds them to the group.
     pub fn write(self, tables: &mut Tables, group: &mut Group<'_>) {
         let ends = tables.ends.get_mut(&self.stream.number).expect("a stream is in the tables before it is used");
-        for ((partition, runs), end) in (0..).zip(self.runs).zip(ends) {
-            for (packed, count) in runs {
-                // Boxing gives back spare capacity, which the bound on recent runs would not see.
-                let run = Run { first: *end, end: *end + count, packed: packed.into_boxed_slice().into() };
-                *end = run.end;
-                tables.marks.unmarked_bytes += run.packed.len() as u64;
-                let key = self.stream.key(partition, run.end, run.first);
-                group.batch.put_cf(group.database.messages(), key, &run.packed);
-                let stream = self.stream.clone();
-                group.once_durable(move || stream.publish(partition, run));
-            }
+        for (partition, packed, count) in self.runs {
+            let end = &mut ends[partition as usize];
+            // Boxing gives back spare capacity, which the bound on recent runs would not see.
+            let run = Run { first: *end, end: *end + count, packed: packed.into_boxed_slice().into() };
+            *end = run.end;
+            tables.marks.unmarked_bytes += run.packed.len() as u64;
+            let key = self.stream.key(partition, run.end, run.first);
+            group.batch.put_cf(group.database.messages(), key, &run.packed);
+            let stream = self.stream.clone();
+            group.once_durable(move || stream.publish(partition, run));
         }
     }
 }
