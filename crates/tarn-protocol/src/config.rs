@@ -63,6 +63,8 @@ pub struct Limits {
     pub message_bytes: usize,
     /// The size at which a sink's transactions are split.
     pub commit_bytes: usize,
+    /// How many overdue channels a whole worker probes in one sweep. The rest wait a few times as long.
+    pub probes: usize,
 }
 
 /// The safeguards that the simulator takes away in turn.
@@ -150,6 +152,7 @@ impl Default for Limits {
             unheld_bytes: 64 * MIB,
             message_bytes: 64 << 10,
             commit_bytes: 8 * MIB,
+            probes: 32,
         }
     }
 }

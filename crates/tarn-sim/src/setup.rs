@@ -173,7 +173,7 @@ fn draw_config(rng: &mut Rng, tolerate: usize, workers: usize) -> Config {
 /// Each limit is a few frames' worth, or else as shipped.
 fn draw_limits(rng: &mut Rng) -> Limits {
     let usual = Limits::default();
-    Limits {
+    let limits = Limits {
         input_bytes: pick(rng, &[200, 1000, usual.input_bytes]),
         unsent_bytes: pick(rng, &[100, 1000, usual.unsent_bytes]),
         unconsumed_bytes: pick(rng, &[800, 3000, usual.unconsumed_bytes]),
@@ -182,7 +182,9 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         unheld_bytes: pick(rng, &[100, 1000, usual.unheld_bytes]),
         message_bytes: pick(rng, &[40, 300, usual.message_bytes]),
         commit_bytes: pick(rng, &[100, 1000, usual.commit_bytes]),
-    }
+        ..usual
+    };
+    Limits { probes: if limits.commit_bytes == 100 { 0 } else { usual.probes }, ..limits }
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {

@@ -15,6 +15,9 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use std::collections::VecDeque;
 
+/// So a channel whose frames really were lost waits for two silences at most.
+const PROBES_SPARED_MAX: u8 = 3;
+
 #[derive(Default)]
 pub(super) struct Outlets {
     role: Role,
@@ -71,6 +74,8 @@ struct Peer {
     credited: u64,
     relied_us: u64,
     unarchiving: bool,
+    /// How many probes have been left out since the last. Its word changes nothing, since a waiting replay repeats it.
+    probes_spared: u8,
 }
 
 impl Outlets {
@@ -267,7 +272,7 @@ impl Outlets {
             let (is_stuck, config) = (outlet.is_undelivered(), cx.config());
             let patience = if is_stuck { config.probe_after() } else { config.silence * 4 };
             if outlet.peer.flow.probe_is_due(cx.now, outlet.is_unsettled(), patience) {
-                outlet.probe(cx, self.role.task);
+                outlet.probe_within_limit(cx, self.role.task);
                 cx.doubt(outlet.consumer);
             }
         }
@@ -364,6 +369,19 @@ impl Outlet {
             peer.flow.sent += 1;
         }
         cx.tell(from, self.consumer, Body::Frames(frames));
+    }
+
+    /// Many channels that are late together are seldom lost. More likely the workers are overloaded, and a probe and an
+    /// answer for each would keep them so.
+    fn probe_within_limit(&mut self, cx: &mut Cx, from: TaskId) {
+        let peer = &mut self.peer;
+        let can_send = peer.located && peer.owed_bytes < self.credit_bytes;
+        if can_send && cx.post.probes >= cx.config().limits.probes && peer.probes_spared < PROBES_SPARED_MAX {
+            peer.probes_spared += 1;
+            return;
+        }
+        (peer.probes_spared, cx.post.probes) = (0, cx.post.probes + 1);
+        self.probe(cx, from);
     }
 
     fn probe(&self, cx: &mut Cx, from: TaskId) {

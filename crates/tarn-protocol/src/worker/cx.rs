@@ -33,6 +33,8 @@ pub(crate) struct Post {
     /// Those for roles on this same worker.
     pub local: VecDeque<Letter>,
     pub links: Links,
+    /// How many channels have been probed in this sweep.
+    pub probes: usize,
 }
 
 pub(crate) struct Cx<'a> {

@@ -360,7 +360,7 @@ impl Worker {
         if now >= self.swept_at + self.shared.config.silence / 2 {
             self.post.links.forgive_all();
         }
-        self.swept_at = now;
+        (self.swept_at, self.post.probes) = (now, 0);
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         self.roles.primaries_mut().for_each(|primary| primary.sweep(cx));
         self.post.links.ping(driver, &self.shared.record.assignment, self.shared.me);

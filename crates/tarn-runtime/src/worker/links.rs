@@ -281,7 +281,7 @@ impl Link {
 
 /// Whether a message is one of the few that many others wait for.
 fn is_urgent(message: &Message) -> bool {
-    let Message::Letter(letter) = message else { return true };
+    let Message::Letter(letter) = message else { return !matches!(message, Message::Ping(_) | Message::Pong(_)) };
     match &letter.body {
         Body::Frames(_) | Body::Ack(_) => false,
         Body::ToStandby(ToStandby::Pieces { .. }) | Body::FromStandby(FromStandby::Pieces(_)) => false,
