@@ -167,3 +167,66 @@ saturated cores, with the test suite on the others. `default`, `tolerate-2`, `re
 - `--retention-size`, TLS and SASL, added partitions, aborted input transactions, consumer-group offsets, and a table that refuses a row.
 - Relays, the report tree, `tolerate` 3, several workers on a host, runs of over five minutes, and bounds on memory and disk.
 - That a stage which reads the system clock is caught, and the answers 408, 409, 410, 413 and 503.
+
+# The fourth audit
+
+By someone who wrote neither the engine nor the earlier audits. It adds torn transactions and separate machines.
+
+## Torn transactions
+
+The parts `torn*` [tear transactions](torn-transactions.md) on real brokers, by signals alone. Workers are stopped until their messages have
+been acknowledged, and then two brokers until their waiting fetches have run out. The workers wake and commit, so the third broker
+decides alone. It is killed, and started again at once. The brokers' files must then show a transaction that ended twice, or the part fails.
+These ran on six or seven busy cores of a shared 32-core Xeon VM, with all disks in memory.
+
+| code | Kafka | runs | committed and then aborted, by partition | output |
+| --- | --- | --- | --- | --- |
+| 4259a3c, before the mending | 4.2.0 | 3 | 34, 36, 17 | **Lost in all three**, and doubled in at least one |
+| 851101f | 4.2.0 | 3 | 66, 13, 25 | Right |
+| 851101f | 3.9.1 | 1 | 40 | Right |
+| 78104bf | 4.2.0 | 3 | 22, 17, 12 | Right |
+
+The first run at 78104bf **failed** all the same: at a load average near 90, it did not work off a backlog in 60 s, and struck only eight
+times. The last had just four tears, each before a rescale; until then, that fault had started the job again at its old parallelism.
+`tear_an_abort` never got a commit to follow a lost abort, so that case is attacked but not shown.
+
+## Separate machines
+
+`apart` ran on eight VMs of two or three cores, with Loom at 851101f: 33 faults and 97,155 inputs. **Streams and tables were right**, no
+tolerated fault led to a rollback, and Kafka ended a transaction twice in two partitions. **Promise 3 was missed after 7 of the 19 timed faults.**
+
+| fault | worst wait | worst time for the plain producer |
+| --- | --- | --- |
+| `kill_tolerated`, twice | 3.91 and 3.02 s | 0.62 s |
+| `power_host`, `pause_tolerated` | 3.84 and 3.36 s | 0.69 and 0.63 s |
+| `cut_all_from_s3`, `terminate_worker` | 2.87 and 2.35 s | 0.50 and 0.39 s |
+| `deafen` | 2.02 s | 0.35 s |
+| the other twelve, and no fault | 0.74 to 1.93 s, and 1.00 s | 0.10 to 0.34 s |
+
+The waits follow Kafka's, and three of the seven began more than five seconds after their fault. The brokers synced every message, and one lost
+17% of its time to other VMs. The leader's log has each takeover begun within 0.8 s, and protection back within about two more. So slow brokers are the
+likely cause, but no run with faster ones has shown that. During the last kill the rig was also reading the brokers' files, which it no longer does.
+
+A first attempt ended after five faults, with right output. Its checker waited for a lap of under a second, which those machines did not give, and so lost
+its place in the timetable. It now waits for nothing, and charges what is left of one fault to the next.
+
+## Other parts
+
+`default`, `flood`, `retention`, `careless` and `careless-kafka` passed at 851101f, and `kafka` and `rescale` at 78104bf. `two-hosts`, at 851101f on three
+busy cores, **missed** the two seconds four times: by waits of 2.02, 2.10 and 2.32 s after cuts, and of 3.40 s for an input that was sent 3.2 s before the
+first fault. The job must now work off its start before that fault, as before every other.
+
+## The third audit's own changes
+
+| change | right, and as strict? | now |
+| --- | --- | --- |
+| `pause_while_behind` | Stricter than before. But it looked for only 4 s, so a standstill from the worker's return at 2.5 s could never count | It looks until the backlog is gone. In most parts there is still little or none |
+| `power_after_a_deletion` | Yes. It adds a fault and a deadline, and the check that had failed is unchanged | |
+| `dirsync` for MinIO | Yes. The guarantees assume it, and no disk of Tarn's has it. PostgreSQL shares MinIO's | |
+
+A run that gets stuck now has its output judged too, and a flood of one kind of breach no longer hides the others.
+
+## Still not tested here
+
+The third audit's list stands, but for separate machines. Their power cuts and partitions are the rig's own, by a file system's shutdown and a firewall.
+That a fenced write is *rejected* is still judged by its effect alone, and that no other task restarts only by the job's own count of rollbacks.

@@ -76,13 +76,13 @@ class Launcher(Job):
     """One `tarn run`."""
 
     def __init__(self, folder, port, settings, arguments):
-        self.folder, self.port, self.environment = folder, port, dict(os.environ)
+        self.folder, self.port = folder, port
         self.command = [TARN, "run", "--dir", folder, "--http", f"127.0.0.1:{port}", *settings, "--", LOOM, *arguments]
         self.start()
 
     def start(self):
         with open(f"{self.folder}.log", "a") as log:
-            self.process = subprocess.Popen(self.command, env=self.environment, stdout=log, stderr=log, start_new_session=True)
+            self.process = subprocess.Popen(self.command, stdout=log, stderr=log, start_new_session=True)
 
     def stop(self):
         self.process.terminate()
@@ -124,7 +124,9 @@ class Launcher(Job):
     def stop_and_start_at(self, parallelism):
         subprocess.run([TARN, "stop", "--url", f"http://127.0.0.1:{self.port}"], stdout=subprocess.DEVNULL, timeout=60)
         until(lambda: self.process.poll() is not None, "the job to stop")
-        self.environment["TARN_PARALLELISM"] = str(parallelism)
+        if "--parallelism" not in self.command:
+            self.command[2:2] = ["--parallelism", None]
+        self.command[self.command.index("--parallelism") + 1] = str(parallelism)
         self.start()
 
     def restart(self, number, everything=False):
