@@ -3,22 +3,17 @@
 mod bulk;
 mod line;
 mod pipeline;
+mod topics;
 
 pub use pipeline::Pipeline;
 
 use super::{Batch, Stop, Transport, Writer};
-use crate::patience::wait_for;
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use rdkafka::admin::{
-    AdminClient, AdminOptions, AlterConfig, NewPartitions, NewTopic, ResourceSpecifier, TopicReplication,
-};
-use rdkafka::client::DefaultClientContext;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{BaseProducer, BaseRecord, DeliveryResult, Producer, ProducerContext};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::thread::sleep;
@@ -51,93 +46,9 @@ impl Kafka {
         Ok(metadata.with_context(|| format!("no Kafka broker answers at {}", self.brokers))?.brokers().len())
     }
 
-    /// Creates a topic for each stream, with as many replicas as there are brokers, up to three.
-    pub fn create_topics(&self, streams: &[&str], partitions: u32) -> Result<()> {
-        self.create_topics_with(streams, partitions, &[])
-    }
-
-    /// The same, with these of Kafka's settings.
-    #[tokio::main(flavor = "current_thread")]
-    pub async fn create_topics_with(&self, streams: &[&str], partitions: u32, settings: &[(&str, &str)]) -> Result<()> {
-        let admin: AdminClient<DefaultClientContext> = self.config().create()?;
-        let brokers = self.brokers()?;
-        for topic in streams.iter().map(|stream| self.topic(stream)) {
-            let new = NewTopic::new(&topic, partitions as i32, TopicReplication::Fixed(brokers.min(3) as i32));
-            let new = settings.iter().fold(new, |new, (key, value)| new.set(key, value));
-            let options = AdminOptions::new().operation_timeout(Some(REQUEST_TIMEOUT));
-            for outcome in admin.create_topics([&new], &options).await? {
-                outcome.map_err(|(topic, code)| anyhow!("cannot create topic {topic}: {code}"))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Deletes the topics of these streams.
-    #[tokio::main(flavor = "current_thread")]
-    pub async fn delete_topics(&self, streams: &[&str]) -> Result<()> {
-        let admin: AdminClient<DefaultClientContext> = self.config().create()?;
-        for topic in streams.iter().map(|stream| self.topic(stream)) {
-            admin.delete_topics(&[&topic], &AdminOptions::new()).await?;
-        }
-        Ok(())
-    }
-
-    /// Gives a stream's topic more partitions. Writers keep to the old ones for minutes, or until [`Kafka::rescan`].
-    #[tokio::main(flavor = "current_thread")]
-    pub async fn grow_topic(&self, stream: &str, partitions: u32) -> Result<()> {
-        let (admin, topic): (AdminClient<DefaultClientContext>, _) = (self.config().create()?, self.topic(stream));
-        let options = AdminOptions::new().operation_timeout(Some(REQUEST_TIMEOUT));
-        for outcome in admin.create_partitions([&NewPartitions::new(&topic, partitions as usize)], &options).await? {
-            outcome.map_err(|(topic, code)| anyhow!("cannot add partitions to {topic}: {code}"))?;
-        }
-        Ok(())
-    }
-
     /// Makes writers use every partition from their next batch on. That moves keys, so nothing may be in flight.
     pub fn rescan(&self) {
         self.rescans.fetch_add(1, Relaxed);
-    }
-
-    /// Sets how long a stream's topic keeps its messages.
-    #[tokio::main(flavor = "current_thread")]
-    pub async fn set_retention(&self, stream: &str, retention: Duration) -> Result<()> {
-        let (admin, topic): (AdminClient<DefaultClientContext>, _) = (self.config().create()?, self.topic(stream));
-        let milliseconds = retention.as_millis().to_string();
-        let change = AlterConfig::new(ResourceSpecifier::Topic(&topic)).set("retention.ms", &milliseconds);
-        for outcome in admin.alter_configs([&change], &AdminOptions::new()).await? {
-            outcome.map_err(|(_, code)| anyhow!("cannot set the retention of {topic}: {code}"))?;
-        }
-        Ok(())
-    }
-
-    /// The offsets that each partition still has, of the topic whose name has this run's prefix and this `ending`.
-    pub fn offsets(&self, ending: &str) -> Result<Vec<Range<i64>>> {
-        let producer: BaseProducer = self.config().create()?;
-        let metadata = producer.client().fetch_metadata(None, REQUEST_TIMEOUT)?;
-        let is_wanted = |name: &str| name.contains(&self.prefix) && name.ends_with(ending);
-        let topic = metadata.topics().iter().find(|topic| is_wanted(topic.name()));
-        let topic = topic.with_context(|| format!("no topic of this run ends in {ending:?}"))?;
-        let offsets = |id| match producer.client().fetch_watermarks(topic.name(), id, REQUEST_TIMEOUT) {
-            Err(error) if is_changing_leader(&error) => Ok(None),
-            outcome => Ok(Some(outcome.map(|(low, high)| low..high)?)),
-        };
-        topic
-            .partitions()
-            .iter()
-            .map(|partition| wait_for("a partition's leader", || offsets(partition.id())))
-            .collect()
-    }
-
-    /// How many messages have been written to a stream, committed or not. The end of a transaction counts as one.
-    pub fn written_count(&self, stream: &str) -> Result<u64> {
-        let (topic, mut onlooker) = (self.topic(stream), self.onlooker.lock());
-        let consumer = match &mut *onlooker {
-            Some(consumer) => consumer,
-            none => none.insert(self.config().set("isolation.level", "read_uncommitted").create()?),
-        };
-        let metadata = consumer.fetch_metadata(Some(&topic), REQUEST_TIMEOUT)?;
-        let partitions = metadata.topics().iter().flat_map(|topic| topic.partitions());
-        partitions.map(|it| Ok(consumer.fetch_watermarks(&topic, it.id(), REQUEST_TIMEOUT)?.1 as u64)).sum()
     }
 
     /// What goes in front of the names of the job and its streams.
@@ -206,12 +117,6 @@ impl Kafka {
 fn nullable_value(message: super::Message<'_>) -> Option<&[u8]> {
     let is_null = message.value.is_empty() && message.key.is_some_and(|key| key.first() < Some(&128));
     (!is_null).then_some(message.value)
-}
-
-/// Kafka hands a partition back to a restarted broker by itself, minutes later.
-fn is_changing_leader(error: &KafkaError) -> bool {
-    use RDKafkaErrorCode::{LeaderNotAvailable, NotLeaderForPartition, OffsetNotAvailable};
-    matches!(error.rdkafka_error_code(), Some(LeaderNotAvailable | NotLeaderForPartition | OffsetNotAvailable))
 }
 
 /// The client mends any other error, such as a broker that is away, by itself.
