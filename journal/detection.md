@@ -35,6 +35,10 @@ greetings a second, several times the writes to the ledger. From 16 workers on t
 from those that do not use it. A broker that a worker is waiting for is still judged within a silence. One that it
 only greets is never held against it: hosts that lost it together would find out one by one, and be evicted one by one.
 
+**A silent host is one failure.** On separate machines, the four workers of a host that was cut off were replaced in four epochs, over 100 ms,
+because their last heartbeats had come at different moments. Now, when one has been silent for a silence, those on its host that have been
+for half of one go with it. The simulator shows the single epoch; the gain in the wait has not been measured apart.
+
 **Workers elect the leader.** A spare bids when most of the workers that it hears say that they hear no leader. Had it
 judged by its own link to the leader, a partition between the two would have them depose each other for ever.
 

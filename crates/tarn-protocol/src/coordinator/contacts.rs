@@ -136,6 +136,11 @@ impl Contacts {
             .is_some_and(|at| now < at + self.silence / 2)
     }
 
+    /// Whether nothing has come from a worker for so long, although its connection has not been reset.
+    pub fn has_been_quiet(&self, now: Time, worker: WorkerId, time: Duration) -> bool {
+        self.get(worker).is_some_and(|contact| !contact.reset && now >= contact.heard_at + time)
+    }
+
     /// The workers that could be given roles, in order of id.
     pub fn available(&self, now: Time) -> impl Iterator<Item = &Member> {
         let heard = self.heard(now).filter(|(_, report)| !report.leaving).map(|(contact, _)| contact);

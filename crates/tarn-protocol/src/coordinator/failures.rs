@@ -45,7 +45,10 @@ impl Coordinator {
             return match () {
                 () if self.record.progress.has_ended() => Verdict::Waiting,
                 () if !failed.is_empty() && self.may_be_cut_off(now, &failed) => Verdict::Waiting,
-                () if !failed.is_empty() => Verdict::Act(self.take_over(&failed, self.describe(&failed))),
+                () if !failed.is_empty() => {
+                    let failed = self.with_quiet_housemates(now, failed);
+                    Verdict::Act(self.take_over(&failed, self.describe(&failed)))
+                }
                 () => self.judge_links(now),
             };
         };
@@ -67,6 +70,18 @@ impl Coordinator {
         let members = self.record.assignment.members.iter().map(|member| member.id);
         let (in_touch, quiet): (Vec<_>, Vec<_>) = members.partition(|worker| self.contacts.is_in_touch(now, *worker));
         in_touch.is_empty() || in_touch.len() < quiet.len() && quiet.iter().any(|worker| !failed.contains(worker))
+    }
+
+    /// A host's workers go silent together, but their last heartbeats were a moment apart. Each would cost an epoch.
+    fn with_quiet_housemates(&self, now: Time, failed: Vec<WorkerId>) -> Vec<WorkerId> {
+        let members = &self.record.assignment.members;
+        let silent = members.iter().filter(|member| self.contacts.has_been_quiet(now, member.id, self.config.silence));
+        let hosts = Vec::from_iter(silent.map(|member| &member.host));
+        let is_quiet = |worker| self.contacts.has_been_quiet(now, worker, self.config.silence / 2);
+        let all = members.iter().filter(|it| failed.contains(&it.id) || hosts.contains(&&it.host) && is_quiet(it.id));
+        Some(all.map(|member| member.id).collect())
+            .filter(|all: &Vec<_>| roles::survives(&self.record, all))
+            .unwrap_or(failed)
     }
 
     /// Evicts a worker that answers, but is far too slow. That is never worth a rollback, nor

@@ -24,6 +24,24 @@ fn a_worker_is_not_evicted_for_accusing_a_host_that_has_died() {
 }
 
 #[test]
+fn the_workers_of_a_silent_host_are_replaced_in_one_epoch_but_one_that_still_speaks_stays() {
+    for both_vanish in [true, false] {
+        let mut setup = chain(1);
+        setup.hosts[3] = setup.hosts[1];
+        let mut sim = Sim::protected(setup);
+        let (first, second) = (sim.primary(MIDDLE), sim.standbys(SOURCE)[0]);
+        sim.vanish(first);
+        sim.run_for_millis(120);
+        if both_vanish {
+            sim.vanish(second);
+        }
+        sim.run_until(|sim| sim.primary(MIDDLE) != first);
+        assert_eq!(sim.standbys(SOURCE).contains(&second), !both_vanish);
+        sim.finish();
+    }
+}
+
+#[test]
 fn a_worker_that_returns_with_a_bad_link_does_not_get_a_primary_evicted() {
     let mut sim = Sim::protected(chain(1));
     let (flaky, sink) = (sim.primary(MIDDLE), sim.primary(SINK));
