@@ -13,6 +13,9 @@ use crate::windowed::{Window, Windows};
 use std::sync::Arc;
 use tarn_state::State;
 
+/// How many rows are guessed for one frame, unless it has more records than that.
+const GUESSES_MAX: usize = 4096;
+
 pub(crate) struct FixedWindows<T, K, A, F> {
     pipes: Pipes<T, Window<K, A>, T>,
     windows: Windows,
@@ -92,9 +95,10 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T)> Operator fo
     }
 
     fn guess_rows(&self, keys: &[&[u8]], rows: &mut Vec<Vec<u8>>) {
-        for end_us in self.last_us.into_iter().flat_map(|time_us| self.windows.ends_around(time_us)) {
-            rows.extend(keys.iter().map(|key| [key, &end_us.to_be_bytes()[..]].concat()));
-        }
+        let ends_us = self.last_us.into_iter().flat_map(|time_us| self.windows.ends_around(time_us));
+        let guesses = ends_us.flat_map(|end_us| keys.iter().map(move |key| [key, &end_us.to_be_bytes()[..]].concat()));
+        // A record may be in a thousand sliding windows, and guessing must not hold the worker up.
+        rows.extend(guesses.take(keys.len().max(GUESSES_MAX)));
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {

@@ -12,6 +12,7 @@ use std::fs::File;
 use std::io::ErrorKind::NotFound;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::thread::Builder;
 use std::time::{Duration, Instant};
 
 /// Small tables, which are read whole at the start.
@@ -113,8 +114,12 @@ impl Witness {
             self.file.sync_data()?;
         } else if self.synced_at.elapsed() > WITNESS_SYNC_INTERVAL {
             // On a busy disk this takes tenths of a second, and a takeover may be waiting for the write.
-            let file = self.file.try_clone()?;
-            std::thread::Builder::new().name("witness".into()).spawn(move || file.sync_data())?;
+            let warn = |error| tracing::warn!("cannot sync the store's count of writes: {error}");
+            let aside =
+                |file: File| Builder::new().name("witness".into()).spawn(move || file.sync_data().map_err(warn));
+            if self.file.try_clone().and_then(aside).is_err() {
+                self.file.sync_data()?;
+            }
             self.synced_at = Instant::now();
         }
         Ok(())
