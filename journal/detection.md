@@ -22,7 +22,10 @@ only the link can be at fault. One that makes no complaint may be in a long roun
 
 **Slowness is judged by lost time, not by backlog.** A worker with a hot key has a backlog too, and its standby would have
 the same one. Time in which the loop had work and was not running is something that a standby can cure. It is compared with
-the other workers', since when all are short of time the cause is the load.
+the other workers', since when all are short of time the cause is the load. That was not enough with eight workers on two
+cores. In the backlog of a cold start, one was evicted as far too slow, which failed a `calm`. A loop that always has work
+loses three quarters of its time there, while the others sleep and seem sound. So a worker that gets 15% of a core or more,
+and about what the others use, is not slow.
 
 **Reach is judged broker by broker.** Each worker tells the leader which brokers answer it, and greets those that it has no
 other dealings with. One that alone lacks a broker has failed, like a silent one, and is given no roles until it hears that
