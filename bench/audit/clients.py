@@ -13,6 +13,7 @@ from collections import Counter, defaultdict
 
 OUTPUTS = ("links", "branches", "cloth", "rejects")
 STREAMS = ("left", "right", *OUTPUTS)
+TEXT_DELIMITERS, BINARY_DELIMITERS = (b"\t", b"\n"), (b"<value follows>", b"[message ends]")
 AWAY = (OSError, http.client.HTTPException)
 PACKED = "application/vnd.tarn.messages"
 
@@ -88,24 +89,25 @@ class Embedded:
 class Kafka:
     """Topics, through kcat: an idempotent producer, and `read_committed` consumers."""
 
-    def __init__(self, brokers, prefix):
+    def __init__(self, brokers, prefix, delimiters=TEXT_DELIMITERS):
         self.kcat, self.prefix, self.readers = ["kcat", "-q", "-E", "-b", brokers], prefix, []
+        self.after_key, self.after_value = delimiters
 
     def append(self, stream, sequence, messages):
         options = ["-X", "enable.idempotence=true", "-X", "partitioner=murmur2_random", "-X", "linger.ms=1"]
         options += ["-X", "compression.codec=" + ("none", "gzip", "snappy", "lz4", "zstd")[sequence % 5]]
-        lines = b"".join(key + b"\t" + value + b"\n" for key, value in messages)
-        command = [*self.kcat, "-P", "-t", self.prefix + stream, "-K", "\t", *options]
+        lines = b"".join(key + self.after_key + value + self.after_value for key, value in messages)
+        command = [*self.kcat, "-P", "-t", self.prefix + stream, "-K", self.after_key, "-D", self.after_value, *options]
         subprocess.run(command, input=lines, check=True, stderr=subprocess.DEVNULL)
 
     def consume(self, stream, *flags):
-        options = ["-X", "isolation.level=read_committed", "-X", "fetch.wait.max.ms=50", "-f", "%p %s\n"]
+        options = ["-X", "isolation.level=read_committed", "-X", "fetch.wait.max.ms=50", "-f", "%p %S\n%s"]
         command = [*self.kcat, "-C", "-t", self.prefix + stream, "-o", "beginning", *options, *flags]
         reader = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         self.readers.append(reader)
         for line in reader.stdout:
-            partition, value = line[:-1].split(b" ", 1)
-            yield int(partition), value
+            partition, length = map(int, line.split())
+            yield partition, reader.stdout.read(max(length, 0))
 
     def follow(self, stream, note):
         background(lambda: [note(*message) for message in self.consume(stream, "-u")])
@@ -145,16 +147,17 @@ class Oracle(socketserver.ThreadingTCPServer):
 class Record:
     """Sends load to both inputs, follows every output, and keeps all that it sent and saw."""
 
+    INPUTS, OUTPUTS, BUSY_OUTPUTS = ("left", "right"), OUTPUTS, ("links", "branches", "cloth")
     KEYS = ["", "é☃", "k" * 700] + [f"key-{index}" for index in range(300)]
 
     def __init__(self, log, rate, large_share):
         self.log, self.rate, self.large_share, self.stopped = log, rate, large_share, False
-        self.acknowledged, self.sent_at, self.junk, self.appends = [], [], [], {"left": [], "right": []}
-        self.seen = {stream: defaultdict(list) for stream in OUTPUTS}
+        self.acknowledged, self.sent_at, self.junk, self.appends = [], [], [], {side: [] for side in self.INPUTS}
+        self.seen = {stream: defaultdict(list) for stream in self.OUTPUTS}
         self.inputs_seen, self.lock = 0, threading.Lock()
-        for stream in OUTPUTS:
+        for stream in self.OUTPUTS:
             log.follow(stream, functools.partial(self.note, stream))
-        self.senders = [background(self.send, side) for side in ("left", "right")]
+        self.senders = [background(self.send, side) for side in self.INPUTS]
 
     def note(self, stream, partition, value):
         with self.lock:
@@ -194,9 +197,9 @@ class Record:
         return [arrival for partition in list(self.seen[stream].values()) for arrival in partition]
 
     def longest_standstill(self, began, ended):
-        """In any partition of the three streams that every input reaches."""
+        """In any partition of the streams that every input reaches."""
         with self.lock:
-            partitions = [seen for stream in ("links", "branches", "cloth") for seen in self.seen[stream].values()]
+            partitions = [seen for stream in self.BUSY_OUTPUTS for seen in self.seen[stream].values()]
             spells = [[began, *(at for _, at in seen if began < at < ended), ended] for seen in partitions]
         return max(later - earlier for times in spells for earlier, later in zip(times, times[1:]))
 

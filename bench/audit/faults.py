@@ -58,9 +58,17 @@ def storm(run):
         time.sleep(random.expovariate(3))
 
 
+def pause_after_the_start(run):
+    return pause_with_a_backlog(run, "the start")
+
+
 def pause_while_behind(run):
-    """Inputs that queue behind a storm's backlog may wait longer than two seconds, but no output may stand still."""
     storm(run)
+    return pause_with_a_backlog(run, "a storm")
+
+
+def pause_with_a_backlog(run, cause):
+    """Inputs that queue behind the backlog may wait longer than two seconds, but no output may stand still."""
     before = run.job.settle(run.tolerate)["rollbacks"]
     began, backlog = time.time(), len(run.record.acknowledged) - run.record.inputs_seen
     pause_tolerated(run)
@@ -68,11 +76,11 @@ def pause_while_behind(run):
     run.work_off_backlog()
     # Until now, since the paused worker's return may hold output up too.
     gap = run.record.longest_standstill(began, time.time())
-    print(f"{run.name}: output stood still for {gap:.2f} s after a pause, {backlog} inputs behind")
+    print(f"{run.name}: output stood still for {gap:.2f} s after a pause, {backlog} inputs behind from {cause}")
     if run.tolerate and gap > RESUME_SECONDS:
-        return f"promise 3: output stood still for {gap:.2f} s after a pause that followed a storm"
+        return f"promise 3: output stood still for {gap:.2f} s after a pause that followed {cause}"
     if run.tolerate and run.job.settle(run.tolerate)["rollbacks"] > before:
-        return "promise 3: a pause that followed a storm led to a rollback"
+        return f"promise 3: a pause that followed {cause} led to a rollback"
 
 
 def during_a_trade(run, strike):

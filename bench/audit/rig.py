@@ -75,9 +75,9 @@ class Job:
 class Launcher(Job):
     """One `tarn run`."""
 
-    def __init__(self, folder, port, settings, arguments):
+    def __init__(self, folder, port, settings, arguments, job="loom"):
         self.folder, self.port = folder, port
-        self.command = [TARN, "run", "--dir", folder, "--http", f"127.0.0.1:{port}", *settings, "--", LOOM, *arguments]
+        self.command = [TARN, "run", "--dir", folder, "--http", f"127.0.0.1:{port}", *settings, "--", BINARIES / job, *arguments]
         self.start()
 
     def start(self):

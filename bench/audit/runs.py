@@ -5,9 +5,9 @@ import random
 import time
 
 import check
-from clients import OUTPUTS, STREAMS, Embedded, Kafka, Oracle, Record
+from clients import BINARY_DELIMITERS, STREAMS, TEXT_DELIMITERS, Embedded, Kafka, Oracle, Record
 from cluster import Cluster
-from faults import RESUME_SECONDS
+from faults import RESUME_SECONDS, pause_after_the_start
 from machines import Disk
 from markers import second_decisions
 from rig import Launcher, Stuck, panics, until
@@ -26,22 +26,28 @@ def waits_between(pairs, began, ended, following):
 class Run:
     """One scenario, on two ports from `port`. `places` are the machines for its hosts, which reach this one at `address`."""
 
+    Service, Clients = Oracle, Record
+
     def __init__(self, name, scenario, folder, port, servers, places=(), address="127.0.0.1"):
         self.name, self.scenario, self.servers, self.struck, self.ends = name, scenario, servers, [], []
         self.tolerate, self.parallelisms, self.rollbacks = scenario.tolerate, iter([5, 1, 4, 2]), 0
-        self.oracle, prefix = Oracle(address, port + 1), f"{name}-"
+        self.service, prefix = self.Service(address, port + 1), f"{name}-"
         self.disk = Disk(folder / name) if scenario.own_disk else None
         if scenario.kafka:
-            servers.make_topics([prefix + stream for stream in STREAMS], scenario.partitions)
-        self.log = Kafka(servers.brokers, prefix) if scenario.kafka else Embedded(port, scenario.partitions)
+            servers.make_topics([prefix + stream for stream in self.Clients.INPUTS + self.Clients.OUTPUTS], scenario.partitions)
+            self.log = Kafka(servers.brokers, prefix, TEXT_DELIMITERS if scenario.job == "loom" else BINARY_DELIMITERS)
+        else:
+            self.log = Embedded(port, scenario.partitions)
         self.tables = Tables(servers.postgres, prefix) if scenario.hosts else None
         flags = scenario.flags(prefix, servers, f"{address}:{port + 1}")
-        self.job = Cluster(folder / name, places, servers, *flags) if scenario.hosts else Launcher(folder / name, port, *flags)
-        self.record = Record(self.log, scenario.rate, scenario.large_share)
+        if scenario.hosts:
+            self.job = Cluster(folder / name, places, servers, *flags)
+        else:
+            self.job = Launcher(folder / name, port, *flags, scenario.job)
+        self.record = self.Clients(self.log, scenario.rate, scenario.large_share)
 
     def strike_all(self):
-        self.work_off_backlog()  # Of what was sent while the job started.
-        for fault in random.sample(self.scenario.faults, len(self.scenario.faults)):
+        for fault in [pause_after_the_start, *random.sample(self.scenario.faults, len(self.scenario.faults))]:
             self.struck.append((fault, time.time()))
             if breach := fault(self):
                 yield breach
@@ -79,6 +85,9 @@ class Run:
     def catch_up(self):
         now = time.time()
         until(lambda: self.job.status() and self.record.was_acknowledged_since(now), "both inputs to be taken again")
+        self.wait_for_output()
+
+    def wait_for_output(self):
         sent = len(self.record.acknowledged)
         until(lambda: self.job.status() and self.record.inputs_seen >= sent, "the links to catch up")
         links = self.record.count("links")
@@ -90,7 +99,7 @@ class Run:
         self.record.stopped = True
         until(lambda: not any(sender.is_alive() for sender in self.record.senders), "input to be acknowledged")
         counts = None
-        while counts != (counts := [self.record.count(stream) for stream in OUTPUTS]):
+        while counts != (counts := [self.record.count(stream) for stream in self.record.OUTPUTS]):
             time.sleep(3)
 
     def judge(self):
@@ -101,8 +110,10 @@ class Run:
             kept = {index: [value for value, _ in seen[starts[index] :]] for index, seen in partitions.items()}
             if again != {index: values for index, values in kept.items() if values}:
                 yield f"promise 2: {stream} reads differently afterwards"
-        output = {stream: [value for value, _ in record.arrivals(stream)] for stream in OUTPUTS}
-        evidence = record.acknowledged, record.junk, self.oracle.calls, output
+        yield from self.judge_output({stream: [value for value, _ in record.arrivals(stream)] for stream in record.OUTPUTS})
+
+    def judge_output(self, output):
+        evidence = self.record.acknowledged, self.record.junk, self.service.calls, output
         breaches = list(check.judge(*evidence))
         yield from breaches or (check.blind_spots(*evidence) if self.name == "default" else [])
         yield from self.tables.judge(output["cloth"]) if self.tables else []

@@ -1,4 +1,4 @@
-"""The settings under which Loom runs, and the faults that strike it. Each fault on a list strikes once."""
+"""The settings under which a job runs, and the faults that strike it. Each fault on a list strikes once."""
 
 from dataclasses import dataclass, field
 
@@ -6,16 +6,18 @@ import faults
 import outages
 import tears
 from faults import RESCALES, SERVERS, TRADES
+from kestrel.risk import LATE_ANSWERS
 from tears import TEARS
 
 TIMED = faults.TOLERATED + TRADES + outages.TOLERATED
-WITHOUT_ROLLBACK = TIMED + outages.WAITED_OUT + [faults.burst_and_kill]
+WITHOUT_ROLLBACK = TIMED + outages.WAITED_OUT + LATE_ANSWERS + [faults.burst_and_kill, faults.pause_after_the_start]
 
 USUAL = faults.TOLERATED + faults.BEYOND
 ROLLBACKS = [faults.power_launcher] * 4 + [faults.wipe_too_many]
 ROLLBACKS += [faults.kill_everything, faults.storm, faults.power_after_a_deletion]
 OUTAGES = outages.TOLERATED + outages.WAITED_OUT + outages.BEYOND + [faults.kill_during_a_trade, faults.wipe_too_many]
 FOR_TEARS = dict(kafka=True, broker_settings=tears.BROKER_SETTINGS)
+FOR_KESTREL, KESTREL_FAULTS = dict(job="kestrel", rate=2000), USUAL + LATE_ANSWERS
 
 
 @dataclass
@@ -23,6 +25,7 @@ class Scenario:
     settings: str
     faults: list = field(default_factory=USUAL.copy)
     arguments: str = ""
+    job: str = "loom"
     tolerate: int = 1
     kafka: bool = False
     broker_settings: list = field(default_factory=list)
@@ -32,10 +35,10 @@ class Scenario:
     large_share: float = 0.002
     rate: int = 600
 
-    def flags(self, prefix, servers, oracle):
-        """Tarn's settings, and Loom's arguments."""
+    def flags(self, prefix, servers, service):
+        """Tarn's settings, and the job's arguments."""
         settings = [*self.settings.split(), "--tolerate", str(self.tolerate)]
-        arguments = [*self.arguments.split(), "--oracle", oracle]
+        arguments = [*self.arguments.split(), "--oracle" if self.job == "loom" else "--risk", service]
         if not self.kafka:
             return [*settings, "--partitions", str(self.partitions)], arguments
         settings += ["--kafka", servers.brokers, "--etcd", servers.etcd, "--checkpoints", f"{servers.bucket}/{prefix}"]
@@ -50,6 +53,8 @@ SCENARIOS = {
     "four-hosts": Scenario("--workers 4 --parallelism 2 --checkpoint-interval 5s", OUTAGES, kafka=True, hosts=4, tolerate=2),
     "torn": Scenario("--workers 3 --parallelism 6 --checkpoint-interval 5s", TEARS, **FOR_TEARS, partitions=8, rate=3000),
     "torn-narrow": Scenario("--workers 3 --parallelism 4 --checkpoint-interval 40s", TEARS, **FOR_TEARS, partitions=2, rate=3000),
+    "kestrel-kafka": Scenario("--workers 3 --checkpoint-interval 5s", KESTREL_FAULTS + SERVERS, **FOR_KESTREL, kafka=True),
+    "kestrel": Scenario("--workers 3 --checkpoint-interval 5s", KESTREL_FAULTS + [faults.stop_and_rescale], **FOR_KESTREL),
     "kafka": Scenario("--workers 3 --parallelism 2 --checkpoint-interval 5s", faults=USUAL + SERVERS, kafka=True),
     "kafka-wide": Scenario("--workers 4 --parallelism 4 --checkpoint-interval 5s", tolerate=2, kafka=True, faults=USUAL + SERVERS),
     "retention": Scenario("--workers 3 --retention 8s --checkpoint-interval 20s", ROLLBACKS * 2, own_disk=True, large_share=0.03),

@@ -13,7 +13,7 @@ SECONDS = {
     12: [faults.pause_tolerated, faults.pause_leader, faults.idle_and_kill, faults.burst_and_kill],
     14: [fault for fault in outages.TOLERATED if fault != outages.cut_during_a_trade],
     18: [faults.wipe_too_many, faults.pause_too_many, outages.power_too_many, outages.cut_between_two],
-    20: [outages.cut_all_from_etcd, outages.power_postgres_and_s3],
+    20: outages.WAITED_OUT,
     32: [outages.shifting_cuts] + [tears.tear_and_kill_a_worker, tears.tear_and_kill_every_worker] * 2,
 }
 LAST = [(outages.power_everything, 70), (faults.kill_tolerated, 9)]
