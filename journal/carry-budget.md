@@ -13,7 +13,7 @@ parallelism 512 is 0.5, and the aim 0.1. It had been 0.29, but with a p99 wait o
 
 `make bench SCENARIO=wide` at `066328d`: 16 workers on ten cores of a shared 32-core Xeon VM, the embedded log in
 `/dev/shm`, and 100 payments a second for each task. Each ran once, held its rate, and had every verdict right. The reports
-are in `bench/results/wide*.jsonl`.
+are in `bench/results/wide*.jsonl`. Here and there, `066328d` is that commit before it was rebased over `a2a047d` to `92425c1`.
 
 ![Recovery bytes and waits against parallelism](../docs/plots/wide.svg)
 
@@ -30,12 +30,25 @@ Each cell is bounded, classic, pessimistic.
 | 2 | 128 | 0.35, 0.80, 0.34 | 287, 890, 283 | 94, 91, 88 |
 | 2 | 512 | **0.16**, 0.48, 0.16 | 126, 495, 122 | 313, 528, 338 |
 
-- The 0.24 is 0.05 to standbys, 0.08 to the ledger, 0.10 of headers and acknowledgements, and 0.005 carried. At twice the
-  rate it was 0.15. **The aim of 0.1 is missed.**
+- The 0.24 is 0.05 to standbys, 0.08 to the ledger, 0.10 of headers and acknowledgements, and 0.005 carried. **The aim of 0.1 is missed.**
 - Decision bytes for each payment are not flat, but fall. A worker with many primaries steps less often, so a step holds more
   records. That cadence is also why the wait grows.
 - Classic costs far less than it once did here (5.56, in a run that was 13 s behind). It carries the log since the last cut, which is
   only a few steps while cuts keep up.
+
+### At 200 payments a second for each task
+
+That was the scenario's default until `066328d` lowered it to 100. The earlier series had used 100 as well, and 200 is at the
+edge of what ten cores can do, so whether it holds depends on what else runs. The lower rate is easier to hold, but harder on
+recovery bytes, since steps are emptier. With `--task-rate 200`, bounded, at 512:
+
+| `tolerate` | median and p99 wait, ms | held | recovery bytes | decision bytes for each payment |
+| --- | --- | --- | --- | --- |
+| 1 | 367 and 623; 324 and 520 | both | 0.15, 0.15 | 47, 49 |
+| 2 | 537 and 872 | yes | 0.096 | 60 |
+
+Of four runs at that rate on the last builds before it, two did not hold. They are described below. `3d28f6d` fell 18 s behind, on cores
+that other work was using too.
 
 ## Making it cheap
 
@@ -72,7 +85,7 @@ soon as before. The price is that, in a wide job, frames lost with a connection 
   repeats its acknowledgement for ever.
 - **Its gain is not shown.** In two pairs of runs on disturbed cores, headers and acknowledgements at 143,000 a second fell
   from 0.16 to 0.08. But neither build held that rate, and the new one evicted a worker. At 102,400 the new one was the slower,
-  with a p99 of 1,909 ms against 913. So that rate is about the limit of ten cores, and the scenario's default is half of it.
+  with a p99 of 1,909 ms against 913.
 
 ## What is left
 
