@@ -85,3 +85,22 @@ almost nothing, and a job stayed unprotected for 28 s. But much of that load was
 So a worker that has to wait for its core now stretches its rounds, up to twice. And a new standby applies dumps as they
 arrive, where it used to write them and read them back. With both, six silent failures had a worst wait of 1,137 ms against
 1,456, in one run each. They did not shorten the time unprotected in that pair (7.8 s against 5.3).
+
+## Copies get a share after all
+
+An unprotected job is one failure from a rollback, and copies that had only idle time took 15 to 32 s. They, and the writing of
+dumps, now run at a niceness of 10. Uploads stay in the idle class. These are runs of `rolling`, with eight workers on three
+cores of a shared 32-core Xeon VM, one run each, at `4259a3c` with a switch.
+
+| | worst wait, ms | protected again, at worst |
+| --- | --- | --- |
+| 137,000 a second: idle class | 651 | 6.7 s |
+| copies and dumps at 10 (kept) | 415 | 4.0 s |
+| 195,000 a second, with the host so busy that the cores were full: idle class | 5,071 | 23 s |
+| copies at 10 | 2,500 | 20 s |
+| copies and dumps at 10 (kept) | 3,472 | 11 s |
+
+The noise is as large as these differences in wait, so they show only that the share did no plain harm.
+
+**Tried and dropped:** putting off trades while a checkpoint is being uploaded, since a trade abandons it. Under a kill every five
+seconds no checkpoint completed either way, and primaries piled up, nine on one worker. The runs above all had that change.

@@ -31,7 +31,8 @@ and about what the others use, is not slow.
 other dealings with. One that alone lacks a broker has failed, like a silent one, and is given no roles until it hears that
 broker again. If more hosts lack it than are tolerated, the broker is away, and nobody is blamed until ten seconds after
 its return. In `cut-from-kafka`, on five cores of a shared 32-core Xeon VM at 5,000 payments a second, ten takeovers cost
-worst waits of 1,142 to 1,391 ms, and up to 1,604 beside two other cases.
+worst waits of 1,142 to 1,391 ms, and up to 1,604 beside two other cases. The leader then waited a whole silence for others to
+lack the broker too. With half of one, on six cores, they were 887 to 1,118 ms, and once 1,395.
 
 At first every worker greeted every idle broker four times a second. By arithmetic, 600 workers and 56 brokers would have made 130,000
 greetings a second, several times the writes to the ledger. From 16 workers on they now take turns, so that a broker gets about 64 a second

@@ -2,7 +2,7 @@
 
 The goal is a worst wait of 2 s over ten kills, and an aim of 1 s, at 4,200 payments a second for each worker, with three
 times more state than memory, page cache included. **With a machine for each worker the 2 s are met, and the 1 s is missed
-once, by 24 ms. On one shared machine, with a third of that state and memory, both are missed.** No disk that we had
+once, by 24 ms. On one machine, with 1.1 GB a worker, both are met. With 0.7 GB and fewer cores, the job collapses.** No disk that we had
 would hold Kestrel's 13 GB a worker. The reports are in `bench/results/large-state.jsonl`.
 
 ## On separate machines
@@ -26,18 +26,20 @@ during an upload. It also failed rule 9, since the VMs' clocks drifted 130 ms ap
 
 ## On one machine
 
-`large-state --state-mb 750 --preload 24000` gives each worker 250 MB, of which 67 are for state. It ran on five cores of a
-shared 32-core Xeon VM, Kafka and the load included, with one disk for the three workers and four other users. Left alone
-that disk read 4 KB in 94 µs, and 83,000 a second from 16 threads. Beside one writer it gave 18,000.
+`large-state --state-mb 1100 --preload 30000 -- --checkpoints http://...` gives each worker 367 MB, page cache included. It ran once,
+at `b079bed` but for `c03360c`, on nine cores of a shared 32-core Xeon VM, of which it used 4.4. The three workers shared one disk.
+Kafka and MinIO had three more cores, and their files in memory. Every verdict was right, with no rollback and no false alarm.
 
-| | after the first kill |
-| --- | --- |
-| before the changes below | Short of the rate even before it; waits passed 22 s and kept growing |
-| at `f6e59b3` | Waits under 1 s until protected, in 36 s. Then a read came to take 1.5 to 2.5 ms, the job fell behind, and waits reached **9.1 s** |
+| kill | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| worst wait, ms | 542 | 503 | 457 | 552 | 557 | **833** | 375 | 416 | 217 | 289 |
+| protected again, s | 11 | 14 | 13 | 18 | 16 | 22 | 15 | 14 | 12 | 14 |
 
-**No run here has got through ten kills.** The job needs nearly all of those cores and of that disk with no fault at all.
-Runs between the two had worst waits of 1.0 to 14 s, and two gave up after 120 s unprotected, both beside a build. An older
-one, at half the rate and 1.2 times memory, had waits of 2.5 to 21.6 s over ten kills.
+**A smaller worker does far worse.** Just before, with `--state-mb 700` and so 233 MB, five cores, and checkpoints on the workers'
+disk, the job needed nearly all of those cores and 42,000 reads a second. Waits passed 2 s some time after the first kill. Then a
+worker was evicted as unanswering, all three were killed in turn for their memory, and the job rolled back twice. We stopped it.
+The likely cause of the kills was mending: each scan held 256 KB for each of up to a hundred tables. That is now bounded by
+the budget, but the run has not been repeated. Earlier runs of that size, on a disk that others used, had waits of up to 9.1 and 14 s.
 
 ## Where the seconds went
 

@@ -2,28 +2,50 @@
 
 ## The runs
 
-Through one Kafka broker, with eight workers on three cores of a Xeon VM. Its other cores were all busy with other runs, and
-the peak of 275,758 payments a second had been found when they were not. So 193,030, which is 70% of that, kept the three
-cores 93 to 97% busy. Each scenario ran once, and no run had a wrong verdict. The reports are in `bench/results/recovery.jsonl`.
+Through one Kafka broker, with eight workers on three cores of a shared 32-core Xeon VM, at `669183d` with `855fb9b`. The broker and
+the clients had three or four more. The reports are in `bench/results/recovery.jsonl`, and no verdict that was checked was wrong.
 
-| scenario | commit | worst wait after each fault, ms | promise of 2 s | aim |
+The other cores were busy, and what three cores could do moved with them: the same search found 195,711 a second, and 278,241
+fifty minutes later. So 70% of a peak often left far less than 30% to spare. These runs kept the cores 89 to 96% busy.
+
+| scenario | peak, and rate | worst wait after each fault, ms | promise of 2 s | aim |
 | --- | --- | --- | --- | --- |
-| `crash` | `1d64e5c` | 750, 1,046, 347, 386, 499, 1,270, 812, 837, 1,489, 1,225 | met | 0.5 s: 3 of 10 |
-| `rolling` | `5f76f8d` | 366, 347, 1,102, 442, 302, 519, 508, 501, 394, 453 | met | 0.5 s: 6 of 10 |
-| `coordinator` | `5f76f8d` | killed: 260 to 670; paused: 680 to 743 | met | 1 s: met |
-| `silence`, at 70% of its own peak of 147,116 | `5f76f8d` | 801 to 1,776, with a median of 1,094 | met | 1 s: 2 of 12 |
-| `rollback`, stopped after three faults | `1d64e5c` | output stood still for about 10, 23 and 20 s, as read from five-second progress lines | | 20 s: **missed** |
-| `neighbours`, on four cores at 138,597 | `da5111a` | 1,066, 456, 1,798, 241, 1,191, 417, 860, 250, 348, 646 | met | 1 s: 7 of 10 |
-| `calm`, on two cores at 110,778, for four minutes and not ten | `1d64e5c` | no false alarm; the overload's backlog took 85 s to clear | | |
+| `crash` | 278,241; 194,768 | 258, 295, 344, 541, 270, 387, 940, 265, 663, 940 | met | 0.5 s: 6 of 10 |
+| `rolling` | the same | 288, 268, 288, 288, 545, 696, 358, 1,002, 646, 1,160 | met | 0.5 s: 5 of 10 |
+| `rolling` again, on a slower host and a trial build | the same | 563 to **3,472** | **missed twice** | none |
+| `coordinator` | the same | killed: 221 to 360; paused: 717 to 1,229 | met | 1 s: 9 of 10 |
+| `neighbours` | 181,186, which did not hold; 126,830 | 855, 1,511, 1,422, 919, 924, 680, 1,098, 1,958, 1,094, 581 | met | 1 s: 5 of 10 |
+| `silence` | 241,787; 169,250 | 1,514, 1,677, 977, **2,429**, **3,880**, 1,361, 1,385, **2,859**, 1,124, 1,281, **5,738**, 1,492 | **missed** | 1 s: 1 of 12 |
 
-A job was unprotected for 3 to 15 s after each kill, since copies get only what the records leave. The `rollback` run was stopped
-before its answers were checked.
+Output never stood still for more than 1.2 s in that `silence`; the rest is [one worker falling behind](#the-milliseconds). Another,
+stopped after ten faults, had three waits over 2 s and a worst of 6.2. At 125,000 a second and `4259a3c`, eleven faults cost 796 to
+1,583 ms, and the first, which met a cold broker's backlog, 3,680. A job was unprotected for 1.4 to 11 s after each fault.
 
-One more `crash` went through the embedded log, on three workers, with a disk that others were using. Three of its ten waits were
-over 2 s, and the worst was 13.6 s. Inputs waited up to 11 s to be acknowledged; output never stood still for more than 1.1 s.
+**`calm` failed, by one false alarm.** It ran at full length, on two cores at 115,695 a second (70% of 165,279). The ten minutes and the
+overload had no alarm, the backlog cleared in 223 s, and all 119,691,155 verdicts were right. But in the warm-up a sound worker was
+evicted as too slow. [That is mended](detection.md), and the full length has not been run since.
 
-At `da5111a`, at 138,597 a second on four cores, `crash` had one wait of 2,108 ms. [background-work.md](background-work.md) and
-[trading-places.md](trading-places.md) say what was done about that.
+**No `rollback` run has ten faults and checked answers**, since the longer ones outgrew the disk that we had and were stopped. Their
+gaps are read from one-second progress lines, and may be a second off.
+
+| rate | gap after each fault, s | |
+| --- | --- | --- |
+| 137,000, at `4259a3c` | 4.2, 7.5, 6.7, 13.2, 15.5 | checked |
+| 137,000 | 7, 5, 9, 9, 11, 17, 19, 11, 14, 15 | not checked |
+| 194,768 | 6, 7, 15, 11, 17 | not checked |
+| 194,768 | 8, 16, **22**, **23** | not checked; the aim of 20 s is **missed** |
+
+In one gap of 11.2 s, the restore took 2.7 s and the replay 7.8, with no core idle. The replay's profile is the job's own code. Its
+length is up to the interval and the ten seconds that a checkpoint takes, and more while faults keep checkpoints from completing.
+With a quarter of the room for unsent frames, the worst gaps of three faults were 7.0 and 7.5 s against 9.9 and 9.6. But saturated
+rates were 250,000 to 386,000 against 303,000 to 362,000, so only a replay's room was cut. That was not measured apart.
+
+**A busy disk** holds a takeover up only through the control store, if that is `tarn run`'s. Beside a writer of 0.4 to 1.1 GB a second, no
+loop was seen to wait for the disk, but one assignment in six waited 0.9 s for its sync, and cost 1,268 ms. An earlier `crash` through the
+embedded log, on a disk that others were using, had a wait of 13.6 s, of which 11 passed before the input was acknowledged.
+
+Before these, at `1d64e5c` and `5f76f8d`, the worst waits were 1,489 ms (`crash`), 1,102 (`rolling`), 743 (`coordinator`), and 1,776 (`silence`, but
+at 103,000 a second). [background-work.md](background-work.md) and [trading-places.md](trading-places.md) say what was done before that.
 
 ## Against the baseline
 
@@ -39,10 +61,12 @@ That is 70% of a peak that was found on a disturbed host, and is probably low. E
 
 The takeover is the small part. After a kill, the new assignment is out 1 to 9 ms after the death is noticed (once, 286), decisions
 are gathered by 20 to 60 ms, and the frontier moves again at 50 to 150 ms. A silent worker first costs the 500 ms that it takes to
-notice, and one that is cut off only in part about 900. The slowest lookup adds 200.
+notice, and one that is cut off only in part 700 to 1,000. The slowest lookup adds 200.
 
-The rest is catching up with too little to spare. The wait of 1,489 ms came 13 s after its kill, just as the job became protected
-again. With a sixth of the cores idle, most runs of six kills stayed under 400 ms.
+The rest is catching up with too little to spare. With a sixth of the cores idle, most runs of six kills stayed under 400 ms. With
+none idle, the median wait can stay at 400 ms while the worst climbs to 3.5 s over ten seconds. We take it that the worker with the
+most tasks gets no more than an equal share of the cores, and that all of its shortfall lands on its own sources, whose steps are
+the smallest. Larger steps for a source that is behind might spread it. That has not been tried.
 
 ## Three ways to fall behind for good
 
@@ -58,7 +82,7 @@ still not reported to the leader, and a spilled state never goes back to being c
 **Reordering was quadratic.** In a full-length `calm`, throughput sank from 240,000 a second to 90,000 after 40 s of overload, which
 is less than the ordinary load, and stayed there. One road lags far behind in overload, so hot cards have very long lines of waiting
 records, and a line was one value that each step decoded and wrote again. Now all but a line's front is kept in a row for each number.
-The shorter run above drained at about 155,000 a second. The full length has not been run again.
+A backlog then drains at about 155,000 a second on two cores.
 
 ## The checkpoint interval, and the state
 
