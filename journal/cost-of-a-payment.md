@@ -1,7 +1,7 @@
 # Where a payment's microseconds go
 
-The aim is 4 µs of CPU for each Kestrel payment, standby included. On an EPYC VM it takes 6.1, where the baseline takes
-8.0. This page has the bottlenecks in the order in which they were found. [against-flink.md](against-flink.md) has the
+The aim is 4 µs of CPU for each Kestrel payment, standby included. On an EPYC VM it takes 7.2. It took 6.1 at `fb65b34`, and the
+baseline 8.0. This page has the bottlenecks in the order in which they were found. [against-flink.md](against-flink.md) has the
 comparison.
 
 Profiles are from `perf` on a 32-core Xeon VM whose other cores were busy with builds, through Kafka. It has no hardware
@@ -42,6 +42,26 @@ records with it, since the line had been taken out and was not put back. Two tes
 - **Pacing the lookups' thread.** Against a service that answers each call on its own, that saved about 2%. It would also
   hold a job that makes one call at a time to 2,000 a second.
 - **A longer flush interval.** At 80,000 a second, 3 ms in place of 2 saved 2 to 11% of the CPU and added 4 to 8 ms to p99.
+
+## What has been lost since
+
+On the Xeon VM we ran two builds at the same time, saturated, on three cores each, and swapped their cores for every other
+pair. The side mattered by up to a fifth, so only the means say anything.
+
+| payments per core-second at `92425c1`, over those of | each pair | geometric mean |
+| --- | --- | --- |
+| the baseline | 1.24, 1.02 | 1.12 |
+| `eb14081` | 1.03, 0.86, 1.16, 0.81 | 0.95 |
+| itself, with dead letters and lineages edited out | 0.97, 0.94, 0.93, 0.89 | 0.93 |
+
+- **The suspect is `reorder`'s shelves**, which came after `fb65b34` to keep overload from being quadratic. In a backlog they
+  make and delete a row for each record that waits. The profile shows their lookups and the closing of holes, but we have
+  not run without them.
+- **Features that Kestrel does not use cost it about 7%**, and not the 2.9% that we once measured. Most likely the clone that
+  dead letters need, though it is not made, keeps each record out of registers.
+- **No gain was shown for more prefetching.** Moving a row was 4% of the profile, two thirds of it one miss in the index.
+  That is now prefetched, lookups overlap in a rolling window and not in groups, and waiting records are boxed. The second
+  row above has those changes in it, along with some to the protocol.
 
 ## What is left
 

@@ -93,16 +93,29 @@ We then had merges begin at a third stale, and not half. That was not measured a
 
 ## Beside Flink
 
-The bar is twice Flink's rate on RocksDB, with ten times more state than memory. **That ratio was not run.** We gave Flink
-no less than 1,000 MB, and Tarn's copies of 10 GB would not fit the disk. This is `cramped --memory-mb 1000 --times-memory 3
---preload 30000`, on the same five shared cores, Kafka and the load included. Every run that ended was correct.
+The bar is twice Flink's rate on RocksDB, with ten times more state than memory, and the aim four times. This is `cramped
+--memory-mb 1000 --rounds 1 --preload 70000`, so 10 GB of profiles, on eight cores of a 32-core EPYC VM. **Each engine ran
+once, on two such VMs**, at a parallelism of 2, and both runs were correct.
 
-| payments a second, saturated | round 1 | round 2 | round 3 |
-| --- | --- | --- | --- |
-| Flink on RocksDB | 6,843 | 7,921 | 9,026 |
-| Tarn, with its standbys | 16,617 | 15,836 | stopped, as the disk filled |
+| | payments a second, saturated | cores busy |
+| --- | --- | --- |
+| Flink on RocksDB | 5,250 | 2.3 |
+| Tarn at `92425c1`, with its standbys | 18,945 | 6.3 |
 
-By medians that is 2.0 times, and from 1.8 to 2.4, so even here the bar is only just reached and the aim of 4 is missed.
-Round 1's runs were half an hour apart. Flink first made 927 a second, with `fixed-per-slot` bounding RocksDB's memory, which
-puts its filters in a small cache. That was unfair, and the scenario now bounds its memtables and caches instead. We tuned
-it no further. About half of Tarn's CPU goes to reads, and a quarter to compaction.
+That is **3.6 times**, but only 1.3 times for each core-second. At `3d28f6d` Tarn had done 7,000 to 14,000 a second while it
+mended a standby, for a reason that we did not catch, and was ended unchecked. It took up to 56 GB of disk. With three times
+the memory, on five shared cores, the ratio had been 2.0.
+
+**Merges read their tables twice.** Each read a megabyte ahead in up to a hundred tables, and the page cache was too small
+to keep that until its turn. So merges fell behind, and every read looked at more tables. Reading ahead is now a share of the
+budget. On the Xeon VM, whose disk had other users, with 1 GB of profiles and one run of 20 s each:
+
+| reading ahead | payments a second | tables in each large state |
+| --- | --- | --- |
+| 1 MB | 20,990, and a run that we stopped for its use of the disk | 83 to 126 |
+| **128 KB** | 37,086 | 36 to 66 |
+| 128 KB, with direct reads, which not every file system has | 38,675 | 51 to 74 |
+| 256 KB, direct, with wider merges and more that is stale | 27,802 | 35 to 58 |
+
+Flink first made 927 a second at three times the memory, with `fixed-per-slot` bounding RocksDB's memory, which puts its
+filters in a small cache. That was unfair, and the scenario now bounds its memtables and caches instead. We tuned it no further.
