@@ -57,8 +57,10 @@ pair. The side mattered by up to a fifth, so only the means say anything.
 - **The suspect is `reorder`'s shelves**, which came after `fb65b34` to keep overload from being quadratic. In a backlog they
   make and delete a row for each record that waits. The profile shows their lookups and the closing of holes, but we have
   not run without them.
-- **Features that Kestrel does not use cost it about 7%**, and not the 2.9% that we once measured. Most likely the clone that
-  dead letters need, though it is not made, keeps each record out of registers.
+- **Features that Kestrel does not use cost it something**: 7% by the noisy pairs above, and 2.4% of the instructions. Those were counted by
+  `callgrind`, for 200,000 payments in the test harness, standbys included. Lineages are 0.6 points of that. We guessed that the rest was the clone
+  that dead letters need, which although it is not made would keep each record out of registers. But cloning the record where it lies, before it is
+  taken, changed nothing (+0.1%), and a loop of its own for jobs without dead letters was worse (+2.6%). Neither was kept.
 - **No gain was shown for more prefetching.** Moving a row was 4% of the profile, two thirds of it one miss in the index.
   That is now prefetched, lookups overlap in a rolling window and not in groups, and waiting records are boxed. The second
   row above has those changes in it, along with some to the protocol.

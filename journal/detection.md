@@ -30,7 +30,7 @@ and about what the others use, is not slow.
 **Reach is judged broker by broker.** Each worker tells the leader which brokers answer it, and greets those that it has no
 other dealings with. One that alone lacks a broker has failed, like a silent one, and is given no roles until it hears that
 broker again. If more hosts lack it than are tolerated, the broker is away, and nobody is blamed until ten seconds after
-its return. In `cut-from-kafka`, on five cores of a shared 32-core Xeon VM at 5,000 payments a second, ten takeovers cost
+its return. That excuse used to cover a worker that had found the broker again and then lost it, which once cost the audit a wait of 5 s. In `cut-from-kafka`, on five cores of a shared 32-core Xeon VM at 5,000 payments a second, ten takeovers cost
 worst waits of 1,142 to 1,391 ms, and up to 1,604 beside two other cases. The leader then waited a whole silence for others to
 lack the broker too. With half of one, on six cores, they were 887 to 1,118 ms, and once 1,395.
 

@@ -10,13 +10,22 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// In silences: how long the last worker may take to find a broker that was away for all.
 const RETURN_SILENCES: u32 = 20;
+/// In silences: how long a broker must have been back before a worker that hears it counts as having found it.
+const SETTLING_SILENCES: u32 = 2;
+
+/// A broker's being away for all.
+struct Absence {
+    lasted_until: Time,
+    /// Those for whom it is no excuse any more.
+    found_again_by: BTreeSet<WorkerId>,
+}
 
 #[derive(Default)]
 pub(super) struct Brokers {
     /// Each worker's latest hearing, and when it came.
     hearings: BTreeMap<WorkerId, (Time, Hearing)>,
-    /// The brokers that have been away of late, and when each last was.
-    away_at: BTreeMap<Broker, Time>,
+    /// The brokers that have been away of late.
+    absences: BTreeMap<Broker, Absence>,
 }
 
 impl Brokers {
@@ -27,19 +36,33 @@ impl Brokers {
     /// The workers, members or not, that lack a broker through no fault of the broker's.
     pub fn find_cut_off(&mut self, now: Time, assignment: &Assignment, config: &Config) -> BTreeSet<WorkerId> {
         self.hearings.retain(|_, (at, _)| now < *at + config.silence);
-        self.away_at.retain(|_, at| now < *at + config.silence * RETURN_SILENCES);
+        self.review_absences(now, config);
         let lost: BTreeSet<Broker> = self.with_reach(Reach::Lost).map(|(_, broker)| broker).collect();
         for broker in lost {
             let [lacking, hearing] = [Reach::Lost, Reach::Good].map(|reach| self.hosts(assignment, broker, reach));
             if lacking > config.tolerate.max(1) || hearing < lacking.max(1) {
-                self.away_at.insert(broker, now);
+                self.absences.insert(broker, Absence { lasted_until: now, found_again_by: BTreeSet::new() });
             }
         }
-        let unexcused = self.with_reach(Reach::Lost).filter(|(_, broker)| !self.away_at.contains_key(broker));
+        let unexcused = self.with_reach(Reach::Lost).filter(|(worker, broker)| {
+            self.absences.get(broker).is_none_or(|absence| absence.found_again_by.contains(worker))
+        });
         let workers: BTreeSet<WorkerId> = unexcused.map(|(worker, _)| worker).collect();
         // Hosts that each lack another broker point to the network, and evicting them all would only force a rollback.
         let hosts: BTreeSet<_> = workers.iter().filter_map(|worker| Some(&assignment.member(*worker)?.host)).collect();
         if hosts.len() > config.tolerate.max(1) { BTreeSet::new() } else { workers }
+    }
+
+    fn review_absences(&mut self, now: Time, config: &Config) {
+        let mut absences = std::mem::take(&mut self.absences);
+        absences.retain(|_, absence| now < absence.lasted_until + config.silence * RETURN_SILENCES);
+        for (broker, absence) in &mut absences {
+            if now >= absence.lasted_until + config.silence * SETTLING_SILENCES {
+                let hearers = self.with_reach(Reach::Good).filter(|(_, other)| other == broker);
+                absence.found_again_by.extend(hearers.map(|(worker, _)| worker));
+            }
+        }
+        self.absences = absences;
     }
 
     /// How many hosts have a member that says this of the broker.

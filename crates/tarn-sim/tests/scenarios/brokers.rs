@@ -56,6 +56,21 @@ fn a_broker_that_is_away_for_everyone_gets_nobody_evicted_not_even_the_last_to_f
 }
 
 #[test]
+fn a_worker_that_has_found_a_broker_again_and_then_alone_loses_it_is_replaced_as_soon_as_ever() {
+    let mut sim = Sim::protected(chain(1));
+    let for_all = cut_from_broker(&mut sim, |_| true);
+    sim.run_for_millis(3000);
+    sim.lift(for_all);
+    sim.run_for_millis(2000);
+    let victim = sim.primary(SINK);
+    cut_from_broker(&mut sim, move |node| node == victim);
+    sim.run_for_millis(1500);
+    assert_commits(&mut sim);
+    sim.finish();
+    assert_eq!((sim.count(Moment::Takeover), sim.count(Moment::Rollback)), (1, 0));
+}
+
+#[test]
 fn more_hosts_than_are_tolerated_losing_a_broker_is_put_down_to_the_broker() {
     let mut sim = Sim::protected(chain(1));
     let victims = [sim.primary(SINK), sim.standbys(SINK)[0]];
