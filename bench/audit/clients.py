@@ -154,15 +154,23 @@ class Record:
         self.log, self.rate, self.large_share, self.stopped = log, rate, large_share, False
         self.acknowledged, self.sent_at, self.junk, self.appends = [], [], [], {side: [] for side in self.INPUTS}
         self.seen = {stream: defaultdict(list) for stream in self.OUTPUTS}
-        self.inputs_seen, self.lock = 0, threading.Lock()
+        self.inputs_in_partition = Counter()
         for stream in self.OUTPUTS:
             log.follow(stream, functools.partial(self.note, stream))
         self.senders = [background(self.send, side) for side in self.INPUTS]
 
     def note(self, stream, partition, value):
-        with self.lock:
-            self.seen[stream][partition].append((value, time.time()))
-            self.inputs_seen += stream == "links" and b'"thread":null' not in value
+        """A partition has one reader. Readers that shared a lock spent their time passing it round, and fell behind."""
+        self.seen[stream][partition].append((value, time.time()))
+        if self.stands_for_an_input(stream, value):
+            self.inputs_in_partition[partition] += 1
+
+    def stands_for_an_input(self, stream, value):
+        return stream == "links" and b'"thread":null' not in value
+
+    @property
+    def inputs_seen(self):
+        return sum(list(self.inputs_in_partition.values()))
 
     def send(self, side):
         counts, sequence = Counter(), 0
@@ -198,9 +206,8 @@ class Record:
 
     def longest_standstill(self, began, ended):
         """In any partition of the streams that every input reaches."""
-        with self.lock:
-            partitions = [seen for stream in self.BUSY_OUTPUTS for seen in self.seen[stream].values()]
-            spells = [[began, *(at for _, at in seen if began < at < ended), ended] for seen in partitions]
+        partitions = [list(seen) for stream in self.BUSY_OUTPUTS for seen in list(self.seen[stream].values())]
+        spells = [[began, *(at for _, at in seen if began < at < ended), ended] for seen in partitions]
         return max(later - earlier for times in spells for earlier, later in zip(times, times[1:]))
 
     def waits(self, in_table_at):

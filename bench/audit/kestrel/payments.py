@@ -32,7 +32,9 @@ class Payments(Record):
         super().note(stream, partition, value)
         if stream == "verdicts":
             self.read_us.setdefault(int.from_bytes(value[:8], "little"), time.time_ns() // 1000)
-            self.inputs_seen = len(self.read_us)
+
+    def stands_for_an_input(self, stream, _value):
+        return stream == "verdicts"
 
     def send(self, stream):
         while not self.stopped:
