@@ -230,3 +230,51 @@ A run that gets stuck now has its output judged too, and a flood of one kind of 
 
 The third audit's list stands, but for separate machines. Their power cuts and partitions are the rig's own, by a file system's shutdown and a firewall.
 That a fenced write is *rejected* is still judged by its effect alone, and that no other task restarts only by the job's own count of rollbacks.
+
+# The fifth audit
+
+By someone who wrote neither the engine nor the earlier audits. It adds Kestrel, with a checker of its own, which refused all 30 spoiled
+records: a verdict dropped, doubled, or changed by one bit in any of its 25 fields, among others. All 23 parts ran once on **93e9c3f**, three at a time
+on five or six cores each of a shared 32-core Xeon VM whose other cores were busy, with all disks in memory.
+
+**No run lost, repeated or changed any output**, in 1,685,689 inputs, and no tolerated fault led to a rollback. **Promise 3 was missed twice**, in
+161 timed faults. Twenty parts passed, and three failed.
+
+| parts | outcome | worst wait after a tolerated fault |
+| --- | --- | --- |
+| `kestrel`, `kestrel-kafka` | Passed, but see finding 3 | 0.64 and 0.66 s |
+| `default`, `classic`, `tolerate-2`, `cramped`, `jumpy`, `rescale`, `pair`, `spilled` | Passed | 0.76 s |
+| `choked` | Passed | 1.15 s |
+| `kafka`, `kafka-wide` | Passed | 0.86 s |
+| `torn`, `torn-narrow` | Passed. A transaction was committed and then aborted 45 and 8 times, by partition | |
+| `tolerate-0`, `retention`, `careless`, `careless-kafka` | Passed | |
+| `three-hosts` | Passed | 1.77 s |
+| `four-hosts` | **Failed**: finding 1 | 5.01 s, and otherwise 1.30 s |
+| `two-hosts` | **Failed**: finding 2 | 2.01 s, and otherwise 1.45 s |
+| `flood` | **Failed** after two of its 23 faults, through the rig's own fault: finding 4 | |
+| `flood` and `kestrel` once more, with the rig mended | Passed, in 661,477 more inputs | 0.79 and 0.61 s |
+
+## Findings
+
+1. **For ten seconds after a broker was away for all, a host that loses it is not replaced** (open). Two hosts were cut from Kafka 2.4 s after all
+   had been, and the leader's log has no takeover: output waited until the cut was healed. `RETURN_SILENCES` excuses them for twenty silences.
+2. **A leader's host that goes deaf leaves no room** (open; the third audit's finding 4). The spare led after 1.4 s.
+3. **A worker's failure adds to a slow lookup's wait** (open). With a timeout of 1 s and a service that mostly answers late or never, a payment waited 1.1 s
+   at worst, but 2.0 to 2.5 s if a worker was also killed or paused. Presumably each new primary waits the whole timeout again. These faults are not timed.
+4. **The rig's readers fell behind by themselves** (mended). `flood` did not work off a backlog in 60 s, though the clock readings in its output show a steady
+   rate. The workers were 20% busy and the rig's process 105%, with an older engine and with no fault too. Its readers shared a lock; without it, the rig
+   takes about 60% and keeps up. Earlier audits' waits in `flood` may have been partly this.
+
+## The fourth audit's own changes
+
+| change | as strict? | now |
+| --- | --- | --- |
+| The start is worked off before the first fault | No. The old charge was wrong, but no fault struck a job that had just started | Every scenario of `run` begins with a pause, which may cause no rollback, nor two seconds without output. The worst was 1.40 s |
+| The checker of separate machines waits for nothing | For timed faults, yes. After the others, a job could stay behind unnoticed | What was sent in such a fault's turn, but for its last two seconds, must be out before the next |
+| `pause_while_behind` looks until the backlog is gone | Stricter | |
+| `apart` replaced `--machines`, which never ran | Not quite: it has only three hosts, no faults aimed at trades, and lacked two cuts | It cuts hosts from PostgreSQL and from all of Kafka too. A rehearsal on one machine passed, before 93e9c3f |
+
+## Still not tested here
+
+The fourth audit's list stands, but for Kestrel. That ran at 2,000 payments a second outside bursts, with little state, and under no partition or power loss.
+Its checker does not look at message keys, at how soon flags merge, or at whether a lost connection is retried, and it lets a timer be two seconds late.
