@@ -256,7 +256,7 @@ on five or six cores each of a shared 32-core Xeon VM whose other cores were bus
 
 ## Findings
 
-1. **For ten seconds after a broker was away for all, a host that loses it is not replaced** (open). Two hosts were cut from Kafka 2.4 s after all
+1. **For ten seconds after a broker was away for all, a host that loses it is not replaced** (mended in b64f3db). Two hosts were cut from Kafka 2.4 s after all
    had been, and the leader's log has no takeover: output waited until the cut was healed. `RETURN_SILENCES` excuses them for twenty silences.
 2. **A leader's host that goes deaf leaves no room** (open; the third audit's finding 4). The spare led after 1.4 s.
 3. **A worker's failure adds to a slow lookup's wait** (open). With a timeout of 1 s and a service that mostly answers late or never, a payment waited 1.1 s
@@ -264,6 +264,13 @@ on five or six cores each of a shared 32-core Xeon VM whose other cores were bus
 4. **The rig's readers fell behind by themselves** (mended). `flood` did not work off a backlog in 60 s, though the clock readings in its output show a steady
    rate. The workers were 20% busy and the rig's process 105%, with an older engine and with no fault too. Its readers shared a lock; without it, the rig
    takes about 60% and keeps up. Earlier audits' waits in `flood` may have been partly this.
+
+## On separate machines again
+
+`apart` ran once more, on eight VMs of the same sizes and at 93e9c3f: 35 faults and 110,580 inputs. **Streams and tables were right**, no tolerated fault
+led to a rollback, and Kafka tore one transaction. **Promise 3 was missed four times**, by waits of 2.14 s after `cut_off`, 2.25 s after `power_leading_host`,
+2.28 s after `kill_tolerated` and 2.29 s after `cut_all_from_s3`. In those turns the plain producer waited 0.32 to 0.50 s for the brokers, which sync every
+message, and a spell with no fault had a wait of 1.59 s.
 
 ## The fourth audit's own changes
 
