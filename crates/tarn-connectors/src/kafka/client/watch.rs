@@ -45,6 +45,9 @@ struct Quiet {
 }
 
 impl Quiet {
+    /// A broker that has only just been listed, or listed again, has not been heard.
+    const UNHEARD: Quiet = Quiet { rounds: GOOD_ROUNDS, owing_rounds: 0, interest: Interest::None };
+
     fn after_round(self, has_answered: bool, interest: Interest) -> Quiet {
         let interest = interest.max(self.interest);
         let owing_rounds = self.owing_rounds.saturating_add((interest > Interest::None).into());
@@ -85,7 +88,7 @@ impl Client {
                     0 => Interest::Turn,
                     _ => Interest::None,
                 };
-                let before = before.get(&broker).copied().unwrap_or_default();
+                let before = before.get(&broker).copied().unwrap_or(Quiet::UNHEARD);
                 let quiet = before.after_round(has_answered, interest);
                 quiets.insert(broker, quiet);
                 if has_answered && before.reach() == Some(Reach::Lost) {
@@ -127,6 +130,8 @@ mod tests {
         let unasked = pass(Quiet::default(), 50);
         assert_eq!([pass(Quiet::default(), 2), unasked].map(Quiet::reach), [Some(Reach::Good), None]);
         assert_eq!(pass(unasked.after_round(false, Interest::Turn), 50).reach(), None);
+
+        assert_eq!(Quiet::UNHEARD.after_round(false, Interest::Need).reach(), Some(Reach::Unknown));
 
         let needed = unasked.after_round(false, Interest::Need);
         assert_eq!([3, 4].map(|rounds| pass(needed, rounds).reach()), [Some(Reach::Unknown), Some(Reach::Lost)]);
