@@ -264,6 +264,9 @@ on five or six cores each of a shared 32-core Xeon VM whose other cores were bus
 4. **The rig's readers fell behind by themselves** (mended). `flood` did not work off a backlog in 60 s, though the clock readings in its output show a steady
    rate. The workers were 20% busy and the rig's process 105%, with an older engine and with no fault too. Its readers shared a lock; without it, the rig
    takes about 60% and keeps up. Earlier audits' waits in `flood` may have been partly this.
+5. **Two hosts of three that lose Kafka are not replaced, even at `tolerate` 2** (open). `four-hosts` ran again at b64f3db, and **failed again**, with right output
+   and a wait of 6.00 s after `cut_from_kafka`. The fault before had got the fourth host barred, so its word did not count, and by the code a broker that most
+   members lack is away. Whether finding 1's sequence is mended has been shown only in the simulator.
 
 ## On separate machines again
 
