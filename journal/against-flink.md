@@ -114,7 +114,7 @@ The next figures have their files in `/dev/shm`. Those from `saturate` are of 10
 
 **Idle** for 30 s, a worker took 0.8% of a core, the busiest 0.9%, and the leading coordinator 1.7%.
 
-**A crowd** of 600 workers at parallelism 512, on all 32 cores at `ba47ec5`, started in 4.9 s. A minute at 30,000 a second raised no
-false alarm, but p50 and p99 waits were 1,065 and 1,851 ms. Ten kills made ten takeovers and no rollback. Their worst
-waits were 1.6 to 5.5 s, three of them over 2 s, and protection was back in 2.6 to 11.3 s. The CPUs waited 426 s for the
-host in this run. Eight cores are too few: there it took 100 s to start, passed almost nothing, and was ended unchecked.
+**A crowd** of 600 workers at parallelism 512, on 28 cores of the Xeon VM at `ca7c7e9` with files in memory, started in 4.3 s. A minute at 25,000 a
+second raised no false alarm, with a median wait of 540 ms. Ten kills made ten takeovers and no rollback, with worst waits of 1.1 to 1.5 s, and every verdict
+was right. It kept 22 cores busy, and at so low a rate its recovery bytes were 0.61 of the payload. At `ba47ec5`, on 32 EPYC cores at 30,000 a second, the
+median had been 1,065 ms and the worst waits 1.6 to 5.5 s. Eight cores were too few for that build: it took 100 s to start, and passed almost nothing.

@@ -25,11 +25,13 @@ stopped after ten faults, had three waits over 2 s and a worst of 6.2. At 125,00
 overload had no alarm, the backlog cleared in 223 s, and all 119,691,155 verdicts were right. But in the warm-up a sound worker was
 evicted as too slow. [That is mended](detection.md), and the full length has not been run since.
 
-**No `rollback` run has ten faults and checked answers**, since the longer ones outgrew the disk that we had and were stopped. Their
-gaps are read from one-second progress lines, and may be a second off.
+**`rollback` met its aim narrowly**, in the one run with ten faults and checked answers: at `b64f3db`, on three cores with files in memory, at 70% of a
+peak of 218,377. Its worst wait was 25.3 s. The gap grows with each fault, as the faults come later in the interval. Most earlier runs outgrew
+the disk and were stopped. Their gaps are read from one-second progress lines, and may be a second off.
 
 | rate | gap after each fault, s | |
 | --- | --- | --- |
+| 152,863, at `b64f3db` | 2.3, 6.7, 5.3, 10.3, 9.8, 13.7, 17.9, 16.0, 19.0, 19.6 | all 83,166,122 verdicts right |
 | 137,000, at `4259a3c` | 4.2, 7.5, 6.7, 13.2, 15.5 | checked |
 | 137,000 | 7, 5, 9, 9, 11, 17, 19, 11, 14, 15 | not checked |
 | 194,768 | 6, 7, 15, 11, 17 | not checked |
