@@ -122,3 +122,13 @@ At `da650b3` all million pass.
 - An output store that loses transactions and keeps its connections open, which no sink could notice.
 - A lost seal more than eight incarnations back.
 - It is random search. Several bugs showed in about 1 seed of 100,000, so a rarer one could be hiding.
+
+## Open: a ledger that forgets can still give wrong output
+
+At `ca7c7e9`, **one seed of a million failed**: `tarn-sim trace -v 370032`. The ledger loses a task's last four confirmed entries, between two
+rollbacks. The job should stop. Instead that task, which has both a sink and consumers, commits a frame that differs from what a later sink had
+already committed from it.
+
+The trace shows that the commit came during the replay, under the rollback's target, before the task or its consumers had checked anything. We take
+it that the loss laid bare a step of an earlier incarnation. Nothing is built yet. A sink could wait, after a rollback, for a frontier of the new
+epoch, which shows that every task has passed its check. That would lengthen a rollback's gap. Whether older code has the same hole is not known.
