@@ -130,5 +130,8 @@ rollbacks. The job should stop. Instead that task, which has both a sink and con
 already committed from it.
 
 The trace shows that the commit came during the replay, under the rollback's target, before the task or its consumers had checked anything. We take
-it that the loss laid bare a step of an earlier incarnation. Nothing is built yet. A sink could wait, after a rollback, for a frontier of the new
-epoch, which shows that every task has passed its check. That would lengthen a rollback's gap. Whether older code has the same hole is not known.
+it that the loss laid bare a step of an earlier incarnation. Whether older code has the same hole is not known.
+
+**A fix was tried, and is not in yet.** `Sink::commit` returns early while `frontier.epoch < assignment.rollback`, since only a new frontier shows that
+every task has passed its check. With that, this seed and all of the million passed. But the scenario `a_rollback_forgets_a_frontier_that_no_reader_saw`
+failed, and whether the fix or the scenario is wrong has not been looked into. Nor has the effect on a rollback's gap been measured.
