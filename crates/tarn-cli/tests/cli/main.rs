@@ -8,6 +8,8 @@ mod measure;
 mod operations;
 mod people;
 mod security;
+#[path = "../../../tarn-connectors/tests/servers/mod.rs"]
+mod servers;
 mod tables;
 mod transport;
 
@@ -15,12 +17,17 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 const JOB: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/idle-job");
+
+/// One of this package's examples, which cargo builds along with its tests.
+fn example(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_BIN_EXE_tarn")).with_file_name("examples").join(name)
+}
 
 fn tarn(words: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tarn"));
@@ -108,6 +115,16 @@ impl Launcher {
 
     fn status(&self) -> Value {
         serde_json::from_str(&outcome(&mut self.tarn("status --json"), "").unwrap()).unwrap()
+    }
+
+    fn await_state(&self, state: &str) -> Value {
+        eventually(&format!("the job is {state}"), || Some(self.status()).filter(|status| status["state"] == state))
+    }
+
+    /// Ends the job with `stop` or `cancel`, and waits for the launcher to exit.
+    fn end(mut self, how: &str) {
+        outcome(&mut self.tarn(how), "").unwrap();
+        assert!(self.child.wait().unwrap().success());
     }
 
     /// The process ids of both coordinators and then both workers, once all four are up.

@@ -4,24 +4,14 @@ use crate::*;
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
-use std::path::PathBuf;
 
 const KEYS: u64 = 50;
-
-/// One of this package's examples, which cargo builds along with its tests.
-fn example(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_BIN_EXE_tarn")).with_file_name("examples").join(name)
-}
 
 fn tally(dir: &TempDir, flags: &str, arguments: &str) -> Command {
     tarn_run_job(dir.path(), flags, &example("tally"), arguments)
 }
 
 impl Launcher {
-    fn await_state(&self, state: &str) -> Value {
-        eventually(&format!("the job is {state}"), || Some(self.status()).filter(|status| status["state"] == state))
-    }
-
     fn send(&self, messages: Range<u64>) {
         let line = |number| format!("{{\"key\": \"{0}\", \"value\": [{0}, {number}]}}\n", number % KEYS);
         outcome(&mut self.tarn("send in"), &messages.map(line).collect::<String>()).unwrap();
@@ -59,11 +49,6 @@ impl Launcher {
 
     fn await_deletion(&self, stream: &str, count: u64) {
         eventually(&format!("{count} messages of {stream} are gone"), || (self.deleted(stream) == count).then_some(()));
-    }
-
-    fn end(mut self, how: &str) {
-        outcome(&mut self.tarn(how), "").unwrap();
-        assert!(self.child.wait().unwrap().success());
     }
 }
 

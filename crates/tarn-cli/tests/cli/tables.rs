@@ -1,8 +1,5 @@
 //! A real job that writes a stream and two PostgreSQL tables, with every lock on, while all that can fail does.
 
-#[path = "../../../tarn-connectors/tests/servers/mod.rs"]
-mod servers;
-
 use super::*;
 use servers::{Broker, Servers};
 use std::collections::BTreeMap;
