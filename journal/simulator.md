@@ -123,7 +123,7 @@ At `da650b3` all million pass.
 - A lost seal more than eight incarnations back.
 - It is random search. Several bugs showed in about 1 seed of 100,000, so a rarer one could be hiding.
 
-## Open: a ledger that forgets can still give wrong output
+## A ledger that forgets gave wrong output
 
 At `ca7c7e9`, **one seed of a million failed**: `tarn-sim trace -v 370032`. The ledger loses a task's last four confirmed entries, between two
 rollbacks. The job should stop. Instead that task, which has both a sink and consumers, commits a frame that differs from what a later sink had
@@ -132,6 +132,6 @@ already committed from it.
 The trace shows that the commit came during the replay, under the rollback's target, before the task or its consumers had checked anything. We take
 it that the loss laid bare a step of an earlier incarnation. Whether older code has the same hole is not known.
 
-**A fix was tried, and is not in yet.** `Sink::commit` returns early while `frontier.epoch < assignment.rollback`, since only a new frontier shows that
-every task has passed its check. With that, this seed and all of the million passed. But the scenario `a_rollback_forgets_a_frontier_that_no_reader_saw`
-failed, and whether the fix or the scenario is wrong has not been looked into. Nor has the effect on a rollback's gap been measured.
+Now a sink commits nothing while `frontier.epoch < assignment.rollback`, since only a new frontier shows that every task has passed its check.
+The fix was held back for a while by the scenario `a_rollback_forgets_a_frontier_that_no_reader_saw`, and **the scenario was wrong**: it kept the sinks'
+seals out of the ledger and then waited for a commit, which is just what must not happen. It now asserts that nothing is committed, and so fails without the fix.

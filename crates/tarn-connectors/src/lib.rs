@@ -10,12 +10,14 @@ pub mod local;
 pub mod postgres;
 pub mod transport;
 
+mod claims;
 mod control;
 mod error;
 mod input;
 mod ledger;
 mod output;
 
+pub use claims::{ClaimStore, StoredClaim};
 pub use control::{ControlStore, Stored};
 pub use error::{Error, Result};
 pub use input::{Batch, Input, Message, Reader};

@@ -38,9 +38,12 @@ pub struct Position {
 pub trait Output: Send + Sync {
     /// Checks that the control store and this store remember the same job, before a rollback trusts either.
     ///
-    /// A job that is `new` is refused if another instance of it has committed to the same streams: its control store
-    /// was lost, and it would write everything twice. One that is not new is refused if its earlier claim is gone.
+    /// A job is refused if another instance of it has claimed any of the same streams, since both would write
+    /// everything. One that is not `new` is also refused if its earlier claim is gone.
     async fn claim(&self, new: bool) -> Result<()>;
+
+    /// Refuses a new job that [`claim`](Output::claim) would refuse, and changes nothing.
+    async fn vet_new(&self) -> Result<()>;
 
     /// Fences the task's earlier writers, settles any transaction that they left open, and then reads the position.
     ///

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use servers::{Servers, assert_fatal, eventually};
 use std::sync::Arc;
 use tarn_connectors::postgres::{Server, Table, WithTables};
-use tarn_connectors::{Error, JobIdentity, Message, Output, Position, Result, Writer, Written};
+use tarn_connectors::{
+    ClaimStore, Error, JobIdentity, Message, Output, Position, Result, StoredClaim, Writer, Written,
+};
 use tarn_protocol::{Epoch, Role, TaskId, Tick};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
@@ -25,6 +27,10 @@ struct NoStreams;
 #[async_trait]
 impl Output for NoStreams {
     async fn claim(&self, _new: bool) -> Result<()> {
+        Ok(())
+    }
+
+    async fn vet_new(&self) -> Result<()> {
         Ok(())
     }
 
@@ -198,6 +204,16 @@ async fn a_job_is_refused_if_the_database_and_the_control_store_disagree() {
     output.claim(false).await.unwrap();
     database.query("DELETE FROM tarn_jobs WHERE instance = -2").await;
     other.claim(true).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_claim_changes_only_from_the_version_that_it_is_at() {
+    let (_database, output) = Database::start(&[]).await;
+    let claims = tarn_connectors::postgres::Claims::new(output.server.clone(), output.job.instance);
+    for (version, value, wins) in [(0, "a", true), (0, "b", false), (1, "c", true), (1, "d", false)] {
+        assert_eq!(claims.swap_claim(version, value.into()).await, Ok(wins));
+    }
+    assert_eq!(claims.read_claim().await, Ok(StoredClaim { version: 2, value: "c".into() }));
 }
 
 #[tokio::test]

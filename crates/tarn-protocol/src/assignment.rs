@@ -1,6 +1,6 @@
 //! The record in the control store: who runs what, and how far the job has come.
 
-use crate::{CoordinatorId, Course, Epoch, Grid, Role, TaskId, Tick, WorkerId};
+use crate::{Claim, CoordinatorId, Course, Epoch, Grid, Role, TaskId, Tick, WorkerId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,6 +23,8 @@ pub struct Assignment {
     pub epoch: Epoch,
     /// The coordinator that issues this epoch's ticks.
     pub leader: CoordinatorId,
+    /// The last record of each earlier leader, oldest first, as far back as the output's claim may be (rule 13).
+    pub former_leaders: Vec<Claim>,
     /// Tells this run of the job from any other of the same name. It never changes.
     pub instance: u64,
     /// Describes the job's shape. A process with another description may not join.
@@ -114,6 +116,8 @@ pub struct Progress {
     pub target: Option<Tick>,
     /// Whether any rollback has had a target, so that the job may have written something.
     pub started: bool,
+    /// An epoch that the output's claim is known to have reached (rule 13).
+    pub claimed: Epoch,
     /// Why the job has stopped, if it has (rule 12).
     pub halt: Option<String>,
     /// Whether it runs, or is on its way to a stopping point or from one.

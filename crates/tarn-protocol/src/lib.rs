@@ -17,6 +17,7 @@
 //! | 10. The ledger is fenced by seals | `log.rs` |
 //! | 11. Standbys join and leave in order | `coordinator/standbys.rs` |
 //! | 12. A replay that differs stops the job | `primary/stepping.rs` |
+//! | 13. One history commits to an output | `history.rs` |
 //! | A primary trades places only from a standstill | `primary/trade.rs` |
 //! | Watermarks never overtake records | `primary/promises.rs` |
 
@@ -29,6 +30,7 @@ mod flow;
 #[cfg(test)]
 mod fuzz;
 mod grid;
+mod history;
 mod log;
 mod mark;
 pub mod message;
@@ -47,6 +49,7 @@ pub use coordinator::Coordinator;
 pub use course::{Course, memo_at_rest};
 pub use cut::memo_of_part;
 pub use grid::Grid;
+pub use history::Claim;
 pub use mark::Mark;
 pub use topology::{Topology, Vertex, VertexId};
 pub use watermark::{Watermark, Watermarks};

@@ -3,7 +3,7 @@
 use crate::job::Job;
 use crate::program::Program;
 use crate::settings::{Given, Settings};
-use crate::{coordinator, logs, threads, worker};
+use crate::{coordinator, history, logs, threads, worker};
 use anyhow::{Context, Result};
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -77,7 +77,9 @@ fn check(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let job = Job::new(settings, program).map_err(|error| Refusal(format!("{error:#}")))?;
         let record = tokio::time::timeout(CHECK_PATIENCE, job.read_record()).await;
-        job.check_against(&record.context("the control store does not answer")??)?;
+        let record = record.context("the control store does not answer")??;
+        history::vet(&job, &record).await?;
+        job.check_against(&record)?;
         Ok(writeln!(io::stdout(), "job \"{}\" may start", job.plan.name)?)
     })
 }

@@ -7,6 +7,7 @@ mod coordinator;
 #[cfg(test)]
 mod fuzz;
 mod guard;
+mod history;
 mod job;
 mod logs;
 pub mod monitor;

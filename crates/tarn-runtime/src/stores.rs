@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use std::sync::Arc;
 use tarn_connectors::etcd::{self, Etcd};
 use tarn_connectors::kafka::{self, Kafka};
-use tarn_connectors::postgres::{Server, WithTables};
-use tarn_connectors::{ControlStore, Input, JobIdentity, Ledger, Output, local};
+use tarn_connectors::postgres::{self, Server, WithTables};
+use tarn_connectors::{ClaimStore, ControlStore, Input, JobIdentity, Ledger, Output, local};
 
 /// The control store of the job called `job_name`. Call it inside the Tokio runtime.
 pub fn control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn ControlStore>> {
@@ -26,8 +26,26 @@ pub struct Stores {
     pub output: Arc<dyn Output>,
     /// Where decision logs are kept.
     pub ledger: Arc<dyn Ledger>,
+    /// Where the claims on the output are kept.
+    pub claims: Claims,
     /// The cluster that they are in, if any.
     pub kafka: Option<Arc<Kafka>>,
+}
+
+/// The claim in each store that a job commits to (rule 13).
+#[derive(Clone, Default)]
+pub struct Claims {
+    /// None is needed where the streams are in the same store as the record, since the two are then copied together.
+    pub streams: Option<Arc<dyn ClaimStore>>,
+    /// If the job has tables.
+    pub tables: Option<Arc<dyn ClaimStore>>,
+}
+
+impl Claims {
+    /// Always in the same order, so that of two histories one gets them all.
+    pub fn all(&self) -> Vec<&dyn ClaimStore> {
+        self.streams.iter().chain(&self.tables).map(|store| &**store).collect()
+    }
 }
 
 impl Stores {
@@ -41,8 +59,10 @@ impl Stores {
         let topology = plan.topology();
         let tables =
             plan.tables().flat_map(|(vertex, table)| topology.tasks_of(vertex).map(|task| (task, table.clone())));
+        let claims =
+            Claims { tables: Some(Arc::new(postgres::Claims::new(server.clone(), job.instance))), ..stores.claims };
         let output = Arc::new(WithTables { server, job, tables: tables.collect(), streams: stores.output });
-        Ok(Stores { output, ..stores })
+        Ok(Stores { output, claims, ..stores })
     }
 }
 
@@ -58,7 +78,8 @@ pub(crate) fn postgres_server(settings: &Settings, plan: &Plan) -> Result<Option
 fn kafka_stores(settings: &Settings, brokers: &str, job: JobIdentity) -> Result<Stores> {
     let options = settings.kafka_options.iter().map(|option| (option.key.as_str(), option.value.as_str()));
     let kafka = Arc::new(Kafka::new(kafka::Options::new(brokers, options)?, job)?);
-    Ok(Stores { input: kafka.clone(), output: kafka.clone(), ledger: kafka.clone(), kafka: Some(kafka) })
+    let claims = Claims { streams: Some(kafka.clone()), tables: None };
+    Ok(Stores { input: kafka.clone(), output: kafka.clone(), ledger: kafka.clone(), claims, kafka: Some(kafka) })
 }
 
 fn local_control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn ControlStore>> {
@@ -68,6 +89,11 @@ fn local_control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn Co
 
 fn local_stores(settings: &Settings, job: JobIdentity) -> Result<Stores> {
     let address = settings.local.context("there are no streams; give --kafka, or start the job with `tarn run`")?;
+    let mut claims = Claims::default();
+    if !settings.etcd.is_empty() {
+        let key = format!("{}/{:016x}/claim", job.name, job.instance);
+        claims.streams = Some(Arc::new(local::ControlClient::new(address, settings.security.transport()?, &key)));
+    }
     let client = Arc::new(local::Client::new(address, settings.security.transport()?, job));
-    Ok(Stores { input: client.clone(), output: client.clone(), ledger: client, kafka: None })
+    Ok(Stores { input: client.clone(), output: client.clone(), ledger: client, claims, kafka: None })
 }

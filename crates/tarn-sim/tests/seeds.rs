@@ -26,6 +26,12 @@ fn an_operator_can_drain_stop_cancel_and_upgrade_whatever_fails_meanwhile() {
     assert_eq!(unreached, []);
 }
 
+/// The one seed in a million that once gave wrong output: a sink committed from a replay that nobody had checked yet.
+#[test]
+fn a_ledger_that_forgets_between_two_rollbacks_gives_no_wrong_output() {
+    assert_eq!(Trial::default().run(370_032).failure, None);
+}
+
 #[test]
 fn a_seed_repeats_its_run_exactly() {
     for seed in 0..50 {

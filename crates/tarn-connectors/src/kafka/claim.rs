@@ -1,10 +1,10 @@
 //! Setting up a job's topics, and checking that Kafka and the control store remember the same job.
 
 use super::Kafka;
-use super::client::{Topic, TopicSettings};
+use super::client::{ScanEnd, Topic, TopicSettings};
 use super::pins::{AllPins, Pin};
-use super::positions::Positions;
 use crate::{Error, Result};
+use bytes::Bytes;
 use futures::future::try_join_all;
 
 /// A rollback reads a whole partition of the ledger for each task, and so reads the ledger about this many times.
@@ -14,28 +14,32 @@ const OWN_PARTITIONS_MAX: u32 = 128;
 impl Kafka {
     /// It may be repeated, and cut short at any point.
     pub(super) async fn claim_new(&self) -> Result<()> {
-        let pins = self.pins.all().await?;
-        for output in &self.job.outputs {
-            self.refuse_if_written(output, &pins).await?;
-        }
+        self.refuse_rivals(&self.pins.all().await?).await?;
         let partitions = own_partitions(self.job.tasks, self.job.workers);
-        let own = self.own_topics().map(|name| (name, TopicSettings::Kept { partitions }));
+        let own = self.own_topics(self.job.instance).map(|name| (name, TopicSettings::Kept { partitions }));
         let outputs = self.job.outputs.iter().map(|name| (name.clone(), TopicSettings::Default));
         try_join_all(outputs.chain(own).map(|(name, settings)| self.adopt(name, settings))).await?;
-        if let Err(error) = self.delete_abandoned_ledgers(&pins).await {
-            tracing::warn!("cannot delete the ledger of an earlier run: {error}");
+        // This pin comes last, so whoever sees it sees all the outputs that go with it.
+        self.adopt(self.claims_name(self.job.instance), TopicSettings::Kept { partitions: 1 }).await?;
+        let pins = self.pins.all().await?;
+        self.refuse_rivals(&pins).await?;
+        self.supersede_rivals(&pins).await?;
+        if let Err(error) = self.delete_abandoned_topics(&pins).await {
+            tracing::warn!("cannot delete the topics of an earlier run: {error}");
         }
         Ok(())
     }
 
-    /// An instance whose positions have been deleted can never go on, so nothing will read its ledger. Any other might:
-    /// its control store may only be elsewhere.
-    async fn delete_abandoned_ledgers(&self, pins: &AllPins) -> Result<()> {
-        let others = pins.values().filter(|pin| pin.instance != self.job.instance);
-        for ledger in others.filter(|pin| pin.name == self.ledger_name(pin.instance)) {
-            let Some(positions) = pins.get(&(ledger.instance, self.positions_name(ledger.instance))) else { continue };
-            if self.exists(ledger).await? && !self.exists(positions).await? {
-                self.client.delete_topic(&ledger.topic()).await?;
+    /// An instance whose claims have been deleted can never go on, so nothing will read its other topics. Any other
+    /// might: its control store may only be elsewhere.
+    async fn delete_abandoned_topics(&self, pins: &AllPins) -> Result<()> {
+        for pin in pins.values().filter(|pin| pin.instance != self.job.instance) {
+            let Some(claims) = pins.get(&(pin.instance, self.claims_name(pin.instance))) else { continue };
+            if self.own_topics(pin.instance).contains(&pin.name)
+                && self.exists(pin).await?
+                && !self.exists(claims).await?
+            {
+                self.client.delete_topic(&pin.topic()).await?;
             }
         }
         Ok(())
@@ -43,7 +47,7 @@ impl Kafka {
 
     pub(super) async fn claim_again(&self) -> Result<()> {
         let pins = self.pins.all().await?;
-        for name in self.own_topics() {
+        for name in self.own_topics(self.job.instance).into_iter().chain([self.claims_name(self.job.instance)]) {
             let pin = pins.get(&(self.job.instance, name)).ok_or_else(|| {
                 Error::Fatal(format!(
                     "the control store knows job {:?} as instance {:016x}, but {} has no record of it, so nothing \
@@ -56,16 +60,18 @@ impl Kafka {
             })?;
             self.client.expect(&pin.topic()).await?;
         }
+        self.refuse_rivals(&pins).await?;
         for output in &self.job.outputs {
             if !pins.contains_key(&(self.job.instance, output.clone())) {
                 self.adopt(output.clone(), TopicSettings::Default).await?;
+                self.refuse_rivals(&self.pins.all().await?).await?;
             }
         }
         Ok(())
     }
 
-    fn own_topics(&self) -> [String; 2] {
-        [self.ledger_name(self.job.instance), self.positions_name(self.job.instance)]
+    fn own_topics(&self, instance: u64) -> [String; 2] {
+        [self.ledger_name(instance), self.positions_name(instance)]
     }
 
     async fn adopt(&self, name: String, settings: TopicSettings) -> Result<Pin> {
@@ -76,18 +82,45 @@ impl Kafka {
         self.pins.get_or_pin(&name).await
     }
 
-    /// Refuses an output that another instance had too, if that instance committed anything.
-    async fn refuse_if_written(&self, output: &str, pins: &AllPins) -> Result<()> {
-        let Some(layout) = self.client.describe_surely(&Topic::named(output)).await? else { return Ok(()) };
-        let rivals = pins.values().filter(|pin| pin.id == layout.id.as_u128() && pin.instance != self.job.instance);
-        for positions in rivals.filter_map(|pin| pins.get(&(pin.instance, self.positions_name(pin.instance)))) {
-            if self.has_committed(positions).await? {
+    /// Each pin of one of this job's outputs that another instance has made, with that instance's pin of its claims.
+    fn rivals<'a>(&self, pins: &'a AllPins) -> Vec<(&'a Pin, &'a Pin)> {
+        let is_rival = |pin: &&Pin| pin.instance != self.job.instance && self.job.outputs.contains(&pin.name);
+        let with_claims = |pin: &'a Pin| Some((pin, pins.get(&(pin.instance, self.claims_name(pin.instance)))?));
+        pins.values().filter(is_rival).filter_map(with_claims).collect()
+    }
+
+    /// An output belongs to the first instance that pinned both it and its own claims, until either is deleted.
+    pub(super) async fn refuse_rivals(&self, pins: &AllPins) -> Result<()> {
+        let own = |name: &str| pins.get(&(self.job.instance, name.to_owned()));
+        for (output, claims) in self.rivals(pins) {
+            let ours =
+                own(&output.name).filter(|pin| pin.id == output.id).zip(own(&self.claims_name(self.job.instance)));
+            let is_ours = ours.is_some_and(|(a, b)| a.offset.max(b.offset) < output.offset.max(claims.offset));
+            if !is_ours && self.exists(output).await? && self.exists(claims).await? {
                 return Err(Error::Fatal(format!(
-                    "an earlier run of job {:?} has written to topic {output:?}, and this control store knows nothing \
-                     of it, so starting now would write everything twice; use that run's control store or folder, \
-                     or to start afresh on purpose, delete topic {:?} or give the job another name",
-                    self.job.name, positions.name
+                    "another run of job {:?} has topic {:?}, and this control store knows nothing of it, so starting \
+                     now would write everything twice; use that run's control store or folder, or to start afresh on \
+                     purpose, end that run and delete topic {:?}, or give the job another name",
+                    self.job.name, output.name, claims.name
                 )));
+            }
+        }
+        Ok(())
+    }
+
+    /// An instance whose output was deleted would go on writing to the new topic of that name, so it loses its claim.
+    async fn supersede_rivals(&self, pins: &AllPins) -> Result<()> {
+        for (output, claims) in self.rivals(pins) {
+            if self.exists(output).await? || !self.exists(claims).await? {
+                continue;
+            }
+            let partition = claims.topic().partition(0);
+            loop {
+                let claim = self.claim_in(&partition, ScanEnd::Acknowledged).await?;
+                let is_lost = claim.version > 0 && claim.value.is_empty();
+                if is_lost || self.swap_claim_in(&partition, claim.version, Bytes::new()).await? {
+                    break;
+                }
             }
         }
         Ok(())
@@ -97,19 +130,6 @@ impl Kafka {
     async fn exists(&self, pin: &Pin) -> Result<bool> {
         let found = self.client.describe_surely(&Topic::named(&pin.name)).await?;
         Ok(found.is_some_and(|layout| layout.id.as_u128() == pin.id))
-    }
-
-    async fn has_committed(&self, positions: &Pin) -> Result<bool> {
-        if !self.exists(positions).await? {
-            return Ok(false);
-        }
-        let topic = positions.topic();
-        for index in 0..positions.partitions {
-            if Positions::new(self.client.clone(), topic.partition(index)).any_committed().await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 }
 

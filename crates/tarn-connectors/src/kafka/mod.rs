@@ -1,14 +1,16 @@
 //! Kafka as a job's input, output and ledger. `docs/kafka.md` is the user's guide.
 //!
-//! Streams are topics of the same names, and hold nothing but plain messages. Tarn keeps three topics of its own:
+//! Streams are topics of the same names, and hold nothing but plain messages. Tarn keeps four topics of its own:
 //!
 //! | topic | holds |
 //! | --- | --- |
 //! | `tarn-JOB-pins` | Which topics each instance of the job uses, and how many partitions they had |
+//! | `tarn-JOB-INSTANCE-claims` | Which copy of the instance's control store may write. Deleting it retires the instance |
 //! | `tarn-JOB-INSTANCE-positions` | Each sink's position, written in the transaction that reaches it |
 //! | `tarn-JOB-INSTANCE-ledger` | Decision logs |
 
 mod claim;
+mod claim_store;
 mod client;
 mod floors;
 mod input;
@@ -81,6 +83,10 @@ impl Kafka {
     /// The name of a topic or a transactional id that belongs to one instance of the job.
     fn own_name(&self, instance: u64, what: impl std::fmt::Display) -> String {
         format!("tarn-{}-{instance:016x}-{what}", self.job.name)
+    }
+
+    fn claims_name(&self, instance: u64) -> String {
+        self.own_name(instance, "claims")
     }
 
     fn ledger_name(&self, instance: u64) -> String {

@@ -21,6 +21,10 @@ impl Output for Kafka {
         if new { self.claim_new().await } else { self.claim_again().await }
     }
 
+    async fn vet_new(&self) -> Result<()> {
+        self.refuse_rivals(&self.pins.peek().await?).await
+    }
+
     async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {
         let _turn = self.opens.acquire().await;
         let (outputs, positions) = self.output_pins().await?;

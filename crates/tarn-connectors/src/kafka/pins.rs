@@ -20,6 +20,9 @@ pub struct Pin {
     pub name: String,
     pub id: u128,
     pub partitions: u32,
+    /// Where it was found, which tells who came first.
+    #[serde(skip)]
+    pub offset: u64,
 }
 
 impl Pin {
@@ -65,6 +68,14 @@ impl Pins {
         self.load(ScanEnd::Acknowledged).await
     }
 
+    /// Every instance's pins, but perhaps the very latest. It writes nothing.
+    pub async fn peek(&self) -> Result<AllPins> {
+        if self.client.describe(self.topic()).await?.is_none() {
+            return Ok(AllPins::new());
+        }
+        self.load(ScanEnd::Visible).await
+    }
+
     /// The pin of a topic that the job's claim covers.
     pub async fn get(&self, name: &str) -> Result<Pin> {
         self.find(name).await?.ok_or_else(|| {
@@ -79,7 +90,7 @@ impl Pins {
         }
         let layout = self.client.expect(&Topic::named(name)).await?;
         let (id, partitions) = (layout.id.as_u128(), layout.partitions());
-        let pin = Pin { instance: self.instance, name: name.to_owned(), id, partitions };
+        let pin = Pin { instance: self.instance, name: name.to_owned(), id, partitions, offset: 0 };
         let value = postcard::to_stdvec(&pin).expect("a pin is plain data");
         self.client.append_one(&self.partition, Message { key: Some(KEY), value: &value }).await?;
         // Another process may have got there first.
@@ -99,7 +110,7 @@ impl Pins {
         let note = |all: &mut AllPins, scanned: Scanned<'_>| {
             let pin = postcard::from_bytes::<Pin>(scanned.value).ok().filter(|pin| pin.partitions > 0);
             let pin = pin.ok_or_else(|| foreign(&self.partition, &scanned))?;
-            all.entry((pin.instance, pin.name.clone())).or_insert(pin);
+            all.entry((pin.instance, pin.name.clone())).or_insert(Pin { offset: scanned.offset, ..pin });
             Ok(())
         };
         let (all, _) = self.client.scan(&self.partition, end, note).await?;

@@ -21,9 +21,6 @@ const OFFSETS_MAX: u64 = 2048;
 /// A summary that has failed is not tried again at once.
 const SUMMARY_PAUSE: Duration = Duration::from_secs(2);
 
-const MARKER_PAUSE: Duration = Duration::from_millis(100);
-const MARKER_LOOKS: u32 = 100;
-
 const KEY: &[u8] = b"position";
 
 /// One partition of the positions topic.
@@ -60,23 +57,6 @@ impl Positions {
             self.append(Note::Verdict(last.offset, progress.clone())).await?;
         }
         Ok(progress)
-    }
-
-    /// Kafka confirms a commit before it writes the markers, so a position without one may yet turn out committed.
-    pub async fn any_committed(&self) -> Result<bool> {
-        for _ in 0..MARKER_LOOKS {
-            let (Tally(tally), _) = self.tally().await?;
-            for (task, last) in &tally {
-                if self.progress(*task, last).await? != Progress::default() {
-                    return Ok(true);
-                }
-            }
-            if tally.values().all(|last| last.fate != Fate::Open) {
-                return Ok(false);
-            }
-            tokio::time::sleep(MARKER_PAUSE).await;
-        }
-        Err(Error::Unavailable(format!("an earlier run's transaction in {} has not ended yet", self.partition)))
     }
 
     async fn progress(&self, task: TaskId, last: &Transaction) -> Result<Progress> {

@@ -4,7 +4,9 @@ use super::connection::Connection;
 use super::wire::{LONG_POLL, Reply, Request};
 use super::{Run, packed};
 use crate::transport::Transport;
-use crate::{Batch, ControlStore, Error, Input, JobIdentity, Ledger, LedgerMark, Output, Position};
+use crate::{
+    Batch, ClaimStore, ControlStore, Error, Input, JobIdentity, Ledger, LedgerMark, Output, Position, StoredClaim,
+};
 use crate::{Reader, Result, Stored, Writer};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -123,6 +125,10 @@ impl Output for Client {
         call!(self.output, Request::Claim { job: self.job.clone(), new })
     }
 
+    async fn vet_new(&self) -> Result<()> {
+        call!(self.output, Request::VetNew { job: self.job.clone() })
+    }
+
     async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {
         let request = Request::Open { instance: self.job.instance, sink };
         let (opening, position) =
@@ -225,5 +231,17 @@ impl ControlStore for ControlClient {
 
     async fn notices(&self) -> Result<Vec<Bytes>> {
         call!(self.connection, Request::Notices { job: self.job.clone() }, Reply::Notices(notices) => notices)
+    }
+}
+
+/// A job that has its streams here and its record elsewhere keeps its claim where the record would be.
+#[async_trait]
+impl ClaimStore for ControlClient {
+    async fn read_claim(&self) -> Result<StoredClaim> {
+        ControlStore::read(self).await.map(|stored| StoredClaim { version: stored.version, value: stored.progress })
+    }
+
+    async fn swap_claim(&self, version: u64, value: Bytes) -> Result<bool> {
+        self.swap(version, None, value).await
     }
 }

@@ -99,6 +99,7 @@ async fn answer(store: &Store, request: Request) -> Result<Reply> {
         Request::FirstOffset { stream, partition } => store.stream(&stream).await?.start(partition).map(Reply::Offset),
         Request::Release { stream, offsets } => store.stream(&stream).await?.release(&offsets).map(done),
         Request::Claim { job, new } => store.claim(job, new).await.map(done),
+        Request::VetNew { job } => store.vet_new(job).await.map(done),
         Request::Open { instance, sink } => {
             store.open_sink(instance, sink).await.map(|(opening, position)| Reply::Opened { opening, position })
         }

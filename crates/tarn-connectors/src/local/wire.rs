@@ -30,6 +30,7 @@ pub enum Request {
     Read { stream: String, partition: u32, offset: u64 },
     PublishOffsets { stream: String, offsets: Vec<(u32, u64)> },
     Claim { job: JobIdentity, new: bool },
+    VetNew { job: JobIdentity },
     Open { instance: u64, sink: Role },
     Commit { job: JobIdentity, task: TaskId, opening: u64, frames: Vec<Bytes>, position: Position },
     LedgerAppend { instance: u64, entries: Vec<(TaskId, Bytes)> },

@@ -1,13 +1,24 @@
-//! Tarn's own two tables, and the check that the database and the control store remember the same job.
+//! Tarn's own three tables, and the check that the database and the control store remember the same job.
 
-use super::WithTables;
 use super::rows::Target;
-use crate::{Error, Result};
+use super::server::{Session, in_time};
+use super::{Server, WithTables};
+use crate::{ClaimStore, Error, Result, StoredClaim};
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
 use std::collections::BTreeSet;
+use tokio_postgres::GenericClient;
+use tokio_postgres::error::SqlState;
 
 /// An instance is a `u64`, kept as the `bigint` that has the same bits.
 const CREATE: &str = "
     CREATE TABLE IF NOT EXISTS tarn_jobs (instance bigint PRIMARY KEY, name text NOT NULL, tables text[] NOT NULL);
+    CREATE TABLE IF NOT EXISTS tarn_claims (
+        instance bigint PRIMARY KEY REFERENCES tarn_jobs ON DELETE CASCADE,
+        version bigint NOT NULL,
+        value bytea NOT NULL
+    );
     CREATE TABLE IF NOT EXISTS tarn_sinks (
         instance bigint REFERENCES tarn_jobs ON DELETE CASCADE,
         task bigint,
@@ -19,22 +30,23 @@ const CREATE: &str = "
     )";
 /// Claims take turns, or two could both create the tables.
 const TAKE_TURN: &str = "SELECT pg_advisory_xact_lock(hashtext('tarn_jobs'))";
-const ARE_CREATED: &str = "SELECT to_regclass('tarn_jobs') IS NOT NULL AND to_regclass('tarn_sinks') IS NOT NULL";
+const ARE_CREATED: &str =
+    "SELECT bool_and(to_regclass(name) IS NOT NULL) FROM unnest('{tarn_jobs, tarn_claims, tarn_sinks}'::text[]) name";
 const IS_KNOWN: &str = "SELECT FROM tarn_jobs WHERE instance = $1";
-const RIVAL: &str = "
-    SELECT instance FROM tarn_jobs JOIN tarn_sinks USING (instance)
-    WHERE instance <> $1 AND name = $2 AND tables && $3 AND count > 0 LIMIT 1";
+const RIVAL: &str = "SELECT instance FROM tarn_jobs WHERE instance <> $1 AND name = $2 AND tables && $3 LIMIT 1";
 const CLAIM: &str =
     "INSERT INTO tarn_jobs VALUES ($1, $2, $3) ON CONFLICT (instance) DO UPDATE SET name = $2, tables = $3";
 
-pub(super) async fn claim(WithTables { server, job, tables, .. }: &WithTables, new: bool) -> Result<()> {
-    let (instance, name) = (job.instance.cast_signed(), &job.name);
-    let mut session = server.connect("tarn").await?;
+const READ: &str = "SELECT version, value FROM tarn_claims WHERE instance = $1";
+const SWAP: &str = "
+    INSERT INTO tarn_claims AS claim VALUES ($1, $2::bigint + 1, $3)
+    ON CONFLICT (instance) DO UPDATE SET version = $2 + 1, value = $3 WHERE claim.version = $2";
+
+pub(super) async fn claim(output: &WithTables, new: bool) -> Result<()> {
+    let (instance, name) = (output.job.instance.cast_signed(), &output.job.name);
+    let mut session = output.server.connect("tarn").await?;
     // A missing table is better found now than at the first row.
-    let (mut seen, mut names) = (BTreeSet::new(), Vec::new());
-    for table in tables.values().filter(|table| seen.insert((&table.name, table.is_upsert))).collect::<Vec<_>>() {
-        names.push(Target::look_up(&session.client, table).await?.name);
-    }
+    let names = table_names(&session, output).await?;
 
     let transaction = session.client.transaction().await?;
     transaction.batch_execute(TAKE_TURN).await?;
@@ -50,13 +62,94 @@ pub(super) async fn claim(WithTables { server, job, tables, .. }: &WithTables, n
              INSERT INTO tarn_jobs VALUES ({instance}, '', '{{}}') and start again"
         )));
     }
-    if new && let Some(rival) = transaction.query_opt(RIVAL, &[&instance, name, &names]).await? {
-        return Err(Error::Fatal(format!(
-            "job {name:?} has written these tables before but its control store is empty, so it would write everything \
-             twice; give it the control store that it had, or to start afresh, DELETE FROM tarn_jobs WHERE instance = {}",
-            rival.try_get::<_, i64>(0)?
-        )));
-    }
+    refuse_rivals(&transaction, output, &names).await?;
     transaction.execute(CLAIM, &[&instance, name, &names]).await?;
     Ok(transaction.commit().await?)
+}
+
+pub(super) async fn vet_new(output: &WithTables) -> Result<()> {
+    // Whatever else is wrong with the database, the job's status will say.
+    let Ok(session) = output.server.connect("tarn").await else { return Ok(()) };
+    let Ok(names) = table_names(&session, output).await else { return Ok(()) };
+    if session.client.query_one(ARE_CREATED, &[]).await?.try_get::<_, bool>(0)? {
+        refuse_rivals(&session.client, output, &names).await?;
+    }
+    Ok(())
+}
+
+async fn table_names(session: &Session, WithTables { tables, .. }: &WithTables) -> Result<Vec<String>> {
+    let (mut seen, mut names) = (BTreeSet::new(), Vec::new());
+    for table in tables.values().filter(|table| seen.insert((&table.name, table.is_upsert))).collect::<Vec<_>>() {
+        names.push(Target::look_up(&session.client, table).await?.name);
+    }
+    Ok(names)
+}
+
+async fn refuse_rivals(
+    client: &impl GenericClient,
+    WithTables { job, .. }: &WithTables,
+    tables: &[String],
+) -> Result<()> {
+    let name = &job.name;
+    let Some(rival) = client.query_opt(RIVAL, &[&job.instance.cast_signed(), name, &tables]).await? else {
+        return Ok(());
+    };
+    Err(Error::Fatal(format!(
+        "another run of job {name:?} has these tables, and this control store knows nothing of it, so it would write \
+         everything twice; give it the control store that it had, or to start afresh, end that run and \
+         DELETE FROM tarn_jobs WHERE instance = {}",
+        rival.try_get::<_, i64>(0)?
+    )))
+}
+
+/// One instance's row of `tarn_claims`.
+pub struct Claims {
+    server: Server,
+    instance: i64,
+    /// Kept between calls, since the leader renews its claim several times a second.
+    idle: Mutex<Option<Session>>,
+}
+
+impl Claims {
+    /// Nothing connects yet.
+    pub fn new(server: Server, instance: u64) -> Claims {
+        Claims { server, instance: instance.cast_signed(), idle: Mutex::default() }
+    }
+
+    async fn session(&self) -> Result<Session> {
+        let idle = self.idle.lock().take().filter(|session| !session.client.is_closed());
+        if let Some(session) = idle { Ok(session) } else { self.server.connect("tarn").await }
+    }
+}
+
+#[async_trait]
+impl ClaimStore for Claims {
+    async fn read_claim(&self) -> Result<StoredClaim> {
+        in_time(async {
+            // Workers read only when a sink opens, so they keep no session.
+            let was_kept = self.idle.lock().is_some();
+            let session = self.session().await?;
+            let row = match session.client.query_opt(READ, &[&self.instance]).await {
+                Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => None,
+                row => row?,
+            };
+            if was_kept {
+                *self.idle.lock() = Some(session);
+            }
+            let Some(row) = row else { return Ok(StoredClaim::default()) };
+            let (version, value): (i64, Vec<u8>) = (row.try_get(0)?, row.try_get(1)?);
+            Ok(StoredClaim { version: version.cast_unsigned(), value: value.into() })
+        })
+        .await
+    }
+
+    async fn swap_claim(&self, version: u64, value: Bytes) -> Result<bool> {
+        in_time(async {
+            let session = self.session().await?;
+            let changed = session.client.execute(SWAP, &[&self.instance, &version.cast_signed(), &&value[..]]).await?;
+            *self.idle.lock() = Some(session);
+            Ok(changed == 1)
+        })
+        .await
+    }
 }

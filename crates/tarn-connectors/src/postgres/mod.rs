@@ -8,6 +8,7 @@ mod rows;
 mod server;
 mod sink;
 
+pub use claim::Claims;
 pub use server::Server;
 
 use crate::{JobIdentity, Output, Position, Result, Writer};
@@ -43,6 +44,11 @@ impl Output for WithTables {
     async fn claim(&self, new: bool) -> Result<()> {
         self.streams.claim(new).await?;
         server::in_time(claim::claim(self, new)).await
+    }
+
+    async fn vet_new(&self) -> Result<()> {
+        self.streams.vet_new().await?;
+        server::in_time(claim::vet_new(self)).await
     }
 
     async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {

@@ -56,7 +56,7 @@ macro_rules! stream_tests {
             opening_again_voids_the_same_incarnations_earlier_writer,
             a_commit_that_races_an_open_is_in_the_position_or_never_happens,
             sinks_and_instances_do_not_share_positions,
-            a_new_instance_is_refused_once_another_has_committed,
+            a_new_instance_is_refused_once_another_has_the_output,
             a_job_whose_claim_is_gone_is_refused,
             the_ledger_gives_each_task_its_own_confirmed_entries,
             a_trim_keeps_everything_after_its_mark

@@ -156,7 +156,7 @@ pub async fn a_commit_that_races_an_open_is_in_the_position_or_never_happens(sub
 
 pub async fn sinks_and_instances_do_not_share_positions(subject: &impl Streams) {
     let (job, clients) = start(subject).await;
-    let stranger = subject.connect(another_instance(&job));
+    let stranger = subject.connect(elsewhere(another_instance(&job)));
     stranger.output.claim(true).await.unwrap();
     let (mut writer, _) = clients.output.open(role(0, 1)).await.unwrap();
     commit(&mut writer, "first", 1).await.unwrap();
@@ -167,12 +167,15 @@ pub async fn sinks_and_instances_do_not_share_positions(subject: &impl Streams) 
     assert_eq!(clients.output.open(role(0, 2)).await.unwrap().1, position(2));
 }
 
-pub async fn a_new_instance_is_refused_once_another_has_committed(subject: &impl Streams) {
-    let (job, clients) = start(subject).await;
-    let (mut writer, _) = clients.output.open(role(0, 1)).await.unwrap();
-    commit(&mut writer, "first", 1).await.unwrap();
+fn elsewhere(job: JobIdentity) -> JobIdentity {
+    JobIdentity { outputs: job.outputs.iter().map(|stream| format!("{stream}-elsewhere")).collect(), ..job }
+}
 
-    assert!(matches!(subject.connect(another_instance(&job)).output.claim(true).await, Err(Error::Fatal(_))));
+pub async fn a_new_instance_is_refused_once_another_has_the_output(subject: &impl Streams) {
+    let (job, _) = start(subject).await;
+    let second = subject.connect(another_instance(&job)).output;
+    assert!(matches!(second.vet_new().await, Err(Error::Fatal(_))));
+    assert!(matches!(second.claim(true).await, Err(Error::Fatal(_))));
     assert_eq!(subject.connect(job).output.claim(false).await, Ok(()));
 }
 
@@ -199,7 +202,7 @@ pub async fn the_ledger_gives_each_task_its_own_confirmed_entries(subject: &impl
     }
     assert_eq!(reader.ledger.read(TaskId(2)).await, Ok(Vec::new()));
 
-    let stranger = subject.connect(another_instance(&job));
+    let stranger = subject.connect(elsewhere(another_instance(&job)));
     stranger.output.claim(true).await.unwrap();
     assert_eq!(stranger.ledger.read(TaskId(0)).await, Ok(Vec::new()));
 }

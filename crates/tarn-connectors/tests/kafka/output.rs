@@ -5,6 +5,7 @@ use crate::conformance::streams::{commit, frame, position, role};
 use crate::servers::{assert_fatal, eventually};
 use bytes::Bytes;
 use tarn_connectors::kafka::Kafka;
+use tarn_connectors::{ClaimStore, StoredClaim};
 use tarn_connectors::{Error, Input, JobIdentity, Ledger, Message, Output, Position, Written};
 use tarn_protocol::{Role, TaskId};
 
@@ -175,25 +176,47 @@ async fn a_job_starts_afresh_on_other_topics_on_emptied_ones_or_when_told_as_the
     run(&job).await;
     run(&rerun(1, &[format!("{}-other", job.identity.name)])).await;
 
-    assert_fatal(rerun(2, outputs).process().claim(true).await, &job.own_topic("positions"));
-    job.outsider.delete_topic(&job.own_topic("positions"));
+    assert_fatal(rerun(2, outputs).process().claim(true).await, &job.own_topic("claims"));
+    job.outsider.delete_topic(&job.own_topic("claims"));
     run(&rerun(2, outputs)).await;
 
     outputs.iter().for_each(|output| job.outsider.delete_topic(output));
     run(&rerun(3, outputs)).await;
     assert_eq!(job.outsider.consume(job.output(0), "%s"), ["one"]);
+    // The run that had the deleted topics would write to the new ones, were it left its claim.
+    let superseded = rerun(2, outputs).process();
+    assert_eq!(superseded.read_claim().await.unwrap(), StoredClaim { version: 1, value: Bytes::new() });
+    assert_fatal(superseded.claim(false).await, "another run");
 }
 
 #[tokio::test]
-async fn an_earlier_runs_ledger_is_deleted_once_its_positions_are_and_no_sooner() {
+async fn of_swaps_from_one_version_exactly_one_wins_even_once_old_claims_are_trimmed() {
     let job = Job::new().await;
-    let rerun = |instance: u64| Job { identity: JobIdentity { instance, ..job.identity.clone() }, ..job.clone() };
+    let rivals = [job.claim().await, job.process(), job.process()];
+    for version in 0..40 {
+        let value = |rival: usize| Bytes::from(format!("{version} {rival}"));
+        let swaps = rivals.iter().enumerate().map(|(rival, kafka)| kafka.swap_claim(version, value(rival)));
+        let won = futures::future::try_join_all(swaps).await.unwrap();
+        assert_eq!(won.iter().filter(|won| **won).count(), 1);
+        let value = value(won.iter().position(|won| *won).unwrap());
+        assert_eq!(rivals[0].read_claim().await.unwrap(), StoredClaim { version: version + 1, value });
+    }
+    assert!(!rivals[0].swap_claim(3, "late".into()).await.unwrap());
+}
+
+#[tokio::test]
+async fn an_earlier_runs_ledger_is_deleted_once_its_claims_are_and_no_sooner() {
+    let job = Job::new().await;
+    let rerun = |instance: u64| {
+        let outputs = vec![format!("{}-{instance}", job.identity.name)];
+        Job { identity: JobIdentity { instance, outputs, ..job.identity.clone() }, ..job.clone() }
+    };
     let has_ledger = |job: &Job| job.outsider.count_partitions(&job.own_topic("ledger")) > 0;
     job.claim().await;
     rerun(1).claim().await;
     assert!(has_ledger(&job));
 
-    job.outsider.delete_topic(&job.own_topic("positions"));
+    job.outsider.delete_topic(&job.own_topic("claims"));
     rerun(2).claim().await;
     eventually("the ledger is gone", async || (!has_ledger(&job)).then_some(())).await;
     assert!(has_ledger(&rerun(1)));

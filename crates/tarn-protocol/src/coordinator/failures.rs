@@ -1,7 +1,8 @@
 //! Deciding that something has failed, and how long to hope before paying for a rollback.
 
 use super::{Change, Coordinator, roles};
-use crate::{Time, WorkerId};
+use crate::history::UNCLAIMED_EPOCHS_MAX;
+use crate::{Epoch, Time, WorkerId};
 
 /// In silences. A rollback costs far more than a takeover, so it waits longer for a silent worker to come back, and
 /// then a little for restarted ones, which would otherwise get no share of the job.
@@ -35,6 +36,8 @@ impl Coordinator {
             Some("the job is starting".to_owned())
         } else if self.reports().any(|(_, report)| report.lost_decisions) {
             Some("decisions were lost with more workers than are tolerated".to_owned())
+        } else if self.has_outrun_claim() {
+            Some("the output store has not confirmed for too long that this job may write to it".to_owned())
         } else if !failed.is_empty() && !roles::survives(&self.record, &failed) {
             Some(format!("{}, which left a task with no standby", self.describe(&failed)))
         } else {
@@ -62,6 +65,12 @@ impl Coordinator {
         let has_workers = available >= self.config.workers || now >= since + self.config.silence * wait;
         let may_return = self.contacts.failed(now, &assignment, SILENT_BEFORE_ROLLBACK).len() < failed.len();
         if has_workers && !may_return { Verdict::Act(self.roll_back(now, cause)) } else { Verdict::Waiting }
+    }
+
+    /// Rule 13. Until a rollback has its target nothing is written, so any epoch will do.
+    fn has_outrun_claim(&self) -> bool {
+        let claimed = self.record.progress.claimed.max(self.claimed);
+        self.record.progress.target.is_some() && self.record.assignment.epoch.0 >= claimed.0 + UNCLAIMED_EPOCHS_MAX
     }
 
     /// Workers go silent a moment apart when it is the leader that has lost its network, and the first is not to blame.
@@ -104,6 +113,10 @@ impl Coordinator {
 
     pub(super) fn roll_back(&mut self, now: Time, cause: String) -> Change {
         let (mut next, mut progress) = (self.next_assignment(), self.record.progress.clone());
+        if next.rollback > Epoch(0) {
+            // Rule 13: this record may be a copy, whose original is still using the next epochs.
+            next.epoch.0 += UNCLAIMED_EPOCHS_MAX;
+        }
         roles::roll_back(&mut next, &mut progress, &self.topology, self.contacts.available(now).cloned().collect());
         self.troubles = Troubles::default();
         Change { assignment: Some(next.into()), progress, cause: Some(cause) }

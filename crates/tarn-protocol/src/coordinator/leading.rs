@@ -45,6 +45,9 @@ impl Coordinator {
             progress.target = self.fence_sinks();
             progress.started |= progress.target.is_some();
         }
+        // The sinks are fenced only once the output has been claimed.
+        let fenced = progress.target.map(|_| self.record.assignment.rollback);
+        progress.claimed = progress.claimed.max(self.claimed).max(fenced.unwrap_or_default());
         if !progress.has_ended() {
             self.pulse.note_completions(&mut progress);
             self.steer(&mut progress);

@@ -55,7 +55,7 @@ pub enum Action {
         /// The failure that it answers, in words for people.
         cause: Option<String>,
     },
-    /// Rule 9: fence all these sinks, trying until it works, and answer with [`Coordinator::on_sinks_fenced`].
+    /// Rules 13 and 9: claim the output and then fence all these sinks, trying until it works, and answer with [`Coordinator::on_sinks_fenced`].
     FenceSinks {
         /// The rollback's epoch, which is every sink's new incarnation.
         rollback: Epoch,
@@ -89,6 +89,8 @@ pub struct Coordinator {
     troubles: Troubles,
     /// The highest frontier that any sink committed, for the rollback that has been asked about.
     fencing: Option<(Epoch, Option<Tick>)>,
+    /// The latest epoch that it has seen the output's claim reach.
+    claimed: Epoch,
     /// What an operator has asked of this leader.
     ending: Option<Ending>,
     /// Whether it has seen its job reshaped into another.
@@ -132,6 +134,7 @@ impl Coordinator {
             pulse: Pulse::default(),
             troubles: Troubles::default(),
             fencing: None,
+            claimed: Epoch::default(),
             ending: None,
             is_superseded: false,
             store_is_busy: false,
@@ -219,12 +222,17 @@ impl Coordinator {
         }
     }
 
+    /// Notes that the output's claim names a record of `epoch` (rule 13).
+    pub fn on_claimed(&mut self, epoch: Epoch) {
+        self.claimed = self.claimed.max(epoch);
+    }
+
     /// Takes a mark of where the ledger ends.
     pub fn on_ledger_marked(&mut self, mark: Vec<u64>) {
         self.pulse.on_marked(mark);
     }
 
-    /// Asks for the job to be stopped, because the sinks of this rollback can never be fenced.
+    /// Asks for the job to be stopped, because the output can never be claimed, or the sinks of this rollback fenced.
     pub fn halt(&mut self, now: Time, rollback: Epoch, reason: String) {
         let Record { assignment, progress, .. } = &self.record;
         if self.is_leader() && !self.store_is_busy && assignment.rollback == rollback && !progress.has_ended() {
@@ -282,6 +290,8 @@ impl Coordinator {
         let mut next = Assignment::clone(&self.record.assignment);
         if self.record.version == 0 {
             (next.instance, next.job) = (self.me.0, self.job.clone());
+        } else if !self.is_leader() {
+            next.former_leaders = self.record.former_leaders_after();
         }
         Assignment { epoch: next.epoch.next(), leader: self.me, ..next }
     }

@@ -114,6 +114,11 @@ impl Sink {
         self.check_count(committed)?;
         self.log.drop_before(committed);
         drop(take_before(&mut self.made_at, committed));
+        // Only a frontier of the rollback's own epochs shows that every task has passed rule 8's check. Until then a
+        // ledger that has lost entries may have made this task replay a step that no reader's output came from.
+        if cx.shared.frontier.epoch < cx.assignment().rollback {
+            return Ok(());
+        }
         if self.log.end() <= committed || !cx.driver.prepare_commit(self.role) {
             return Ok(());
         }

@@ -1,8 +1,9 @@
 //! A coordinator's dealings with the stores.
 
 use super::release::release_input;
-use super::{Note, Process};
+use super::{Note, Process, claiming};
 use crate::command::Refusal;
+use crate::history;
 use crate::job::{Instance, Job};
 use crate::retry::persist;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,6 +17,7 @@ const FENCES_AT_ONCE: usize = 64;
 /// a worker that met it would exit.
 pub(super) async fn check_in(job: &Job) -> anyhow::Result<()> {
     let record = persist("reach the control store", || job.read_record()).await.map_err(Refusal)?;
+    history::vet(job, &record).await?;
     Ok(job.check_against(&record)?)
 }
 
@@ -34,11 +36,12 @@ pub(super) async fn swap(process: Arc<Process>, record: Record, new_epoch: bool)
     let _ = process.notes.send(Note::Store(outcome)).await;
 }
 
-/// Rule 9: fences every sink, and finds the highest frontier that any of them committed.
+/// Rules 13 and 9: claims the output, fences every sink, and finds the highest frontier that any of them committed.
 pub(super) async fn fence(process: Arc<Process>, instance: Instance, rollback: Epoch, sinks: Vec<Role>, is_new: bool) {
     let output = &instance.stores.output;
     let highest = async {
         persist("claim the output", || output.claim(is_new)).await?;
+        persist("claim the output", || claiming::renew(&process, &instance)).await?;
         let opened = stream::iter(sinks).map(|sink| persist("fence a sink", move || output.open(sink)));
         let highest =
             |highest: Tick, (_, at): (_, tarn_connectors::Position)| async move { Ok(highest.max(at.frontier)) };
@@ -62,6 +65,10 @@ pub(super) async fn tidy(
     course: Course,
 ) {
     let job = &process.job;
+    // Rule 13: a copy that knows only an older checkpoint must be refused before that one is removed.
+    if let Err(error) = claiming::renew(&process, &instance).await {
+        return tracing::warn!("cannot tidy until the next checkpoint: {error}");
+    }
     if let Some(mark) = mark
         && let Err(error) = instance.stores.ledger.trim(&LedgerMark(mark)).await
     {

@@ -5,6 +5,7 @@ mod attendance;
 mod board;
 mod chores;
 mod chronicle;
+mod claiming;
 mod http;
 mod release;
 mod timeline;
@@ -43,6 +44,8 @@ struct Process {
     notes: mpsc::Sender<Note>,
     /// The notice board as last read.
     notices: watch::Sender<Vec<Notice>>,
+    /// The latest record, while this coordinator leads.
+    led: watch::Sender<Option<Record>>,
 }
 
 /// Something that has happened in another task.
@@ -58,6 +61,8 @@ enum Note {
     /// The answer to a read or a swap.
     Store(tarn_connectors::Result<Record>),
     SinksFenced(Epoch, Result<Tick, String>),
+    /// The output's claim has reached this epoch.
+    Claimed(Epoch),
     LedgerMarked(Vec<u64>),
     View(Reply<View>),
     History(Reply<History>),
@@ -81,9 +86,10 @@ struct Desk {
     /// One errand of each kind at a time.
     store_call: Option<Errand>,
     fencing: Option<Errand>,
+    claiming: Option<Errand>,
     marking: Option<Errand>,
     tidying: Option<Errand>,
-    /// Why a rollback's sinks can never be fenced, until that is stored.
+    /// Why the output can never be claimed or its sinks fenced, until that is stored.
     halt: Option<(Epoch, String)>,
 }
 
@@ -123,7 +129,8 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     tracing::info!("coordinator {} is listening at {}", me.name, me.address);
     let (job, (notes, mut inbox)) = (Job::new(settings, program)?, mpsc::channel(NOTES_MAX));
     let coordinator = Coordinator::new(me.id, job.description.clone(), job.config(), job.topology.clone());
-    let process = Arc::new(Process { job, me, clock: Clock::start(), notes, notices: watch::Sender::default() });
+    let (notices, led) = Default::default();
+    let process = Arc::new(Process { job, me, clock: Clock::start(), notes, notices, led });
     let here = Handle::current();
     let _attending = Errand::start(&here, attendance::serve(process.clone(), listener));
     let _serving = web.map(|web| Errand::start(&answering, http::serve(process.clone(), web)));
@@ -143,6 +150,7 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         bulk: threads::bulk_runtime()?,
         store_call: None,
         fencing: None,
+        claiming: None,
         marking: None,
         tidying: None,
         halt: None,
@@ -217,6 +225,7 @@ impl Desk {
             Note::Store(Err(_)) => self.coordinator.on_store(now, None),
             Note::SinksFenced(rollback, Ok(highest)) => self.coordinator.on_sinks_fenced(rollback, highest),
             Note::SinksFenced(rollback, Err(reason)) => self.halt = Some((rollback, reason)),
+            Note::Claimed(epoch) => self.coordinator.on_claimed(epoch),
             Note::LedgerMarked(mark) => self.coordinator.on_ledger_marked(mark),
             Note::View(reply) => drop(reply.send(self.as_leader(|| self.view()))),
             Note::History(reply) => drop(reply.send(self.as_leader(|| self.chronicle.history(&self.process.clock)))),
@@ -250,7 +259,25 @@ impl Desk {
             // A deposed leader's fences would only get in the new one's way.
             self.fencing = None;
         }
+        self.follow_with_claim();
         Ok(())
+    }
+
+    /// A rollback makes the first claim. From then on the leader renews it, until the job ends.
+    fn follow_with_claim(&mut self) {
+        let led = self.coordinator.is_leader().then(|| self.coordinator.record().clone());
+        let is_running = led.as_ref().is_some_and(|led| led.progress.target.is_some() && !led.progress.has_ended());
+        self.process.led.send_if_modified(|held| {
+            let version = |record: &Option<Record>| record.as_ref().map(|record| record.version);
+            version(&std::mem::replace(held, led)) != version(held)
+        });
+        match self.instance.as_ref().filter(|_| is_running) {
+            Some(instance) => {
+                let renew = || claiming::keep_renewing(self.process.clone(), instance.clone());
+                self.claiming.get_or_insert_with(|| Errand::start(&Handle::current(), renew()));
+            }
+            None => self.claiming = None,
+        }
     }
 
     fn poll(&mut self) {

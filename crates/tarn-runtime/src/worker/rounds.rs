@@ -121,6 +121,11 @@ impl Rounds {
         let Process { job, stores, .. } = &*self.process;
         let id = record.assignment.instance;
         ensure!(record.assignment.job == job.description, "another version of the job has taken over");
+        let known = self.worker.record();
+        ensure!(
+            known.version == 0 || record.version <= known.version || record.descends_from(known.claim()),
+            "the control store has been restored from a backup, and has lost records that this worker acted on"
+        );
         if self.hands.instance.is_none() {
             let Stores { output, kafka, .. } = self.hands.instance.insert(job.instance(id)?).stores.clone();
             // If it fails, the first sink here only starts more slowly.

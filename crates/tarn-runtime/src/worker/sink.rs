@@ -2,6 +2,7 @@
 
 use super::Process;
 use super::inbox::Note;
+use crate::history;
 use crate::job::Instance;
 use crate::retry::{Backoff, persist};
 use crate::threads::Errand;
@@ -126,7 +127,12 @@ impl Caller {
 
     async fn read_owner(&mut self) -> Result<tarn_protocol::Record, String> {
         let job = &self.process.job;
-        let record = persist("read the control store", || job.read_record()).await?;
+        let (claims, vertex) = (&self.instance.stores.claims, job.topology.locate(self.role.task).0);
+        // Rule 13: a copy of the control store would name its own sinks as the owners just as well.
+        let record = match if job.plan.vertices[vertex.0].table.is_some() { &claims.tables } else { &claims.streams } {
+            Some(store) => persist("check who owns a sink", || history::read_rightful_record(job, &**store)).await?,
+            None => persist("read the control store", || job.read_record()).await?,
+        };
         // An emptied store would otherwise look like one that has no news.
         if record.assignment.instance != self.instance.id || record.assignment.epoch < self.role.since {
             return Err("the control store has lost this job's record; restore it, or start the job afresh".to_owned());

@@ -60,13 +60,15 @@ fn a_rollback_forgets_a_frontier_that_no_reader_saw() {
     sim.run_for_millis(100);
     sim.crash_every_copy(SOURCE);
     sim.run_until_next(Moment::TargetStored);
-    // Only the source's seal reaches the ledger, and the sink that was behind commits what it replays.
+    // Only the source's seal reaches the ledger, so no task reports a tick, and the replay is not yet to be trusted.
     let sinks = [sim.primary(ahead), sim.primary(behind)];
     sim.lift(behind_is_stuck);
     sim.run_until_task(behind, Mark::Settled);
     sim.hold(move |packet| sinks.contains(&packet.from) && packet.appends_to_ledger());
-    sim.run_until_task(behind, Mark::FirstCommit);
+    let commits = sim.count(Mark::FirstCommit);
+    sim.run_until_task(behind, Mark::WentLive);
     sim.run_for_millis(50);
+    assert_eq!(sim.count(Mark::FirstCommit), commits);
     let target = sim.record().progress.target;
     sim.crash(sim.primary(SOURCE));
     sim.run_until_next(Moment::TargetStored);

@@ -47,6 +47,8 @@ pub enum ScanEnd {
     /// After everything that was acknowledged before the scan began. To be sure of that it appends an empty probe,
     /// which only the true leader can get acknowledged, and reads until it gets there.
     Acknowledged,
+    /// At this offset, which the caller has seen acknowledged.
+    Before(u64),
 }
 
 /// A message or a marker that a scan met.
@@ -114,6 +116,7 @@ impl Client {
                 ScanEnd::Visible => self.end_offset(partition).await?,
                 // Reading the probe back also shows that it went to the right topic: only a fetch names the topic's id.
                 ScanEnd::Acknowledged => self.append_one(partition, PROBE).await?.offset + 1,
+                ScanEnd::Before(end) => end,
             };
             let mut folded = T::default();
             let mut offset = start;

@@ -43,11 +43,10 @@ impl Sinks {
             let shares_output = other.outputs.iter().any(|stream| job.outputs.contains(stream));
             other.instance != job.instance && other.name == job.name && shares_output
         };
-        let mut committed = self.sinks.rows().filter(|(_, sink)| sink.position.count > 0);
-        if new && committed.any(|((instance, _), _)| self.claims.get(instance).is_some_and(is_rival)) {
+        if self.claims.rows().any(|(_, other)| is_rival(other)) {
             return Err(Error::Fatal(format!(
-                "job {name:?} has committed output before but its control store is empty, so it would write \
-                 everything twice; give it the control store that it had, or start afresh in another folder"
+                "another run of job {name:?} has the same output, and this control store knows nothing of it, so it \
+                 would write everything twice; give it the control store that it had, or start afresh in another folder"
             )));
         }
         Ok(())
@@ -67,6 +66,10 @@ impl Store {
             Ok(())
         });
         claim.await?
+    }
+
+    pub(crate) async fn vet_new(&self, job: JobIdentity) -> Result<()> {
+        self.0.committer.write(move |tables, _| tables.sinks.check_claim(&job, true)).await?
     }
 
     /// Fences the sink's earlier writers. Gives the number of this opening, and the position.

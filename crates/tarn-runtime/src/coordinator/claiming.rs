@@ -1,0 +1,34 @@
+//! The leader's part in rule 13: it keeps the output's claim close behind the record.
+
+use super::{Note, Process};
+use crate::history;
+use crate::job::Instance;
+use crate::retry::persist;
+use std::sync::Arc;
+use tarn_connectors::Result;
+
+/// Moves the claim of every output store up to the record that this leader last stored. A deposed leader does nothing,
+/// and says so.
+pub(super) async fn renew(process: &Process, instance: &Instance) -> Result<()> {
+    let deposed = || tarn_connectors::Error::Unavailable("this coordinator no longer leads".into());
+    let record = process.led.borrow().clone().ok_or_else(deposed)?;
+    for store in instance.stores.claims.all() {
+        history::renew(&process.job, store, &record).await?;
+    }
+    let _ = process.notes.send(Note::Claimed(record.assignment.epoch)).await;
+    Ok(())
+}
+
+/// Renews for as long as this coordinator leads. So a copy that is made now is soon refused before it can disturb
+/// anything, and a history that has been replaced finds out even if it has nothing to commit.
+pub(super) async fn keep_renewing(process: Arc<Process>, instance: Instance) {
+    let mut led = process.led.subscribe();
+    loop {
+        let rollback = led.borrow_and_update().as_ref().map(|record| record.assignment.rollback);
+        if let Err(reason) = persist("claim the output", || renew(&process, &instance)).await {
+            let _ = process.notes.send(Note::SinksFenced(rollback.unwrap_or_default(), Err(reason))).await;
+        }
+        tokio::time::sleep(process.job.settings.silence / 2).await;
+        let _ = led.changed().await;
+    }
+}

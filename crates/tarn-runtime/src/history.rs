@@ -1,0 +1,80 @@
+//! Rule 13 against real stores: checking that the output's claim is this history's, and moving it forward.
+
+use crate::command::Refusal;
+use crate::job::Job;
+use std::time::Duration;
+use tarn_connectors::{ClaimStore, Error, Result, StoredClaim};
+use tarn_protocol::{Claim, Record, wire};
+
+/// A store that is away must not keep a coordinator from starting, or nobody could say what is wrong.
+const VETTING_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The control store's record, read after the claim, provided that it descends from the claim.
+pub(crate) async fn read_rightful_record(job: &Job, store: &dyn ClaimStore) -> Result<Record> {
+    loop {
+        let stored = store.read_claim().await?;
+        let record = job.read_record().await?;
+        if admits(&stored, &record) {
+            return Ok(record);
+        }
+        // A record forgets old leaders once the claim has moved on, which it may have done between the two reads.
+        if store.read_claim().await? == stored {
+            return Err(Error::Fatal(moved_on(job)));
+        }
+    }
+}
+
+/// Makes the claim name `record`, or a later record of its leader. From then on, no older copy is let in.
+pub(crate) async fn renew(job: &Job, store: &dyn ClaimStore, record: &Record) -> Result<()> {
+    let mut stored = store.peek_claim().await?;
+    loop {
+        if admits(&stored, record) {
+            if store.swap_claim(stored.version, wire::encode(&record.claim())).await? {
+                return Ok(());
+            }
+        } else {
+            read_rightful_record(job, store).await?;
+            let is_own = claim_in(&stored).is_some_and(|claim| claim.leader == record.assignment.leader);
+            return if is_own { Ok(()) } else { Err(Error::Unavailable("another coordinator leads".into())) };
+        }
+        stored = store.read_claim().await?;
+    }
+}
+
+/// Refuses, before anything has been changed, a job whose output belongs to another history. Safety does not rest on
+/// this: a job that gets past it is refused when it claims the output.
+pub(crate) async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
+    let Ok(stores) = job.stores(record.assignment.instance) else { return Ok(()) };
+    let is_refused = async {
+        if !record.progress.started {
+            return stores.output.vet_new().await;
+        }
+        for store in stores.claims.all() {
+            // A claim that cannot be read at all fails the job later, where the failure can be recovered from.
+            if store.peek_claim().await.is_ok_and(|stored| !admits(&stored, record)) {
+                read_rightful_record(job, store).await?;
+            }
+        }
+        Ok(())
+    };
+    match tokio::time::timeout(VETTING_PATIENCE, is_refused).await {
+        Ok(Err(Error::Fatal(reason))) => Err(Refusal(reason)),
+        _ => Ok(()),
+    }
+}
+
+fn admits(stored: &StoredClaim, record: &Record) -> bool {
+    stored.version == 0 || claim_in(stored).is_some_and(|claim| record.descends_from(claim))
+}
+
+fn claim_in(stored: &StoredClaim) -> Option<Claim> {
+    wire::decode(&stored.value).ok()
+}
+
+fn moved_on(job: &Job) -> String {
+    format!(
+        "another copy of job {:?} has used its output since this control store or folder was copied or backed up, so \
+         going on would repeat or contradict that output; use the newest control store or folder",
+        job.plan.name
+    )
+}
