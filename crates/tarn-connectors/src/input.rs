@@ -5,6 +5,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use std::ops::Range;
 
+/// A compressed message that unpacks to more than this is [truncated](Batch::is_truncated).
+pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
+
 /// A key and a value, as they are in a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Message<'a> {
@@ -60,6 +63,7 @@ struct Entry {
     offset: u64,
     key: Option<Range<u32>>,
     value: Range<u32>,
+    is_truncated: bool,
 }
 
 impl Batch {
@@ -70,7 +74,13 @@ impl Batch {
 
     /// Adds the message at `offset`, given as ranges of the buffer.
     pub fn push(&mut self, offset: u64, key: Option<Range<u32>>, value: Range<u32>) {
-        self.entries.push(Entry { offset, key, value });
+        self.entries.push(Entry { offset, key, value, is_truncated: false });
+        self.end = offset + 1;
+    }
+
+    /// Adds the start of a message that is too large to hold.
+    pub fn push_truncated(&mut self, offset: u64, key: Option<Range<u32>>, value: Range<u32>) {
+        self.entries.push(Entry { offset, key, value, is_truncated: true });
         self.end = offset + 1;
     }
 
@@ -102,6 +112,11 @@ impl Batch {
     /// The offset of the message at `index`.
     pub fn offset(&self, index: usize) -> u64 {
         self.entries[index].offset
+    }
+
+    /// Whether only the start of the message at `index` is here. It must not be decoded as if it were whole.
+    pub fn is_truncated(&self, index: usize) -> bool {
+        self.entries[index].is_truncated
     }
 
     /// The message at `index`.

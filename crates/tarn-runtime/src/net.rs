@@ -60,6 +60,25 @@ pub(crate) enum ToWorker {
     Amend(Amendment),
     /// An operator wants this worker drained.
     Leave,
+    /// The stage that it must now refuse to run, if any.
+    Ban(Option<Ban>),
+}
+
+/// A stage that would cost the job any worker that ran it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ban {
+    pub stage: String,
+    /// What the job fails with.
+    pub reason: String,
+}
+
+/// How a stage ended its worker.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Offence {
+    #[error("did not return within {0:?}")]
+    Hung(std::time::Duration),
+    #[error("overflowed its stack, or aborted the process")]
+    Aborted,
 }
 
 /// From a worker to a coordinator.
@@ -76,6 +95,11 @@ pub(crate) enum FromWorker {
     Warnings(Vec<String>),
     /// A primary of this incarnation has come this far.
     Reached(Epoch, Phase),
+    /// This worker is about to end, and a stage is to blame.
+    Lost {
+        stage: String,
+        offence: Offence,
+    },
 }
 
 /// What a worker has measured for those who watch the job: first how things stand, then what is new since the last.

@@ -3,9 +3,11 @@
 //! A task advances in steps. Everything that a step may depend on is in its [`StepInput`] or its [`State`], so the
 //! same call serves a live step and its replay, and the stages cannot tell which it is.
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tarn_connectors::postgres::Table;
 use tarn_connectors::{Message, StreamId};
@@ -205,6 +207,8 @@ pub struct StepInput<'a> {
     pub shares: Option<&'a [Share]>,
     /// For any other task that does: the watermark of its inputs, after `frames`. It may be lower than the last.
     pub watermark: Watermark,
+    /// Whether to check a few of its records for stages that are not repeatable. That must change nothing it makes.
+    pub is_sampled: bool,
 }
 
 /// A source's message, with its place in the stream.
@@ -216,6 +220,8 @@ pub struct Fetched<'a> {
     pub offset: u64,
     /// The message.
     pub message: Message<'a>,
+    /// Whether that is only its start, since it is [too large](tarn_connectors::MESSAGE_BYTES_MAX).
+    pub is_truncated: bool,
 }
 
 /// What a step makes. The runtime hands it over with every buffer empty.
@@ -234,6 +240,67 @@ pub struct StepOutput {
     pub witnesses: Vec<u8>,
     /// How many records came in, for the metrics.
     pub records: u64,
+    /// What the checks of a [sampled](StepInput::is_sampled) step found.
+    pub unrepeatable: Vec<Unrepeatable>,
+    /// How long they took.
+    pub checking: Duration,
+}
+
+/// A stage that did two different things, given the same record and state.
+#[derive(Debug)]
+pub struct Unrepeatable {
+    /// Its name.
+    pub stage: String,
+    /// What differed.
+    pub difference: Difference,
+}
+
+/// What differed between two runs of a stage.
+#[derive(Clone, Copy, Debug)]
+pub enum Difference {
+    /// What it emitted, and perhaps its state too.
+    Output,
+    /// Only its state or its timers.
+    State,
+}
+
+/// Shows a worker's other threads which stage is running, so that one which hangs or aborts can be named.
+#[derive(Clone, Copy)]
+pub struct StageMarker(usize);
+
+/// A place in `MARKED`, counted from 1, or 0 between steps.
+static RUNNING: AtomicUsize = AtomicUsize::new(0);
+static MARKED: Mutex<Vec<String>> = Mutex::new(Vec::new());
+
+impl StageMarker {
+    /// The marker of the stage with this name.
+    pub fn of(stage: &str) -> StageMarker {
+        let mut marked = MARKED.lock();
+        let index = marked.iter().position(|name| name == stage).unwrap_or_else(|| {
+            marked.push(stage.to_owned());
+            marked.len() - 1
+        });
+        StageMarker(index + 1)
+    }
+
+    /// Its stage runs from now until another is entered, or the step ends. It costs one store.
+    #[inline]
+    pub fn enter(self) {
+        RUNNING.store(self.0, Relaxed);
+    }
+
+    pub(crate) fn leave() {
+        RUNNING.store(0, Relaxed);
+    }
+
+    /// Takes no lock, so a signal handler may ask.
+    pub(crate) fn is_any_running() -> bool {
+        RUNNING.load(Relaxed) > 0
+    }
+
+    pub(crate) fn running() -> Option<String> {
+        MARKED.lock().get(RUNNING.load(Relaxed).checked_sub(1)?).cloned()
+    }
 }
 
 impl StepOutput {

@@ -11,6 +11,26 @@ use tarn_connectors::{Error, Result};
 static TROUBLES: Mutex<Vec<Weak<str>>> = Mutex::new(Vec::new());
 const WARNINGS_MAX: usize = 4;
 
+/// Those that only new code can mend.
+static LASTING: Mutex<BTreeSet<Arc<str>>> = Mutex::new(BTreeSet::new());
+
+/// Shows a trouble in the status, after this process's name, for as long as the result is kept.
+pub(crate) fn warn_while_kept(warning: String) -> Arc<str> {
+    let (trouble, mut troubles) = (Arc::from(warning), TROUBLES.lock());
+    troubles.retain(|earlier| earlier.strong_count() > 0);
+    troubles.push(Arc::downgrade(&trouble));
+    trouble
+}
+
+/// Logs a trouble once, and shows it in the status until this process ends.
+pub(crate) fn warn_for_good(warning: String) {
+    let mut lasting = LASTING.lock();
+    if !lasting.contains(warning.as_str()) {
+        tracing::warn!("{warning}");
+        lasting.insert(warn_while_kept(warning));
+    }
+}
+
 /// A few of those troubles, for the status.
 pub(crate) fn warnings() -> Vec<String> {
     let distinct: BTreeSet<Arc<str>> = TROUBLES.lock().iter().filter_map(Weak::upgrade).collect();
@@ -46,10 +66,7 @@ impl Backoff {
         if self.trouble.is_none()
             && self.failing_since.get_or_insert_with(Instant::now).elapsed() >= Backoff::WARN_AFTER
         {
-            let trouble = self.trouble.insert(format!("cannot {}: {error:#}", self.what).into());
-            let mut troubles = TROUBLES.lock();
-            troubles.retain(|earlier| earlier.strong_count() > 0);
-            troubles.push(Arc::downgrade(trouble));
+            self.trouble = Some(warn_while_kept(format!("cannot {}: {error:#}", self.what)));
         }
         let delay = self.delay;
         self.delay = (delay * 2).min(Backoff::LONGEST);

@@ -154,6 +154,7 @@ impl Stages {
         Made {
             frames: channels.into_iter().map(|(channel, trails)| (channel, encode(&trails))).collect(),
             sink: if self.is_sink { encode(&trails) } else { Bytes::new() },
+            sink_parts: Vec::new(),
             witnesses: Vec::new(),
         }
     }

@@ -10,6 +10,12 @@ use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
 use tarn_connectors::Written;
 
+/// A longer record is truncated. With the next two, it keeps a letter far below the megabyte that Kafka takes by default.
+const RECORD_BYTES_MAX: usize = 256 << 10;
+/// What is shown of such a record, and of a message's key or value. In JSON one byte may become six.
+pub(crate) const SHOWN_BYTES_MAX: usize = 16 << 10;
+const REASON_BYTES_MAX: usize = 4 << 10;
+
 /// A message of the stream that [`Job::dead_letters`](crate::Job::dead_letters) names. It is written as JSON, with the
 /// record's key if it has one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,7 +27,9 @@ pub struct DeadLetter {
     /// The record as it came to the stage, or null for a timer or a record that JSON cannot hold.
     ///
     /// For a source it is `{stream, partition, offset, key, value}`. The last two are text if they are UTF-8, and
-    /// otherwise lists of bytes.
+    /// otherwise lists of bytes. If either is over 16 KiB it is cut short, and the record also has `"truncated": true`.
+    ///
+    /// Any other record whose JSON is over 256 KiB becomes `{"truncated": true, "start": "..."}`.
     pub record: serde_json::Value,
 }
 
@@ -78,6 +86,7 @@ impl Step<'_> {
         output: &mut O,
         mut work: impl FnMut(&mut Self, &mut O, X, T) -> Result<()>,
     ) -> Result<()> {
+        self.start_sampling();
         let (mut records, mut at_hand) = (records.into_iter(), None);
         while let Err(fault) = catch(|| {
             for (beside, record) in &mut records {
@@ -95,7 +104,7 @@ impl Step<'_> {
             };
             self.rows.undo();
             output.truncate(output_len);
-            self.write_dead_letter(key, reason, serde_json::to_value(record).unwrap_or_default());
+            self.write_dead_letter(key, reason, shown(&record));
         }
         self.rows.end_undo();
         Ok(())
@@ -103,10 +112,27 @@ impl Step<'_> {
 
     #[cold]
     fn write_dead_letter(&mut self, key: KeyId, reason: &str, record: serde_json::Value) {
-        let letter = DeadLetter { stage: self.stage.to_owned(), reason: reason.to_owned(), record };
+        let reason = match reason.floor_char_boundary(REASON_BYTES_MAX) {
+            end if end < reason.len() => format!("{}... (truncated)", &reason[..end]),
+            _ => reason.to_owned(),
+        };
+        let letter = DeadLetter { stage: self.stage.to_owned(), reason, record };
         let value = serde_json::to_vec(&letter).expect("it holds only text and JSON");
-        let message = Message { key: Some(self.keys.bytes(key)).filter(|key| !key.is_empty()), value: &value };
+        let key = self.keys.bytes(key);
+        let message = Message { key: (!key.is_empty()).then(|| &key[..key.len().min(SHOWN_BYTES_MAX)]), value: &value };
         let stream = self.dead_letters.expect("a record is kept at hand only for a dead letter");
         Written { stream, message }.append(&mut self.output.sink);
+    }
+}
+
+#[cold]
+fn shown(record: &impl Serialize) -> serde_json::Value {
+    // Measured in a buffer that cannot grow, since a `Value` takes thirty times the room of the bytes that it lists.
+    let mut json = vec![0; RECORD_BYTES_MAX];
+    match serde_json::to_writer(&mut json[..], record) {
+        Err(error) if error.is_io() => {
+            serde_json::json!({"truncated": true, "start": String::from_utf8_lossy(&json[..SHOWN_BYTES_MAX])})
+        }
+        _ => serde_json::to_value(record).unwrap_or_default(),
     }
 }

@@ -32,6 +32,10 @@ impl Fault {
         if let Cause::Record(reason) = &*self.0 { Some(reason) } else { None }
     }
 
+    pub fn is_of_disk(&self) -> bool {
+        matches!(*self.0, Cause::State(_))
+    }
+
     /// Unwinds through the job's code to the nearest [`catch`]. A stage could do nothing sensible about a failed disk,
     /// and must not be able to carry on as if its state were empty.
     #[cold]

@@ -88,7 +88,7 @@ impl Job {
     /// once, and the job go on. Its key's state and timers are then as if it had never come to that stage.
     ///
     /// Without this, such a record stops the job. With it, each stage clones each record and writes state after each
-    /// one, and every task commits output. It cannot help with code that aborts the process or never returns.
+    /// one, and every task commits output. Code that aborts the process or never returns still fails the job.
     ///
     /// ```
     /// # use tarn::{Job, format::Json, testing::TestRun};

@@ -39,8 +39,8 @@
 //! After a crash, a standby runs the last moments again and must make the same output. So a stage may depend only on
 //! its record, its state and its [`Context`]: take time from [`Context::now_us`], randomness from
 //! [`Context::random`], and the outside world from [`Stream::lookup`]. The order of a hash map or set cannot be
-//! relied on, whatever its hasher, so use a `BTreeMap` in records and state. A replay that differs stops the job, and
-//! never commits a wrong answer.
+//! relied on, whatever its hasher, so use a `BTreeMap` in records and state. A running job tries a sample of its
+//! records again, and warns of a stage that breaks the rule. A replay whose output differs stops the job.
 
 pub mod collections;
 mod context;
@@ -61,6 +61,7 @@ mod operators;
 mod pipe;
 mod rows;
 mod service;
+mod spot_check;
 mod step;
 mod stream;
 mod succession;

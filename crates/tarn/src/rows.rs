@@ -1,8 +1,13 @@
 //! A step's way to its task's state. Every write that a record causes passes here, so that one record's writes can be undone.
 
-use crate::fault::Result;
+use crate::fault::{Fault, Result};
+use crate::operators::ENGINE_SLOT;
+use std::collections::BTreeMap;
 use tarn_state::{Row, State};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A trial that uses more of its collections than this is given up, so that its cost does not grow with them.
+const SNAPSHOT_BYTES_MAX: usize = 32 << 10;
 
 pub(crate) struct Rows<'a> {
     state: &'a mut State,
@@ -16,6 +21,15 @@ pub(crate) struct Watch {
     /// A hash of all that has been written, for a test that looks for hidden nondeterminism.
     digest: Option<u64>,
     resolved: Vec<Row>,
+    /// During a trial.
+    snapshot: Option<Snapshot>,
+}
+
+/// Rows of collections, by key, as they were when a trial first used them.
+#[derive(Default)]
+pub(crate) struct Snapshot {
+    values: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    size_bytes: usize,
 }
 
 struct Overwritten {
@@ -26,7 +40,7 @@ struct Overwritten {
 
 impl Watch {
     pub fn new(keeps_digest: bool) -> Watch {
-        Watch { overwritten: None, digest: keeps_digest.then_some(0), resolved: Vec::new() }
+        Watch { overwritten: None, digest: keeps_digest.then_some(0), resolved: Vec::new(), snapshot: None }
     }
 }
 
@@ -52,7 +66,43 @@ impl<'a> Rows<'a> {
     }
 
     pub fn resolve(&mut self, key: &[u8]) -> Result<Row> {
-        Ok(self.resolve_all(&[key])?[0])
+        let row = self.resolve_all(&[key])?[0];
+        if let Some(snapshot) = self.watch.snapshot.as_mut().filter(|snapshot| !snapshot.values.contains_key(key)) {
+            let value = self.state.get(row, ENGINE_SLOT);
+            snapshot.size_bytes += key.len() + value.map_or(0, <[u8]>::len);
+            if snapshot.size_bytes > SNAPSHOT_BYTES_MAX {
+                return Err(Fault::new("it uses too many rows for a trial"));
+            }
+            snapshot.values.insert(key.to_vec(), value.map(<[u8]>::to_vec));
+        }
+        Ok(row)
+    }
+
+    /// Does `work` on the rows as `snapshot` has them, adds to that any others that it uses, and undoes it all. Unless
+    /// it failed, gives its result and a hash of what it wrote.
+    pub fn try_out<T>(
+        &mut self,
+        snapshot: &mut Snapshot,
+        work: impl FnOnce(Rows<'_>) -> Result<T>,
+    ) -> Result<Option<(T, u64)>> {
+        let mut watch = Watch::new(true);
+        let mut rows = Rows::new(self.state, &mut watch);
+        rows.start_undo();
+        for (key, value) in &snapshot.values {
+            let row = rows.resolve(key)?;
+            if rows.get(row, ENGINE_SLOT) != value.as_deref() {
+                rows.put(row, ENGINE_SLOT, value.as_deref());
+            }
+        }
+        rows.take_digest();
+        rows.watch.snapshot = Some(std::mem::take(snapshot));
+        let result = match work(rows.reborrow()) {
+            Err(fault) if fault.is_of_disk() => return Err(fault),
+            result => result.ok(),
+        };
+        rows.undo();
+        *snapshot = watch.snapshot.unwrap_or_default();
+        Ok(result.zip(watch.digest))
     }
 
     #[inline]

@@ -3,6 +3,7 @@
 use crate::context::Context;
 use crate::fault::Result;
 use crate::rows::Rows;
+use crate::spot_check::SpotChecks;
 use foldhash::HashMap;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use smallvec::SmallVec;
@@ -30,6 +31,7 @@ pub(crate) struct Step<'a> {
     /// The name of the operator that is running.
     pub stage: &'a str,
     pub dead_letters: Option<StreamId>,
+    pub checks: &'a mut SpotChecks,
 }
 
 impl Step<'_> {

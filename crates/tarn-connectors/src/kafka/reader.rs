@@ -2,7 +2,7 @@
 
 use super::client::{Client, Fetched, Partition, Place};
 use super::pins::Pins;
-use super::records::{Kind, Malformed, RecordBatch};
+use super::records::{Kind, LargeBatch, Malformed, RecordBatch};
 use crate::{Batch, Error, Message, Reader, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -125,6 +125,8 @@ struct Backlog {
     buffer: Bytes,
     /// Each with whether its messages count: those of markers and aborted transactions do not.
     batches: VecDeque<(RecordBatch, bool)>,
+    /// The first of them, while it is handed out in parts.
+    large: Option<LargeBatch>,
 }
 
 impl Backlog {
@@ -144,7 +146,7 @@ impl Backlog {
             let counts = batch.kind == Kind::Plain || is_committed;
             (batch, counts)
         };
-        Backlog { buffer, batches: batches.into_iter().map(judge).collect() }
+        Backlog { buffer, batches: batches.into_iter().map(judge).collect(), large: None }
     }
 
     /// Hands out messages from `place` on, and moves it past them. They stay where they arrived, unless some batch is
@@ -154,6 +156,15 @@ impl Backlog {
     }
 
     fn decode(&mut self, place: &mut Place) -> std::result::Result<Batch, Malformed> {
+        if let Some(large) = &mut self.large {
+            let mut messages = large.next_part(place.offset)?;
+            place.offset = place.offset.max(messages.end());
+            if self.large.take_if(|large| large.is_finished()).is_some() {
+                self.pass(1, place);
+            }
+            messages.skip_to(place.offset);
+            return Ok(messages);
+        }
         let unpack = self.batches.iter().any(|(batch, counts)| *counts && batch.is_compressed());
         let mut plain = Vec::new();
         let mut bodies = Vec::new();
@@ -162,13 +173,22 @@ impl Backlog {
             if plain.len() >= DECOMPRESSED_BYTES_FULL {
                 break;
             }
-            taken += 1;
             if *counts {
-                bodies.push((
-                    batch,
-                    if unpack { batch.decompress(&self.buffer, &mut plain)? } else { batch.body.clone() },
-                ));
+                let start = plain.len();
+                match if unpack { batch.decompress(&self.buffer, &mut plain) } else { Ok(batch.body.clone()) } {
+                    Err(why) if why.is_too_large() && taken == 0 => {
+                        drop(plain);
+                        self.large = Some(LargeBatch::open(batch, &self.buffer)?);
+                        return self.decode(place);
+                    }
+                    Err(why) if why.is_too_large() => {
+                        plain = plain[..start].to_vec();
+                        break;
+                    }
+                    body => bodies.push((batch, body?)),
+                }
             }
+            taken += 1;
         }
 
         let buffer = if unpack { Bytes::from(plain) } else { self.buffer.clone() };
@@ -183,10 +203,14 @@ impl Backlog {
                 }
             }
         }
-        if let Some((last, _)) = self.batches.drain(..taken).next_back() {
-            *place = Place { offset: last.offsets.end.max(place.offset), leader_epoch: Some(last.leader_epoch) };
-        }
+        self.pass(taken, place);
         messages.skip_to(place.offset);
         Ok(messages)
+    }
+
+    fn pass(&mut self, batches: usize, place: &mut Place) {
+        if let Some((last, _)) = self.batches.drain(..batches).next_back() {
+            *place = Place { offset: last.offsets.end.max(place.offset), leader_epoch: Some(last.leader_epoch) };
+        }
     }
 }

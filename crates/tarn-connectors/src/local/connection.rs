@@ -47,8 +47,11 @@ impl Connection {
     /// Sends the request at most once, and waits for its answer for at most `patience`.
     pub async fn call(&self, request: Request, patience: Duration) -> Result<Reply> {
         let number = self.next_call.fetch_add(1, Ordering::Relaxed);
-        let frame = wire::encode(number, &request)
-            .map_err(|error| Error::Fatal(format!("too much for the launcher's store at once: {error}")))?;
+        let frame = wire::encode(number, &request).map_err(|error| {
+            Error::Fatal(format!(
+                "too much for the launcher's store at once: {error}; have the job write smaller messages"
+            ))
+        })?;
         drop(request);
 
         let calls = self.calls();

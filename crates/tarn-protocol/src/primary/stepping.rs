@@ -117,7 +117,9 @@ impl Primary {
             promises.push(self.offset, cx.driver.watermark(self.role).unwrap_or_default());
         }
         if !made.sink.is_empty() {
-            self.sink.as_mut().expect("only a sink makes output to commit").push(cx.now, made.sink, step.tick);
+            let (sink, mut rest) = (self.sink.as_mut().expect("only a sink makes output to commit"), made.sink);
+            made.sink_parts.into_iter().for_each(|size_bytes| sink.push(cx.now, rest.split_to(size_bytes), step.tick));
+            sink.push(cx.now, rest, step.tick);
         }
     }
 

@@ -161,6 +161,8 @@ pub struct Made {
     pub frames: Vec<(usize, Bytes)>,
     /// A frame of messages to commit, or nothing.
     pub sink: Bytes,
+    /// If that is too much for one transaction, the sizes of the frames that it is divided into, but for the last.
+    pub sink_parts: Vec<usize>,
     /// A few bytes, to be logged, by which [`Driver::blame`] can tell which stage differs.
     pub witnesses: Vec<u8>,
 }

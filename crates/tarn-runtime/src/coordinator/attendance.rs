@@ -2,7 +2,7 @@
 
 use super::{Note, Process};
 use crate::amendment::Amendment;
-use crate::net::{self, FromWorker, Purpose, Readings, ToWorker};
+use crate::net::{self, Ban, FromWorker, Purpose, Readings, ToWorker};
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use std::cell::LazyCell;
@@ -33,6 +33,8 @@ pub(super) struct Line {
     orders: mpsc::Sender<Bytes>,
     /// The epoch of the last assignment sent on it.
     told: Option<Epoch>,
+    /// What it was last told of bans. A worker may still have one from an earlier line or leader.
+    told_ban: Option<Option<Ban>>,
 }
 
 /// The latest that a worker has said of itself. They are shared, so that a status copies nothing on this thread.
@@ -43,6 +45,14 @@ pub(super) struct Measures {
 }
 
 impl Line {
+    /// Sends it only if it is news.
+    pub fn tell_ban(&mut self, ban: Option<&Ban>) {
+        let is_news = self.told_ban.as_ref().is_none_or(|told| told.as_ref() != ban);
+        if is_news && self.orders.try_send(wire::encode(&ToWorker::Ban(ban.cloned()))).is_ok() {
+            self.told_ban = Some(ban.cloned());
+        }
+    }
+
     /// It may be lost, like any order.
     pub fn ask_to_leave(&self) {
         let _ = self.orders.try_send(wire::encode(&ToWorker::Leave));
@@ -91,7 +101,7 @@ async fn attend(process: &Process, number: u64, tcp: TcpStream) -> Result<()> {
     let (worker, name, (orders, mut unsent)) = (member.id, member.name.clone(), mpsc::channel(UNSENT_ORDERS_MAX));
     tracing::debug!("{name} has connected");
     let (measures, warnings) = Default::default();
-    let line = Line { number, member, measures, warnings, is_leaving: false, orders, told: None };
+    let line = Line { number, member, measures, warnings, is_leaving: false, orders, told: None, told_ban: None };
     process.notes.send(Note::Joined(line)).await?;
     let listen = async {
         while let Ok(said) = timeout(ABANDON_AFTER, net::read(&mut reader, net::CONTROL_BYTES_MAX)).await {

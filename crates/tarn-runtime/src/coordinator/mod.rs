@@ -6,6 +6,7 @@ mod board;
 mod chores;
 mod chronicle;
 mod claiming;
+mod culprits;
 mod http;
 mod release;
 mod timeline;
@@ -22,6 +23,7 @@ use crate::threads::{self, Errand};
 use anyhow::{Result, bail, ensure};
 use attendance::Line;
 use chronicle::Chronicle;
+use culprits::Culprits;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tarn_protocol::coordinator::Action;
@@ -80,6 +82,7 @@ struct Desk {
     announced: Arc<Assignment>,
     timeline: Timeline,
     chronicle: Chronicle,
+    culprits: Culprits,
     instance: Option<Instance>,
     /// Where the object store's slow work is done.
     bulk: Handle,
@@ -146,6 +149,7 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         announced: Arc::default(),
         timeline: Timeline::default(),
         chronicle: Chronicle::default(),
+        culprits: Culprits::default(),
         instance: None,
         bulk: threads::bulk_runtime()?,
         store_call: None,
@@ -205,6 +209,7 @@ impl Desk {
                         line.measures.readings = readings.into();
                     }
                     FromWorker::Reached(incarnation, phase) => self.timeline.reached(now, incarnation, phase),
+                    FromWorker::Lost { stage, offence } => self.culprits.note(&line.member.name, stage, offence),
                     FromWorker::Clock(_) => {}
                 }
             }
@@ -284,6 +289,14 @@ impl Desk {
         let now = self.process.clock.now();
         if let Some((rollback, reason)) = &self.halt {
             self.coordinator.halt(now, *rollback, reason.clone());
+        }
+        if self.coordinator.record().progress.has_ended() {
+            // Whatever runs next may be other code.
+            self.culprits = Culprits::default();
+        }
+        if self.coordinator.is_leader() {
+            // Before any assignment that would have a worker run the stage.
+            self.lines.values_mut().for_each(|line| line.tell_ban(self.culprits.ban()));
         }
         self.coordinator.poll(now);
         self.timeline.watch(now, &self.coordinator, self.process.job.settings.tolerate as usize);

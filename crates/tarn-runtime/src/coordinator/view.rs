@@ -51,7 +51,7 @@ impl Desk {
             (Some(name), 1) => format!("{name} {warning}"),
             _ => format!("several processes {warning}"),
         };
-        sufferers.into_iter().take(WARNINGS_MAX).map(describe).collect()
+        self.culprits.warnings().chain(sufferers.into_iter().map(describe)).take(WARNINGS_MAX).collect()
     }
 
     pub(super) fn state(&self, record: &Record) -> JobState {

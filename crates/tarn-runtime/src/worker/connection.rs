@@ -7,7 +7,7 @@ use tarn_protocol::shorthand::Shorthand;
 use tarn_protocol::wire::{self, Malformed};
 
 /// A frame is whatever one step made, so there is no natural limit. Memory grows only as bytes really arrive.
-const PACKET_BYTES_MAX: usize = 1 << 30;
+pub(super) const PACKET_BYTES_MAX: usize = 1 << 30;
 
 pub(super) struct Connection {
     pub stream: HandedOver,

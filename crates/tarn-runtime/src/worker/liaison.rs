@@ -23,8 +23,6 @@ use tokio::time::{sleep, timeout};
 const COUNTERS_INTERVAL: Duration = Duration::from_millis(500);
 /// How often the notice board is read, from just after a coordinator was lost to when nothing has changed for long.
 const NOTICES_INTERVALS: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(2)];
-/// A worker whose rounds have stopped for this many silences, while its other threads ran, is stuck for good.
-const STUCK_SILENCES: u32 = 120;
 
 pub(super) struct Liaison {
     outbox: Outbox,
@@ -45,7 +43,8 @@ impl Liaison {
         let report = watch::Sender::new((first, CoordinatorId::default()));
         let (outbox, runtime) = (Outbox { report, news: broadcast::Sender::new(1024) }, threads::runtime("liaison")?);
         let finding = Errand::start(&runtime, find_coordinators(process.clone(), outbox.clone()));
-        Ok(Liaison { outbox, errands: vec![finding, Errand::start(&runtime, watch_rounds(process))] })
+        super::watchdog::start(process, outbox.news.clone())?;
+        Ok(Liaison { outbox, errands: vec![finding] })
     }
 
     pub fn report(&self, worker: &Worker, now: Time) {
@@ -157,6 +156,10 @@ async fn take_orders(process: &Process, mut reader: BufReader<ReadHalf<Socket>>)
         let order = match net::read(&mut reader, net::CONTROL_BYTES_MAX).await? {
             ToWorker::Order(order) => order,
             ToWorker::Amend(amendment) => Order::Assign(amendment.apply(&last.assignment)?),
+            ToWorker::Ban(ban) => {
+                *process.ban.lock() = ban;
+                continue;
+            }
             ToWorker::Leave => {
                 process.inbox.offer(Note::Leave { then_exit: false });
                 continue;
@@ -204,15 +207,4 @@ async fn send_reports(
             news = news.resubscribe();
         }
     }
-}
-
-/// Counts wake-ups rather than time, so that a pause of the whole process is not taken for being stuck.
-async fn watch_rounds(process: Arc<Process>) {
-    let (mut rounds, mut stuck) = (0, 0);
-    while stuck < STUCK_SILENCES {
-        sleep(process.job.settings.silence).await;
-        let now = process.counters.rounds.get();
-        stuck = if std::mem::replace(&mut rounds, now) == now { stuck + 1 } else { 0 };
-    }
-    die("a step or the disk has held this worker up for too long");
 }

@@ -25,12 +25,14 @@ mod links;
 mod listener;
 mod rounds;
 mod running;
+mod sampling;
 mod seeding;
 mod sink;
 mod source;
 mod steward;
 mod unapplied;
 mod upkeep;
+mod watchdog;
 
 pub(crate) use running::Memo;
 
@@ -67,6 +69,8 @@ struct Process {
     health: Mutex<http::Health>,
     /// The least time between a source's small fetches, which follows the cadence.
     fetch_interval: Mutex<Duration>,
+    /// The stage that the leader has told it not to run.
+    ban: Mutex<Option<net::Ban>>,
     snapshots: seeding::Snapshots,
     leftovers: leftovers::Leftovers,
     /// A thread for each kind of waiting, so that none is held up by another: the stores on a record's way; the job's
@@ -104,6 +108,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         tray: Mutex::default(),
         health: Mutex::default(),
         fetch_interval: Mutex::new(job.settings.flush_interval),
+        ban: Mutex::default(),
         clock: Clock::start(),
         stores: stores.clone(),
         job,

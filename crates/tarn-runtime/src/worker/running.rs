@@ -1,14 +1,19 @@
 //! A primary's code at work: making a step's decisions, and running the stages on them.
 
 use super::Process;
+use super::connection::PACKET_BYTES_MAX;
+use super::sampling::Sampling;
 use super::source::{Positions, Read, Source};
 use crate::job::Instance;
-use crate::program::{EventTime, Failure, PlannedVertex, Share, Stages, StepInput, StepOutput, TaskSetting};
+use crate::program::{
+    EventTime, Failure, PlannedVertex, Share, StageMarker, Stages, StepInput, StepOutput, TaskSetting,
+};
 use crate::threads::die;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tarn_connectors::Written;
 use tarn_protocol::worker::{Changed, Made, Offer};
 use tarn_protocol::{Role, TaskId, VertexId, Watermark};
 use tarn_state::State;
@@ -24,6 +29,10 @@ const STEP_BYTES_MIN: usize = 256;
 const STEP_BYTES_MAX: usize = 192 << 10;
 const SOURCE_STEP_BYTES_MAX: usize = 80 << 10;
 const COPIED_BYTES_MAX: usize = 4 << 10;
+/// One record may give rise to millions. Its output is committed in frames of this size, which any store can take.
+const SINK_FRAME_BYTES: usize = 8 << 20;
+/// A frame for another task travels whole, and its packet needs room for the decisions that it carries.
+const FRAME_BYTES_MAX: usize = PACKET_BYTES_MAX - (64 << 20);
 /// This many rows take hardly longer to read than one, so a slow disk is no reason for a step to read fewer.
 const OVERLAPPED_READS: u64 = 48;
 /// The clock of a task that has moved may stand still this long to avoid going back.
@@ -77,6 +86,7 @@ pub(super) struct Running {
     /// How many records its steps have taken in.
     pub records: u64,
     replaying: Duration,
+    sampling: Sampling,
 }
 
 impl Running {
@@ -114,6 +124,7 @@ impl Running {
             stepping: Duration::ZERO,
             records: 0,
             replaying: Duration::ZERO,
+            sampling: Sampling::new(),
         })
     }
 
@@ -204,6 +215,9 @@ impl Running {
     }
 
     pub fn run(&mut self, state: &mut State, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
+        if let Some(ban) = self.process.ban.lock().as_ref().filter(|ban| self.stage_names().contains(&ban.stage)) {
+            return Err(ban.reason.clone());
+        }
         let ((Choices { elapsed_us, seed, reads, answers }, timing), started) = (decode(choices)?, Instant::now());
         self.clock_us = self.clock_us.wrapping_add_signed(elapsed_us);
         self.seed = seed.map_or(self.seed.wrapping_add(1), u64::from_le_bytes);
@@ -220,9 +234,16 @@ impl Running {
             frames: &frames,
             shares: timing.shares.as_deref(),
             watermark: timing.watermark,
+            is_sampled: self.is_live && self.sampling.is_due(started),
         };
         let reads_before = state.reads();
-        self.stages.run(input, state, &mut self.output).map_err(stop_job)?;
+        let outcome = self.stages.run(input, state, &mut self.output);
+        StageMarker::leave();
+        outcome.map_err(stop_job)?;
+        let checking = std::mem::take(&mut self.output.checking);
+        if input.is_sampled {
+            self.sampling.finish(checking, std::mem::take(&mut self.output.unrepeatable));
+        }
         state.end_step();
         state.pass(frames.iter().map(|(_, frame)| frame.len()).sum());
         let sizes =
@@ -233,8 +254,26 @@ impl Running {
         let (took, (reads, read_time)) = (started.elapsed(), state.reads());
         (self.stepping, self.replaying) = (self.stepping + took, self.replaying + took);
         let is_few = reads - reads_before.0 <= OVERLAPPED_READS;
-        self.adjust_budget(taken_bytes, if is_few { took - (read_time - reads_before.1) } else { took });
+        let excused = checking + if is_few { read_time - reads_before.1 } else { Duration::ZERO };
+        self.adjust_budget(taken_bytes, took.saturating_sub(excused));
+        self.check_frame_sizes()?;
         Ok(self.take_output())
+    }
+
+    fn stage_names(&self) -> &[String] {
+        &self.process.job.plan.vertices[self.vertex.0].stages
+    }
+
+    fn check_frame_sizes(&self) -> Result<(), String> {
+        let mut sizes = self.output.written.iter().map(|channel| self.output.channels[*channel].len());
+        let Some(size_bytes) = sizes.find(|size_bytes| *size_bytes > FRAME_BYTES_MAX) else { return Ok(()) };
+        Err(format!(
+            "stage \"{}\" made {} MiB for one task out of one batch of records, and at most {} MiB can cross a key_by \
+             at once; have it emit less for each record, or emit in parts from timers",
+            self.stage_names().join("\" or \""),
+            size_bytes >> 20,
+            FRAME_BYTES_MAX >> 20
+        ))
     }
 
     /// A step's cost for each byte depends on the job, and a thousandfold on whether its state is in memory.
@@ -252,7 +291,7 @@ impl Running {
     }
 
     fn take_output(&mut self) -> Made {
-        let StepOutput { channels, written, spares, sink, witnesses, records } = &mut self.output;
+        let StepOutput { channels, written, spares, sink, witnesses, records, .. } = &mut self.output;
         written.sort_unstable();
         let take = |channel: usize| {
             let frame = take_frame(&mut channels[channel]);
@@ -269,7 +308,7 @@ impl Running {
         self.records += *records;
         counters.records.add(std::mem::take(records) as usize);
         counters.payload_bytes.add(frames.iter().map(|(_, frame)| frame.len()).sum());
-        Made { frames, sink: take_frame(sink), witnesses: std::mem::take(witnesses) }
+        Made { frames, sink_parts: divide(sink), sink: take_frame(sink), witnesses: std::mem::take(witnesses) }
     }
 
     pub fn cut(&mut self, state: &mut State, wanted: bool) -> Result<Changed, String> {
@@ -293,6 +332,19 @@ impl Running {
              changed, or the ledger lost what it had confirmed"
         )
     }
+}
+
+/// Divides a sink's output between messages, as [`Made::sink_parts`] says. Only its bytes decide where, as a replay needs.
+fn divide(mut output: &[u8]) -> Vec<usize> {
+    let mut parts = Vec::new();
+    while output.len() > SINK_FRAME_BYTES {
+        let before = output.len();
+        while before - output.len() < SINK_FRAME_BYTES {
+            Written::take(&mut output).expect("a step writes whole messages");
+        }
+        parts.extend((!output.is_empty()).then_some(before - output.len()));
+    }
+    parts
 }
 
 /// A frame that nearly fills its buffer takes it along. Any other is copied, so that it holds no more than it counts for.

@@ -156,8 +156,15 @@ impl Source {
     pub fn messages(&self, reads: &[Read]) -> Vec<Fetched<'_>> {
         let mut messages = Vec::new();
         for read in reads {
-            let within = self.partitions[&read.partition].unread().take_while(|(at, _)| *at < read.start + read.length);
-            messages.extend(within.map(|(offset, message)| Fetched { partition: read.partition, offset, message }));
+            let within =
+                self.partitions[&read.partition].unread().take_while(|(at, ..)| *at < read.start + read.length);
+            let partition = read.partition;
+            messages.extend(within.map(|(offset, message, is_truncated)| Fetched {
+                partition,
+                offset,
+                message,
+                is_truncated,
+            }));
         }
         messages
     }
@@ -202,16 +209,18 @@ impl Partition {
         true
     }
 
-    fn unread(&self) -> impl Iterator<Item = (u64, Message<'_>)> {
+    /// Each message with its offset, and whether it is truncated.
+    fn unread(&self) -> impl Iterator<Item = (u64, Message<'_>, bool)> {
         self.batches.iter().enumerate().flat_map(|(index, batch)| {
-            (if index == 0 { self.skip } else { 0 }..batch.len()).map(|at| (batch.offset(at), batch.message(at)))
+            (if index == 0 { self.skip } else { 0 }..batch.len())
+                .map(|at| (batch.offset(at), batch.message(at), batch.is_truncated(at)))
         })
     }
 
     /// Where a step would stop if it spent what it could of `budget_bytes` here.
     fn offer(&mut self, budget_bytes: &mut usize) -> u64 {
         while self.batches.iter().skip(1).map(Batch::size_bytes).sum::<usize>() < AHEAD_BYTES && self.receive() {}
-        for (offset, message) in self.unread() {
+        for (offset, message, _) in self.unread() {
             if *budget_bytes == 0 {
                 return offset;
             }

@@ -126,10 +126,10 @@ impl<T, A> Lanes<T, A> {
 /// A stage's part of the memo: the next call's number, the lanes in the order of their first calls, and the hold.
 type Memo<Key, Lane, H> = (u64, Vec<(Key, Lane)>, Option<H>);
 
-impl<T: Data, U, S: Service, F, G> Operator for LookupStage<T, U, S, F, G>
+impl<T: Data, U: Data, S: Service, F, G> Operator for LookupStage<T, U, S, F, G>
 where
-    F: Fn(&T) -> Option<S::Request>,
-    G: Fn(T, Outcome<S::Answer>) -> U,
+    F: Fn(&T) -> Option<S::Request> + 'static,
+    G: Fn(T, Outcome<S::Answer>) -> U + 'static,
 {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let (ask, finish) = &*self.functions;
@@ -146,11 +146,29 @@ where
                 self.freed.push(((Tag { rank: Rank::FIRST, key: step.keys.add(key), lineage }, ending), record));
             })?;
         }
-        step.attempt_each(self.freed.drain(..), &mut output, |_, output, (tag, ending), record| {
+        step.attempt_each(self.freed.drain(..), &mut output, |step, output, (tag, ending), record| {
+            if step.wants_spot_check()
+                && let Ok(outcome) = &ending
+            {
+                let (functions, record, outcome) = (self.functions.clone(), record.clone(), outcome.clone());
+                step.spot_check(tag.key, move |sandbox| {
+                    sandbox.emit([(functions.1)(record.clone(), outcome.clone())]);
+                    Ok(())
+                })?;
+            }
             output.push(tag, finish(record, ending.map_err(Fault::of_record)?));
             Ok(())
         })?;
         step.attempt_each(self.input.read(), &mut output, |step, output, tag, record| {
+            if step.wants_spot_check() {
+                let (functions, record) = (self.functions.clone(), record.clone());
+                step.spot_check(tag.key, move |sandbox| {
+                    // What it asks does not matter to a replay, which is given the answer. Whether it asks does.
+                    let is_asking = (functions.0)(&record).is_some();
+                    sandbox.emit((!is_asking).then(|| (functions.1)(record.clone(), Outcome::NotAsked)));
+                    Ok(())
+                })?;
+            }
             let (key, lineage) = (step.keys.bytes(tag.key), tag.lineage);
             if let Some(request) = ask(&record) {
                 let record = as_stored(&record, &mut self.buffer)?;

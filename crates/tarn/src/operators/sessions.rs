@@ -3,7 +3,7 @@
 use super::deadlines::Deadlines;
 use super::values::Values;
 use super::{Bequest, Operator, Pipes, Restore};
-use crate::encoding::{Data, decode_key};
+use crate::encoding::{Data, decode, decode_key};
 use crate::fault::Result;
 use crate::lineage::Lineage;
 use crate::pipe::{Rank, Tag};
@@ -11,6 +11,7 @@ use crate::step::Step;
 use crate::time::{Timed, time_of};
 use crate::windowed::Window;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::sync::Arc;
 use tarn_state::State;
 
@@ -39,10 +40,14 @@ impl<T, K, A, F, G> Sessions<T, K, A, F, G> {
     }
 }
 
-impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T), G: Fn(&mut A, A)> Sessions<T, K, A, F, G> {
+impl<T: Data + Timed, K: Data, A: Data + Default, F, G> Sessions<T, K, A, F, G>
+where
+    F: Fn(&mut A, &T) + 'static,
+    G: Fn(&mut A, A) + 'static,
+{
     /// Gives the number of records.
     fn fold_records(&mut self, step: &mut Step<'_>) -> Result<usize> {
-        let ((fold, merge), records) = (&*self.functions, self.pipes.input.read());
+        let records = self.pipes.input.read();
         let record_count = records.len();
         self.open.begin_step(step)?;
         step.attempt_each(records, &mut self.pipes.side.write(), |step, late, tag, record| {
@@ -51,21 +56,19 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T), G: Fn(&mut 
                 late.push(tag, record);
                 return Ok(());
             }
+            if step.wants_spot_check() {
+                let stored = self.open.encoded(&step.rows, step.keys.resolved(tag.key))?;
+                let (functions, record, gap_us) = (self.functions.clone(), record.clone(), self.gap_us);
+                step.spot_check(tag.key, move |sandbox| {
+                    let mut sessions = decode(&stored)?;
+                    join_session(&mut sessions, start_us..start_us + gap_us, &record, &functions, |_| ());
+                    sandbox.store(&sessions);
+                    Ok(())
+                })?;
+            }
             self.open.update(&mut step.rows, step.keys.resolved(tag.key), |sessions| {
-                let end_us = start_us + self.gap_us;
-                let index = sessions.partition_point(|session| session.end_us <= start_us);
-                if sessions.get(index).is_none_or(|session| session.start_us >= end_us) {
-                    sessions.insert(index, Session { start_us, end_us, timer_us: end_us, value: A::default() });
-                    self.deadlines.timers.set(end_us, step.keys.bytes(tag.key));
-                }
-                let bridged = sessions.get(index + 1).is_some_and(|next| next.start_us < end_us);
-                let (later, session) = (bridged.then(|| sessions.remove(index + 1)), &mut sessions[index]);
-                (session.start_us, session.end_us) = (session.start_us.min(start_us), session.end_us.max(end_us));
-                fold(&mut session.value, &record);
-                if let Some(later) = later {
-                    session.end_us = later.end_us;
-                    merge(&mut session.value, later.value);
-                }
+                let set_timer = |due_us| self.deadlines.timers.set(due_us, step.keys.bytes(tag.key));
+                join_session(sessions, start_us..start_us + self.gap_us, &record, &self.functions, set_timer);
                 Ok(())
             })
         })?;
@@ -98,8 +101,8 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T), G: Fn(&mut 
 
 impl<T: Data + Timed, K: Data, A: Data + Default, F, G> Operator for Sessions<T, K, A, F, G>
 where
-    F: Fn(&mut A, &T),
-    G: Fn(&mut A, A),
+    F: Fn(&mut A, &T) + 'static,
+    G: Fn(&mut A, A) + 'static,
 {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let record_count = self.fold_records(step)?;
@@ -131,5 +134,28 @@ where
 
     fn next_timer_us(&self) -> Option<u64> {
         self.deadlines.next_timer_us()
+    }
+}
+
+/// Folds a record into the session that its time and the gap after it touch, or into a new one.
+fn join_session<T, A: Default>(
+    sessions: &mut Vec<Session<A>>,
+    Range { start: start_us, end: end_us }: Range<u64>,
+    record: &T,
+    (fold, merge): &(impl Fn(&mut A, &T), impl Fn(&mut A, A)),
+    set_timer: impl FnOnce(u64),
+) {
+    let index = sessions.partition_point(|session| session.end_us <= start_us);
+    if sessions.get(index).is_none_or(|session| session.start_us >= end_us) {
+        sessions.insert(index, Session { start_us, end_us, timer_us: end_us, value: A::default() });
+        set_timer(end_us);
+    }
+    let bridged = sessions.get(index + 1).is_some_and(|next| next.start_us < end_us);
+    let (later, session) = (bridged.then(|| sessions.remove(index + 1)), &mut sessions[index]);
+    (session.start_us, session.end_us) = (session.start_us.min(start_us), session.end_us.max(end_us));
+    fold(&mut session.value, record);
+    if let Some(later) = later {
+        session.end_us = later.end_us;
+        merge(&mut session.value, later.value);
     }
 }

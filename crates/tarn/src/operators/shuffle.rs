@@ -83,6 +83,15 @@ impl<T: Data> Operator for Exit<T> {
         let batch = self.input.read();
         let records = batch.as_slice().iter().map(|(tag, record)| (*tag, record));
         step.attempt_each(records, &mut (), |step, (), tag, record| {
+            if step.wants_spot_check()
+                && let Route::NewKey(key_of) = &self.route
+            {
+                let (key_of, record) = (key_of.clone(), record.clone());
+                step.spot_check(tag.key, move |sandbox| {
+                    let mut key = Vec::new();
+                    key_of(&record, &mut key).map(|()| sandbox.emit([key]))
+                })?;
+            }
             let key = match &self.route {
                 Route::Forward | Route::SameKey => step.keys.bytes(tag.key),
                 Route::NewKey(key_of) => {

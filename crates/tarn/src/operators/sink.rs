@@ -23,6 +23,15 @@ impl<T: Data, F: Encode<T>> Operator for Sink<T, F> {
         let batch = self.input.read();
         let records = batch.as_slice().iter().map(|(tag, record)| (*tag, record));
         step.attempt_each(records, &mut (), |step, (), tag, record| {
+            if step.wants_spot_check() {
+                let (format, record) = (self.format.clone(), record.clone());
+                step.spot_check(tag.key, move |sandbox| {
+                    let mut draft = Draft::default();
+                    format.encode(&record, &mut draft).map_err(Fault::of_record)?;
+                    sandbox.emit([(draft.message().key, draft.message().value)]);
+                    Ok(())
+                })?;
+            }
             self.draft.set_key(self.keyed.then(|| step.keys.bytes(tag.key)));
             self.draft.value().clear();
             self.format.encode(record, &mut self.draft).map_err(|error| {

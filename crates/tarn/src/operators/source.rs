@@ -1,9 +1,10 @@
 //! Decodes a source task's messages, and makes its watermark.
 
 use super::{Bequest, Operator, Restore};
+use crate::dead_letter::SHOWN_BYTES_MAX;
 use crate::encoding::Data;
 use crate::fault::{Fault, Result};
-use crate::format::{Decode, Message, Rejected};
+use crate::format::{Decode, Message, RawMessage, Rejected};
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Tag};
 use crate::step::Step;
@@ -11,6 +12,7 @@ use serde::{Serialize, Serializer};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use tarn_connectors::MESSAGE_BYTES_MAX;
 use tarn_protocol::Watermark;
 use tarn_runtime::program::{Fetched, Share};
 use tarn_state::State;
@@ -43,8 +45,15 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
             let lineage = Lineage::of_message(fetched.partition, fetched.offset);
             (Tag { rank: Rank::of_input(index), key, lineage }, Arrival { stream: &self.stream, fetched })
         });
-        step.attempt_each(arrivals, &mut (), |_, (), tag, Arrival { stream, fetched }| {
-            match self.format.decode(fetched.message) {
+        step.attempt_each(arrivals, &mut (), |step, (), tag, Arrival { stream, fetched }| {
+            if step.wants_spot_check() && !fetched.is_truncated {
+                let (format, RawMessage { key, value }) = (self.format.clone(), fetched.message.into());
+                step.spot_check(tag.key, move |sandbox| {
+                    sandbox.emit(format.decode(Message { key: key.as_deref(), value: &value }));
+                    Ok(())
+                })?;
+            }
+            match if fetched.is_truncated { Err(too_large(fetched)) } else { self.format.decode(fetched.message) } {
                 Ok(record) => {
                     if let (Some(watermark_of), Some(partitions)) = (&self.watermark_of, &mut self.partitions) {
                         let watermark = partitions.entry(fetched.partition).or_default();
@@ -111,12 +120,27 @@ struct Arrival<'a> {
 
 impl Serialize for Arrival<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Fetched { partition, offset, message } = self.fetched;
-        let shown = |bytes: &[u8]| str::from_utf8(bytes).map_or_else(|_| bytes.into(), serde_json::Value::from);
+        let Fetched { partition, offset, message, is_truncated } = *self.fetched;
         let (stream, key, value) = (self.stream, message.key.map(shown), shown(message.value));
-        serde_json::json!({"stream": stream, "partition": partition, "offset": offset, "key": key, "value": value})
-            .serialize(serializer)
+        let mut record =
+            serde_json::json!({"stream": stream, "partition": partition, "offset": offset, "key": key, "value": value});
+        if is_truncated || message.value.len().max(message.key.map_or(0, <[u8]>::len)) > SHOWN_BYTES_MAX {
+            record["truncated"] = true.into();
+        }
+        record.serialize(serializer)
     }
+}
+
+fn shown(bytes: &[u8]) -> serde_json::Value {
+    match str::from_utf8(bytes) {
+        Ok(text) => text[..text.floor_char_boundary(SHOWN_BYTES_MAX)].into(),
+        Err(_) => bytes[..bytes.len().min(SHOWN_BYTES_MAX)].into(),
+    }
+}
+
+#[cold]
+fn too_large(Fetched { partition, offset, .. }: &Fetched<'_>) -> crate::Error {
+    format!("offset {offset} of partition {partition} unpacks to more than {} MiB", MESSAGE_BYTES_MAX >> 20).into()
 }
 
 fn undecodable(stream: &str, message: Message<'_>, error: &crate::Error) -> Fault {

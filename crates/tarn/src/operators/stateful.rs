@@ -5,7 +5,7 @@ use super::values::Values;
 use super::{Bequest, Operator, Restore};
 use crate::collections::{Purges, Store};
 use crate::context::{Context, StateContext, TimerContext};
-use crate::encoding::Data;
+use crate::encoding::{Data, decode};
 use crate::fault::Result;
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Reader, Tag};
@@ -70,6 +70,26 @@ impl<K, S: Data + Default> Memory<K, S> {
         Ok(())
     }
 
+    /// Makes a trial of the call that is about to be made for the key in `tag`.
+    #[cold]
+    fn spot_check<I: IntoIterator<Item: Data>>(
+        &mut self,
+        step: &mut Step<'_>,
+        tag: Tag,
+        call: impl Fn(&mut S, &mut TimerContext<K>) -> Result<I> + 'static,
+    ) -> Result<()> {
+        let (slot, stored) = (self.slot, self.values.encoded(&step.rows, step.keys.resolved(tag.key))?);
+        step.spot_check(tag.key, move |sandbox| {
+            let (mut value, mut purges, mut new_timers) = (decode(&stored)?, Purges::default(), Vec::new());
+            let (context, rows) = sandbox.context_and_rows();
+            let context = StateContext { context, store: Store { rows, slot, purges: &mut purges } };
+            let records = call(&mut value, &mut TimerContext { context, new_timers: &mut new_timers })?;
+            sandbox.emit(records);
+            sandbox.store(&(value, new_timers));
+            Ok(())
+        })
+    }
+
     fn take_due(&mut self, step: &mut Step<'_>, limit: usize, due: &mut Vec<(Tag, ())>) {
         self.timers.fire(step.input.clock_us, limit, |timer| {
             let split = timer.split_first_chunk().filter(|_| self.keeps_lineage);
@@ -79,10 +99,10 @@ impl<K, S: Data + Default> Memory<K, S> {
     }
 }
 
-impl<T: Data, U, K, S: Data + Default, F, G, I, J> Operator for Stateful<T, U, K, S, F, G>
+impl<T: Data, U: Data, K, S: Data + Default, F, G, I, J> Operator for Stateful<T, U, K, S, F, G>
 where
-    F: Fn(T, &mut S, &mut TimerContext<K>) -> Result<I>,
-    G: Fn(&mut S, &mut TimerContext<K>) -> J,
+    F: Fn(T, &mut S, &mut TimerContext<K>) -> Result<I> + 'static,
+    G: Fn(&mut S, &mut TimerContext<K>) -> J + 'static,
     I: IntoIterator<Item = U>,
     J: IntoIterator<Item = U>,
 {
@@ -92,11 +112,19 @@ where
         memory.take_due(step, STEP_TIMERS_MAX + records.len(), &mut self.due);
         memory.values.begin_step(step)?;
         step.attempt_each(self.due.drain(..), &mut output, |step, output, tag, ()| {
+            if step.wants_spot_check() {
+                let functions = self.functions.clone();
+                memory.spot_check(step, tag, move |value, cx| Ok((functions.1)(value, cx)))?;
+            }
             let (value, mut cx) = memory.open(step, tag)?;
             output.extend(tag, on_timer(value, &mut cx));
             memory.close(step, tag)
         })?;
         step.attempt_each(records, &mut output, |step, output, tag, record| {
+            if step.wants_spot_check() {
+                let (functions, record) = (self.functions.clone(), record.clone());
+                memory.spot_check(step, tag, move |value, cx| (functions.0)(record.clone(), value, cx))?;
+            }
             let (value, mut cx) = memory.open(step, tag)?;
             output.extend(tag, on_record(record, value, &mut cx)?);
             memory.close(step, tag)

@@ -18,13 +18,19 @@ pub(crate) struct FlatMap<T, U, K, F> {
     pub key: PhantomData<K>,
 }
 
-impl<T: Data, U, K, I, F> Operator for FlatMap<T, U, K, F>
+impl<T: Data, U: Data, K, I, F> Operator for FlatMap<T, U, K, F>
 where
-    F: Fn(T, &mut Context<K>) -> Result<I>,
+    F: Fn(T, &mut Context<K>) -> Result<I> + 'static,
     I: IntoIterator<Item = U>,
 {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         step.attempt_each(self.input.read(), &mut self.output.write(), |step, output, tag, record| {
+            if step.wants_spot_check() {
+                let (map, record) = (self.map.clone(), record.clone());
+                step.spot_check(tag.key, move |sandbox| {
+                    map(record.clone(), &mut sandbox.context()).map(|records| sandbox.emit(records))
+                })?;
+            }
             output.extend(tag, (self.map)(record, &mut step.context(tag.key))?);
             Ok(())
         })
@@ -37,13 +43,21 @@ pub(crate) struct Split<T, L, R, K, F> {
     pub key: PhantomData<K>,
 }
 
-impl<T: Data, L, R, K, F> Operator for Split<T, L, R, K, F>
+impl<T: Data, L: Data, R: Data, K, F> Operator for Split<T, L, R, K, F>
 where
-    F: Fn(T, &mut Context<K>) -> Either<L, R>,
+    F: Fn(T, &mut Context<K>) -> Either<L, R> + 'static,
 {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let (mut left, mut right) = (self.pipes.output.write(), self.pipes.side.write());
         step.attempt_each(self.pipes.input.read(), &mut (), |step, (), tag, record| {
+            if step.wants_spot_check() {
+                let (choose, record) = (self.choose.clone(), record.clone());
+                step.spot_check(tag.key, move |sandbox| {
+                    let chosen = choose(record.clone(), &mut sandbox.context());
+                    sandbox.emit([chosen]);
+                    Ok(())
+                })?;
+            }
             match (self.choose)(record, &mut step.context(tag.key)) {
                 Either::Left(record) => left.push(tag, record),
                 Either::Right(record) => right.push(tag, record),

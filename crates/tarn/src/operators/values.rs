@@ -74,6 +74,14 @@ impl<S: Data + Default> Values<S> {
         Ok(value)
     }
 
+    /// The key's value as a standby would have it, for a trial to decode afresh in each run. A clone would keep the
+    /// order of its hash maps.
+    #[cold]
+    pub fn encoded(&mut self, rows: &Rows<'_>, key: Resolved) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        encode(self.open(rows, key)?, &mut bytes).map(|()| bytes)
+    }
+
     #[inline]
     pub fn close(&mut self, rows: &mut Rows<'_>, key: Resolved) -> Result<()> {
         match (&self.scratch, key.repeated) {

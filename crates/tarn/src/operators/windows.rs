@@ -3,7 +3,7 @@
 use super::deadlines::Deadlines;
 use super::values::Values;
 use super::{Bequest, Operator, Pipes, Restore};
-use crate::encoding::{Data, decode_key};
+use crate::encoding::{Data, decode, decode_key};
 use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
 use crate::pipe::{Rank, Tag};
@@ -26,7 +26,7 @@ pub(crate) struct FixedWindows<T, K, A, F> {
     last_us: Option<u64>,
 }
 
-impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T)> FixedWindows<T, K, A, F> {
+impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> FixedWindows<T, K, A, F> {
     pub fn new(pipes: Pipes<T, Window<K, A>, T>, windows: Windows, fold: Arc<F>) -> Self {
         FixedWindows { pipes, windows, fold, values: Values::default(), deadlines: Deadlines::default(), last_us: None }
     }
@@ -55,6 +55,16 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T)> FixedWindow
         let records = timely.iter().map(|(beside, record)| (beside.clone(), record));
         step.attempt_each(records, &mut (), |step, (), (_, own_places), record| {
             places[own_places].iter().try_for_each(|&(key, end_us)| {
+                if step.wants_spot_check() {
+                    let stored = self.values.encoded(&step.rows, step.keys.resolved(key))?;
+                    let (fold, record) = (self.fold.clone(), record.clone());
+                    step.spot_check(key, move |sandbox| {
+                        let mut value = decode::<Option<A>>(&stored)?.unwrap_or_default();
+                        fold(&mut value, &record);
+                        sandbox.store(&value);
+                        Ok(())
+                    })?;
+                }
                 self.values.update(&mut step.rows, step.keys.resolved(key), |value| {
                     if value.is_none() {
                         self.deadlines.timers.set(end_us, step.keys.bytes(key));
@@ -88,7 +98,7 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T)> FixedWindow
     }
 }
 
-impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T)> Operator for FixedWindows<T, K, A, F> {
+impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> Operator for FixedWindows<T, K, A, F> {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let touched_count = self.fold_records(step)?;
         self.close_windows(step, touched_count)

@@ -12,6 +12,7 @@ use crate::operators::shuffle::Entry;
 use crate::operators::{ENGINE_SLOT, Operator, Portion, Restore};
 use crate::pipe::AnyPipe;
 use crate::rows::{Rows, Watch};
+use crate::spot_check::SpotChecks;
 use crate::step::{Keys, Step};
 use crate::succession::Succession;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -21,7 +22,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use tarn_connectors::StreamId;
 use tarn_protocol::{VertexId, Watermark};
-use tarn_runtime::program::{EventTime, Failure, Legacy, Stages, StepInput, StepOutput};
+use tarn_runtime::program::{EventTime, Failure, Legacy, StageMarker, Stages, StepInput, StepOutput};
 use tarn_state::State;
 
 pub(crate) struct Task {
@@ -40,11 +41,13 @@ pub(crate) struct Task {
     /// That of its output, if a later vertex waits for it.
     watermark: Option<Watermark>,
     watch: Watch,
+    checks: SpotChecks,
     scratch: Vec<u8>,
 }
 
 struct Member {
     label: Label,
+    marker: StageMarker,
     operator: Box<dyn Operator>,
     outputs: Vec<Rc<dyn AnyPipe>>,
 }
@@ -85,11 +88,17 @@ impl Task {
         if !vertex.edges_in.is_empty() {
             let operator = Box::new(Entry::new(&mut wiring));
             let label = Label::After(stages.first().cloned().unwrap_or_default());
-            members.push(Member { label, operator, outputs: std::mem::take(&mut wiring.written) });
+            members.push(Member {
+                marker: StageMarker::of(label.stage()),
+                label,
+                operator,
+                outputs: std::mem::take(&mut wiring.written),
+            });
         }
         for node in &vertex.nodes {
             let operator = (node.operator)(&mut wiring);
-            members.push(Member { label: node.label.clone(), operator, outputs: std::mem::take(&mut wiring.written) });
+            let (label, marker) = (node.label.clone(), StageMarker::of(node.label.stage()));
+            members.push(Member { label, marker, operator, outputs: std::mem::take(&mut wiring.written) });
         }
         let salt = (wiring.setting.vertex.0 as u64) << 48 | u64::from(wiring.setting.index) << 32;
         let is_awaited = wiring.graph.onward_from(wiring.setting.vertex).skip(1).any(|later| later.reads_watermark);
@@ -110,6 +119,7 @@ impl Task {
             event_time: wiring.follows_event_time().then_some(EventTime { idle_after }),
             watermark: is_awaited.then(Watermark::default),
             watch: Watch::new(graph.is_scrutinized),
+            checks: SpotChecks::default(),
             scratch: Vec::new(),
         }
     }
@@ -206,8 +216,13 @@ impl Stages for Task {
         output.witnesses.clear();
         let random = Xoshiro256PlusPlus::seed_from_u64(input.seed ^ self.salt);
         let (rows, keys, dead_letters) = (Rows::new(state, &mut self.watch), &mut self.keys, self.dead_letters);
-        let mut step = Step { input, output, rows, keys, random, watermark: input.watermark, stage: "", dead_letters };
-        for Member { label, operator, outputs } in &mut self.members {
+        let (watermark, checks) = (input.watermark, &mut self.checks);
+        let mut step = Step { input, output, rows, keys, random, watermark, stage: "", dead_letters, checks };
+        if input.is_sampled {
+            blame(self.members[0].label.stage(), || step.finish_trials(|stage| StageMarker::of(stage).enter()))?;
+        }
+        for Member { label, marker, operator, outputs } in &mut self.members {
+            marker.enter();
             step.stage = label.stage();
             blame(label.stage(), || {
                 operator.run(&mut step)?;

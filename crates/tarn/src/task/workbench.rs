@@ -40,13 +40,13 @@ impl Bench {
         let (mut state, mut output) =
             (self.state(), StepOutput { channels: vec![Vec::new()], ..StepOutput::default() });
         let message = tarn_connectors::Message { key: None, value };
-        let input = StepInput { messages: &[Fetched { partition: 0, offset: 0, message }], ..nothing() };
+        let input =
+            StepInput { messages: &[Fetched { partition: 0, offset: 0, message, is_truncated: false }], ..nothing() };
         self.task(0, &[], &mut state).unwrap().run(input, &mut state, &mut output).unwrap();
         output.channels.remove(0)
     }
 }
 
 pub fn nothing() -> StepInput<'static> {
-    let watermark = Default::default();
-    StepInput { clock_us: 0, seed: 0, answers: &[], messages: &[], frames: &[], shares: None, watermark }
+    StepInput::default()
 }

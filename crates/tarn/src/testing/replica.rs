@@ -197,6 +197,7 @@ impl Primary {
     fn run(&mut self, step: &Logged) -> Result<StepOutput, Error> {
         let Logged { clock_us, seed, ref answers, ref inbox } = *step;
         let messages = inbox.messages.iter().map(|(offset, raw)| Fetched {
+            is_truncated: false,
             partition: self.partition,
             offset: *offset,
             message: Message { key: raw.key.as_deref(), value: &raw.value },
@@ -204,6 +205,7 @@ impl Primary {
         let messages: Vec<_> = messages.collect();
         let frames: Vec<_> = inbox.frames.iter().map(|(from, frame)| (*from, &frame[..])).collect();
         let input = StepInput {
+            is_sampled: false,
             clock_us,
             seed,
             answers,

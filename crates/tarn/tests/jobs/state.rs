@@ -162,7 +162,7 @@ fn state_is_found_by_name_when_new_code_puts_a_stage_in_front() -> Outcome {
         let messages = &[Message { key: None, value: b"[]" }];
         source.run(
             StepInput {
-                messages: &messages.map(|message| Fetched { partition: 0, offset: 0, message }),
+                messages: &messages.map(|message| Fetched { partition: 0, offset: 0, message, is_truncated: false }),
                 ..<_>::default()
             },
             &mut state,

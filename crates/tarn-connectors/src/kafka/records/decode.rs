@@ -18,6 +18,13 @@ pub enum Malformed {
     Compression(#[from] std::io::Error),
 }
 
+impl Malformed {
+    /// Whether the batch may be sound, and only needs reading as a [`LargeBatch`](super::LargeBatch).
+    pub fn is_too_large(&self) -> bool {
+        matches!(self, Malformed::Compression(error) if error.kind() == std::io::ErrorKind::FileTooLarge)
+    }
+}
+
 /// What a batch is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -44,8 +51,8 @@ pub struct RecordBatch {
     pub kind: Kind,
     /// Where its records are in the buffer, compressed or not.
     pub body: Range<usize>,
-    compression: u16,
-    count: u32,
+    pub(super) compression: u16,
+    pub(super) count: u32,
 }
 
 /// One message, as ranges of the buffer that it is in.
@@ -131,19 +138,44 @@ impl RecordBatch {
     }
 }
 
-struct Cursor<'a> {
+pub(super) struct Cursor<'a> {
     bytes: &'a [u8],
     at: usize,
 }
 
-impl Cursor<'_> {
+impl<'a> Cursor<'a> {
+    pub fn new(bytes: &'a [u8], at: usize) -> Self {
+        Cursor { bytes, at }
+    }
+
     fn record(&mut self, offsets: &Range<u64>) -> Option<Record> {
         let place = self.sized()??;
+        Cursor::new(&self.bytes[..place.end], place.start).fields(offsets, false)
+    }
+
+    /// The record whose fields are the rest of the bytes or, if it `is_truncated`, begin with them.
+    #[inline(always)]
+    pub fn fields(mut self, offsets: &Range<u64>, is_truncated: bool) -> Option<Record> {
         // The record's attributes, its first byte, are unused, and Tarn has no use for its headers.
-        let mut fields = Cursor { bytes: &self.bytes[..place.end], at: place.start + 1 };
-        let _timestamp_delta = fields.varint()?;
-        let offset = offsets.start.checked_add_signed(fields.varint()?).filter(|offset| offsets.contains(offset))?;
-        Some(Record { offset, key: fields.sized()?, value: fields.sized()?.unwrap_or_default() })
+        self.at += 1;
+        let _timestamp_delta = self.varint()?;
+        let offset = offsets.start.checked_add_signed(self.varint()?).filter(|offset| offsets.contains(offset))?;
+        if is_truncated {
+            return Some(Record {
+                offset,
+                key: self.start_of_sized(),
+                value: self.start_of_sized().unwrap_or_default(),
+            });
+        }
+        Some(Record { offset, key: self.sized()?, value: self.sized()?.unwrap_or_default() })
+    }
+
+    /// A length, and as many of those bytes as are there.
+    fn start_of_sized(&mut self) -> Option<Range<usize>> {
+        let length = usize::try_from(self.varint()?).ok()?;
+        let place = self.at..self.at.saturating_add(length).min(self.bytes.len());
+        self.at = place.end;
+        Some(place)
     }
 
     /// A length and that many bytes. The inner `None` is Kafka's null.
@@ -154,7 +186,7 @@ impl Cursor<'_> {
         Some(Some(place))
     }
 
-    fn varint(&mut self) -> Option<i64> {
+    pub fn varint(&mut self) -> Option<i64> {
         let mut zigzag = 0u64;
         for group in 0..10 {
             let byte = *self.bytes.get(self.at)?;

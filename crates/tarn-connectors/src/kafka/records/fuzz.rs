@@ -1,7 +1,7 @@
 //! Any bytes at all, as a batch under a right length and checksum, and under each codec.
 
 use super::decompress::{PLAIN_BYTES_MAX, decompress};
-use super::{BatchBuilder, CHECKED_FROM, COUNTED_FROM, HEADER_BYTES, RecordBatch};
+use super::{BatchBuilder, CHECKED_FROM, COUNTED_FROM, HEADER_BYTES, LargeBatch, RecordBatch};
 use crate::Message;
 use std::io::Write;
 use tarn_fuzz::Fuzz;
@@ -19,6 +19,7 @@ fn batch() -> Vec<u8> {
 fn read(buffer: &[u8]) -> Option<usize> {
     let (mut size_bytes, mut plain) = (0, Vec::new());
     for batch in RecordBatch::split(buffer).ok()? {
+        let _ = LargeBatch::open(&batch, &buffer.to_vec().into()).and_then(|mut large| large.next_part(0));
         let body = batch.decompress(buffer, &mut plain).ok()?;
         for record in batch.records(&plain, body) {
             let record = record.ok()?;

@@ -15,11 +15,13 @@ mod decompress;
 mod encode;
 #[cfg(test)]
 mod fuzz;
+mod large;
 #[cfg(test)]
 mod tests;
 
 pub use decode::{Kind, Malformed, RecordBatch};
 pub use encode::{BatchBuilder, Stamp};
+pub use large::LargeBatch;
 
 const HEADER_BYTES: usize = 61;
 /// Where the part that the length field counts begins.

@@ -1,0 +1,43 @@
+//! Stages that have cost the job a worker, by hanging or by aborting its process.
+//!
+//! Once may be chance, as when memory ran short, and a takeover mends that. Twice is the code, and every standby would
+//! go the same way. The workers are then told to refuse the stage, so that one of them fails the job as it would for a
+//! panic. Were the leader to fail it alone, the death of the last stuck worker would look like an operator's restart.
+
+use crate::net::{Ban, Offence};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+/// How long a first offence is held against a stage.
+const MEMORY: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(super) struct Culprits {
+    /// By stage: when it last offended, and the warning about that.
+    suspects: BTreeMap<String, (Instant, String)>,
+    ban: Option<Ban>,
+}
+
+impl Culprits {
+    pub fn note(&mut self, worker: &str, stage: String, offence: Offence) {
+        let warning = format!("{worker} was lost because stage \"{stage}\" {offence}; if that recurs, the job fails");
+        tracing::warn!("{warning}");
+        let earlier = self.suspects.insert(stage.clone(), (Instant::now(), warning));
+        if earlier.is_some_and(|(at, _)| at.elapsed() < MEMORY) {
+            let remedy = match offence {
+                Offence::Hung(_) => "Fix its loop, or if it is only slow, raise --silence",
+                Offence::Aborted => "Fix its code; those workers' logs have their last words",
+            };
+            let reason = format!("stage \"{stage}\" has cost the job two workers: it {offence}. {remedy}");
+            self.ban.get_or_insert(Ban { stage, reason });
+        }
+    }
+
+    pub fn ban(&self) -> Option<&Ban> {
+        self.ban.as_ref()
+    }
+
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        self.suspects.values().filter(|(at, _)| at.elapsed() < MEMORY).map(|(_, warning)| warning.clone())
+    }
+}

@@ -1,0 +1,183 @@
+//! Finds stages that are not repeatable, before a replay has to.
+//!
+//! In a step that the runtime has sampled, the first few calls of each of the job's functions become *trials*. A trial
+//! owns copies of all that its call may depend on, so it can be run again and again: twice at once, which shows up a
+//! hash map's order or a random source, and once more a second later, which shows up a coarse clock. What it emits and
+//! stores is hashed and thrown away. It is made of the job's functions alone, so it calls no service and sets no timer.
+
+use crate::context::Context;
+use crate::encoding::encode;
+use crate::fault::{Result, catch};
+use crate::rows::{Rows, Snapshot};
+use crate::step::{KeyId, Step};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use serde::Serialize;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+use tarn_runtime::program::{Difference, Unrepeatable};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// How many calls of one function are tried in a sampled step.
+const CALLS_SAMPLED: u32 = 4;
+/// What a step may spend on trials for one function, and on those that have waited. The last one may run over.
+const TIME_ALLOWED: Duration = Duration::from_millis(1);
+/// A slower trial is run only once in a step, so that a slow stage does not hold its worker up three times as long.
+const QUICK: Duration = Duration::from_millis(10);
+/// Long enough for a clock that counts seconds to move.
+const LAST_RUN_AFTER: Duration = Duration::from_millis(1100);
+const WAITING_MAX: usize = 256;
+/// Of all that one call emits.
+const RECORDS_COMPARED: usize = 256;
+
+/// One task's trials.
+#[derive(Default)]
+pub(crate) struct SpotChecks {
+    /// For the function at hand: how many more calls are wanted, and how long its trials have taken.
+    calls_wanted: u32,
+    spent: Duration,
+    /// For their last run, oldest first.
+    waiting: VecDeque<(Trial, Hashes)>,
+}
+
+type Call = Box<dyn Fn(&mut Sandbox<'_>) -> Result<()>>;
+
+struct Trial {
+    stage: String,
+    call: Call,
+    clock_us: u64,
+    random: Xoshiro256PlusPlus,
+    key: Vec<u8>,
+    /// The collections' rows as its first run found them.
+    rows: Snapshot,
+    made_at: Instant,
+}
+
+/// What a trial's call is given in place of a step.
+pub(crate) struct Sandbox<'a> {
+    clock_us: u64,
+    random: Xoshiro256PlusPlus,
+    key: &'a [u8],
+    rows: Rows<'a>,
+    hashes: Hashes,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Hashes {
+    output: u64,
+    state: u64,
+}
+
+impl Sandbox<'_> {
+    pub fn context<K>(&mut self) -> Context<'_, K> {
+        self.context_and_rows().0
+    }
+
+    pub fn context_and_rows<K>(&mut self) -> (Context<'_, K>, Rows<'_>) {
+        (Context::new(self.clock_us, &mut self.random, self.key), self.rows.reborrow())
+    }
+
+    pub fn emit<T: Serialize>(&mut self, records: impl IntoIterator<Item = T>) {
+        records.into_iter().take(RECORDS_COMPARED).for_each(|record| add(&mut self.hashes.output, &record));
+    }
+
+    pub fn store(&mut self, value: &impl Serialize) {
+        add(&mut self.hashes.state, value);
+    }
+}
+
+fn add(hash: &mut u64, value: &impl Serialize) {
+    let mut bytes = Vec::new();
+    if encode(value, &mut bytes).is_err() {
+        // A record that never leaves its task need not have a compact form.
+        bytes = serde_json::to_vec(value).unwrap_or_default();
+    }
+    *hash = xxh3_64_with_seed(&bytes, *hash);
+}
+
+impl Trial {
+    /// Leaves the rows as they were. Gives nothing if the job's code failed, or used too many rows.
+    fn run(&mut self, rows: &mut Rows<'_>) -> Result<Option<Hashes>> {
+        let (clock_us, random, key) = (self.clock_us, self.random.clone(), &self.key[..]);
+        let outcome = rows.try_out(&mut self.rows, |rows| {
+            let mut sandbox = Sandbox { clock_us, random, key, rows, hashes: Hashes::default() };
+            catch(|| (self.call)(&mut sandbox)).map(|()| sandbox.hashes)
+        })?;
+        Ok(outcome.map(|(hashes, written)| Hashes { state: hashes.state ^ written, ..hashes }))
+    }
+
+    fn run_again(&mut self, first: Hashes, step: &mut Step<'_>) -> Result<()> {
+        let difference = match self.run(&mut step.rows)? {
+            Some(again) if again.output != first.output => Difference::Output,
+            Some(again) if again.state != first.state => Difference::State,
+            _ => return Ok(()),
+        };
+        step.output.unrepeatable.push(Unrepeatable { stage: self.stage.clone(), difference });
+        Ok(())
+    }
+}
+
+impl Step<'_> {
+    /// Called before the records of one of the job's functions.
+    #[inline]
+    pub fn start_sampling(&mut self) {
+        if self.input.is_sampled {
+            (self.checks.calls_wanted, self.checks.spent) = (CALLS_SAMPLED, Duration::ZERO);
+        }
+    }
+
+    /// Whether the call that is about to be made should first be given to [`spot_check`](Self::spot_check).
+    #[inline(always)]
+    pub fn wants_spot_check(&self) -> bool {
+        self.input.is_sampled && self.checks.calls_wanted > 0
+    }
+
+    /// Makes a trial of `call`, which does with copies what the step is about to do for `key`.
+    #[cold]
+    #[inline(never)]
+    pub fn spot_check(&mut self, key: KeyId, call: impl Fn(&mut Sandbox<'_>) -> Result<()> + 'static) -> Result<()> {
+        self.begin_trial(key, Box::new(call))
+    }
+
+    fn begin_trial(&mut self, key: KeyId, call: Call) -> Result<()> {
+        let made_at = Instant::now();
+        let mut trial = Trial {
+            stage: self.stage.to_owned(),
+            call,
+            clock_us: self.input.clock_us,
+            random: self.random.clone(),
+            key: self.keys.bytes(key).to_vec(),
+            rows: Snapshot::default(),
+            made_at,
+        };
+        if let Some(first) = trial.run(&mut self.rows)? {
+            let is_quick = made_at.elapsed() < QUICK;
+            if is_quick {
+                trial.run_again(first, self)?;
+            }
+            // A slow one may well be large too, so only one of those waits at a time.
+            if self.checks.waiting.len() < if is_quick { WAITING_MAX } else { 1 } {
+                self.checks.waiting.push_back((trial, first));
+            }
+        }
+        let (checks, took) = (&mut *self.checks, made_at.elapsed());
+        checks.spent += took;
+        checks.calls_wanted = if checks.spent < TIME_ALLOWED { checks.calls_wanted - 1 } else { 0 };
+        self.output.checking += took;
+        Ok(())
+    }
+
+    /// Gives the trials that have waited long enough their last run. `enter` is told each one's stage first.
+    #[cold]
+    pub fn finish_trials(&mut self, mut enter: impl FnMut(&str)) -> Result<()> {
+        let started = Instant::now();
+        let is_due = |(trial, _): &mut (Trial, Hashes)| started >= trial.made_at + LAST_RUN_AFTER;
+        while started.elapsed() < TIME_ALLOWED
+            && let Some((mut trial, first)) = self.checks.waiting.pop_front_if(is_due)
+        {
+            enter(&trial.stage);
+            trial.run_again(first, self)?;
+        }
+        self.output.checking += started.elapsed();
+        Ok(())
+    }
+}
