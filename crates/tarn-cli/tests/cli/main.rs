@@ -5,6 +5,7 @@
 mod histories;
 mod http;
 mod launcher;
+mod limits;
 mod measure;
 mod operations;
 mod people;

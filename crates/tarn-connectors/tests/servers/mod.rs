@@ -65,8 +65,12 @@ pub struct Broker(pub Servers);
 
 impl Broker {
     pub fn with_topic(topic: &str, partitions: u32) -> Broker {
+        Broker::with_heap(topic, partitions, "512m")
+    }
+
+    pub fn with_heap(topic: &str, partitions: u32, heap: &str) -> Broker {
         script(&["install", "kcat"]);
-        let kafka = Servers::start("kafka", &["--heap", "512m"]);
+        let kafka = Servers::start("kafka", &["--heap", heap]);
         let shape = ["--create", "--topic", topic, "--partitions", &partitions.to_string()];
         script(&[&["tool", "TopicCommand", "--bootstrap-server", &kafka.endpoints], &shape[..]].concat());
         Broker(kafka)

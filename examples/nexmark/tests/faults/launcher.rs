@@ -42,6 +42,7 @@ impl Launcher {
         eventually(what, || {
             let status: Value = serde_json::from_str(&self.get("/status")?)?;
             ensure!(status["state"] != "failed", "the job failed: {}", status["error"]);
+            ensure!(!status["warnings"].to_string().contains("not repeatable"), "false alarm: {}", status["warnings"]);
             Ok((status["state"] == "running" && status["protected"] == true && wanted(&status)).then_some(status))
         })
     }

@@ -1,0 +1,288 @@
+//! Input and stages that would stop a job, or hold it up for ever. Each must work, or be named and have a way out.
+
+use crate::servers::{Broker, run, script};
+use crate::*;
+use serde_json::json;
+use std::fs;
+use std::ops::Range;
+
+/// The watchdog's patience is counted in silences, so this makes it twelve seconds.
+const SHORT_SILENCE: &str = "--workers 3 --silence 100ms";
+
+fn start(dir: &TempDir, flags: &str, arguments: &str) -> Launcher {
+    Launcher::start_as(dir, &mut tarn_run_job(dir.path(), flags, &example("unruly"), arguments))
+}
+
+/// Lines for `tarn send`, which give one key the same order with each of these numbers.
+fn orders(order: &str, numbers: Range<u64>) -> String {
+    numbers.map(|number| format!("{}\n", json!({"key": "1", "value": [1, order, number]}))).collect()
+}
+
+fn send(launcher: &Launcher, order: &str, numbers: Range<u64>) {
+    outcome(&mut launcher.tarn("send in"), &orders(order, numbers)).unwrap();
+}
+
+fn await_count(count: usize, read: impl Fn() -> Vec<Value>) -> Vec<Value> {
+    eventually(&format!("there are {count} messages"), || Some(read()).filter(|values| values.len() >= count))
+}
+
+fn read(launcher: &Launcher, stream: &str) -> Vec<Value> {
+    let lines = outcome(&mut launcher.tarn(&format!("tail {stream} --no-follow")), "").unwrap();
+    lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["value"].take()).collect()
+}
+
+#[track_caller]
+fn assert_numbers(expected: Range<u64>, read: impl Fn() -> Vec<Value>) {
+    let values = await_count(expected.clone().count(), read);
+    assert_eq!(Vec::from_iter(values.iter().map(|value| value[0].as_u64().unwrap())), Vec::from_iter(expected));
+}
+
+#[track_caller]
+fn await_warning(launcher: &Launcher, words: &str) {
+    eventually(&format!("it warns that {words}"), || {
+        let status = launcher.status();
+        status["warnings"].as_array()?.iter().any(|warning| warning.as_str().unwrap().contains(words)).then_some(())
+    });
+}
+
+#[track_caller]
+fn await_failure(launcher: &Launcher, words: &[&str]) {
+    let error = launcher.await_state("failed")["error"].take();
+    assert!(words.iter().all(|words| error.as_str().unwrap().contains(words)), "{error}");
+}
+
+fn workers(launcher: &Launcher) -> Vec<u32> {
+    launcher.status()["workers"].as_array().unwrap().iter().map(|it| it["pid"].as_u64().unwrap() as u32).collect()
+}
+
+/// Writes each value as a message of one batch.
+fn produce(kafka: &Broker, options: &[&str], values: &[&[u8]]) {
+    let dir = TempDir::new().unwrap();
+    let mut kcat = Command::new("kcat");
+    kcat.args(["-b", &kafka.0.endpoints, "-t", "in", "-P", "-Xlinger.ms=2000"]);
+    kcat.args(["-Xmessage.max.bytes=1000000000", "-Xbatch.size=1000000000"]).args(options);
+    for (index, value) in values.iter().enumerate() {
+        let path = dir.path().join(index.to_string());
+        fs::write(&path, value).unwrap();
+        kcat.arg(path);
+    }
+    run(&mut kcat);
+}
+
+fn produce_bomb(kafka: &Broker) {
+    produce(kafka, &["-zzstd"], &[br#"[1,"",0]"#, &vec![b'x'; 270 << 20], br#"[1,"",1]"#]);
+}
+
+/// The broker unpacks what it is sent, so it needs more memory than most tests give it.
+fn start_on_kafka(dir: &TempDir, arguments: &str) -> (Broker, Launcher) {
+    let kafka = Broker::with_heap("in", 1, "2g");
+    let launcher = start(dir, &format!("--kafka {} --parallelism 2", kafka.0.endpoints), arguments);
+    launcher.await_state("running");
+    (kafka, launcher)
+}
+
+#[test]
+fn a_message_that_unpacks_to_270_mib_becomes_one_small_dead_letter_and_its_neighbours_go_on() {
+    let dir = TempDir::new().unwrap();
+    let (kafka, launcher) = start_on_kafka(&dir, "--dead-letters");
+    produce_bomb(&kafka);
+    assert_numbers(0..2, || kafka.read("out"));
+    for pid in workers(&launcher) {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")).unwrap();
+        println!("worker {pid} peaked at {peak} kB");
+    }
+
+    drop(launcher);
+    let _replaying = start(&dir, &format!("--kafka {}", kafka.0.endpoints), "--dead-letters");
+    kafka.send("in", &orders("", 2..3));
+    assert_numbers(0..3, || kafka.read("out"));
+    let [letter] = &kafka.read("failed")[..] else { panic!("there should be one dead letter") };
+    let record = &letter["record"];
+    assert_eq!([&record["partition"], &record["offset"], &record["truncated"]], [&json!(0), &json!(1), &json!(true)]);
+    assert!(letter["reason"].as_str().unwrap().contains("more than 64 MiB") && letter.to_string().len() < 4096);
+}
+
+#[test]
+fn without_dead_letters_such_a_message_fails_the_job_with_the_way_out() {
+    let dir = TempDir::new().unwrap();
+    let (kafka, launcher) = start_on_kafka(&dir, "");
+    produce_bomb(&kafka);
+    await_failure(&launcher, &["stage \"read\"", "offset 1 of partition 0", "Job::dead_letters"]);
+}
+
+#[test]
+fn a_dead_letter_always_fits_its_topic_and_other_output_says_how_to_make_it_fit() {
+    let dir = TempDir::new().unwrap();
+    let (kafka, launcher) = start_on_kafka(&dir, "--dead-letters");
+    produce(&kafka, &[], &[&vec![0xff; 300_000]]);
+    let record = await_count(1, || kafka.read("failed"))[0]["record"].take();
+    assert_eq!([&record["offset"], &record["truncated"], &record["value"][0]], [&json!(0), &json!(true), &json!(255)]);
+
+    kafka.send("in", &orders("swell", 2_000_000..2_000_001));
+    await_failure(&launcher, &["too large for topic \"out\"", "raise the topic's max.message.bytes"]);
+    let change = "--alter --entity-type topics --entity-name out --add-config max.message.bytes=3000000";
+    let command = format!("tool ConfigCommand --bootstrap-server {} {change}", kafka.0.endpoints);
+    script(&Vec::from_iter(command.split(' ')));
+    drop(launcher);
+    let _resumed = start(&dir, &format!("--kafka {}", kafka.0.endpoints), "--dead-letters");
+    assert_numbers(2_000_000..2_000_001, || kafka.read("out"));
+}
+
+/// Checks that the lines that `reader` prints have each number below `count` once, after `before`.
+fn assert_each_number_once(count: usize, reader: &mut Command, before: &str) {
+    use std::io::BufRead;
+    let (mut reader, mut seen) = (reader.stdout(Stdio::piped()).spawn().unwrap(), vec![false; count]);
+    for line in std::io::BufReader::new(reader.stdout.take().unwrap()).lines().map(Result::unwrap) {
+        let number: usize = line.split_once(before).unwrap().1.split_once(',').unwrap().0.parse().unwrap();
+        assert!(!std::mem::replace(&mut seen[number], true), "{number} came twice");
+    }
+    assert!(reader.wait().unwrap().success() && seen.iter().all(|seen| *seen));
+}
+
+fn multiply_on_the_embedded_log(arguments: &str) {
+    let dir = TempDir::new().unwrap();
+    let launcher = start(&dir, "--workers 3", arguments);
+    let await_output = |launcher: &Launcher, count: u64| {
+        eventually(&format!("{count} messages are committed"), || {
+            assert_eq!(launcher.status()["error"], Value::Null);
+            let streams: Vec<Value> = serde_json::from_slice(&launcher.request("GET /streams", &[], b"").1).unwrap();
+            let ends = streams.iter().find(|stream| stream["name"] == "out")?["ends"].as_array()?;
+            (ends.iter().filter_map(Value::as_u64).sum::<u64>() >= count).then_some(())
+        })
+    };
+    send(&launcher, "multiply widely", 8_000_000..8_000_001);
+    // So that it most likely dies with a part of the record's output committed.
+    await_output(&launcher, 1);
+    drop(launcher);
+    let launcher = start(&dir, "--workers 3", arguments);
+    send(&launcher, "", 8_000_000..8_000_001);
+    await_output(&launcher, 8_000_001);
+    assert_each_number_once(8_000_001, &mut launcher.tarn("tail out --no-follow"), "[");
+}
+
+#[test]
+fn a_record_that_emits_eight_million_is_committed_once_through_a_crash() {
+    multiply_on_the_embedded_log("");
+}
+
+#[test]
+#[ignore = "takes gigabytes, and differs from the last only in the shuffle"]
+fn so_it_is_through_a_shuffle() {
+    multiply_on_the_embedded_log("--shuffle");
+}
+
+#[test]
+#[ignore = "takes gigabytes, and differs from the first only in the store"]
+fn so_it_is_through_kafka() {
+    let dir = TempDir::new().unwrap();
+    let (kafka, launcher) = start_on_kafka(&dir, "");
+    kafka.send("in", &(orders("multiply widely", 8_000_000..8_000_001) + &orders("", 8_000_000..8_000_001)));
+    let consume = |from: &str| {
+        let mut kcat = Command::new("kcat");
+        kcat.args(["-b", &kafka.0.endpoints, "-t", "out", "-C", "-eq", "-Xisolation.level=read_committed", "-o", from]);
+        kcat
+    };
+    eventually("the last message is committed", || {
+        assert_eq!(launcher.status()["error"], Value::Null);
+        run(&mut consume("-3")).contains("[8000000,").then_some(())
+    });
+    assert_each_number_once(8_000_001, &mut consume("beginning"), "[");
+}
+
+fn fails_by_name_and_resumes_once_fixed(order: &str, flags: &str, offence: &str) {
+    let dir = TempDir::new().unwrap();
+    let launcher = start(&dir, flags, "");
+    send(&launcher, "", 0..100);
+    assert_numbers(0..100, || read(&launcher, "out"));
+    send(&launcher, order, 100..101);
+    send(&launcher, "", 101..200);
+    if order == "loop" {
+        await_warning(&launcher, "until stage \"obey\" returns");
+    }
+    await_failure(&launcher, &["stage \"obey\"", offence]);
+    // The workers that it cost come back, which must not start the job again.
+    let epoch = launcher.status()["epoch"].take();
+    std::thread::sleep(Duration::from_secs(3));
+    let status = launcher.status();
+    assert_eq!((&status["state"], &status["epoch"]), (&json!("failed"), &epoch));
+
+    drop(launcher);
+    let fixed = start(&dir, flags, "--fixed");
+    assert_numbers(0..200, || read(&fixed, "out"));
+}
+
+#[test]
+fn a_stage_that_loops_fails_the_job_by_name_and_fixed_code_resumes_it() {
+    fails_by_name_and_resumes_once_fixed("loop", SHORT_SILENCE, "did not return");
+}
+
+#[test]
+fn so_does_one_that_overflows_its_stack() {
+    fails_by_name_and_resumes_once_fixed("recurse", "--workers 3", "overflowed its stack");
+}
+
+#[test]
+fn and_one_that_aborts() {
+    fails_by_name_and_resumes_once_fixed("abort", "--workers 2", "aborted the process");
+}
+
+#[test]
+fn neither_a_slow_stage_nor_a_long_pause_in_one_is_taken_for_a_loop() {
+    let dir = TempDir::new().unwrap();
+    let launcher = start(&dir, SHORT_SILENCE, "");
+    launcher.await_state("running");
+    send(&launcher, "dawdle", 2000..2001);
+    await_warning(&launcher, "until stage \"obey\" returns");
+    let paused = workers(&launcher);
+    paused.iter().for_each(|pid| signal(*pid, Signal::STOP));
+    std::thread::sleep(Duration::from_secs(13));
+    paused.iter().for_each(|pid| signal(*pid, Signal::CONT));
+    assert_numbers(2000..2001, || read(&launcher, "out"));
+    let said = fs::read_to_string(dir.path().join("said")).unwrap();
+    assert!(!said.contains("was lost because") && !said.contains("has failed"), "{said}");
+}
+
+fn is_found_out(order: &str, finding: &str) {
+    let dir = TempDir::new().unwrap();
+    let launcher = start(&dir, "", "");
+    eventually("`tarn run` says so", || {
+        send(&launcher, order, 0..1);
+        fs::read_to_string(dir.path().join("said")).unwrap().contains(finding).then_some(())
+    });
+    let status = launcher.status();
+    let [warning] = &status["warnings"].as_array().unwrap()[..] else { panic!("{status}") };
+    assert!(warning.as_str().unwrap().contains(finding), "{warning}");
+    let logs = ["worker-1.log", "worker-2.log"].map(|log| fs::read_to_string(dir.path().join(log)).unwrap());
+    assert!(logs.concat().contains("is not repeatable"));
+}
+
+#[test]
+fn a_hash_set_whose_order_reaches_the_output_is_found_without_a_crash() {
+    is_found_out("hash", "stage \"obey\" is not repeatable: run twice on the same record, it gave different output");
+}
+
+#[test]
+fn so_is_a_clock_of_whole_seconds_that_reaches_only_state() {
+    is_found_out(
+        "stamp",
+        "stage \"remember\" is not repeatable: run twice on the same record, it left different state",
+    );
+}
+
+#[test]
+fn the_checks_leave_no_trace_in_a_repeatable_stage_that_draws_and_keeps_a_list() {
+    let dir = TempDir::new().unwrap();
+    let launcher = start(&dir, "", "");
+    for _ in 0..40 {
+        send(&launcher, "count", 0..5);
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    assert_numbers(1..201, || read(&launcher, "out"));
+    assert!(!fs::read_to_string(dir.path().join("said")).unwrap().contains("not repeatable"));
+    // A replay makes no checks, so it would differ if they had changed anything.
+    drop(launcher);
+    let replayed = start(&dir, "", "");
+    send(&replayed, "count", 0..1);
+    assert_numbers(1..202, || read(&replayed, "out"));
+}
