@@ -60,9 +60,17 @@ export function showNotices({ status, trouble, killTrouble }) {
     trouble && html("p.notice.warn", explain(trouble)),
     killTrouble && html("p.notice.warn", killTrouble),
     status?.error && html("p.notice.bad", html("b", "The job has stopped: "), status.error),
+    status?.waivers.map(waiver),
     status?.warnings.map((warning) => html("p.notice.warn", warning)),
     status?.progress.map(progress),
   );
+}
+
+function waiver({ at_unix_ms, error, checkpoint, losses }) {
+  const when = new Date(at_unix_ms).toLocaleString();
+  const headline = `${when}: an operator had the job go on from checkpoint ${checkpoint} without replay`;
+  const lines = [`It had failed: ${error}`, ...losses].map((line) => html("li", line));
+  return html("div.notice.calm", html("b", headline), html("ul", lines));
 }
 
 function explain(error) {

@@ -20,6 +20,7 @@ fn job() -> Job {
     let job = Job::new("my-job");
     // Raise this whenever a stage would give other output, or keep other state.
     job.version(1);
+    // A message that cannot be decoded fails the job. To set it aside instead: job.dead_letters("failed");
     job.source("read", "visits", Json)
         .key_by(|visit: &Visit| visit.page.clone())
         .map_with_state("count", |visit, visits: &mut u64, _| {

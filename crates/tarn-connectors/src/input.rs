@@ -26,6 +26,15 @@ pub trait Input: Send + Sync {
     /// The oldest offset that a partition still holds. A job that has never read the partition starts there.
     async fn first_offset(&self, stream: &str, partition: u32) -> Result<u64>;
 
+    /// What the stream holds now, for a job that may have lost its place in it.
+    async fn extent(&self, stream: &str) -> Result<Extent> {
+        let mut offsets = Vec::new();
+        for partition in 0..self.partitions(stream).await? {
+            offsets.push(self.first_offset(stream, partition).await?..u64::MAX);
+        }
+        Ok(Extent { offsets, is_replaced: false })
+    }
+
     /// Starts reading a partition at `offset`.
     fn read(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader>;
 
@@ -38,6 +47,15 @@ pub trait Input: Send + Sync {
     async fn release(&self, _stream: &str, _offsets: &[(u32, u64)]) -> Result<()> {
         Ok(())
     }
+}
+
+/// What an input stream holds.
+#[derive(Clone, Debug)]
+pub struct Extent {
+    /// Each partition's offsets. A store that cannot lose its newest messages need not say where they end.
+    pub offsets: Vec<Range<u64>>,
+    /// Whether it is another stream than the one of that name which the job has read.
+    pub is_replaced: bool,
 }
 
 /// A place in one partition. It reads ahead by a bounded amount at most, and may be dropped at any moment.

@@ -20,6 +20,6 @@ mod output;
 pub use claims::{ClaimStore, StoredClaim};
 pub use control::{ControlStore, Stored};
 pub use error::{Error, Result};
-pub use input::{Batch, Input, MESSAGE_BYTES_MAX, Message, Reader};
+pub use input::{Batch, Extent, Input, MESSAGE_BYTES_MAX, Message, Reader};
 pub use ledger::{Ledger, LedgerMark};
 pub use output::{JobIdentity, Output, Position, StreamId, Writer, Written, partition_of};

@@ -1,6 +1,6 @@
 //! The record in the control store: who runs what, and how far the job has come.
 
-use crate::{Claim, CoordinatorId, Course, Epoch, Grid, Role, TaskId, Tick, WorkerId};
+use crate::{Claim, CoordinatorId, Course, Epoch, Grid, Role, TaskId, Tick, Waiver, WorkerId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,8 +31,10 @@ pub struct Assignment {
     pub job: String,
     /// The epoch in which that description replaced another, or 0. Channels and sinks count afresh from then on.
     pub reshaped: Epoch,
-    /// The description of the job that had stopped then.
+    /// While the job is reshaping or resuming, the description of the job that made the last checkpoint.
     pub former_job: String,
+    /// The latest few times that an operator had the job go on without replay, oldest first.
+    pub waivers: Vec<Waiver>,
     /// The workers that may hold roles, in order of id.
     pub members: Vec<Member>,
     /// Those that have asked to be relieved of their roles.
@@ -124,9 +126,16 @@ pub struct Progress {
     pub course: Course,
     /// Whether it was ended on request, with no stopping point.
     pub cancelled: bool,
+    /// The epoch from which sinks have counted afresh because of a [`Waiver`], or 0.
+    pub recounted: Epoch,
 }
 
 impl Progress {
+    /// Whether the job has failed, and has a checkpoint that its own tasks could go on from.
+    pub fn allows_waiver(&self) -> bool {
+        self.halt.is_some() && self.started && self.course != Course::Reshaping
+    }
+
     /// Whether the job has failed, stopped or been cancelled. It starts again once all its workers have been replaced.
     pub fn has_ended(&self) -> bool {
         self.halt.is_some() || self.cancelled || self.course == Course::Stopped
@@ -134,6 +143,11 @@ impl Progress {
 }
 
 impl Assignment {
+    /// The epoch of the last reshaping or waiver. Only then may a job take to other topics of the same names.
+    pub fn generation(&self) -> Epoch {
+        self.waivers.last().map_or(self.reshaped, |waiver| waiver.epoch.max(self.reshaped))
+    }
+
     /// A member, by id.
     pub fn member(&self, worker: WorkerId) -> Option<&Member> {
         self.members.binary_search_by_key(&worker, |member| member.id).ok().map(|index| &self.members[index])
@@ -223,6 +237,19 @@ impl Seat {
 }
 
 impl Record {
+    /// The description of the job that made the last checkpoint.
+    pub fn job_of_checkpoint(&self) -> &str {
+        match self.progress.course {
+            Course::Reshaping | Course::Resuming { .. } => &self.assignment.former_job,
+            _ => &self.assignment.job,
+        }
+    }
+
+    /// The waiver that is being carried out, if one is.
+    pub fn pending_waiver(&self) -> Option<&Waiver> {
+        self.assignment.waivers.last().filter(|_| self.progress.course == Course::Resuming { replays: false })
+    }
+
     /// Whether every task has `tolerate` promotable standbys.
     pub fn is_protected(&self, tolerate: usize) -> bool {
         let tasks = &self.assignment.tasks;

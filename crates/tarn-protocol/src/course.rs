@@ -7,6 +7,8 @@
 //! Running ─► Stopping ─► AtRest ─► Stopped ─► Reshaping ─► Running
 //!               ▲──rollback──┘        └──── the same job ────▲
 //! ```
+//!
+//! A job that has failed cannot reach a stopping point. It goes on by way of [`Course::Resuming`] instead.
 
 use crate::cut::Cut;
 use crate::{Tick, wire};
@@ -28,6 +30,13 @@ pub enum Course {
     /// Another job is taking its state from that checkpoint. It takes no step until it has a checkpoint of its own, so
     /// until then the stopping point stands, and any job may still go on from it.
     Reshaping,
+    /// Going on from a checkpoint that is no stopping point, with other code that has the same tasks, or by a
+    /// [`Waiver`](crate::Waiver). It takes no live step until it has a checkpoint of its own, so until then the ledger
+    /// holds one version's decisions only, and the code that made them may still come back.
+    Resuming {
+        /// Whether the ledger is replayed, as in any rollback.
+        replays: bool,
+    },
 }
 
 impl Course {
@@ -43,7 +52,7 @@ impl Course {
 
     /// Whether a checkpoint is all that it waits for.
     pub(crate) fn awaits_checkpoint(self) -> bool {
-        matches!(self, Course::AtRest(_) | Course::Reshaping)
+        matches!(self, Course::AtRest(_) | Course::Reshaping | Course::Resuming { .. })
     }
 }
 

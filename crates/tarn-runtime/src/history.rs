@@ -44,7 +44,7 @@ pub(crate) async fn renew(job: &Job, store: &dyn ClaimStore, record: &Record) ->
 /// Refuses, before anything has been changed, a job whose output belongs to another history. Safety does not rest on
 /// this: a job that gets past it is refused when it claims the output.
 pub(crate) async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
-    let Ok(stores) = job.stores(record.assignment.instance) else { return Ok(()) };
+    let Ok(stores) = job.stores(record.assignment.instance, record.assignment.generation()) else { return Ok(()) };
     let is_refused = async {
         if !record.progress.started {
             return stores.output.vet_new().await;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use std::sync::Arc;
 use tarn_connectors::transport::Transport;
 use tarn_connectors::{ControlStore, Error, JobIdentity};
-use tarn_protocol::{Carry, Config, Course, Limits, Record, Topology, wire};
+use tarn_protocol::{Carry, Config, Epoch, Limits, Record, Topology, wire};
 use tarn_state::SpreadCheckpoints;
 
 /// The share of a frame's payload that the decisions on it may add (see `journal/carry-budget.md`).
@@ -37,6 +37,8 @@ pub(crate) struct Job {
 #[derive(Clone)]
 pub(crate) struct Instance {
     pub id: u64,
+    /// See [`Assignment::generation`](tarn_protocol::Assignment::generation).
+    pub generation: Epoch,
     pub stores: Stores,
     pub checkpoints: SpreadCheckpoints,
 }
@@ -61,23 +63,23 @@ impl Job {
             checkpoints_url,
         };
         // Nothing connects yet, so this only finds bad settings now instead of at the first assignment.
-        job.instance(0)?;
+        job.instance(0, Epoch::default())?;
         Ok(job)
     }
 
     /// Call it inside the Tokio runtime that the stores should use.
-    pub fn instance(&self, id: u64) -> Result<Instance> {
+    pub fn instance(&self, id: u64, generation: Epoch) -> Result<Instance> {
         let checkpoints = SpreadCheckpoints::new(&self.checkpoints_url, &self.plan.name, id)?
             .with_upload_time(self.settings.checkpoint_interval / 5);
         let checkpoints = checkpoints.with_upload_memory(self.settings.memory_bytes / 16);
-        Ok(Instance { id, stores: self.stores(id)?, checkpoints })
+        Ok(Instance { id, generation, stores: self.stores(id, generation)?, checkpoints })
     }
 
     /// The part of an [`instance`](Job::instance) that records pass through.
-    pub fn stores(&self, instance: u64) -> Result<Stores> {
+    pub fn stores(&self, instance: u64, generation: Epoch) -> Result<Stores> {
         let (name, outputs) = (self.plan.name.clone(), self.plan.outputs.clone());
         let (tasks, workers) = (self.topology.task_count() as u32, self.settings.workers);
-        Stores::new(&self.settings, &self.plan, JobIdentity { name, instance, outputs, tasks, workers })
+        Stores::new(&self.settings, &self.plan, JobIdentity { name, instance, outputs, tasks, workers }, generation)
     }
 
     pub fn config(&self) -> Config {
@@ -151,26 +153,32 @@ impl Job {
     }
 
     /// Refuses a record that this job can neither join nor go on from.
-    pub fn check_against(&self, Record { version, assignment, progress }: &Record) -> Result<(), Refusal> {
-        if *version == 0 || assignment.job == self.description {
+    pub fn check_against(&self, record: &Record) -> Result<(), Refusal> {
+        if record.version == 0 || record.assignment.job == self.description {
             return Ok(());
         }
-        let read = |description| {
-            let unknown = |_| Refusal("the saved job is of another release of Tarn; build this one with that".into());
-            serde_json::from_str::<Plan>(description).map_err(unknown)
-        };
-        let this = outline(&self.plan);
-        if !progress.course.is_at_stopping_point() {
-            let saved = outline(&read(&assignment.job)?);
-            return Err(Refusal(format!(
-                "the saved job is {saved}, but this one is {this}. Only a job that was stopped can change: start the \
-                 same code with the same --parallelism, run `tarn stop`, and then start this one. To start afresh \
-                 instead, give this job another name or folder"
-            )));
+        let unknown = |_| Refusal("the saved job is of another release of Tarn; build this one with that".into());
+        let (this, former) = (outline(&self.plan), serde_json::from_str(record.job_of_checkpoint()).map_err(unknown)?);
+        if record.progress.course.is_at_stopping_point() {
+            let refuse = |why| Refusal(format!("{this} cannot go on from the stopped job, which is as it was: {why}"));
+            return self.program.heirs(&former).map(drop).map_err(refuse);
         }
-        let former = read(if progress.course == Course::Stopped { &assignment.job } else { &assignment.former_job })?;
-        let refuse = |why| Refusal(format!("{this} cannot go on from the stopped job, which is as it was: {why}"));
-        self.program.heirs(&former).map(drop).map_err(refuse)
+        self.check_replay_of(&former).map_err(|why| {
+            Refusal(format!(
+                "the saved job is {}, but this one is {this}, and cannot replay its work because {why}. Only a job that \
+                 was stopped can change so: start the same code with the same --parallelism, run `tarn stop`, and then \
+                 start this one. If that code fails, first run it with only the fix, or with dead letters added",
+                outline(&former)
+            ))
+        })
+    }
+
+    fn check_replay_of(&self, former: &Plan) -> Result<(), String> {
+        self.plan.check_replay_of(former)?;
+        match self.program.stage_changed_since(former.version) {
+            Some(stage) => Err(format!("it migrates or discards the state of stage \"{stage}\"")),
+            None => Ok(()),
+        }
     }
 }
 

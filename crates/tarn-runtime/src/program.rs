@@ -25,6 +25,9 @@ pub trait Program: Send + Sync {
     /// The stages whose state it would take on from a job that has stopped, or why it cannot go on from that job.
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String>;
 
+    /// A stage whose state is to be migrated or discarded when going on from this version, if there is any.
+    fn stage_changed_since(&self, version: u32) -> Option<String>;
+
     /// Called once when a worker starts, inside the Tokio runtime, so that service clients can connect early.
     fn warm_up(&self);
 
@@ -59,6 +62,9 @@ pub struct PlannedVertex {
     /// The table that it writes, if any. Then it writes no stream, since a task commits to one store only.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub table: Option<Table>,
+    /// Whether it calls a service. The records that lead to it are then encoded with more.
+    #[serde(default)]
+    pub has_lookup: bool,
     /// Its place in the graph.
     pub shape: Vertex,
 }
@@ -69,22 +75,45 @@ impl Plan {
         Topology::new(self.vertices.iter().map(|vertex| vertex.shape.clone()).collect())
     }
 
-    /// The number that a vertex's messages for its table bear. These come after the streams'.
+    /// The number that a vertex's messages for its table bear. These count down, so a new stream changes none.
     pub fn table_id(&self, vertex: VertexId) -> StreamId {
-        (self.outputs.len() + vertex.0) as StreamId
+        StreamId::MAX - vertex.0 as StreamId
     }
 
     /// The stream or the table that a sink's message is for.
     pub fn destination(&self, id: StreamId) -> Option<&str> {
-        match usize::from(id).checked_sub(self.outputs.len()) {
-            None => Some(&self.outputs[usize::from(id)]),
-            Some(vertex) => Some(&self.vertices.get(vertex)?.table.as_ref()?.name),
+        match self.outputs.get(usize::from(id)) {
+            Some(stream) => Some(stream),
+            None => Some(&self.vertices.get(usize::from(StreamId::MAX - id))?.table.as_ref()?.name),
         }
     }
 
     /// Each vertex that writes a table, and its table.
     pub fn tables(&self) -> impl Iterator<Item = (VertexId, &Table)> {
         self.vertices.iter().enumerate().filter_map(|(id, vertex)| Some((VertexId(id), vertex.table.as_ref()?)))
+    }
+
+    /// Checks that the checkpoint and the decisions of a job that was not stopped mean the same under this plan: that
+    /// tasks, channels and output streams keep their numbers, and state its place. The replay itself checks the rest.
+    pub fn check_replay_of(&self, former: &Plan) -> Result<(), String> {
+        let require = |holds: bool, otherwise: &str| if holds { Ok(()) } else { Err(otherwise.to_owned()) };
+        let pairs = || self.vertices.iter().zip(&former.vertices);
+        let is_placed_alike = |(new, old): (&PlannedVertex, &PlannedVertex)| {
+            (&new.source, &new.table, &new.shape.upstreams) == (&old.source, &old.table, &old.shape.upstreams)
+        };
+        let keeps_its_state = |(new, old): (&PlannedVertex, &PlannedVertex)| {
+            old.stages.iter().all(|stage| new.stages.contains(stage) || !former.state.contains_key(stage))
+        };
+        let is_same_graph = self.vertices.len() == former.vertices.len() && pairs().all(is_placed_alike);
+        require(self.name == former.name && is_same_graph, "its sources, tables or key_bys differ")?;
+        require(pairs().all(|(new, old)| new.shape.parallelism == old.shape.parallelism), "its parallelism differs")?;
+        require(self.state == former.state && pairs().all(keeps_its_state), "its stages that keep state differ")?;
+        require(pairs().all(|(new, old)| new.has_lookup == old.has_lookup), "its lookups differ")?;
+        require(
+            self.outputs.starts_with(&former.outputs) && pairs().all(|(new, old)| new.shape.sink || !old.shape.sink),
+            "an output is gone, or a new one comes before an old one (dead letters count as the last)",
+        )?;
+        require(self.version >= former.version, "its version is lower")
     }
 
     /// The streams that its sources read.

@@ -8,6 +8,7 @@ use tarn_connectors::etcd::{self, Etcd};
 use tarn_connectors::kafka::{self, Kafka};
 use tarn_connectors::postgres::{self, Server, WithTables};
 use tarn_connectors::{ClaimStore, ControlStore, Input, JobIdentity, Ledger, Output, local};
+use tarn_protocol::Epoch;
 
 /// The control store of the job called `job_name`. Call it inside the Tokio runtime.
 pub fn control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn ControlStore>> {
@@ -50,9 +51,9 @@ impl Claims {
 
 impl Stores {
     /// The stores of one instance of a job. Call it inside the Tokio runtime.
-    pub fn new(settings: &Settings, plan: &Plan, job: JobIdentity) -> Result<Stores> {
+    pub fn new(settings: &Settings, plan: &Plan, job: JobIdentity, generation: Epoch) -> Result<Stores> {
         let stores = match &settings.kafka {
-            Some(brokers) => kafka_stores(settings, brokers, job.clone()),
+            Some(brokers) => kafka_stores(settings, brokers, job.clone(), generation),
             None => local_stores(settings, job.clone()),
         }?;
         let Some(server) = postgres_server(settings, plan)? else { return Ok(stores) };
@@ -75,9 +76,9 @@ pub(crate) fn postgres_server(settings: &Settings, plan: &Plan) -> Result<Option
     Ok(Some(Server::new(url.reveal())?))
 }
 
-fn kafka_stores(settings: &Settings, brokers: &str, job: JobIdentity) -> Result<Stores> {
+fn kafka_stores(settings: &Settings, brokers: &str, job: JobIdentity, generation: Epoch) -> Result<Stores> {
     let options = settings.kafka_options.iter().map(|option| (option.key.as_str(), option.value.as_str()));
-    let kafka = Arc::new(Kafka::new(kafka::Options::new(brokers, options)?, job)?);
+    let kafka = Arc::new(Kafka::new(kafka::Options::new(brokers, options)?, job)?.in_generation(generation));
     let claims = Claims { streams: Some(kafka.clone()), tables: None };
     Ok(Stores { input: kafka.clone(), output: kafka.clone(), ledger: kafka.clone(), claims, kafka: Some(kafka) })
 }

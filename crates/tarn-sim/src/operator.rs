@@ -3,7 +3,10 @@
 use crate::nodes::Life;
 use crate::{Node, Sim};
 use tarn_protocol::coordinator::Ending;
-use tarn_protocol::{Course, Tick};
+use tarn_protocol::{Course, Tick, Waiver};
+
+/// Versions that differ by a multiple of this give the same output.
+pub(crate) const FIX: u64 = 1 << 32;
 
 impl Sim {
     /// Sends a worker SIGTERM. Once it has exited, another is started in its place.
@@ -31,6 +34,25 @@ impl Sim {
         self.world.trace(1, format_args!("version {version} is deployed"));
         self.world.version = version;
         self.replace_where(|_, _| true);
+    }
+
+    /// Replaces every running process with one of a version that can replay the last one's decisions.
+    pub fn deploy_fix(&mut self) {
+        self.deploy(self.world.version + FIX);
+        // A real coordinator too waits until the record stands still.
+        self.run_for_millis(200);
+        let record = self.record().clone();
+        self.coordinators.iter_mut().for_each(|node| node.machine.allow_replay(&record));
+    }
+
+    /// Has a failed job go on from its last checkpoint without replay, and its code behave from now on. The audit
+    /// forgets what was committed beyond that checkpoint, and holds all else to the usual promises.
+    pub fn recover(&mut self) {
+        self.world.trace(1, format_args!("the operator waives the replay"));
+        self.world.setup.nondeterministic = None;
+        self.world.disown_output_since_checkpoint();
+        let rollback = self.record().assignment.rollback;
+        self.coordinators.iter_mut().for_each(|node| node.machine.waive(rollback, Waiver::default()));
     }
 
     /// Does what it takes for the job to run again, whatever has been asked of it.

@@ -25,7 +25,7 @@ pub(crate) struct Graph {
     pub vertices: Vec<Vertex>,
     pub outputs: Vec<String>,
     pub succession: Succession,
-    pub dead_letters: Option<StreamId>,
+    pub dead_letters: Option<String>,
     /// What was wrong with the description. Kept for later, so that describing a job needs no `?` after each stage.
     pub mistakes: Vec<String>,
     pub warm_ups: Vec<Box<dyn Fn() + Send + Sync>>,
@@ -139,6 +139,11 @@ impl Graph {
         self.succession.state.insert(stage.to_owned(), words.into());
     }
 
+    pub fn dead_letter_id(&self) -> Option<StreamId> {
+        let stream = self.dead_letters.as_ref()?;
+        self.outputs.iter().position(|output| output == stream).map(|index| index as StreamId)
+    }
+
     pub fn output_id(&mut self, stream: &str) -> StreamId {
         let index = self.outputs.iter().position(|output| output == stream).unwrap_or_else(|| {
             self.outputs.push(stream.to_owned());
@@ -165,7 +170,13 @@ impl Vertex {
         }
         let parallelism = self.parallelism.unwrap_or(default_parallelism);
         let shape = tarn_protocol::Vertex { parallelism, upstreams, sink: self.sink || has_dead_letters };
-        PlannedVertex { stages, source: self.source.clone(), table: self.table.clone(), shape }
+        PlannedVertex {
+            stages,
+            source: self.source.clone(),
+            table: self.table.clone(),
+            has_lookup: self.has_lookup,
+            shape,
+        }
     }
 }
 
@@ -179,6 +190,10 @@ impl Program for Graph {
 
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
         self.succession.heirs(former)
+    }
+
+    fn stage_changed_since(&self, version: u32) -> Option<String> {
+        self.succession.stage_changed_since(version)
     }
 
     #[cfg_attr(not(feature = "mimalloc"), expect(unused_variables))]

@@ -106,8 +106,7 @@ impl Job {
     /// # Ok::<(), tarn::Error>(())
     /// ```
     pub fn dead_letters(&self, stream: &str) {
-        let graph = &mut *self.graph.borrow_mut();
-        graph.dead_letters = Some(graph.output_id(stream));
+        self.graph.borrow_mut().dead_letters = Some(stream.to_owned());
     }
 
     fn add_source<T: Data>(
@@ -143,6 +142,10 @@ impl Job {
     /// Checks the job, and gives it in the form that the runtime runs. [`main`](crate::main) does this for you.
     pub fn build(self) -> Result<Arc<dyn Program>, PlanError> {
         let mut graph = self.graph.take();
+        // Output bears its stream's number. This one comes last, so that adding it to a job changes no replay.
+        if let Some(stream) = graph.dead_letters.clone() {
+            graph.output_id(&stream);
+        }
         let mut mistakes = std::mem::take(&mut graph.mistakes);
         mistakes.extend(graph.succession.mistakes());
         check_stages(&graph, &mut mistakes);

@@ -34,9 +34,9 @@ impl Job {
     /// Declares the version of the job's code, which is 0 until you do. Raise it whenever a stage would give other
     /// output or keep other state than before.
     ///
-    /// Processes of different versions refuse each other, and a version never replays another's decisions: it starts
-    /// only where `tarn stop` left the last one. State is found by the stage's name, so a stage must keep its name and
-    /// the type of its key.
+    /// Processes of different versions refuse each other. A new version starts where `tarn stop` left the last one or,
+    /// if that one failed and the new has the same tasks and state, by a checked replay of its committed work. State is
+    /// found by the stage's name, so a stage must keep its name and the type of its key.
     pub fn version(&self, version: u32) {
         self.graph.borrow_mut().succession.version = version;
     }
@@ -108,6 +108,10 @@ impl Succession {
                 is_unfit.then(|| format!("stage \"{stage}\" is to be migrated, but does not keep {KEYED_VALUES}"))
             }
         })
+    }
+
+    pub fn stage_changed_since(&self, version: u32) -> Option<String> {
+        self.changes.iter().find(|change| change.since > version).map(|change| change.stage.clone())
     }
 
     pub fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String> {

@@ -1,8 +1,8 @@
-//! `tarn checkpoint`, `stop`, `cancel`, `drain` and `scale`. Each repeats one request until it is done, so it outlasts
+//! `tarn checkpoint`, `stop`, `cancel`, `recover`, `drain` and `scale`. Each repeats one request until it is done, so it outlasts
 //! any failure that the job does.
 
 use crate::client::{Failure, Target, escape};
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use axum::http::{Method, StatusCode};
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
@@ -20,8 +20,16 @@ pub enum Command {
     Checkpoint(Target),
     /// Finish what is in flight, save the state, and end the job; other code or another parallelism can go on from there
     Stop(Target),
-    /// End the job at once; only the same code and parallelism can go on from there
+    /// End the job at once; only code with the same tasks and state can go on from there
     Cancel(Target),
+    /// Show what a failed job would give up by going on from its last checkpoint without replay, and ask whether to
+    Recover {
+        /// Consent without being asked
+        #[arg(long)]
+        yes: bool,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Move a worker's tasks to the others, without ever leaving one unprotected
     Drain {
         /// Its name, as `tarn status` shows it
@@ -44,17 +52,34 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Checkpoint(target) => see_through(&target, "/admin/checkpoint".into()).await,
         Command::Stop(target) => see_through(&target, "/admin/stop".into()).await,
         Command::Cancel(target) => see_through(&target, "/admin/cancel".into()).await,
+        Command::Recover { yes, target } => recover(&target, yes).await,
         Command::Drain { worker, target } => see_through(&target, format!("/admin/drain/{}", escape(&worker))).await,
         Command::Scale { workers, target } => see_through(&target, format!("/admin/scale/{workers}")).await,
     }
 }
 
-async fn see_through(target: &Target, mut path: String) -> Result<()> {
+async fn recover(target: &Target, has_consent: bool) -> Result<()> {
+    let proposal = repeat_until_done(target, "/admin/recover".into()).await?;
+    writeln!(io::stdout(), "{}\n", proposal.message)?;
+    if !has_consent {
+        write!(io::stderr(), "This cannot be undone. Type yes to go on: ")?;
+        let reply = io::stdin().lines().next().transpose()?.unwrap_or_default();
+        ensure!(reply.trim() == "yes", "nothing was changed; to consent, answer yes or give --yes");
+    }
+    see_through(target, proposal.again.context("the job did not say how to consent")?).await
+}
+
+async fn see_through(target: &Target, path: String) -> Result<()> {
+    let answer = repeat_until_done(target, path).await?;
+    Ok(writeln!(io::stdout(), "{}", answer.message)?)
+}
+
+async fn repeat_until_done(target: &Target, mut path: String) -> Result<Answer> {
     let (client, started) = (target.client(), Instant::now());
     let (mut answered_at, mut told, mut told_at) = (None, String::new(), started);
     loop {
         let news = match client.ask_leader::<Answer>(Method::POST, &target.url, &path).await {
-            Ok(Answer { done: true, message, .. }) => return Ok(writeln!(io::stdout(), "{message}")?),
+            Ok(answer) if answer.done => return Ok(answer),
             Ok(Answer { message, again, .. }) => {
                 (answered_at, path) = (Some(Instant::now()), again.unwrap_or(path));
                 message

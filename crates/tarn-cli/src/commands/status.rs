@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use axum::http::Method;
 use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
-use tarn_runtime::status::{Recovery, Status, TaskRole, WorkerStatus};
+use tarn_runtime::status::{Recovery, Status, TaskRole, WaiverStatus, WorkerStatus};
 
 const RECOVERIES_SHOWN: usize = 5;
 
@@ -59,16 +59,24 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
             "{name:width$}  pid {pid:<7}  {busy_percent:>3}% busy  {primary} primary, {standby} standby{joining}{leaving}"
         )?;
     }
+    for WaiverStatus { at_unix_ms, error, checkpoint, losses } in &status.waivers {
+        let at = timestamp(*at_unix_ms);
+        writeln!(out, "\n{at}  `tarn recover` went on from checkpoint {checkpoint} without replay, after: {error}")?;
+        losses.iter().try_for_each(|loss| writeln!(out, "  - {loss}"))?;
+    }
     for recovery in &status.recoveries[status.recoveries.len().saturating_sub(RECOVERIES_SHOWN)..] {
         print_recovery(out, recovery)?;
     }
     Ok(())
 }
 
-fn print_recovery(out: &mut impl Write, recovery: &Recovery) -> io::Result<()> {
+fn timestamp(unix_ms: u64) -> humantime::Rfc3339Timestamp {
     // The year 9999 is the last that can be shown.
-    let at = UNIX_EPOCH + Duration::from_millis(recovery.at_unix_ms.min(253_402_300_799_000));
-    writeln!(out, "\n{}  {}", humantime::format_rfc3339_seconds(at), headline(recovery))?;
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms.min(253_402_300_799_000)))
+}
+
+fn print_recovery(out: &mut impl Write, recovery: &Recovery) -> io::Result<()> {
+    writeln!(out, "\n{}  {}", timestamp(recovery.at_unix_ms), headline(recovery))?;
     recovery.timeline.iter().try_for_each(|milestone| writeln!(out, "  {:>6} ms  {}", milestone.ms, milestone.event))
 }
 

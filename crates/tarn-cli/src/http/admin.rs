@@ -22,6 +22,8 @@ pub fn routes() -> Router<Arc<Api>> {
         .route("/checkpoint", post(pass_on))
         .route("/stop", post(pass_on))
         .route("/cancel", post(pass_on))
+        .route("/recover", post(pass_on))
+        .route("/recover/{consent}", post(pass_on))
         .route("/drain/{worker}", post(drain))
 }
 

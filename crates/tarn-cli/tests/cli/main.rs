@@ -9,6 +9,7 @@ mod limits;
 mod measure;
 mod operations;
 mod people;
+mod resuming;
 mod security;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;

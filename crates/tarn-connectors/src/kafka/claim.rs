@@ -51,8 +51,7 @@ impl Kafka {
             let pin = pins.get(&(self.job.instance, name)).ok_or_else(|| {
                 Error::Fatal(format!(
                     "the control store knows job {:?} as instance {:016x}, but {} has no record of it, so nothing \
-                     tells what it has committed; check that these are the right brokers, or start it afresh \
-                     (see docs/kafka.md)",
+                     tells what it has committed; check that these are the right brokers",
                     self.job.name,
                     self.job.instance,
                     self.pins.topic()
@@ -70,11 +69,11 @@ impl Kafka {
         Ok(())
     }
 
-    fn own_topics(&self, instance: u64) -> [String; 2] {
+    pub(super) fn own_topics(&self, instance: u64) -> [String; 2] {
         [self.ledger_name(instance), self.positions_name(instance)]
     }
 
-    async fn adopt(&self, name: String, settings: TopicSettings) -> Result<Pin> {
+    pub(super) async fn adopt(&self, name: String, settings: TopicSettings) -> Result<Pin> {
         let topic = Topic::named(&name);
         self.client.ensure_topic(&topic, settings).await?;
         // An output is read only when Kafka has just failed, which would be a bad time to find an ACL missing.
@@ -127,7 +126,7 @@ impl Kafka {
     }
 
     /// Whether the very topic that was pinned is still there.
-    async fn exists(&self, pin: &Pin) -> Result<bool> {
+    pub(super) async fn exists(&self, pin: &Pin) -> Result<bool> {
         let found = self.client.describe_surely(&Topic::named(&pin.name)).await?;
         Ok(found.is_some_and(|layout| layout.id.as_u128() == pin.id))
     }
@@ -135,7 +134,7 @@ impl Kafka {
 
 /// Tasks are dealt out in turn, to workers and to partitions alike. So if this number divides the workers', all of a
 /// worker's tasks share a partition, and its write to the ledger is one request.
-fn own_partitions(tasks: u32, workers: u32) -> u32 {
+pub(super) fn own_partitions(tasks: u32, workers: u32) -> u32 {
     let most = tasks.div_ceil(TASKS_PER_PARTITION).next_power_of_two().min(OWN_PARTITIONS_MAX);
     (most / 2 + 1..=most).rfind(|count| workers.is_multiple_of(*count)).unwrap_or(most)
 }

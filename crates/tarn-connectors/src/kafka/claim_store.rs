@@ -7,6 +7,7 @@ use super::pins::foreign;
 use crate::{ClaimStore, Message, Result, StoredClaim};
 use async_trait::async_trait;
 use bytes::Bytes;
+use tarn_protocol::Epoch;
 
 /// Every read scans the partition, so it is trimmed at this length.
 const OFFSETS_MAX: u64 = 64;
@@ -28,7 +29,8 @@ impl ClaimStore for Kafka {
 
 impl Kafka {
     async fn claims_partition(&self) -> Result<Partition> {
-        Ok(self.pins.get(&self.claims_name(self.job.instance)).await?.topic().partition(0))
+        // A history proves itself here before it may start a generation.
+        Ok(self.pins.get_since(&self.claims_name(self.job.instance), Epoch::default()).await?.topic().partition(0))
     }
 
     pub(super) async fn claim_in(&self, partition: &Partition, end: ScanEnd) -> Result<StoredClaim> {

@@ -3,7 +3,7 @@
 use super::Kafka;
 use super::client::Topic;
 use super::reader::KafkaReader;
-use crate::{Error, Input, Reader, Result};
+use crate::{Error, Extent, Input, Reader, Result};
 use async_trait::async_trait;
 
 #[async_trait]
@@ -16,6 +16,19 @@ impl Input for Kafka {
 
     async fn first_offset(&self, stream: &str, partition: u32) -> Result<u64> {
         self.client.first_offset(&Topic::named(stream).partition(partition)).await
+    }
+
+    async fn extent(&self, stream: &str) -> Result<Extent> {
+        let mut offsets = Vec::new();
+        for index in 0..self.partitions(stream).await? {
+            let partition = Topic::named(stream).partition(index);
+            offsets.push(self.client.first_offset(&partition).await?..self.client.end_offset(&partition).await?);
+        }
+        let is_replaced = match self.pins.all().await?.get(&(self.job.instance, stream.to_owned())) {
+            Some(pin) => !self.exists(pin).await?,
+            None => false,
+        };
+        Ok(Extent { offsets, is_replaced })
     }
 
     fn read(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader> {

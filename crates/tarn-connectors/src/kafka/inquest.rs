@@ -50,8 +50,7 @@ pub async fn hold(
     if let Some(partition) = having(Finding::Deleted).chain(having(Finding::Absent).filter(|_| was_whole)).next() {
         return Err(Error::Fatal(format!(
             "Kafka changed coordinators during task {task}'s last transaction, and has since deleted its messages from \
-             {partition}, so nothing tells whether they were committed; raise the topic's retention and start the job \
-             afresh (see docs/kafka.md)"
+             {partition}, so nothing tells whether they were committed; raise the topic's retention"
         )));
     }
     if was_whole {

@@ -23,9 +23,11 @@ mod pins;
 mod positions;
 mod reader;
 mod records;
+mod renewal;
 mod tally;
 
 pub use options::Options;
+pub use renewal::Renewal;
 
 use crate::{Error, JobIdentity, Result};
 use client::Client;
@@ -34,6 +36,7 @@ use output::OPENS_AT_ONCE_MAX;
 use pins::Pins;
 use std::sync::Arc;
 use std::time::Duration;
+use tarn_protocol::Epoch;
 use tarn_protocol::message::Hearing;
 use tokio::sync::Semaphore;
 
@@ -65,7 +68,7 @@ impl Kafka {
         }
         let group = options.group_id.clone().unwrap_or_else(|| job.name.clone());
         let client = Arc::new(Client::new(options));
-        let pins = Arc::new(Pins::new(client.clone(), &job));
+        let pins = Arc::new(Pins::new(client.clone(), &job, Epoch::default()));
         let (appends, opens) = (Semaphore::new(APPENDS_AT_ONCE_MAX), Semaphore::new(OPENS_AT_ONCE_MAX));
         Ok(Kafka { client, job, group, pins, appends, opens })
     }

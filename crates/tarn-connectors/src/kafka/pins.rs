@@ -1,7 +1,8 @@
 //! What an instance of a job found when it first used each topic, kept so that all its processes agree for good.
 //!
 //! A topic's id tells it from a later one of the same name. Its number of partitions decides where keys and tasks go,
-//! however many are added later. Pins are only ever appended, and the first for an instance and a topic counts.
+//! however many are added later. Pins are only ever appended, and the first for an instance, a generation and a topic counts.
+//! `renewal.rs` says when a job starts another generation.
 
 use super::client::{Client, Partition, ScanEnd, Scanned, Topic, TopicSettings};
 use crate::{Error, JobIdentity, Message, Result};
@@ -9,7 +10,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tarn_protocol::TaskId;
+use tarn_protocol::{Epoch, TaskId};
 use uuid::Uuid;
 
 const KEY: &[u8] = b"pin";
@@ -17,6 +18,7 @@ const KEY: &[u8] = b"pin";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pin {
     pub instance: u64,
+    pub generation: Epoch,
     pub name: String,
     pub id: u128,
     pub partitions: u32,
@@ -41,21 +43,22 @@ impl Pin {
     }
 }
 
-/// Pins by instance and topic name.
+/// The latest generation's pins, by instance and topic name.
 pub type AllPins = BTreeMap<(u64, String), Pin>;
 
 pub struct Pins {
     client: Arc<Client>,
     partition: Partition,
     instance: u64,
-    /// Some of this instance's pins. A pin never changes, so they are never out of date.
+    pub generation: Epoch,
+    /// Some of this instance's pins. A pin never changes, so those of this generation are never out of date.
     known: RwLock<BTreeMap<String, Pin>>,
 }
 
 impl Pins {
-    pub fn new(client: Arc<Client>, job: &JobIdentity) -> Pins {
+    pub fn new(client: Arc<Client>, job: &JobIdentity, generation: Epoch) -> Pins {
         let partition = Topic::named(&format!("tarn-{}-pins", job.name)).partition(0);
-        Pins { client, partition, instance: job.instance, known: RwLock::default() }
+        Pins { client, partition, instance: job.instance, generation, known: RwLock::default() }
     }
 
     pub fn topic(&self) -> &Topic {
@@ -78,44 +81,66 @@ impl Pins {
 
     /// The pin of a topic that the job's claim covers.
     pub async fn get(&self, name: &str) -> Result<Pin> {
-        self.find(name).await?.ok_or_else(|| {
+        self.get_since(name, self.generation).await
+    }
+
+    /// The same, for a topic that no generation since `oldest` can have replaced.
+    pub async fn get_since(&self, name: &str, oldest: Epoch) -> Result<Pin> {
+        self.find(name, oldest).await?.ok_or_else(|| {
             Error::Unavailable(format!("the job has not yet claimed topic {name:?}: {} does not list it", self.topic()))
         })
     }
 
     /// The topic's pin, which is made now if there is none.
     pub async fn get_or_pin(&self, name: &str) -> Result<Pin> {
-        if let Some(pin) = self.find(name).await? {
+        if let Some(pin) = self.find(name, self.generation).await? {
             return Ok(pin);
         }
         let layout = self.client.expect(&Topic::named(name)).await?;
         let (id, partitions) = (layout.id.as_u128(), layout.partitions());
-        let pin = Pin { instance: self.instance, name: name.to_owned(), id, partitions, offset: 0 };
-        let value = postcard::to_stdvec(&pin).expect("a pin is plain data");
-        self.client.append_one(&self.partition, Message { key: Some(KEY), value: &value }).await?;
+        let (instance, generation) = (self.instance, self.generation);
+        self.add(&Pin { instance, generation, name: name.to_owned(), id, partitions, offset: 0 }).await?;
         // Another process may have got there first.
         self.load(ScanEnd::Acknowledged).await?;
         self.get(name).await
     }
 
-    async fn find(&self, name: &str) -> Result<Option<Pin>> {
-        if !self.known.read().contains_key(name) {
-            // Boxed because it is rare, and would make the future of every append several times larger.
-            Box::pin(self.load(ScanEnd::Visible)).await?;
+    pub async fn add(&self, pin: &Pin) -> Result<()> {
+        let value = postcard::to_stdvec(pin).expect("a pin is plain data");
+        self.client.append_one(&self.partition, Message { key: Some(KEY), value: &value }).await.map(drop)
+    }
+
+    async fn find(&self, name: &str, oldest: Epoch) -> Result<Option<Pin>> {
+        let look = || self.known.read().get(name).filter(|pin| pin.generation >= oldest).cloned();
+        if let Some(pin) = look() {
+            return Ok(Some(pin));
         }
-        Ok(self.known.read().get(name).cloned())
+        // Boxed because it is rare, and would make the future of every append several times larger.
+        Box::pin(self.load(ScanEnd::Visible)).await?;
+        Ok(look())
     }
 
     async fn load(&self, end: ScanEnd) -> Result<AllPins> {
         let note = |all: &mut AllPins, scanned: Scanned<'_>| {
             let pin = postcard::from_bytes::<Pin>(scanned.value).ok().filter(|pin| pin.partitions > 0);
             let pin = pin.ok_or_else(|| foreign(&self.partition, &scanned))?;
-            all.entry((pin.instance, pin.name.clone())).or_insert(Pin { offset: scanned.offset, ..pin });
+            let key = (pin.instance, pin.name.clone());
+            let is_future = pin.instance == self.instance && pin.generation > self.generation;
+            if !is_future && all.get(&key).is_none_or(|held| held.generation < pin.generation) {
+                // A copy keeps its original's place.
+                let offset = all.get(&key).filter(|held| held.id == pin.id).map_or(scanned.offset, |held| held.offset);
+                all.insert(key, Pin { offset, ..pin });
+            }
             Ok(())
         };
         let (all, _) = self.client.scan(&self.partition, end, note).await?;
-        let own = all.values().filter(|pin| pin.instance == self.instance);
-        self.known.write().extend(own.map(|pin| (pin.name.clone(), pin.clone())));
+        let mut known = self.known.write();
+        for pin in all.values().filter(|pin| pin.instance == self.instance) {
+            // An earlier scan may end later.
+            if known.get(&pin.name).is_none_or(|held| held.generation < pin.generation) {
+                known.insert(pin.name.clone(), pin.clone());
+            }
+        }
         Ok(all)
     }
 }

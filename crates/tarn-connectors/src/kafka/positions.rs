@@ -47,8 +47,7 @@ impl Positions {
         if last.has_lost_marker(producer.identity()) {
             return Err(Error::Fatal(format!(
                 "Kafka has ended task {task}'s last transaction without marking it in {}, so nothing tells whether \
-                 it was committed; Kafka 4.3 and 4.4 can do that, so use another release and start the job afresh \
-                 (see docs/kafka.md)",
+                 it was committed; Kafka 4.3 and 4.4 can do that, so use another release",
                 self.partition
             )));
         }
@@ -102,7 +101,7 @@ impl Positions {
         if reading.covered_below < offsets.start {
             return Err(Error::Fatal(format!(
                 "something other than Tarn has deleted the records of {partition} before offset {}, so nothing tells \
-                 what the job has committed; it must be started afresh (see docs/kafka.md)",
+                 what the job has committed",
                 offsets.start
             )));
         }

@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 /// In silences: how often a leader that hears any worker writes the record, even with nothing to say; and for how long
 /// it must have failed to, with the control store in reach, before a spare that hears any worker bids.
 const RENEW_SILENCES: u32 = 2;
-const LAPSE_SILENCES: u32 = 6;
+/// In silences: for how long a record stands still before its leader is taken for gone.
+pub const LAPSE_SILENCES: u32 = 6;
 /// In silences: how long a leader tries to fence the sinks before it lets a spare try.
 const FENCING_SILENCES: u32 = 120;
 

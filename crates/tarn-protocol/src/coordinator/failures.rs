@@ -27,6 +27,9 @@ pub(super) enum Verdict {
 
 impl Coordinator {
     pub(super) fn judge_failures(&mut self, now: Time) -> Verdict {
+        if let Some(waiver) = self.wanted_waiver().filter(|_| self.contacts.available(now).next().is_some()).cloned() {
+            return Verdict::Act(self.roll_back_without_replay(now, waiver));
+        }
         let assignment = self.record.assignment.clone();
         let failed = self.contacts.failed(now, &assignment, 1);
         let rollback_cause = if self.record.progress.has_ended() {

@@ -42,7 +42,8 @@ impl Coordinator {
             progress.halt = self.reports().find_map(|(_, report)| report.halt.clone());
         }
         if progress.target.is_none() && !progress.has_ended() && !self.record.assignment.tasks.is_empty() {
-            progress.target = self.fence_sinks();
+            let is_waived = self.record.pending_waiver().is_some();
+            progress.target = self.fence_sinks().map(|highest| if is_waived { progress.checkpoint } else { highest });
             progress.started |= progress.target.is_some();
         }
         // The sinks are fenced only once the output has been claimed.

@@ -19,15 +19,19 @@ mod leading;
 mod load;
 mod pulse;
 mod relief;
+mod resuming;
 mod roles;
 mod standbys;
 mod stopping;
 
+pub use election::LAPSE_SILENCES;
 pub(crate) use roles::survives;
 pub use stopping::Ending;
 
 use crate::message::{Effort, Hearing, Order, Report};
-use crate::{Assignment, Config, CoordinatorId, Epoch, Member, Progress, Record, Role, Tick, Time, Topology, WorkerId};
+use crate::{
+    Assignment, Config, CoordinatorId, Epoch, Member, Progress, Record, Role, Tick, Time, Topology, Waiver, WorkerId,
+};
 use brokers::Brokers;
 use contacts::Contacts;
 use effort::Efforts;
@@ -93,6 +97,9 @@ pub struct Coordinator {
     claimed: Epoch,
     /// What an operator has asked of this leader.
     ending: Option<Ending>,
+    waiver: Option<(Epoch, Waiver)>,
+    /// The record of another version of the job, which this one may take over.
+    replayable: Option<Record>,
     /// Whether it has seen its job reshaped into another.
     is_superseded: bool,
     /// Whether the control store has yet to answer, and whether it ever has.
@@ -136,6 +143,8 @@ impl Coordinator {
             fencing: None,
             claimed: Epoch::default(),
             ending: None,
+            waiver: None,
+            replayable: None,
             is_superseded: false,
             store_is_busy: false,
             has_read: false,
@@ -259,7 +268,11 @@ impl Coordinator {
             self.lead(now);
         } else if self.is_stranger() {
             if !self.store_is_busy && !self.is_shut_out() {
-                self.propose(now, self.reshape());
+                if self.record.progress.course.is_at_stopping_point() {
+                    self.propose(now, self.reshape());
+                } else if self.contacts.heard(now).next().is_some() {
+                    self.propose(now, self.replace_code());
+                }
             }
         } else if self.has_read && !self.store_is_busy && self.should_bid(now) {
             let progress = self.record.progress.clone();

@@ -36,7 +36,8 @@ impl Coordinator {
 
     /// Whether the record is that of another job, which this one may not go on from. Such a coordinator should exit.
     pub fn is_shut_out(&self) -> bool {
-        self.is_stranger() && (self.is_superseded || !self.record.progress.course.is_at_stopping_point())
+        let may_go_on = self.record.progress.course.is_at_stopping_point() || self.may_replay();
+        self.is_stranger() && (self.is_superseded || !may_go_on)
     }
 
     /// Moves the course on, given the cut and the checkpoint that `progress` has just had noted as complete.
@@ -48,11 +49,17 @@ impl Coordinator {
             Course::Stopping if cut_completes && self.pulse.rested() >= progress.cut => Course::AtRest(progress.cut),
             Course::AtRest(cut) if progress.checkpoint >= cut => Course::Stopped,
             Course::Reshaping if progress.checkpoint.epoch >= self.record.assignment.reshaped => Course::Running,
+            Course::Resuming { replays } if progress.checkpoint.epoch >= self.record.assignment.rollback => {
+                if !replays {
+                    progress.recounted = self.record.assignment.rollback;
+                }
+                Course::Running
+            }
             course => course,
         };
     }
 
-    /// Whether the record is that of a job with another description. Such a coordinator may lead only by reshaping it.
+    /// Whether the record is that of a job with another description. Such a coordinator may lead only by replacing it.
     pub(super) fn is_stranger(&self) -> bool {
         self.record.version > 0 && self.record.assignment.job != self.job
     }

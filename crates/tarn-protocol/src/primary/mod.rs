@@ -21,7 +21,7 @@ use crate::cut::Cut;
 use crate::log::{Fragments, Log, Steps};
 use crate::message::{Ack, Body, FromStandby};
 use crate::worker::{Backlog, Cx, Event};
-use crate::{Epoch, Mark, Role, Safeguard, TaskId, Tick, Time, WorkerId, wire};
+use crate::{Epoch, LEDGER_LOSS, Mark, Role, Safeguard, TaskId, Tick, Time, WorkerId, wire};
 use bytes::Bytes;
 use cuts::Cuts;
 use inlets::Inlets;
@@ -86,6 +86,9 @@ impl Primary {
         let damaged = |what: &str, error: String| format!("task {}'s {what} is damaged: {error}", role.task);
         let cut = part.map(|part| Cut::decode(&part));
         let cut = cut.transpose().map_err(|error| damaged("checkpoint", error))?;
+        if cx.shared.record.pending_waiver().is_some() {
+            return Ok(Primary::without_log(cx, role, cut.unwrap_or_default()));
+        }
         let (mut steps, mut is_contested) = (Fragments::default(), false);
         for entry in ledger {
             let written = wire::decode(&entry).map_err(|error| damaged("ledger", error.to_string()))?;
@@ -113,7 +116,11 @@ impl Primary {
     /// Starts from another job's stopping point, with no log and every count at zero. The ledger may still have that
     /// job's steps under this task's number, and the seal hides them as it would a zombie's (rule 10).
     pub fn inherit(cx: &mut Cx, role: Role, memo: Bytes) -> Primary {
-        let mut primary = Primary::new(cx, role, Cut { memo, ..Cut::default() });
+        Primary::without_log(cx, role, Cut { memo, ..Cut::default() })
+    }
+
+    fn without_log(cx: &mut Cx, role: Role, cut: Cut) -> Primary {
+        let mut primary = Primary::new(cx, role, cut);
         primary.settle(cx, Fragments::default(), Tick::ZERO, Vec::new());
         primary.follow_assignment(cx);
         primary
@@ -124,9 +131,9 @@ impl Primary {
     fn check_seal(&self, cx: &Cx, target: Tick, inherited_end: u64) -> Result<(), String> {
         let (task, last_by) = (self.role.task, self.log.range(0, inherited_end).last().map_or(self.by, |step| step.by));
         match cx.placement(task).predecessor_in(target.epoch) {
-            Some(due) if last_by < due && cx.config().keeps(Safeguard::Seal) => Err(format!(
-                "the ledger has lost decisions that it confirmed: task {task}'s log has nothing of incarnation {due}"
-            )),
+            Some(due) if last_by < due && cx.config().keeps(Safeguard::Seal) => {
+                Err(format!("{LEDGER_LOSS}: task {task}'s log has nothing of incarnation {due}"))
+            }
             _ => Ok(()),
         }
     }
@@ -211,7 +218,7 @@ impl Primary {
             Phase::LostDecisions => return Ok(false),
             Phase::LostLedger(consumer) => {
                 return Err(format!(
-                    "the ledger has lost decisions that it confirmed: task {consumer} consumed more than task {}'s \
+                    "{LEDGER_LOSS}: task {consumer} consumed more than task {}'s \
                      log explains",
                     self.role.task
                 ));

@@ -82,6 +82,10 @@ impl SentLog {
         drop(self.take_before(number));
     }
 
+    pub fn renumber_from_zero(&mut self) {
+        self.first = 0;
+    }
+
     fn clamp(&self, number: u64) -> u64 {
         number.clamp(self.first, self.end())
     }

@@ -7,7 +7,7 @@ use super::sent_log::SentLog;
 use crate::cut::Tail;
 use crate::flow::take_bytes;
 use crate::worker::{Cx, Event};
-use crate::{Mark, Role, Safeguard, Tick, Time};
+use crate::{LEDGER_LOSS, Mark, Role, Safeguard, Tick, Time};
 use bytes::Bytes;
 use std::collections::VecDeque;
 
@@ -72,8 +72,7 @@ impl Sink {
     pub fn on_event(&mut self, cx: &mut Cx, event: Event) {
         self.phase = match (self.phase, event) {
             (Phase::Fencing, Event::SinkOpened(_, count, frontier)) => {
-                // What a task of this number committed before the job was reshaped is no frame of this one's.
-                let count = if frontier.epoch < cx.assignment().reshaped { 0 } else { count };
+                let count = self.own_count(cx, count, frontier);
                 if cx.config().keeps(Safeguard::OwnerCheck) {
                     cx.driver.read_owner(self.role);
                     Phase::Checking(count)
@@ -103,6 +102,21 @@ impl Sink {
         };
     }
 
+    /// How many of this sink's frames are committed, given the position that the store has.
+    fn own_count(&mut self, cx: &Cx, count: u64, frontier: Tick) -> u64 {
+        // What a task of this number committed before the job was reshaped, or before a waiver, is no frame of this one's.
+        let count = if frontier.epoch < cx.assignment().reshaped.max(cx.progress().recounted) { 0 } else { count };
+        if cx.shared.record.pending_waiver().is_none() {
+            return count;
+        }
+        // The checkpoint's frames are repeated only if they have to be. A standby that takes over has them renumbered.
+        if self.role.since == cx.assignment().rollback {
+            self.log.drop_before(count);
+            self.log.renumber_from_zero();
+        }
+        0
+    }
+
     fn find(&mut self, count: u64) -> Phase {
         self.found.get_or_insert(count);
         Phase::Idle(count)
@@ -111,6 +125,10 @@ impl Sink {
     /// Commits what is final, if no commit is under way. The driver may prepare for that as soon as there is any output.
     pub fn commit(&mut self, cx: &mut Cx) -> Result<(), String> {
         let Phase::Idle(committed) = self.phase else { return Ok(()) };
+        // Until a waiver has a checkpoint, a rollback needs the store's count as it was.
+        if cx.shared.record.pending_waiver().is_some() {
+            return Ok(());
+        }
         self.check_count(committed)?;
         self.log.drop_before(committed);
         drop(take_before(&mut self.made_at, committed));
@@ -145,7 +163,7 @@ impl Sink {
         }
         match self.found.zip(self.inherited) {
             Some((found, inherited)) if found > inherited => Err(format!(
-                "the ledger has lost decisions that it confirmed: task {task} has committed {found} batches, and its \
+                "{LEDGER_LOSS}: task {task} has committed {found} batches, and its \
                  log explains only {inherited}"
             )),
             _ => Ok(()),

@@ -4,7 +4,7 @@
 //! succeeds or its role is retired, and calls [`Worker::halt`](super::Worker::halt) if it never can.
 
 use crate::message::Message;
-use crate::{Mark, Record, Role, TaskId, Tick, Watermark, WorkerId};
+use crate::{Mark, Record, Role, TaskId, Tick, Waiver, Watermark, WorkerId};
 use bytes::Bytes;
 use std::time::Duration;
 
@@ -23,8 +23,9 @@ pub trait Driver {
     fn retire(&mut self, role: Role);
 
     /// Rule 9: loads a primary's part of a checkpoint, and reads its ledger. Ends in [`Event::Restored`].
-    /// [`Tick::ZERO`] is the empty checkpoint.
-    fn restore(&mut self, primary: Role, checkpoint: Tick);
+    /// [`Tick::ZERO`] is the empty checkpoint. With a `waiver` the ledger is not needed, and the task must
+    /// [start](Driver::start) with the waiver's repairs made to its memo.
+    fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>);
 
     /// Makes a primary's state out of its share of a stopping point, which the job described as `former_job` left.
     /// Ends in [`Event::Inherited`].

@@ -88,7 +88,7 @@ impl Roles {
                         Course::Reshaping => {
                             cx.driver.inherit(*role, &cx.assignment().former_job, cx.progress().checkpoint)
                         }
-                        _ => cx.driver.restore(*role, cx.progress().checkpoint),
+                        _ => cx.driver.restore(*role, cx.progress().checkpoint, cx.shared.record.pending_waiver()),
                     }
                     *duty = Duty::Restoring(*role);
                 }

@@ -2,10 +2,11 @@
 //! whoever asks can simply ask again, of whichever coordinator leads by then.
 
 use super::Desk;
+use super::resuming::explain_failure;
 use crate::status::Answer;
 use axum::http::StatusCode;
 use tarn_protocol::coordinator::Ending;
-use tarn_protocol::{Course, Record, Tick};
+use tarn_protocol::{Course, Epoch, Record, Tick, Waiver};
 
 pub(super) enum Request {
     /// One that is later than this tick, or than now.
@@ -13,6 +14,8 @@ pub(super) enum Request {
     End(Ending),
     /// The worker of this name.
     Drain(String),
+    /// For the failure that followed this rollback.
+    Waive(Epoch, Box<Waiver>),
 }
 
 /// An answer, or why the request cannot be met.
@@ -25,6 +28,13 @@ impl Desk {
             return under_way("waiting for the job to start");
         }
         match request {
+            Request::Waive(rollback, waiver) => {
+                self.coordinator.waive(rollback, *waiver);
+                under_way("rolling back")
+            }
+            _ if let Some(error) = explain_failure(progress) => {
+                Err((StatusCode::CONFLICT, format!("the job's state is failed, so it must run again first: {error}")))
+            }
             Request::End(_) if progress.course == Course::Stopped => {
                 done(format!("the job has stopped, at checkpoint {}", progress.checkpoint))
             }
@@ -43,7 +53,7 @@ impl Desk {
         self.coordinator.end(ending);
         under_way(match (ending, self.coordinator.record().progress.course) {
             (Ending::Cancel, _) => "cancelling",
-            (Ending::Stop, Course::Reshaping) => "waiting for the job to take on its state",
+            (Ending::Stop, Course::Reshaping | Course::Resuming { .. }) => "waiting for the job to take on its state",
             (Ending::Stop, Course::Running | Course::Stopping) => "finishing the records that are in flight",
             (Ending::Stop, Course::AtRest(_) | Course::Stopped) => "all output is committed; saving the state",
         })
@@ -85,10 +95,10 @@ impl Desk {
     }
 }
 
-fn done(message: impl Into<String>) -> Outcome {
+pub(super) fn done(message: impl Into<String>) -> Outcome {
     Ok(Answer { done: true, message: message.into(), again: None })
 }
 
-fn under_way(message: impl Into<String>) -> Outcome {
+pub(super) fn under_way(message: impl Into<String>) -> Outcome {
     Ok(Answer { done: false, message: message.into(), again: None })
 }

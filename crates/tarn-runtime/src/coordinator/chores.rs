@@ -1,9 +1,8 @@
 //! A coordinator's dealings with the stores.
 
 use super::release::release_input;
+use super::resuming::{await_vacancy, renew_topics};
 use super::{Note, Process, claiming};
-use crate::command::Refusal;
-use crate::history;
 use crate::job::{Instance, Job};
 use crate::retry::persist;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,10 +14,8 @@ const FENCES_AT_ONCE: usize = 64;
 
 /// Waits until the control store shows that this job may use it. Until then this coordinator keeps out of sight, since
 /// a worker that met it would exit.
-pub(super) async fn check_in(job: &Job) -> anyhow::Result<()> {
-    let record = persist("reach the control store", || job.read_record()).await.map_err(Refusal)?;
-    history::vet(job, &record).await?;
-    Ok(job.check_against(&record)?)
+pub(super) async fn check_in(job: &Job) -> anyhow::Result<Record> {
+    Ok(await_vacancy(job).await?)
 }
 
 pub(super) async fn read(process: Arc<Process>) {
@@ -37,9 +34,17 @@ pub(super) async fn swap(process: Arc<Process>, record: Record, new_epoch: bool)
 }
 
 /// Rules 13 and 9: claims the output, fences every sink, and finds the highest frontier that any of them committed.
-pub(super) async fn fence(process: Arc<Process>, instance: Instance, rollback: Epoch, sinks: Vec<Role>, is_new: bool) {
+pub(super) async fn fence(
+    process: Arc<Process>,
+    instance: Instance,
+    record: Record,
+    rollback: Epoch,
+    sinks: Vec<Role>,
+    is_new: bool,
+) {
     let output = &instance.stores.output;
     let highest = async {
+        renew_topics(&process, &instance, &record).await?;
         persist("claim the output", || output.claim(is_new)).await?;
         persist("claim the output", || claiming::renew(&process, &instance)).await?;
         let opened = stream::iter(sinks).map(|sink| persist("fence a sink", move || output.open(sink)));

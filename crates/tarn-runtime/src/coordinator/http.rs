@@ -1,6 +1,7 @@
 //! A coordinator's HTTP, on a thread of its own.
 
-use super::admin::Request;
+use super::admin::{Outcome, Request};
+use super::recover::{self, Case};
 use super::{Note, Process, Reply};
 use crate::monitor::{self, console, metrics};
 use crate::retry;
@@ -103,6 +104,35 @@ fn admin_routes() -> Router<Arc<Process>> {
         .route("/stop", end(Ending::Stop))
         .route("/cancel", end(Ending::Cancel))
         .route("/drain/{worker}", post(drain))
+        .route("/recover", post(async |State(process)| recover(process, None).await))
+        .route("/recover/{consent}", post(consent))
+}
+
+async fn consent(State(process): State<Arc<Process>>, Path(id): Path<String>) -> Response {
+    match u64::from_str_radix(&id, 16) {
+        Ok(id) => recover(process, Some(id)).await,
+        Err(_) => problem(StatusCode::BAD_REQUEST, format!("{id:?} is not from an answer of /admin/recover")),
+    }
+}
+
+async fn recover(process: Arc<Process>, consent: Option<u64>) -> Response {
+    let (record, instance) = match ask(&process, |reply| Note::Recover(consent, reply)).await {
+        Ok(Case::Open(case)) => *case,
+        Ok(Case::Settled(outcome)) => return respond(outcome),
+        Err(spare) => return spare.into_response(),
+    };
+    match recover::assess(&process, &instance, &record).await {
+        Ok(waiver) if consent == Some(waiver.id) => {
+            tracing::warn!("an operator has consented to this: {}", recover::propose(&waiver).message);
+            let waiver = recover::abridge(waiver, process.clock.unix_us() / 1000);
+            administer(process, Request::Waive(record.assignment.rollback, waiver.into())).await
+        }
+        Ok(_) if consent.is_some() => problem(
+            StatusCode::CONFLICT,
+            "the failure or the losses are no longer those that were shown; run `tarn recover` again".into(),
+        ),
+        assessed => respond(assessed.map(|waiver| recover::propose(&waiver))),
+    }
 }
 
 async fn checkpoint(State(process): State<Arc<Process>>, RawQuery(query): RawQuery) -> Response {
@@ -115,12 +145,13 @@ async fn checkpoint(State(process): State<Arc<Process>>, RawQuery(query): RawQue
 }
 
 async fn administer(process: Arc<Process>, request: Request) -> Response {
-    match ask(&process, |reply| Note::Admin(request, reply)).await {
-        Ok(Ok(answer)) => {
-            (if answer.done { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(answer)).into_response()
-        }
-        Ok(Err((code, error))) => problem(code, error),
-        Err(spare) => spare.into_response(),
+    ask(&process, |reply| Note::Admin(request, reply)).await.map_or_else(Spare::into_response, respond)
+}
+
+fn respond(outcome: Outcome) -> Response {
+    match outcome {
+        Ok(answer) => (if answer.done { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(answer)).into_response(),
+        Err((code, error)) => problem(code, error),
     }
 }
 

@@ -8,7 +8,10 @@ mod chronicle;
 mod claiming;
 mod culprits;
 mod http;
+mod losses;
+mod recover;
 mod release;
+mod resuming;
 mod timeline;
 mod view;
 
@@ -69,6 +72,8 @@ enum Note {
     View(Reply<View>),
     History(Reply<History>),
     Admin(admin::Request, Reply<admin::Outcome>),
+    /// With the id of the waiver that the operator consents to, if any.
+    Recover(Option<u64>, Reply<recover::Case>),
 }
 
 /// Gets the answer if this is the leader, and otherwise who is, as far as it knows.
@@ -131,14 +136,14 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     };
     tracing::info!("coordinator {} is listening at {}", me.name, me.address);
     let (job, (notes, mut inbox)) = (Job::new(settings, program)?, mpsc::channel(NOTES_MAX));
-    let coordinator = Coordinator::new(me.id, job.description.clone(), job.config(), job.topology.clone());
+    let mut coordinator = Coordinator::new(me.id, job.description.clone(), job.config(), job.topology.clone());
     let (notices, led) = Default::default();
     let process = Arc::new(Process { job, me, clock: Clock::start(), notes, notices, led });
     let here = Handle::current();
     let _attending = Errand::start(&here, attendance::serve(process.clone(), listener));
     let _serving = web.map(|web| Errand::start(&answering, http::serve(process.clone(), web)));
     tokio::select! {
-        checked = chores::check_in(&process.job) => checked?,
+        checked = chores::check_in(&process.job) => coordinator.allow_replay(&checked?),
         () = turn_away(&mut inbox) => {}
     }
     let _announcing = Errand::start(&here, board::tend(process.clone()));
@@ -234,6 +239,7 @@ impl Desk {
             Note::LedgerMarked(mark) => self.coordinator.on_ledger_marked(mark),
             Note::View(reply) => drop(reply.send(self.as_leader(|| self.view()))),
             Note::History(reply) => drop(reply.send(self.as_leader(|| self.chronicle.history(&self.process.clock)))),
+            Note::Recover(consent, reply) => drop(reply.send(self.as_leader(|| self.case_for_recovery(consent)))),
             Note::Admin(request, reply) => drop(reply.send(self.as_leader(|| ()).map(|()| self.administer(request)))),
         }
         Ok(false)
@@ -253,8 +259,10 @@ impl Desk {
             record.version
         );
         job.check_against(&record)?;
-        if record.version > 0 && self.instance.is_none() {
-            self.instance = Some(job.instance(record.assignment.instance)?);
+        let generation = record.assignment.generation();
+        if record.version > 0 && self.instance.as_ref().is_none_or(|old| old.generation != generation) {
+            // A mark of one ledger must not trim its replacement.
+            (self.instance, self.marking) = (Some(job.instance(record.assignment.instance, generation)?), None);
         }
         self.coordinator.on_store(clock.now(), Some(record));
         ensure!(!self.coordinator.is_shut_out(), Refusal("another version of the job has taken over".into()));
@@ -323,7 +331,9 @@ impl Desk {
                 self.store_call = Some(Errand::start(&here, chores::swap(process, record, new_epoch)));
             }
             Action::FenceSinks { rollback, sinks, is_new } => {
-                self.fencing = Some(Errand::start(&here, chores::fence(process, instance(), rollback, sinks, is_new)));
+                let record = self.coordinator.record().clone();
+                let fence = chores::fence(process, instance(), record, rollback, sinks, is_new);
+                self.fencing = Some(Errand::start(&here, fence));
             }
             Action::MarkLedger if is_idle(&self.marking) => {
                 self.marking = Some(Errand::start(&here, chores::mark(process, instance())));

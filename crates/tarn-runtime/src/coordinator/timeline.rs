@@ -1,5 +1,6 @@
 //! What happened when in each recovery, by the leader's clock.
 
+use super::resuming::explain_failure;
 use crate::clock::Clock;
 use crate::net::Phase;
 use crate::status::{Milestone, Recovery};
@@ -30,7 +31,7 @@ impl Timeline {
 
     /// Begins an entry if the record that this leader has just stored gives any task a new primary.
     pub fn stored(&mut self, clock: &Clock, old: &Record, new: &Record) {
-        if let Some(reason) = new.progress.halt.as_ref().filter(|_| old.progress.halt.is_none()) {
+        if let Some(reason) = explain_failure(&new.progress).filter(|_| old.progress.halt.is_none()) {
             tracing::error!("the job has stopped: {reason}");
         }
         if new.progress.course != old.progress.course {

@@ -1,11 +1,13 @@
 //! The status, as the leader sees it. The thread that issues ticks only takes a [`View`], and HTTP's does the rest.
 
 use super::attendance::Measures;
+use super::resuming::explain_failure;
 use super::{Desk, Process};
 use crate::program::PlannedVertex;
 use crate::retry;
 use crate::status::{
-    Bottleneck, CoordinatorStatus, JobState, Load, Progress, Status, TaskRole, TaskStatus, VertexStatus, WorkerStatus,
+    Bottleneck, CoordinatorStatus, JobState, Load, Progress, Status, TaskRole, TaskStatus, VertexStatus, WaiverStatus,
+    WorkerStatus,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_protocol::{Course, Epoch, Member, Record, TaskId, WorkerId};
@@ -24,7 +26,8 @@ impl Desk {
         let record @ Record { assignment, progress, .. } = self.coordinator.record();
         let outline = Status {
             state: self.state(record),
-            error: progress.halt.clone(),
+            error: explain_failure(progress),
+            waivers: assignment.waivers.iter().map(WaiverStatus::from).collect(),
             warnings: self.warnings(),
             takeovers: assignment.takeovers,
             rollbacks: assignment.rollbacks,
@@ -61,6 +64,7 @@ impl Desk {
             () if record.progress.course == Course::Stopped => JobState::Stopped,
             () if record.progress.cancelled => JobState::Cancelled,
             () if record.progress.course == Course::Reshaping => JobState::Reshaping,
+            () if matches!(record.progress.course, Course::Resuming { .. }) => JobState::RollingBack,
             () if record.progress.course != Course::Running => JobState::Stopping,
             () if self.coordinator.all_are_live() => JobState::Running,
             () if record.has_cut() && !record.assignment.tasks.is_empty() => JobState::Recovering,

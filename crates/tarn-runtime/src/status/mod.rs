@@ -15,6 +15,7 @@ pub use progress::{Progress, Work};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
+use tarn_protocol::Waiver;
 
 /// A job as its leading coordinator sees it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,6 +27,8 @@ pub struct Status {
     pub state: JobState,
     /// Why it failed, if it has.
     pub error: Option<String>,
+    /// The latest times that an operator had it go on with `tarn recover`, and so not exactly once, oldest first.
+    pub waivers: Vec<WaiverStatus>,
     /// What its processes have been retrying for a while, such as a store that is away.
     pub warnings: Vec<String>,
     /// Whether every task has all its standbys, ready to take over.
@@ -157,6 +160,26 @@ pub struct CoordinatorStatus {
     pub leader: bool,
 }
 
+/// What an operator gave up with `tarn recover`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WaiverStatus {
+    /// When.
+    pub at_unix_ms: u64,
+    /// Why the job had failed.
+    pub error: String,
+    /// The checkpoint that it went on from, without replay.
+    pub checkpoint: String,
+    /// What was processed again, skipped or repeated, in words.
+    pub losses: Vec<String>,
+}
+
+impl From<&Waiver> for WaiverStatus {
+    fn from(Waiver { at_unix_ms, error, checkpoint, losses, .. }: &Waiver) -> WaiverStatus {
+        let (error, checkpoint, losses) = (error.clone(), checkpoint.to_string(), losses.clone());
+        WaiverStatus { at_unix_ms: *at_unix_ms, error, checkpoint, losses }
+    }
+}
+
 /// One recovery, finished or not.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Recovery {
@@ -188,7 +211,7 @@ pub struct Answer {
     pub done: bool,
     /// How far it has come, in words.
     pub message: String,
-    /// The path to repeat the request at, if that is not the same.
+    /// The path to repeat the request at, if that is not the same. From `/admin/recover`, the path that consents.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub again: Option<String>,
 }

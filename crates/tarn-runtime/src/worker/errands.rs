@@ -17,11 +17,13 @@ use tarn_protocol::{Role, TaskId, Tick};
 use tarn_state::{State, Transfer};
 
 /// Rule 9: loads the checkpoint and the ledger side by side.
-pub(super) async fn restore(process: Arc<Process>, instance: Instance, primary: Role, checkpoint: Tick) {
+pub(super) async fn restore(process: Arc<Process>, instance: Instance, primary: Role, checkpoint: Tick, replays: bool) {
     let transfer = process.tray.lock().begin(Work::Restore);
     let store = instance.stores.ledger.clone();
     // Every commit will wait for the connection that this opens.
-    let ledger = run_on(&process.stores, async move { persist("read the ledger", || store.read(primary.task)).await });
+    let ledger = run_on(&process.stores, async move {
+        if replays { persist("read the ledger", || store.read(primary.task)).await } else { Ok(Vec::new()) }
+    });
     let dir = state_dir(&process, primary);
     let loaded = async {
         if checkpoint == Tick::ZERO {

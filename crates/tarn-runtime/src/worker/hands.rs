@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use tarn_connectors::Position;
 use tarn_protocol::message::{Body, Letter, Message, Piece, ToStandby};
 use tarn_protocol::worker::{Changed, Driver, Made, Offer, Pushback};
-use tarn_protocol::{Mark, Role, TaskId, Tick, Watermark, WorkerId};
+use tarn_protocol::{Mark, Role, TaskId, Tick, Waiver, Watermark, WorkerId};
 use tarn_state::State;
 
 pub(super) struct Hands {
@@ -78,7 +78,7 @@ impl Hands {
         let (process, instance) = (self.process.clone(), self.instance());
         let holding = self.holding(primary);
         let state = holding.state.as_mut().expect("a primary starts once its state is here");
-        match Running::start(&process, &instance, primary, &memo, state) {
+        match Running::start(&process, &instance, primary, &memo, &holding.repairs, state) {
             Ok(running) => holding.running = Some(running),
             Err(reason) => drop(process.inbox.offer(Note::Halt(primary, reason))),
         }
@@ -158,10 +158,11 @@ impl Driver for Hands {
         }
     }
 
-    fn restore(&mut self, primary: Role, checkpoint: Tick) {
-        let restore = errands::restore(self.process.clone(), self.instance(), primary, checkpoint);
+    fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>) {
+        let restore = errands::restore(self.process.clone(), self.instance(), primary, checkpoint, waiver.is_none());
         let errand = Errand::start(&self.process.bulk, restore);
-        self.holdings.insert(primary, Holding::new(&self.process, primary, errand, false));
+        let repairs = waiver.map(|waiver| waiver.repairs.clone()).unwrap_or_default();
+        self.holdings.insert(primary, Holding { repairs, ..Holding::new(&self.process, primary, errand, false) });
     }
 
     fn inherit(&mut self, primary: Role, former_job: &str, checkpoint: Tick) {

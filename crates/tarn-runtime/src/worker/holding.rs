@@ -8,8 +8,8 @@ use crate::threads::{Errand, die};
 use bytes::Bytes;
 use std::path::PathBuf;
 use std::time::Instant;
-use tarn_protocol::Role;
 use tarn_protocol::worker::Pushback;
+use tarn_protocol::{Repairs, Role};
 use tarn_state::State;
 
 /// Changes that wait to be applied go to disk beyond this, as they do while a large state is being copied.
@@ -27,6 +27,8 @@ pub(super) struct Holding {
     pub unapplied: Unapplied,
     /// What a primary will start from, once every change has been applied.
     pub memo: Option<Bytes>,
+    /// Where its source must start other than the memo says.
+    pub repairs: Repairs,
     /// Whether the protocol has yet to hear that this standby has caught up.
     pub is_joining: bool,
     pub running: Option<Running>,
@@ -53,6 +55,7 @@ impl Holding {
             state: None,
             unapplied: Unapplied::new(state_dir(process, role), memory_bytes as usize),
             memo: None,
+            repairs: Repairs::default(),
             is_joining: false,
             running: None,
             sink: None,

@@ -48,10 +48,7 @@ pub(super) async fn inherit(process: Arc<Process>, instance: Instance, role: Rol
             process.inbox.post(Note::Loaded(role, Box::new(state)));
             process.inbox.done(Event::Inherited(role, memo));
         }
-        Err(reason) => {
-            let reason = format!("{reason}. The stopping point is as it was: mend this code, or start the old again");
-            process.inbox.post(Note::Halt(role, reason));
-        }
+        Err(reason) => process.inbox.post(Note::Halt(role, reason)),
     }
 }
 

@@ -26,7 +26,8 @@ const NOTICES_INTERVALS: [Duration; 2] = [Duration::from_millis(20), Duration::f
 
 pub(super) struct Liaison {
     outbox: Outbox,
-    errands: Vec<Errand>,
+    _finding: Errand,
+    watching_brokers: Option<Errand>,
 }
 
 #[derive(Clone)]
@@ -44,7 +45,7 @@ impl Liaison {
         let (outbox, runtime) = (Outbox { report, news: broadcast::Sender::new(1024) }, threads::runtime("liaison")?);
         let finding = Errand::start(&runtime, find_coordinators(process.clone(), outbox.clone()));
         super::watchdog::start(process, outbox.news.clone())?;
-        Ok(Liaison { outbox, errands: vec![finding] })
+        Ok(Liaison { outbox, _finding: finding, watching_brokers: None })
     }
 
     pub fn report(&self, worker: &Worker, now: Time) {
@@ -57,7 +58,8 @@ impl Liaison {
         let (news, silence) = (self.outbox.news.clone(), process.job.settings.silence);
         let tell = move |hearing| _ = news.send(FromWorker::Hearing(hearing));
         // On the thread that reads the answers, so that a busy one is not taken for a silent broker.
-        self.errands.push(Errand::start(&process.stores, async move { kafka.watch_brokers(silence, tell).await }));
+        self.watching_brokers =
+            Some(Errand::start(&process.stores, async move { kafka.watch_brokers(silence, tell).await }));
     }
 
     /// Tells the leader something that it can do without.
@@ -99,7 +101,7 @@ async fn find_coordinators(process: Arc<Process>, outbox: Outbox) {
 /// The leader learns which brokers a worker hears only once it has let it in, so one that hears none stays out of sight.
 /// But a job that has never started is joined anyway: it has no output to hold up, and its status will say what is wrong.
 async fn await_kafka(job: &Job) {
-    let Some(kafka) = job.stores(0).ok().and_then(|stores| stores.kafka) else { return };
+    let Some(kafka) = job.stores(0, Default::default()).ok().and_then(|stores| stores.kafka) else { return };
     let is_new = async {
         sleep(job.settings.silence).await;
         if persist("reach the control store", || job.read_record()).await.is_ok_and(|record| record.progress.started) {

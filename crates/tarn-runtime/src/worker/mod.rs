@@ -34,7 +34,7 @@ mod unapplied;
 mod upkeep;
 mod watchdog;
 
-pub(crate) use running::Memo;
+pub(crate) use running::{Memo, offsets_read};
 
 use crate::clock::Clock;
 use crate::job::Job;

@@ -126,8 +126,9 @@ impl Rounds {
             known.version == 0 || record.version <= known.version || record.descends_from(known.claim()),
             "the control store has been restored from a backup, and has lost records that this worker acted on"
         );
-        if self.hands.instance.is_none() {
-            let Stores { output, kafka, .. } = self.hands.instance.insert(job.instance(id)?).stores.clone();
+        let generation = record.assignment.generation();
+        if self.hands.instance.as_ref().is_none_or(|old| old.id == id && old.generation < generation) {
+            let Stores { output, kafka, .. } = self.hands.instance.insert(job.instance(id, generation)?).stores.clone();
             // If it fails, the first sink here only starts more slowly.
             stores.spawn(async move { output.warm_up().await });
             if let Some(kafka) = kafka {

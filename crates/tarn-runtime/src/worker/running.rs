@@ -11,11 +11,12 @@ use crate::program::{
 use crate::threads::die;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::Written;
 use tarn_protocol::worker::{Changed, Made, Offer};
-use tarn_protocol::{Role, TaskId, VertexId, Watermark};
+use tarn_protocol::{Repairs, Role, TaskId, VertexId, Watermark};
 use tarn_state::State;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -95,12 +96,18 @@ impl Running {
         instance: &Instance,
         role: Role,
         memo: &[u8],
+        repairs: &Repairs,
         state: &mut State,
     ) -> Result<Running, String> {
         let job = &process.job;
-        let memo = if memo.is_empty() { Memo::default() } else { postcard::from_bytes(memo).map_err(foreign)? };
+        let mut memo = if memo.is_empty() { Memo::default() } else { postcard::from_bytes(memo).map_err(foreign)? };
         let (vertex, index) = job.topology.locate(role.task);
         let planned = &job.plan.vertices[vertex.0];
+        if planned.source.as_ref().is_some_and(|stream| repairs.replaced_inputs.contains(stream)) {
+            memo.positions.clear();
+        }
+        let seeks = repairs.seeks.iter().filter(|(task, ..)| *task == role.task);
+        memo.positions.extend(seeks.map(|(_, partition, offset)| (*partition, *offset)));
         let (input, share) = (instance.stores.input.clone(), (index, planned.shape.parallelism));
         let source =
             planned.source.as_ref().map(|name| Source::open(process, input, name, role, share, memo.positions));
@@ -364,6 +371,11 @@ pub(super) fn setting_of(process: &Arc<Process>, instance: &Instance, role: Role
     let (plan, runtime, wake) =
         (process.job.plan.clone(), process.lookups.clone(), Arc::new(move || waker.inbox.wake()));
     TaskSetting { plan, instance: instance.id, vertex, index, runtime, wake }
+}
+
+/// The offsets that a source's logged step read, by partition.
+pub(crate) fn offsets_read(choices: &[u8]) -> Result<Vec<(u32, Range<u64>)>, String> {
+    Ok(decode(choices)?.0.reads.iter().map(Read::offsets).collect())
 }
 
 fn decode(choices: &[u8]) -> Result<(Choices<'_>, Timing), String> {

@@ -8,6 +8,7 @@ use crate::threads::Errand;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::{Batch, Error, Input, Message};
@@ -28,6 +29,12 @@ pub(super) struct Read {
     partition: u32,
     start: u64,
     length: u64,
+}
+
+impl Read {
+    pub fn offsets(&self) -> (u32, Range<u64>) {
+        (self.partition, self.start..self.start + self.length)
+    }
 }
 
 /// Each partition's next offset.

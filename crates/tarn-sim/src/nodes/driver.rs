@@ -3,6 +3,7 @@
 use super::node_of;
 use crate::event_time::EventTime;
 use crate::job::{self, Rows, Stages};
+use crate::operator::FIX;
 use crate::world::{Call, Cargo, Due, Node, Packet, Reply, World};
 use crate::{FailureKind, Moment};
 use bytes::Bytes;
@@ -158,7 +159,7 @@ impl Driver for Hands<'_> {
         }
     }
 
-    fn restore(&mut self, primary: Role, checkpoint: Tick) {
+    fn restore(&mut self, primary: Role, checkpoint: Tick, _: Option<&tarn_protocol::Waiver>) {
         let is_empty = checkpoint == Tick::ZERO;
         self.begin(primary, Holding { rows: is_empty.then(Rows::new), ..Holding::default() });
         let call = if is_empty { Call::ReadLedger(primary, None) } else { Call::Download(primary, checkpoint) };
@@ -237,7 +238,7 @@ impl Driver for Hands<'_> {
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
         let noise = if self.world.setup.nondeterministic == Some(primary.task) { self.world.rng.u64(..) } else { 0 };
         // Other code makes other output of the same decisions.
-        let noise = noise ^ self.version;
+        let noise = noise ^ (self.version % FIX);
         let is_source = self.world.setup.topology.input_count(primary.task) == 0;
         let Holding { stages, event_time, .. } = self.holding(primary);
         let stages = stages.as_mut().expect("a primary runs only once it has started");

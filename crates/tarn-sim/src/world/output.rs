@@ -5,7 +5,7 @@ use crate::audit::Audit;
 use crate::{FailureKind, Fencing, Moment};
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use tarn_protocol::{Epoch, Role, TaskId, Tick};
+use tarn_protocol::{Epoch, Role, TaskId, Tick, uncommitted_in_part};
 
 #[derive(Default)]
 pub(crate) struct Output {
@@ -70,6 +70,25 @@ impl World {
             self.output.sinks.entry(lost.sink).or_default().has_unseen_loss = true;
         }
         self.output.sinks.values_mut().for_each(|sink| sink.writer += 1);
+        self.audit_afresh(kept);
+    }
+
+    /// Has the audit forget the frames that were made after the last checkpoint. The sinks' positions stay.
+    pub fn disown_output_since_checkpoint(&mut self) {
+        let (record, mut kept) = (&self.stores.record, std::mem::take(&mut self.output.transactions));
+        let counts_from = record.assignment.reshaped.max(record.progress.recounted);
+        for transaction in kept.iter_mut().filter(|transaction| transaction.frontier.epoch >= counts_from) {
+            let made =
+                self.stores.checkpoints.get(&(record.progress.checkpoint, transaction.sink)).map_or(0, |(_, part)| {
+                    uncommitted_in_part(&self.setup.topology, transaction.sink, part).expect("the part is whole").end
+                });
+            let first = transaction.count - transaction.frames.len() as u64;
+            transaction.frames.truncate(made.saturating_sub(first) as usize);
+        }
+        self.audit_afresh(kept);
+    }
+
+    fn audit_afresh(&mut self, kept: Vec<Transaction>) {
         self.output.audit = Audit::default();
         for (task, end) in self.setup.topology.tasks().zip(&self.input_ends) {
             (0..*end).for_each(|offset| self.output.audit.expect(&self.setup.topology, task, offset));

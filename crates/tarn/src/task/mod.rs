@@ -115,7 +115,7 @@ impl Task {
             },
             succession: graph.succession.clone(),
             keeps_lineage: wiring.keeps_lineage(),
-            dead_letters: graph.dead_letters,
+            dead_letters: graph.dead_letter_id(),
             event_time: wiring.follows_event_time().then_some(EventTime { idle_after }),
             watermark: is_awaited.then(Watermark::default),
             watch: Watch::new(graph.is_scrutinized),

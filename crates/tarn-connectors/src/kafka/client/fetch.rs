@@ -211,7 +211,7 @@ impl Client {
         if offset < first {
             return Ok(Failure::Final(Error::Fatal(format!(
                 "the job needs offset {offset} of {partition}, but retention has deleted everything before {first}; \
-                 raise the topic's retention and start the job afresh (see docs/kafka.md)"
+                 raise the topic's retention"
             ))));
         }
         let end = self.list_offset(partition, End::Latest).await?;
@@ -263,7 +263,7 @@ impl Partition {
     pub fn truncated(&self, offset: u64, end: u64) -> String {
         format!(
             "the job has read {self} up to offset {offset}, but Kafka has lost its messages from {end} on; \
-             see docs/kafka.md for how to prevent that, and how to start the job afresh"
+             see docs/kafka.md for how to prevent that"
         )
     }
 

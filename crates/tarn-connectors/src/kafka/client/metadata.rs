@@ -35,8 +35,7 @@ impl Topic {
     fn missing(&self) -> Failure {
         match self.id {
             Some(_) => Failure::Suspect(format!(
-                "{self} has been deleted, or deleted and created again, since this job began to use it; \
-                 the job cannot go on without what it held, and must be started afresh (see docs/kafka.md)"
+                "{self} has been deleted, or deleted and created again, since this job began to use it"
             )),
             None => Failure::Stale(format!("{self} does not exist in Kafka; create it")),
         }

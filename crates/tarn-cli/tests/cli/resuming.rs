@@ -1,0 +1,248 @@
+//! Every failed job has a way out that keeps its state: fixed code, or else `tarn recover`.
+
+use crate::*;
+use servers::{Broker, script};
+use std::collections::BTreeMap;
+
+const PAGES: u64 = 10;
+/// A checkpoint comes only when a test asks for one.
+const FLAGS: &str = "--checkpoint-interval 1h --memory 128MiB";
+
+/// One job's folder, and the Kafka that it uses, if any.
+struct Site {
+    dir: TempDir,
+    kafka: Option<Broker>,
+}
+
+impl Site {
+    fn new(kafka: Option<Broker>) -> Site {
+        Site { dir: TempDir::new().unwrap(), kafka }
+    }
+
+    fn command(&self, job: &str, arguments: &str) -> Command {
+        let mut command = tarn_run_job(self.dir.path(), FLAGS, &example(job), arguments);
+        command.envs(self.kafka.iter().map(|kafka| ("TARN_KAFKA", &kafka.0.endpoints)));
+        command
+    }
+
+    fn start(&self, job: &str, arguments: &str) -> Launcher {
+        Launcher::start_as(&self.dir, &mut self.command(job, arguments))
+    }
+
+    /// Visits each page once.
+    fn visit(&self, launcher: Option<&Launcher>) {
+        let line = |page| format!("{{\"key\": \"all\", \"value\": {{\"page\": \"{page}\"}}}}\n");
+        let lines: String = (0..PAGES).map(line).collect();
+        match &self.kafka {
+            Some(kafka) => kafka.send("visits", &lines),
+            None => drop(outcome(&mut launcher.unwrap().tarn("send visits"), &lines).unwrap()),
+        }
+    }
+
+    fn read(&self, launcher: &Launcher, stream: &str) -> Vec<Value> {
+        if let Some(kafka) = &self.kafka {
+            return kafka.read(stream);
+        }
+        let lines = outcome(&mut launcher.tarn(&format!("tail {stream} --no-follow")), "").unwrap();
+        lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["value"].take()).collect()
+    }
+
+    /// Each page has had just these counts, in this order.
+    #[track_caller]
+    fn assert_counts(&self, launcher: &Launcher, expected: &[u64]) {
+        launcher.await_state("running");
+        let is_enough = |values: &Vec<Value>| values.len() >= expected.len() * PAGES as usize;
+        let mut counts = BTreeMap::<String, Vec<u64>>::new();
+        for value in eventually("the counts are there", || Some(self.read(launcher, "counts")).filter(is_enough)) {
+            counts.entry(value["page"].as_str().unwrap().into()).or_default().push(value["visits"].as_u64().unwrap());
+        }
+        assert_eq!(counts, (0..PAGES).map(|page| (page.to_string(), expected.to_vec())).collect());
+    }
+
+    #[track_caller]
+    fn visit_and_assert(&self, launcher: &Launcher, expected: &[u64]) {
+        self.visit(Some(launcher));
+        self.assert_counts(launcher, expected);
+    }
+
+    /// Starts a job, and has it commit one visit to each page before a checkpoint, and one after.
+    fn start_and_visit_twice(&self, job: &str, arguments: &str) -> Launcher {
+        let launcher = self.start(job, arguments);
+        self.visit_and_assert(&launcher, &[1]);
+        outcome(&mut launcher.tarn("checkpoint"), "").unwrap();
+        self.visit_and_assert(&launcher, &[1, 2]);
+        launcher
+    }
+
+    fn kafka_tool(&self, tool: &str, words: &[&str]) {
+        script(&[&["tool", tool, "--bootstrap-server", &self.kafka.as_ref().unwrap().0.endpoints], words].concat());
+    }
+
+    fn recreate_input(&self) {
+        self.kafka_tool("TopicCommand", &["--delete", "--topic", "visits"]);
+        self.kafka_tool("TopicCommand", &["--create", "--topic", "visits", "--partitions", "1"]);
+    }
+}
+
+impl Launcher {
+    #[track_caller]
+    fn await_failure(&self, cause: &str) {
+        let has_cause = |error: &String| error.contains(cause);
+        let error = eventually(cause, || self.status()["error"].as_str().map(str::to_owned).filter(has_cause));
+        assert!(error.ends_with("`tarn recover`") && error.contains("`tarn run`"), "{error}");
+    }
+
+    /// Asks a spare coordinator, as on a cluster that has no launcher.
+    #[track_caller]
+    fn recover(&self, losses: &[&str]) {
+        let status = self.status();
+        let spare = status["coordinators"].as_array().unwrap().iter().find(|it| it["leader"] == false).unwrap();
+        let variables = std::fs::read_to_string(format!("/proc/{}/environ", spare["pid"])).unwrap();
+        let address = variables.split('\0').find_map(|variable| variable.strip_prefix("TARN_HTTP=")).unwrap();
+        let said = outcome(&mut tarn(&format!("recover --yes --url {address}")), "").unwrap();
+        assert!(losses.iter().all(|loss| said.contains(loss)) && said.contains("has gone on from"), "{said}");
+    }
+
+    fn kill_a_worker(&self) {
+        let status = eventually("it is protected", || Some(self.status()).filter(|status| status["protected"] == true));
+        signal(status["workers"][1]["pid"].as_u64().unwrap() as u32, Signal::KILL);
+    }
+}
+
+fn fail_on_a_bad_message(site: &Site) {
+    let first = site.start_and_visit_twice("template", "");
+    outcome(&mut first.tarn("send visits"), r#"{"key": "all", "value": 7}"#).unwrap();
+    first.await_failure("Job::dead_letters");
+    assert_refused(&mut first.tarn("stop"), "`tarn run`");
+    site.visit(Some(&first));
+}
+
+#[test]
+fn a_new_project_that_fails_on_a_bad_message_resumes_once_it_has_dead_letters() {
+    let site = Site::new(None);
+    fail_on_a_bad_message(&site);
+    let second = site.start("fragile", "--dead-letters");
+    site.assert_counts(&second, &[1, 2, 3]);
+    eventually("the letter is there", || site.read(&second, "dead").pop());
+    drop(second);
+
+    assert_refused(&mut site.command("template", ""), "an output is gone");
+    let third = site.start("fragile", "--dead-letters");
+    site.visit_and_assert(&third, &[1, 2, 3, 4]);
+    assert_eq!((site.read(&third, "dead").len(), &third.status()["waivers"]), (1, &serde_json::json!([])));
+}
+
+#[test]
+fn a_higher_version_resumes_a_job_that_failed_crashed_or_was_cancelled() {
+    let site = Site::new(None);
+    fail_on_a_bad_message(&site);
+    assert_refused(&mut site.command("fragile", "--release 2 --discard"), "discards the state of stage \"read\"");
+    let second = site.start("fragile", "--release 2 --lenient");
+    site.assert_counts(&second, &[1, 2, 3]);
+    drop(second);
+    let third = site.start("fragile", "--release 3 --lenient");
+    site.visit_and_assert(&third, &[1, 2, 3, 4]);
+    third.end("cancel");
+    assert_refused(&mut site.command("fragile", "--release 2 --lenient"), "its version is lower");
+    site.visit_and_assert(&site.start("fragile", "--release 4"), &[1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn new_code_whose_replay_differs_commits_nothing_and_the_old_can_come_back() {
+    let site = Site::new(None);
+    drop(site.start_and_visit_twice("template", ""));
+    site.start("fragile", "--release 2 --dead-letters --unordered").await_failure("gave different output");
+    site.visit_and_assert(&site.start("template", ""), &[1, 2, 3]);
+}
+
+#[test]
+fn new_code_does_not_take_a_job_from_processes_that_still_run_it() {
+    let (site, etcd) = (Site::new(None), servers::Servers::start("etcd", &[]));
+    let first = Launcher::start_as(&site.dir, site.command("template", "").env("TARN_ETCD", &etcd.endpoints));
+    site.visit_and_assert(&first, &[1]);
+    let elsewhere = Site::new(None);
+    assert_refused(elsewhere.command("fragile", "--release 2").env("TARN_ETCD", &etcd.endpoints), "is running");
+    site.visit_and_assert(&first, &[1, 2]);
+    assert_eq!(first.status()["rollbacks"], 0);
+}
+
+#[test]
+fn a_replay_that_differs_is_given_up_only_with_consent_to_that_very_failure() {
+    let site = Site::new(None);
+    let first = site.start_and_visit_twice("fragile", "--unordered");
+    assert_refused(&mut first.tarn("recover --yes"), "only one that has failed");
+    drop(first);
+
+    let second = site.start("fragile", "--unordered");
+    second.await_failure("gave different output");
+    assert_refused(&mut second.tarn("recover"), "nothing was changed");
+    let proposal: Value = serde_json::from_slice(&second.request("POST /admin/recover", &[], b"").1).unwrap();
+    let rollbacks = second.await_state("failed")["rollbacks"].as_u64();
+    drop(second);
+
+    // Mended code cannot make the old order again either.
+    let third = site.start("fragile", "--release 2");
+    eventually("it has tried", || (third.status()["rollbacks"].as_u64() > rollbacks).then_some(()));
+    third.await_failure("gave different output");
+    let (code, answer) = third.request(&format!("POST {}", proposal["again"].as_str().unwrap()), &[], b"");
+    assert!(code == 409 && String::from_utf8_lossy(&answer).contains("no longer those that were shown"));
+    let said = outcome(&mut third.tarn("recover"), "yes\n").unwrap();
+    assert!(said.contains("offsets 10 to 19 are processed again") && said.contains("output \"counts\""), "{said}");
+    site.assert_counts(&third, &[1, 2, 2]);
+    third.kill_a_worker();
+    site.visit_and_assert(&third, &[1, 2, 2, 3]);
+    drop(third);
+
+    let fourth = site.start("fragile", "--release 2");
+    site.visit_and_assert(&fourth, &[1, 2, 2, 3, 4]);
+    let status = outcome(&mut fourth.tarn("status"), "").unwrap();
+    assert!(status.contains("without replay, after: stage \"count\"") && status.contains("10 to 19"), "{status}");
+}
+
+#[test]
+fn an_input_topic_that_was_created_again_is_read_after_a_discard_or_with_consent() {
+    let site = Site::new(Some(Broker::with_topic("visits", 2)));
+    site.start_and_visit_twice("template", "").end("stop");
+    site.recreate_input();
+    let second = site.start("fragile", "--release 2 --discard");
+    site.visit_and_assert(&second, &[1, 2, 3]);
+    second.end("stop");
+
+    site.recreate_input();
+    site.visit(None);
+    let third = site.start("fragile", "--release 2 --discard");
+    third.await_failure("deleted and created again");
+    third.recover(&["no output is repeated", "has been created again", "offsets from 10 on are gone"]);
+    site.assert_counts(&third, &[1, 2, 3, 4]);
+    third.kill_a_worker();
+    site.visit_and_assert(&third, &[1, 2, 3, 4, 5]);
+    drop(third);
+    site.visit_and_assert(&site.start("fragile", "--release 2 --dead-letters"), &[1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn a_job_keeps_its_state_when_retention_passes_it_and_when_its_own_topics_are_deleted() {
+    let site = Site::new(Some(Broker::with_topic("visits", 1)));
+    site.start_and_visit_twice("template", "").end("stop");
+    site.visit(None);
+    site.visit(None);
+    let offsets = site.dir.path().join("offsets.json");
+    std::fs::write(&offsets, r#"{"partitions": [{"topic": "visits", "partition": 0, "offset": 30}]}"#).unwrap();
+    site.kafka_tool("DeleteRecordsCommand", &["--offset-json-file", offsets.to_str().unwrap()]);
+    let second = site.start("template", "");
+    second.await_failure("retention has deleted");
+    second.recover(&["no output is repeated", "offsets 20 to 29 are gone", "from offset 30 on"]);
+    site.assert_counts(&second, &[1, 2, 3]);
+    drop(second);
+
+    let mut counts = vec![1, 2, 3];
+    for (topics, loss) in [("ledger", "may be repeated"), ("(positions|pins)", "no longer says")] {
+        site.kafka_tool("TopicCommand", &["--delete", "--topic", &format!("tarn-my-job-.*{topics}")]);
+        let launcher = site.start("template", "");
+        launcher.await_failure("tarn-my-job-");
+        launcher.recover(&[loss, "offsets from 30 on may be processed again"]);
+        counts.push(3);
+        site.assert_counts(&launcher, &counts);
+    }
+    site.visit_and_assert(&site.start("template", ""), &[1, 2, 3, 3, 3, 4]);
+}

@@ -1,0 +1,83 @@
+//! Letting a job take to other topics of the same names.
+//!
+//! A pin never changes, so every process may cache it. A job that is reshaped, or goes on by a waiver, starts a new
+//! *generation* of pins instead. Its leader copies the old ones into that, but for those which the operator gave up.
+
+use super::Kafka;
+use super::claim::own_partitions;
+use super::client::{Topic, TopicSettings};
+use super::pins::{Pin, Pins};
+use crate::{Error, Result};
+use std::sync::Arc;
+use tarn_protocol::Epoch;
+
+/// What a new generation leaves behind.
+#[derive(Debug, Default)]
+pub struct Renewal {
+    /// Inputs in which the job keeps no offset, so that any topic of the name will do.
+    pub forgotten_inputs: Vec<String>,
+    /// Whether to create those of Tarn's own topics that are gone.
+    pub replaces_missing: bool,
+    /// Whether to start with no record of what the sinks have committed.
+    pub forgets_positions: bool,
+}
+
+impl Kafka {
+    /// The same stores, for [this generation](tarn_protocol::Assignment::generation) of the job.
+    pub fn in_generation(self, generation: Epoch) -> Kafka {
+        Kafka { pins: Arc::new(Pins::new(self.client.clone(), &self.job, generation)), ..self }
+    }
+
+    /// Starts this generation, before its first claim. It may be repeated, and cut short at any point.
+    pub async fn renew(&self, renewal: &Renewal) -> Result<()> {
+        let (instance, generation, own_topics) =
+            (self.job.instance, self.pins.generation, self.own_topics(self.job.instance));
+        let pins = self.pins.all().await?;
+        for pin in pins.values().filter(|pin| pin.instance == instance && pin.generation < generation) {
+            if renewal.forgets_positions && pin.name == self.positions_name(instance) {
+                self.client.delete_topic(&pin.topic()).await?;
+                // The broker that is asked next may not have heard yet.
+                if self.exists(pin).await? {
+                    return Err(Error::Unavailable(format!("Kafka has yet to delete {}", pin.topic())));
+                }
+            }
+            let is_dropped = match own_topics.contains(&pin.name) {
+                true => renewal.replaces_missing && !self.exists(pin).await?,
+                false => renewal.forgotten_inputs.contains(&pin.name),
+            };
+            if !is_dropped {
+                self.pins.add(&Pin { generation, ..pin.clone() }).await?;
+            }
+        }
+        if renewal.replaces_missing {
+            let partitions = own_partitions(self.job.tasks, self.job.workers);
+            for name in own_topics {
+                self.adopt(name, TopicSettings::Kept { partitions }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes sure that the job's claim can be read, even if its pins are gone. No waiver replaces the claim, since
+    /// nothing else keeps two histories from one output.
+    pub async fn find_claim(&self) -> Result<()> {
+        let name = self.claims_name(self.job.instance);
+        if self.client.describe_surely(&Topic::named(&name)).await?.is_none() {
+            return Err(Error::Fatal(format!(
+                "Kafka has no topic {name:?}, so these are the wrong brokers, or this run of the job has been retired"
+            )));
+        }
+        if !self.pins.all().await?.contains_key(&(self.job.instance, name.clone())) {
+            self.pins.get_or_pin(&name).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the topic that says what the sinks have committed is gone, or nothing tells which topic that is.
+    pub async fn has_lost_positions(&self) -> Result<bool> {
+        match self.pins.all().await?.get(&(self.job.instance, self.positions_name(self.job.instance))) {
+            Some(pin) => Ok(!self.exists(pin).await?),
+            None => Ok(true),
+        }
+    }
+}

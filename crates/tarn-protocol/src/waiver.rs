@@ -1,0 +1,60 @@
+//! Going on from the last checkpoint without replay, when the replay differs or what it needs is gone.
+//!
+//! That gives up exactly-once for what followed the checkpoint, so only an operator can ask for it. The job rolls back,
+//! reads no ledger, and neither steps nor commits until it has a checkpoint of its own. The seals in that checkpoint hide
+//! the abandoned steps (rule 10), and its sinks count from zero, so later failures meet nothing of the old history.
+
+use crate::cut::Cut;
+use crate::log::Fragments;
+use crate::{Epoch, TaskId, Tick, Topology, wire};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// How every reason for a halt starts that is a gap in the ledger.
+pub const LEDGER_LOSS: &str = "the ledger has lost decisions that it confirmed";
+
+/// What an operator agreed to give up, so that a failed job could go on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Waiver {
+    /// Identifies the failure and the losses that the operator was shown.
+    pub id: u64,
+    /// The epoch of the rollback that carried it out.
+    pub epoch: Epoch,
+    /// When the operator agreed.
+    pub at_unix_ms: u64,
+    /// Why the job had failed.
+    pub error: String,
+    /// The checkpoint that the job went on from.
+    pub checkpoint: Tick,
+    /// What was given up, in words.
+    pub losses: Vec<String>,
+    /// What the driver must do about it. Only the latest waiver keeps these.
+    pub repairs: Repairs,
+}
+
+/// Where the stores no longer fit a checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Repairs {
+    /// Input streams that have been created again. Sources forget their offsets in these.
+    pub replaced_inputs: Vec<String>,
+    /// Offsets that are gone: a source task, its partition, and the offset to read next instead.
+    pub seeks: Vec<(TaskId, u32, u64)>,
+    /// Whether the output store cannot say what the sinks have committed.
+    pub has_lost_positions: bool,
+}
+
+/// The numbers of the frames that a sink had made, and did not know to be committed, when it uploaded `part`.
+pub fn uncommitted_in_part(topology: &Topology, sink: TaskId, part: &[u8]) -> Result<Range<u64>, String> {
+    Ok(Cut::decode(part)?.tails.get(topology.consumers(sink).len()).map_or(0..0, |tail| tail.first..tail.end))
+}
+
+/// The driver's choices in each step that a rollback from `part` would replay, given the task's `ledger` entries.
+pub fn choices_after_part(part: Option<&[u8]>, ledger: &[Bytes], target: Tick) -> Result<Vec<Bytes>, String> {
+    let (cut, mut steps) = (part.map(Cut::decode).transpose()?.unwrap_or_default(), Fragments::default());
+    for entry in ledger {
+        steps.add(wire::decode(entry).map_err(|error| error.to_string())?);
+    }
+    let (log, _) = steps.settle(cut.offset, cut.by, target);
+    Ok(log.range(0, log.end()).filter(|step| !step.is_seal()).map(|step| step.choices.clone()).collect())
+}

@@ -1,0 +1,218 @@
+//! Finding out what a failed job would give up by going on from its last checkpoint without replay.
+//!
+//! The answer depends only on things that stand still while the job has failed, so the operator's consent can be checked
+//! by asking again. That is why it never says where an input ends, unless the job has read further.
+
+use crate::history;
+use crate::job::{Instance, Job};
+use crate::worker::{Memo, offsets_read};
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use tarn_connectors::{Error, Extent, Position};
+use tarn_protocol::{
+    LEDGER_LOSS, Record, Repairs, Role, TaskId, Tick, VertexId, Waiver, choices_after_part, memo_of_part,
+    uncommitted_in_part,
+};
+
+const CALLS_AT_ONCE: usize = 64;
+
+/// The waiver that the job in `record` would need. It gives nothing up, though it fences sinks that have already ended.
+pub(super) async fn assess(job: &Job, instance: &Instance, record: &Record) -> Result<Waiver> {
+    if let Some(kafka) = &instance.stores.kafka {
+        kafka.find_claim().await?;
+    }
+    // Rule 13: a copy must not fence the sinks of the history that has the output.
+    for store in instance.stores.claims.all() {
+        history::read_rightful_record(job, store).await?;
+    }
+    // Until a waiver has a checkpoint, the offsets in the last one are still those of the streams that it gave up.
+    let replaced_inputs = record.pending_waiver().map(|it| it.repairs.replaced_inputs.clone()).unwrap_or_default();
+    let repairs = Repairs { replaced_inputs, ..Repairs::default() };
+    let mut assessment = Assessment { job, instance, record, repairs, losses: Vec::new() };
+    let target = assessment.assess_outputs().await?;
+    for (vertex, planned) in job.plan.vertices.iter().enumerate() {
+        if let Some(stream) = &planned.source {
+            assessment.assess_source(VertexId(vertex), stream, target).await?;
+        }
+    }
+    let Assessment { repairs, losses, .. } = assessment;
+    let Record { assignment, progress, .. } = record;
+    let (error, checkpoint) = (progress.halt.clone().unwrap_or_default(), progress.checkpoint);
+    let waiver = Waiver { error, checkpoint, losses, repairs, ..Waiver::default() };
+    let shown = postcard::to_stdvec(&(assignment.instance, assignment.rollback, &waiver))?;
+    Ok(Waiver { id: xxhash_rust::xxh3::xxh3_64(&shown), ..waiver })
+}
+
+struct Assessment<'a> {
+    job: &'a Job,
+    instance: &'a Instance,
+    record: &'a Record,
+    repairs: Repairs,
+    losses: Vec<String>,
+}
+
+/// How far a source task had come in one partition.
+struct Reading {
+    task: TaskId,
+    at_checkpoint: u64,
+    /// With the last step that may have led to committed output, if the ledger says.
+    at_target: Option<u64>,
+}
+
+impl Assessment<'_> {
+    /// Gives the tick that a rollback would replay through, if that can be known.
+    async fn assess_outputs(&mut self) -> Result<Option<Tick>> {
+        let (job, Record { assignment, progress, .. }) = (self.job, self.record);
+        let is_gone = match &self.instance.stores.kafka {
+            Some(kafka) => kafka.has_lost_positions().await?,
+            None => false,
+        };
+        let sinks = Vec::from_iter(job.topology.tasks().filter(|task| job.topology.is_sink(*task)));
+        let looks = Vec::from_iter(sinks.iter().map(|sink| self.look_at_sink(*sink, is_gone)));
+        let found: Vec<_> = stream::iter(looks).buffered(CALLS_AT_ONCE).try_collect().await?;
+        let was_lost = self.record.pending_waiver().is_some_and(|waiver| waiver.repairs.has_lost_positions);
+        let is_lost = was_lost || found.iter().any(|(position, _)| position.is_none());
+        let (mut repeated, mut incomplete, mut target) = (BTreeSet::new(), BTreeSet::new(), Tick::ZERO);
+        for (sink, (position, uncommitted)) in sinks.into_iter().zip(found) {
+            let counts_from = assignment.reshaped.max(progress.recounted);
+            let Position { count, frontier } =
+                position.filter(|at| at.frontier.epoch >= counts_from).unwrap_or_default();
+            target = target.max(frontier);
+            if is_lost || count > uncommitted.end || frontier > progress.checkpoint {
+                repeated.extend(self.outputs_of(sink));
+            } else if count < uncommitted.start {
+                incomplete.extend(self.outputs_of(sink));
+            }
+        }
+        if is_lost {
+            self.losses.push("the output store no longer says what the job has committed".into());
+        }
+        if repeated.is_empty() {
+            self.losses.push("no output is repeated: the store shows none since the checkpoint".into());
+        }
+        let repeats =
+            |it| format!("{it}: what was committed since the checkpoint stays, and may be repeated or differ");
+        self.losses.extend(repeated.into_iter().map(repeats));
+        let lacks =
+            |it| format!("{it}: the store has lost output from before the checkpoint, which is not written again");
+        self.losses.extend(incomplete.into_iter().map(lacks));
+        self.repairs.has_lost_positions = is_lost;
+        Ok((!is_lost).then_some(target))
+    }
+
+    /// The sink's position, unless that is lost, and the frames that the checkpoint holds for it.
+    async fn look_at_sink(&self, task: TaskId, is_topic_gone: bool) -> Result<(Option<Position>, Range<u64>)> {
+        let part = self.part(task).await?;
+        let uncommitted = part.map_or(Ok(0..0), |part| uncommitted_in_part(&self.job.topology, task, &part));
+        let (uncommitted, is_table) = (uncommitted.map_err(|why| anyhow!(why))?, self.table_of(task).is_some());
+        if is_topic_gone && !is_table {
+            return Ok((None, uncommitted));
+        }
+        match self.instance.stores.output.open(Role { task, since: self.record.assignment.epoch }).await {
+            Ok((_, position)) => Ok((Some(position), uncommitted)),
+            // No waiver replaces a table.
+            Err(Error::Fatal(_)) if !is_table => Ok((None, uncommitted)),
+            Err(error) => Err(error).context("cannot find out what the job has committed"),
+        }
+    }
+
+    fn table_of(&self, task: TaskId) -> Option<&str> {
+        Some(&self.job.plan.vertices[self.job.topology.locate(task).0.0].table.as_ref()?.name)
+    }
+
+    /// The plan does not say which of the streams a task writes.
+    fn outputs_of(&self, sink: TaskId) -> Vec<String> {
+        match self.table_of(sink) {
+            Some(table) => vec![format!("table {table}")],
+            None => self.job.plan.outputs.iter().map(|stream| format!("output {stream:?}")).collect(),
+        }
+    }
+
+    async fn assess_source(&mut self, vertex: VertexId, name: &str, target: Option<Tick>) -> Result<()> {
+        let Extent { offsets, is_replaced } = self.instance.stores.input.extent(name).await?;
+        if is_replaced && !self.repairs.replaced_inputs.iter().any(|stream| stream == name) {
+            self.repairs.replaced_inputs.push(name.to_owned());
+        }
+        let is_replaced = self.repairs.replaced_inputs.iter().any(|stream| stream == name);
+        if is_replaced {
+            self.losses.push(format!("input {name:?} has been created again, and the new one is read from its start"));
+        }
+        let looks = Vec::from_iter(self.job.topology.tasks_of(vertex).map(|task| self.look_at_source(task, target)));
+        let readings: Vec<_> = stream::iter(looks).buffered(CALLS_AT_ONCE).try_collect().await?;
+        for (partition, reading) in readings.into_iter().flatten().collect::<BTreeMap<_, _>>() {
+            let held = offsets.get(partition as usize).filter(|_| !is_replaced);
+            let (next, fates) = reading.fates(held);
+            self.repairs.seeks.extend(next.map(|offset| (reading.task, partition, offset)));
+            self.losses.extend(fates.iter().map(|fate| format!("input {name:?}, partition {partition}: {fate}")));
+        }
+        Ok(())
+    }
+
+    async fn look_at_source(&self, task: TaskId, target: Option<Tick>) -> Result<BTreeMap<u32, Reading>> {
+        let part = self.part(task).await?;
+        let memo = match &part {
+            Some(part) => postcard::from_bytes(&memo_of_part(part).map_err(|why| anyhow!(why))?)?,
+            None => Memo::default(),
+        };
+        let reads = self.reads_since(task, part.as_deref(), target).await;
+        let reading = |offset| Reading { task, at_checkpoint: offset, at_target: reads.as_ref().map(|_| offset) };
+        let mut readings = BTreeMap::from_iter(memo.positions.into_iter().map(|(number, at)| (number, reading(at))));
+        for (partition, offsets) in reads.iter().flatten() {
+            readings.entry(*partition).or_insert(reading(offsets.start)).at_target = Some(offsets.end);
+        }
+        Ok(readings)
+    }
+
+    /// What a rollback would have a source read again, unless the ledger is lost too.
+    async fn reads_since(
+        &self,
+        task: TaskId,
+        part: Option<&[u8]>,
+        target: Option<Tick>,
+    ) -> Option<Vec<(u32, Range<u64>)>> {
+        let target = target?;
+        if target <= self.record.progress.checkpoint {
+            return Some(Vec::new());
+        }
+        // A ledger that has lost steps, or that an earlier waiver has replaced, would show too few.
+        let has_gaps = self.record.progress.halt.as_ref().is_some_and(|reason| reason.starts_with(LEDGER_LOSS));
+        if has_gaps || self.record.pending_waiver().is_some() {
+            return None;
+        }
+        let choices = choices_after_part(part, &self.instance.stores.ledger.read(task).await.ok()?, target).ok()?;
+        Some(choices.iter().map(|choices| offsets_read(choices).ok()).collect::<Option<Vec<_>>>()?.concat())
+    }
+
+    async fn part(&self, task: TaskId) -> Result<Option<Bytes>> {
+        match self.record.progress.checkpoint {
+            Tick::ZERO => Ok(None),
+            checkpoint => Ok(Some(self.instance.checkpoints.of(task).meta(task, checkpoint).await?)),
+        }
+    }
+}
+
+impl Reading {
+    /// Given the offsets that are still `held`, where to read next if not at the checkpoint's, and what becomes of each.
+    fn fates(&self, held: Option<&Range<u64>>) -> (Option<u64>, Vec<String>) {
+        let from = self.at_checkpoint;
+        let Some(held) = held else {
+            return (None, vec![format!("the old one's offsets from {from} on are gone, and have no effect on state")]);
+        };
+        if from > held.end {
+            let fate = format!("it has been cut back from offset {from}, and is read from offset {} on", held.end);
+            return (Some(held.end), vec![fate]);
+        }
+        let next = from.max(held.start);
+        let skipped = (next > from)
+            .then(|| format!("offsets {from} to {} are gone, and are skipped with no effect on state", next - 1));
+        let again = match self.at_target {
+            Some(end) if end > next => format!("offsets {next} to {} are processed again", end - 1),
+            Some(_) => format!("it is read from offset {next} on, and nothing is processed again"),
+            None => format!("offsets from {next} on may be processed again"),
+        };
+        ((next > from).then_some(next), skipped.into_iter().chain([again]).collect())
+    }
+}
