@@ -35,6 +35,8 @@ pub struct Assignment {
     pub former_job: String,
     /// The latest few times that an operator had the job go on without replay, oldest first.
     pub waivers: Vec<Waiver>,
+    /// Describes the logic that the leader and the workers it hears run. Only the driver reads it.
+    pub identity: String,
     /// The workers that may hold roles, in order of id.
     pub members: Vec<Member>,
     /// Those that have asked to be relieved of their roles.

@@ -3,7 +3,7 @@
 use crate::job::Job;
 use crate::program::Program;
 use crate::settings::{Given, Settings};
-use crate::{coordinator, history, logs, threads, worker};
+use crate::{Arguments, coordinator, history, logs, threads, worker};
 use anyhow::{Context, Result};
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -33,8 +33,9 @@ pub enum Command {
     Check(Given),
 }
 
-/// Carries out `command` for `program`. A failure is explained on standard error.
-pub fn run(command: Command, program: Arc<dyn Program>) -> ExitCode {
+/// Carries out `command` for `program`, which was made from `arguments`. A failure is explained on standard error.
+pub fn run(command: Command, program: Arc<dyn Program>, arguments: Arguments) -> ExitCode {
+    let prepare = |given: &Given| prepare(given).map(|settings| Settings { arguments, ..settings });
     let outcome = match command {
         Command::Worker(given) => prepare(&given).and_then(|settings| worker::run(settings, program)),
         Command::Coordinator(given) => prepare(&given).and_then(|settings| coordinator::run(settings, program)),
@@ -50,6 +51,14 @@ pub fn exit_code(outcome: Result<()>) -> ExitCode {
     // If standard error is closed, there is nobody left to tell.
     let _ = writeln!(io::stderr(), "error: {error:#}");
     if error.is::<Refusal>() { ExitCode::from(REFUSED_EXIT_CODE) } else { ExitCode::FAILURE }
+}
+
+/// Ends the process from any thread as [`exit_code`] would, but at once and without running any destructor.
+pub(crate) fn exit_refused(refusal: Refusal) -> ! {
+    // The lock is kept, so that these are the process's last words.
+    let mut stderr = io::stderr().lock();
+    let _ = writeln!(stderr, "error: {refusal}");
+    signal_hook::low_level::exit(REFUSED_EXIT_CODE.into())
 }
 
 /// Sends logs to standard error, as filtered by `TARN_LOG`, and lets the process open as many files as it may.

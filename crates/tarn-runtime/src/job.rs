@@ -1,5 +1,6 @@
 //! What workers and coordinators both derive from the program and the settings.
 
+use crate::admission::{Identity, StoreCheck};
 use crate::command::Refusal;
 use crate::program::{Plan, Program};
 use crate::settings::{self, Settings, When};
@@ -28,6 +29,8 @@ pub(crate) struct Job {
     /// The plan as the control store keeps it, and a hash of that for greetings.
     pub description: String,
     pub fingerprint: u64,
+    pub identity: Identity,
+    pub store_check: StoreCheck,
     pub control: Arc<dyn ControlStore>,
     pub transport: Transport,
     checkpoints_url: String,
@@ -56,6 +59,8 @@ impl Job {
             transport: settings.security.transport()?,
             topology: plan.topology(),
             fingerprint: xxhash_rust::xxh3::xxh3_64(description.as_bytes()),
+            identity: Identity::of_this_process(&settings)?,
+            store_check: StoreCheck::default(),
             settings,
             program,
             plan,
@@ -77,9 +82,14 @@ impl Job {
 
     /// The part of an [`instance`](Job::instance) that records pass through.
     pub fn stores(&self, instance: u64, generation: Epoch) -> Result<Stores> {
+        Stores::new(&self.settings, &self.plan, self.store_identity(instance), generation)
+    }
+
+    /// An instance of the job as its stores know it.
+    pub fn store_identity(&self, instance: u64) -> JobIdentity {
         let (name, outputs) = (self.plan.name.clone(), self.plan.outputs.clone());
         let (tasks, workers) = (self.topology.task_count() as u32, self.settings.workers);
-        Stores::new(&self.settings, &self.plan, JobIdentity { name, instance, outputs, tasks, workers }, generation)
+        JobIdentity { name, instance, outputs, tasks, workers }
     }
 
     pub fn config(&self) -> Config {

@@ -1,5 +1,6 @@
 //! Worker and coordinator processes: the links, disks, threads and HTTP that drive the protocol.
 
+mod admission;
 mod amendment;
 mod clock;
 mod command;
@@ -20,6 +21,7 @@ pub mod stores;
 mod threads;
 mod worker;
 
+pub use admission::Arguments;
 pub use command::{Command, REFUSED_EXIT_CODE, exit_code, run, set_up_process};
 pub use guard::guarded;
 pub use settings::Settings;

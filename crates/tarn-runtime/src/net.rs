@@ -1,5 +1,6 @@
 //! How a job's processes open connections to each other, and what a worker and a coordinator say on theirs.
 
+use crate::admission::{Identity, Store};
 use crate::amendment::Amendment;
 use crate::clock::Reading;
 use crate::job::{Job, outline};
@@ -33,11 +34,15 @@ pub(crate) struct Greeting {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     /// A worker reports to a coordinator.
-    Control { to: CoordinatorId, from: Member },
+    Control { to: CoordinatorId, from: Member, identity: Identity },
     /// Two workers exchange messages.
     Link { to: WorkerId, from: WorkerId },
     /// A new standby copies its primary's state, or if it `has_leftover`, only what differs from that.
     Snapshot { to: WorkerId, task: TaskId, cut: Tick, has_leftover: bool },
+    /// A new process asks whether the worker or coordinator with this id is still up. The welcome is the answer.
+    Ping { to: u64 },
+    /// A process that does not find the job in a store asks whether a coordinator does.
+    StoreCheck { to: CoordinatorId, store: Store },
 }
 
 /// How to reach a coordinator, as posted in the control store.
@@ -224,11 +229,16 @@ pub(crate) async fn welcome(
             write(&mut stream, &Welcome::NotMe).await?;
             bail!("it meant to reach another process");
         }
-        if fingerprint == job.fingerprint {
+        if fingerprint != job.fingerprint {
+            format!("the job there is {}; start the same code with the same --parallelism", outline(&job.plan))
+        } else if let Purpose::Control { identity, .. } = &purpose
+            && let Some(why) = identity.conflict_with(&job.identity)
+        {
+            why
+        } else {
             write(&mut stream, &Welcome::ComeIn).await?;
             return Ok((stream, purpose));
         }
-        format!("the job there is {}; start the same code with the same --parallelism", outline(&job.plan))
     } else {
         format!("protocol version {version} cannot join version {}; use one build of Tarn throughout", wire::VERSION)
     };

@@ -1,14 +1,20 @@
 //! Chooses each store from the settings. Nothing here connects: that waits for the first call.
 
+use crate::job::Job;
 use crate::program::Plan;
+use crate::retry::Backoff;
 use crate::settings::Settings;
 use anyhow::{Context, Result};
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 use tarn_connectors::etcd::{self, Etcd};
 use tarn_connectors::kafka::{self, Kafka};
 use tarn_connectors::postgres::{self, Server, WithTables};
-use tarn_connectors::{ClaimStore, ControlStore, Input, JobIdentity, Ledger, Output, local};
+use tarn_connectors::{ClaimStore, ControlStore, Error, Input, JobIdentity, Ledger, Output, local};
 use tarn_protocol::Epoch;
+
+const FIRST_ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The control store of the job called `job_name`. Call it inside the Tokio runtime.
 pub fn control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn ControlStore>> {
@@ -67,6 +73,32 @@ impl Stores {
     }
 }
 
+/// Warns while no broker has ever answered, as when their address is wrong. Any other call to Kafka waits out an
+/// election before it fails.
+pub(crate) async fn warn_until_kafka_answers(job: &Job) {
+    let Some((kafka, brokers)) =
+        job.stores(0, Epoch::default()).ok().and_then(|it| it.kafka).zip(job.settings.kafka.as_ref())
+    else {
+        return;
+    };
+    let reach = async {
+        while let Err(Error::Unavailable(_)) = kafka.reach().await {
+            tokio::time::sleep(FIRST_ANSWER_PATIENCE).await;
+        }
+    };
+    let warn = async {
+        tokio::time::sleep(FIRST_ANSWER_PATIENCE).await;
+        let mut backoff = Backoff::new("reach Kafka");
+        loop {
+            backoff.wait(format!("no broker at {brokers} has answered; check --kafka and --kafka-option")).await;
+        }
+    };
+    tokio::select! {
+        () = reach => {}
+        () = warn => {}
+    }
+}
+
 /// Where the job's tables are, if it has any.
 pub(crate) fn postgres_server(settings: &Settings, plan: &Plan) -> Result<Option<Server>> {
     let Some((_, table)) = plan.tables().next() else { return Ok(None) };
@@ -88,13 +120,21 @@ fn local_control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn Co
     Ok(Arc::new(local::ControlClient::new(address, settings.security.transport()?, job_name)))
 }
 
+fn local_address(settings: &Settings) -> Result<SocketAddr> {
+    settings.local.context("there are no streams; give --kafka, or start the job with `tarn run`")
+}
+
+pub(crate) fn local_client(settings: &Settings, job: JobIdentity) -> Result<local::Client> {
+    Ok(local::Client::new(local_address(settings)?, settings.security.transport()?, job))
+}
+
 fn local_stores(settings: &Settings, job: JobIdentity) -> Result<Stores> {
-    let address = settings.local.context("there are no streams; give --kafka, or start the job with `tarn run`")?;
+    let address = local_address(settings)?;
     let mut claims = Claims::default();
     if !settings.etcd.is_empty() {
         let key = format!("{}/{:016x}/claim", job.name, job.instance);
         claims.streams = Some(Arc::new(local::ControlClient::new(address, settings.security.transport()?, &key)));
     }
-    let client = Arc::new(local::Client::new(address, settings.security.transport()?, job));
+    let client = Arc::new(local_client(settings, job)?);
     Ok(Stores { input: client.clone(), output: client.clone(), ledger: client, claims, kafka: None })
 }

@@ -28,6 +28,8 @@ pub(crate) struct Graph {
     pub dead_letters: Option<String>,
     /// What was wrong with the description. Kept for later, so that describing a job needs no `?` after each stage.
     pub mistakes: Vec<String>,
+    /// The job's arguments in which its processes may differ.
+    pub per_process_arguments: Vec<String>,
     pub warm_ups: Vec<Box<dyn Fn() + Send + Sync>>,
     /// Makes witnesses cover every record and every write to state, at a cost that only a test can bear.
     pub is_scrutinized: bool,

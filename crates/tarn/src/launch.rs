@@ -2,10 +2,10 @@
 
 use crate::job::Job;
 use clap::error::ErrorKind;
-use clap::{Arg, Args, FromArgMatches, Parser, Subcommand};
+use clap::{Arg, ArgMatches, Args, FromArgMatches, Parser, Subcommand};
 use std::ffi::OsString;
 use std::process::ExitCode;
-use tarn_runtime::Command;
+use tarn_runtime::{Arguments, Command};
 
 /// A Tarn job
 #[derive(Parser)]
@@ -13,7 +13,8 @@ pub struct NoArguments;
 
 /// Parses the command line, has `describe` make the job, and runs the process that was asked for.
 ///
-/// `A` holds the job's own arguments, or is [`NoArguments`]. Every process of a job must be given the same ones.
+/// `A` holds the job's own arguments, or is [`NoArguments`]. A process with another binary or other values than the
+/// running job is refused, but for the arguments that [`Job::per_process_argument`] names.
 ///
 /// ```no_run
 /// use tarn::{Job, format::Raw};
@@ -34,14 +35,40 @@ pub struct NoArguments;
 /// }
 /// ```
 pub fn main<A: Parser + Args>(describe: impl FnOnce(A) -> Job) -> ExitCode {
-    let (arguments, command) = parse(std::env::args_os().collect()).unwrap_or_else(|error| error.exit());
-    match describe(arguments).build() {
-        Ok(program) => tarn_runtime::run(command, program),
+    let (arguments, command, matches) = parse(std::env::args_os().collect()).unwrap_or_else(|error| error.exit());
+    let job = describe(arguments);
+    let shared = job.shared_arguments(&A::command(), &matches);
+    match job.build() {
+        Ok(program) => tarn_runtime::run(command, program, shared),
         Err(error) => tarn_runtime::exit_code(Err(error.into())),
     }
 }
 
-fn parse<A: Parser + Args>(mut words: Vec<OsString>) -> Result<(A, Command), clap::Error> {
+impl Job {
+    /// Lets the job's processes differ in the argument `flag`, such as `"--service"` for the address of the nearest
+    /// replica. The argument must change no output and no state, except through the answers to lookups.
+    pub fn per_process_argument(&self, flag: &str) {
+        self.graph.borrow_mut().per_process_arguments.push(flag.into());
+    }
+
+    /// The arguments on which all the job's processes must agree, whether given by flag, by variable or by default.
+    fn shared_arguments(&self, own: &clap::Command, matches: &ArgMatches) -> Arguments {
+        let name_of = |it: &Arg| it.get_long().map_or_else(|| it.get_id().to_string(), |long| format!("--{long}"));
+        let (graph, mut shared) = (&mut *self.graph.borrow_mut(), Arguments::default());
+        for argument in own.get_arguments().filter(|it| !graph.per_process_arguments.contains(&name_of(it))) {
+            shared.add(name_of(argument), matches.get_raw(argument.get_id().as_str()).into_iter().flatten());
+        }
+        for flag in graph.per_process_arguments.iter().filter(|it| own.get_arguments().all(|own| name_of(own) != **it))
+        {
+            graph
+                .mistakes
+                .push(format!("it has no argument \"{flag}\" to be per-process; write the flag with its dashes"));
+        }
+        shared
+    }
+}
+
+fn parse<A: Parser + Args>(mut words: Vec<OsString>) -> Result<(A, Command, ArgMatches), clap::Error> {
     let binary = words.first().map_or("JOB-BINARY".into(), |binary| binary.to_string_lossy());
     let advice = format!("This is a Tarn job. To run it on this machine:\n\n  tarn run -- {binary} [job's arguments]");
     let own = A::command();
@@ -64,7 +91,7 @@ fn parse<A: Parser + Args>(mut words: Vec<OsString>) -> Result<(A, Command), cla
     let subcommand = A::augment_args(settings.next_help_heading("The job's arguments")).about(about).long_about(None);
     let matches = clap::Command::new(own.get_name().to_owned()).subcommand(subcommand).try_get_matches_from(words)?;
     let (_, arguments) = matches.subcommand().expect("the subcommand is the first word");
-    Ok((A::from_arg_matches(arguments)?, Command::from_arg_matches(&matches)?))
+    Ok((A::from_arg_matches(arguments)?, Command::from_arg_matches(&matches)?, arguments.clone()))
 }
 
 /// The first word that names a subcommand and is not the value of one of the job's options.
@@ -95,7 +122,7 @@ mod tests {
     }
 
     fn parse_line<A: Parser + Args>(line: &str) -> Result<(A, Command), clap::Error> {
-        parse(line.split(' ').map(OsString::from).collect())
+        parse(line.split(' ').map(OsString::from).collect()).map(|(arguments, command, _)| (arguments, command))
     }
 
     #[test]

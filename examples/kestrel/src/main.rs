@@ -48,6 +48,7 @@ fn kestrel(arguments: Arguments) -> Job {
         .backoff(Duration::from_millis(2), Duration::from_millis(20));
 
     let job = Job::new(named("kestrel"));
+    job.per_process_argument("--risk");
     let (payments, bad_payments) = job.source_with_rejects("decode", &named("payments"), Words);
     let (flags, bad_flags) = job.source_with_rejects("decode-flags", &named("flags"), Words);
     bad_payments.sink(&named("rejects"), Raw);

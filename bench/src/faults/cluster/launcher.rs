@@ -25,7 +25,10 @@ pub fn only_s3(name: &str, mut options: Options) -> Result<Report> {
     use_bucket(&mut options, &bucket);
     Run::conduct(name, &options, |run| {
         use_every_store(run)?;
-        ensure!(!bucket.list()?.is_empty(), "the checkpoints did not go to the bucket");
+        ensure!(
+            bucket.list()?.iter().any(|(key, _)| key.contains("/parts/")),
+            "the checkpoints did not go to the bucket"
+        );
         Ok(())
     })
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tarn_runtime::settings::{Given, machine_memory_bytes};
 
 /// These differ between the job's processes, so only the launcher can set them.
-const OURS: [&str; 6] = ["name", "host", "listen", "advertise", "local", "exit-with-stdin"];
+const OURS: [&str; 7] = ["name", "host", "listen", "advertise", "local", "exit-with-stdin", "launcher"];
 
 const WORKERS_MAX: u32 = 8;
 const MEMORY_MIB_MIN: u64 = 64;
@@ -38,6 +38,10 @@ pub fn fill_in(given: Given) -> Result<Given> {
         let within_silence = |each: Duration| humantime::format_duration((each * crowding).min(asked.silence / 8));
         given.set_default("flush-interval", within_silence(Duration::from_micros(1500)).to_string());
         given.set_default("tick-interval", within_silence(Duration::from_micros(3500)).to_string());
+    }
+    // Any other control store is inside this launcher.
+    if !asked.etcd.is_empty() {
+        given.set("launcher", uuid::Uuid::new_v4().to_string());
     }
     given.set_default("http", "127.0.0.1:7070");
     Ok(given)

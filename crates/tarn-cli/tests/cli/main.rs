@@ -4,6 +4,7 @@
 
 mod histories;
 mod http;
+mod joining;
 mod launcher;
 mod limits;
 mod measure;

@@ -78,6 +78,13 @@ impl Kafka {
         self.client.reach().await
     }
 
+    /// Whether this instance of the job has made its claim in this cluster. It creates nothing, and needs no partition
+    /// to have a leader.
+    pub async fn has_job(&self) -> Result<bool> {
+        let ledger = client::Topic::named(&self.ledger_name(self.job.instance));
+        Ok(self.client.describe_surely(&ledger).await?.is_some())
+    }
+
     /// Tells, a few times in each `silence` and for ever, which brokers have answered this process within one.
     pub async fn watch_brokers(&self, silence: Duration, tell: impl FnMut(Hearing)) {
         self.client.watch(silence, self.job.workers, tell).await

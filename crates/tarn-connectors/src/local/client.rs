@@ -51,6 +51,11 @@ impl Client {
         let connection = || Connection::new(address, transport.clone());
         Client { job, input: connection().into(), output: connection().into(), ledger: connection() }
     }
+
+    /// Whether this instance of the job has made its claim in this store.
+    pub async fn has_job(&self) -> Result<bool> {
+        call!(self.output, Request::HasJob { instance: self.job.instance }, Reply::HasJob(found) => found)
+    }
 }
 
 #[async_trait]

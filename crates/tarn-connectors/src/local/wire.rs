@@ -44,6 +44,7 @@ pub enum Request {
     FirstOffset { stream: String, partition: u32 },
     Release { stream: String, offsets: Vec<(u32, u64)> },
     Withdraw { job: String, name: String },
+    HasJob { instance: u64 },
 }
 
 /// The answer to a call that succeeded.
@@ -59,6 +60,7 @@ pub enum Reply {
     Swapped(bool),
     Notices(Vec<Bytes>),
     Offset(u64),
+    HasJob(bool),
 }
 
 /// Makes a frame, unless the payload is too long for one.

@@ -42,6 +42,18 @@ const SWAP: &str = "
     INSERT INTO tarn_claims AS claim VALUES ($1, $2::bigint + 1, $3)
     ON CONFLICT (instance) DO UPDATE SET version = $2 + 1, value = $3 WHERE claim.version = $2";
 
+impl super::Server {
+    /// Whether this instance of a job has made its claim in this database. It creates nothing.
+    pub async fn has_job(&self, instance: u64) -> Result<bool> {
+        let look = async {
+            let session = self.connect("tarn").await?;
+            Ok(session.client.query_one(ARE_CREATED, &[]).await?.try_get(0)?
+                && session.client.query_opt(IS_KNOWN, &[&instance.cast_signed()]).await?.is_some())
+        };
+        super::server::in_time(look).await
+    }
+}
+
 pub(super) async fn claim(output: &WithTables, new: bool) -> Result<()> {
     let (instance, name) = (output.job.instance.cast_signed(), &output.job.name);
     let mut session = output.server.connect("tarn").await?;

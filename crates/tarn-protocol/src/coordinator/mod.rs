@@ -83,6 +83,7 @@ pub enum Action {
 pub struct Coordinator {
     me: CoordinatorId,
     job: String,
+    identity: String,
     config: Config,
     topology: Topology,
     record: Record,
@@ -133,6 +134,7 @@ impl Coordinator {
             efforts: Efforts::default(),
             me,
             job,
+            identity: String::new(),
             contacts: Contacts::new(config.silence),
             config,
             topology,
@@ -158,6 +160,11 @@ impl Coordinator {
             polled_at: Time::ZERO,
             actions: VecDeque::new(),
         }
+    }
+
+    /// Sets what it stores as [`Assignment::identity`] when it takes the lead.
+    pub fn with_identity(self, identity: String) -> Coordinator {
+        Coordinator { identity, ..self }
     }
 
     /// The latest record that it has read.
@@ -306,7 +313,7 @@ impl Coordinator {
         } else if !self.is_leader() {
             next.former_leaders = self.record.former_leaders_after();
         }
-        Assignment { epoch: next.epoch.next(), leader: self.me, ..next }
+        Assignment { epoch: next.epoch.next(), leader: self.me, identity: self.identity.clone(), ..next }
     }
 
     fn propose(&mut self, now: Time, Change { mut assignment, progress, cause }: Change) {

@@ -1,6 +1,7 @@
 //! The workers' connections to a coordinator.
 
 use super::{Note, Process};
+use crate::admission::answer_store_check;
 use crate::amendment::Amendment;
 use crate::net::{self, Ban, FromWorker, Purpose, Readings, ToWorker};
 use anyhow::{Result, bail};
@@ -85,9 +86,17 @@ pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
 }
 
 async fn attend(process: &Process, number: u64, tcp: TcpStream) -> Result<()> {
-    let is_for_me = |purpose: &Purpose| matches!(purpose, Purpose::Control { to, .. } if *to == process.me.id);
-    let (stream, Purpose::Control { from: member, .. }) = net::welcome(&process.job, tcp, is_for_me).await? else {
-        return Ok(());
+    let is_for_me = |purpose: &Purpose| match purpose {
+        Purpose::Control { to, .. } | Purpose::StoreCheck { to, .. } => *to == process.me.id,
+        Purpose::Ping { to } => *to == process.me.id.0,
+        Purpose::Link { .. } | Purpose::Snapshot { .. } => false,
+    };
+    let (stream, member) = match net::welcome(&process.job, tcp, is_for_me).await? {
+        (stream, Purpose::Control { from, .. }) => (stream, from),
+        (stream, Purpose::StoreCheck { store, .. }) => {
+            return answer_store_check(&process.job, &process.me, store, stream).await;
+        }
+        _ => return Ok(()),
     };
     let ((reader, mut writer), welcomed_at) = (tokio::io::split(stream), Instant::now());
     let mut reader = BufReader::new(reader);

@@ -4,12 +4,13 @@
 //! mistake costs little in any case: a coordinator that finds its notice gone posts it again.
 
 use super::Process;
+use crate::admission;
 use crate::net::Notice;
 use crate::retry::Backoff;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_connectors::{ControlStore, Result};
+use tarn_connectors::{ControlStore, Error, Result};
 use tarn_protocol::wire;
 
 const READING_INTERVAL: Duration = Duration::from_millis(250);
@@ -26,9 +27,14 @@ struct Board {
 
 /// Keeps this coordinator's notice on the board, and a copy of the others'.
 pub(super) async fn tend(process: Arc<Process>) {
-    let (mut board, mut backoff) = (Board::new(process.me.clone()), Backoff::new("reach the control store"));
+    let (mut board, mut backoff) =
+        (Board::new(process.me.clone()), Backoff::new("post its address in the control store"));
+    let is_up = |other: Notice| {
+        let job = &process.job;
+        async move { admission::answers(job, other.id.0, &other.address).await }
+    };
     loop {
-        match board.refresh(&*process.job.control).await {
+        match board.refresh(&*process.job.control, is_up).await {
             Ok(notices) => {
                 process.notices.send_replace(notices);
                 backoff.reset();
@@ -45,7 +51,11 @@ impl Board {
     }
 
     /// Gives the notices as it found them.
-    async fn refresh(&mut self, control: &dyn ControlStore) -> Result<Vec<Notice>> {
+    async fn refresh<F: Future<Output = bool>>(
+        &mut self,
+        control: &dyn ControlStore,
+        is_up: impl Fn(Notice) -> F,
+    ) -> Result<Vec<Notice>> {
         let notices: Vec<Notice> = control.notices().await?.iter().filter_map(|it| wire::decode(it).ok()).collect();
         let aged = |notice: &Notice| {
             let before = self.seen.get(&notice.name).filter(|(known, _)| known == notice);
@@ -53,6 +63,16 @@ impl Board {
         };
         self.seen = notices.iter().map(aged).collect();
 
+        // Two that started together under one name would displace each other for ever, and workers would follow.
+        if let Some((other, _)) = self.seen.get(&self.me.name).filter(|(notice, _)| notice.id != self.me.id)
+            && self.me.renewals > 0
+            && is_up(other.clone()).await
+        {
+            let Notice { name, address, .. } = other;
+            return Err(Error::Unavailable(format!(
+                "the coordinator at {address} is also called {name:?}; give this one another --name"
+            )));
+        }
         let mine = self.seen.get(&self.me.name).filter(|(notice, _)| notice.id == self.me.id);
         if mine.is_none_or(|(_, readings)| *readings >= RENEW_AFTER_READINGS) {
             self.me.renewals += 1;
@@ -89,16 +109,16 @@ mod tests {
         let [mut first, mut second, mut gone] =
             [(1, "first"), (2, "second"), (3, "gone")].map(|(id, it)| board(id, it));
         for board in [&mut first, &mut second, &mut gone] {
-            board.refresh(&control).await.unwrap();
+            board.refresh(&control, async |_| true).await.unwrap();
         }
         let mut counts = Vec::new();
         for _ in 0..2 * REMOVE_AFTER_READINGS {
-            counts.push(first.refresh(&control).await.unwrap().len());
-            counts.push(second.refresh(&control).await.unwrap().len());
+            counts.push(first.refresh(&control, async |_| true).await.unwrap().len());
+            counts.push(second.refresh(&control, async |_| true).await.unwrap().len());
         }
         counts.dedup();
         assert_eq!(counts, [3, 2]);
-        gone.refresh(&control).await.unwrap();
-        assert_eq!(first.refresh(&control).await.unwrap().len(), 3);
+        gone.refresh(&control, async |_| true).await.unwrap();
+        assert_eq!(first.refresh(&control, async |_| true).await.unwrap().len(), 3);
     }
 }

@@ -15,8 +15,9 @@ mod resuming;
 mod timeline;
 mod view;
 
+use crate::admission;
 use crate::clock::Clock;
-use crate::command::Refusal;
+use crate::command::{Refusal, exit_refused};
 use crate::job::{Instance, Job};
 use crate::net::{self, FromWorker, Notice};
 use crate::program::Program;
@@ -136,16 +137,24 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     };
     tracing::info!("coordinator {} is listening at {}", me.name, me.address);
     let (job, (notes, mut inbox)) = (Job::new(settings, program)?, mpsc::channel(NOTES_MAX));
-    let mut coordinator = Coordinator::new(me.id, job.description.clone(), job.config(), job.topology.clone());
+    let mut coordinator = Coordinator::new(me.id, job.description.clone(), job.config(), job.topology.clone())
+        .with_identity(job.identity.to_stored());
     let (notices, led) = Default::default();
     let process = Arc::new(Process { job, me, clock: Clock::start(), notes, notices, led });
     let here = Handle::current();
     let _attending = Errand::start(&here, attendance::serve(process.clone(), listener));
     let _serving = web.map(|web| Errand::start(&answering, http::serve(process.clone(), web)));
+    let _warning = Errand::start(&here, warn_until_kafka_answers(process.clone()));
+    let check_in = async {
+        let record = chores::check_in(&process.job).await?;
+        admission::check_coordinator(&process.job, &process.me).await?;
+        anyhow::Ok(record)
+    };
     tokio::select! {
-        checked = chores::check_in(&process.job) => coordinator.allow_replay(&checked?),
+        checked = check_in => coordinator.allow_replay(&checked?),
         () = turn_away(&mut inbox) => {}
     }
+    let _checking = Errand::start(&here, finish_store_check(process.clone()));
     let _announcing = Errand::start(&here, board::tend(process.clone()));
     let mut desk = Desk {
         process,
@@ -183,6 +192,14 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
             desk.perform(action);
         }
     }
+}
+
+async fn warn_until_kafka_answers(process: Arc<Process>) {
+    crate::stores::warn_until_kafka_answers(&process.job).await
+}
+
+async fn finish_store_check(process: Arc<Process>) {
+    process.job.store_check.finish(&process.job).await.unwrap_or_else(|refusal| exit_refused(refusal))
 }
 
 /// Drops every note, so that whoever asks for the status is told that this is no leader.
@@ -259,6 +276,10 @@ impl Desk {
             record.version
         );
         job.check_against(&record)?;
+        // A job of other logic had no process left when this one started. It has one now, or has taken over since.
+        if old.version > 0 && record.version > old.version {
+            admission::conflict(job, &record).map_or(Ok(()), Err)?;
+        }
         let generation = record.assignment.generation();
         if record.version > 0 && self.instance.as_ref().is_none_or(|old| old.generation != generation) {
             // A mark of one ledger must not trim its replacement.

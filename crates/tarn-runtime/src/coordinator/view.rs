@@ -82,6 +82,7 @@ impl View {
         let is_running = self.outline.state == JobState::Running;
         let status = Status {
             job: process.job.plan.name.clone(),
+            logic: process.job.identity.logic_id(),
             protected: is_running && self.record.is_protected(tolerate as usize),
             tolerate,
             vertices: vertices(process, &workers),

@@ -73,6 +73,10 @@ pub struct Settings {
     #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "500ms")]
     pub silence: Duration,
 
+    /// Lets this process run beside those of another binary or other arguments, if that changes no output and no state
+    #[arg(long, value_name = "LOGIC-ID", value_parser = NonEmptyStringValueParser::new())]
+    pub same_logic_as: Option<String>,
+
     /// A worker's memory budget; by default a share of the machine's
     #[arg(long = "memory", value_name = "SIZE", value_parser = values::size, default_value = "1GiB")]
     #[arg(hide_default_value = true)]
@@ -167,6 +171,14 @@ pub struct Settings {
     /// Exit when standard input closes, as it does when the launcher dies
     #[arg(long, hide = true, action = clap::ArgAction::Set, default_value = "false")]
     pub exit_with_stdin: bool,
+
+    /// Tells the `tarn run` that started this process from any other that shares its control store
+    #[arg(long, hide = true)]
+    pub launcher: Option<String>,
+
+    /// The job's own arguments, which are no setting
+    #[arg(skip)]
+    pub arguments: crate::Arguments,
 }
 
 /// How log lines are written.

@@ -23,6 +23,8 @@ use tarn_protocol::Waiver;
 pub struct Status {
     /// The job's name.
     pub job: String,
+    /// The id of the leader's binary and arguments, for `--same-logic-as`.
+    pub logic: String,
     /// What the job is doing.
     pub state: JobState,
     /// Why it failed, if it has.

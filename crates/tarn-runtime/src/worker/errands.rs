@@ -68,6 +68,8 @@ pub(super) async fn upload(
     part: Bytes,
 ) {
     let Ok(snapshot) = unless_disk(kept.await) else { return };
+    // A part in a store that no other worker sees would make the checkpoint seem complete.
+    process.job.store_check.await_confirmed(crate::admission::Store::Checkpoints).await;
     let upload =
         || async { sort(instance.checkpoints.of(primary.task).upload(primary, cut, &snapshot, part.clone()).await) };
     match persist("upload a checkpoint", upload).await {

@@ -3,10 +3,13 @@
 use super::Process;
 use super::inbox::Note;
 use super::links::GIVE_UP_SILENCES;
+use crate::admission;
+use crate::command::{Refusal, exit_refused};
 use crate::job::Job;
 use crate::net::{self, DialError, FromWorker, Notice, Purpose, ToWorker};
 use crate::retry::{self, Backoff, persist};
-use crate::threads::{self, Errand, die};
+use crate::stores::warn_until_kafka_answers;
+use crate::threads::{self, Errand};
 use anyhow::Result;
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -26,7 +29,7 @@ const NOTICES_INTERVALS: [Duration; 2] = [Duration::from_millis(20), Duration::f
 
 pub(super) struct Liaison {
     outbox: Outbox,
-    _finding: Errand,
+    _errands: [Errand; 2],
     watching_brokers: Option<Errand>,
 }
 
@@ -44,8 +47,9 @@ impl Liaison {
         let report = watch::Sender::new((first, CoordinatorId::default()));
         let (outbox, runtime) = (Outbox { report, news: broadcast::Sender::new(1024) }, threads::runtime("liaison")?);
         let finding = Errand::start(&runtime, find_coordinators(process.clone(), outbox.clone()));
+        let checking = Errand::start(&process.stores, finish_store_check(process.clone()));
         super::watchdog::start(process, outbox.news.clone())?;
-        Ok(Liaison { outbox, _finding: finding, watching_brokers: None })
+        Ok(Liaison { outbox, _errands: [finding, checking], watching_brokers: None })
     }
 
     pub fn report(&self, worker: &Worker, now: Time) {
@@ -70,6 +74,7 @@ impl Liaison {
 
 /// Keeps one connection to each coordinator on the notice board.
 async fn find_coordinators(process: Arc<Process>, outbox: Outbox) {
+    admission::check_worker(&process.job, &process.me).await.unwrap_or_else(|refusal| exit_refused(refusal));
     await_kafka(&process.job).await;
     let (lost, mut interval) = (Arc::new(Notify::new()), NOTICES_INTERVALS[0]);
     let mut known: HashMap<CoordinatorId, Errand> = HashMap::new();
@@ -112,14 +117,40 @@ async fn await_kafka(job: &Job) {
     tokio::select! {
         _ = persist("join the job before a Kafka broker has answered", || kafka.reach()) => {}
         () = is_new => {}
+        () = warn_until_kafka_answers(job) => {}
+    }
+}
+
+async fn attempt_store_check(process: &Process) {
+    process.job.store_check.attempt(&process.job).await.unwrap_or_else(|refusal| exit_refused(refusal))
+}
+
+async fn finish_store_check(process: Arc<Process>) {
+    process.job.store_check.finish(&process.job).await.unwrap_or_else(|refusal| exit_refused(refusal))
+}
+
+/// Exits if this worker is the stranger. If the coordinator that refused it is, the job's workers must not leave.
+async fn heed_refusal(job: &Job, why: String) {
+    let record = admission::read_record(job).await.unwrap_or_else(|refusal| exit_refused(refusal));
+    if record.version > 0 && record.assignment.job != job.description {
+        exit_refused(Refusal(why));
+    }
+    match admission::conflict(job, &record) {
+        Some(refusal) => exit_refused(refusal),
+        None => tracing::warn!("cannot join a coordinator: {why}"),
     }
 }
 
 async fn attend(process: Arc<Process>, outbox: Outbox, coordinator: Notice, lost: Arc<Notify>) {
     let (Notice { id, name, address, .. }, mut pause) = (coordinator, NOTICES_INTERVALS[0]);
     loop {
-        match net::dial(&process.job, &address, Purpose::Control { to: id, from: process.me.clone() }).await {
+        let purpose = Purpose::Control { to: id, from: process.me.clone(), identity: process.job.identity.clone() };
+        match net::dial(&process.job, &address, purpose).await {
             Ok(stream) => {
+                // The coordinator counts a worker only from its first report. A member has no time to lose.
+                if outbox.report.borrow().1 == CoordinatorId::default() {
+                    attempt_store_check(&process).await;
+                }
                 tracing::info!("connected to coordinator {name}");
                 let Err(error) = converse(&process, &outbox, id, stream).await;
                 tracing::warn!("lost coordinator {name}: {error:#}");
@@ -127,7 +158,7 @@ async fn attend(process: Arc<Process>, outbox: Outbox, coordinator: Notice, lost
                 lost.notify_one();
                 pause = NOTICES_INTERVALS[0];
             }
-            Err(DialError::Incompatible(why)) => die(why),
+            Err(DialError::Incompatible(why)) => heed_refusal(&process.job, why).await,
             Err(DialError::Untrusted(error)) => tracing::warn!("cannot join coordinator {name}: {error:#}"),
             Err(error) => tracing::debug!("coordinator {name} does not answer: {error:#}"),
         }
@@ -153,7 +184,7 @@ async fn converse(process: &Process, outbox: &Outbox, coordinator: CoordinatorId
 }
 
 async fn take_orders(process: &Process, mut reader: BufReader<ReadHalf<Socket>>) -> Result<Never> {
-    let mut last = Record::default();
+    let (mut last, mut was_new) = (Record::default(), false);
     loop {
         let order = match net::read(&mut reader, net::CONTROL_BYTES_MAX).await? {
             ToWorker::Order(order) => order,
@@ -170,6 +201,12 @@ async fn take_orders(process: &Process, mut reader: BufReader<ReadHalf<Socket>>)
         if let Order::Assign(record) = &order {
             last = record.clone();
         }
+        // A new job's workers join before it has written to any store, so they check theirs before their tasks start.
+        let has_started = if let Order::Beat(beat) = &order { beat.progress.started } else { last.progress.started };
+        if was_new && has_started {
+            attempt_store_check(process).await;
+        }
+        was_new = !has_started;
         process.inbox.offer(Note::Order(order));
     }
 }

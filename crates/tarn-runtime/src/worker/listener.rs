@@ -21,7 +21,8 @@ pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
 async fn receive(process: Arc<Process>, tcp: TcpStream) -> Result<()> {
     let is_for_me = |purpose: &Purpose| match purpose {
         Purpose::Link { to, .. } | Purpose::Snapshot { to, .. } => *to == process.me.id,
-        Purpose::Control { .. } => false,
+        Purpose::Ping { to } => *to == process.me.id.0,
+        Purpose::Control { .. } | Purpose::StoreCheck { .. } => false,
     };
     let (stream, purpose) = net::welcome(&process.job, tcp, is_for_me).await?;
     match purpose {
@@ -29,6 +30,6 @@ async fn receive(process: Arc<Process>, tcp: TcpStream) -> Result<()> {
         Purpose::Snapshot { task, cut, has_leftover, .. } => {
             seeding::serve(process, stream, task, cut, has_leftover).await
         }
-        Purpose::Control { .. } => Ok(()),
+        Purpose::Control { .. } | Purpose::Ping { .. } | Purpose::StoreCheck { .. } => Ok(()),
     }
 }

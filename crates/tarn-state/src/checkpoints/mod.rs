@@ -3,6 +3,7 @@
 //! ```text
 //! JOB/INSTANCE/parts/TICK_TASK          a task's part of one checkpoint: its meta, small files and list of objects
 //! JOB/INSTANCE/files/TICK_TASK_RANDOM   one large file, named after the checkpoint that first needed it
+//! JOB/INSTANCE/marker-N-of-M            empty; every process of the job must find it
 //! ```
 //!
 //! # Why pruning needs no lock
@@ -15,6 +16,7 @@
 
 mod download;
 mod layout;
+mod marker;
 mod prune;
 mod spread;
 mod upload;

@@ -2,7 +2,7 @@
 
 use super::{Checkpoints, upload_memory};
 use crate::error::Result;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_protocol::{TaskId, Tick};
@@ -34,6 +34,21 @@ impl SpreadCheckpoints {
     /// The store of a task's parts.
     pub fn of(&self, task: TaskId) -> &Checkpoints {
         &self.0[task.0 as usize % self.0.len()]
+    }
+
+    /// Writes a marker to each store, for [`SpreadCheckpoints::has_markers`] to find.
+    pub async fn write_markers(&self) -> Result<()> {
+        try_join_all(self.markers().map(|(store, name)| async move { store.write_marker(&name).await })).await.map(drop)
+    }
+
+    /// Whether these are the stores that got the markers, in the same order.
+    pub async fn has_markers(&self) -> Result<bool> {
+        let found = try_join_all(self.markers().map(|(store, name)| async move { store.has_marker(&name).await }));
+        Ok(!found.await?.contains(&false))
+    }
+
+    fn markers(&self) -> impl Iterator<Item = (&Checkpoints, String)> {
+        self.0.iter().zip((1..).map(|place| format!("marker-{place}-of-{}", self.0.len())))
     }
 
     /// Prunes every store, even if one of them fails. See [`Checkpoints::prune_to_tasks`].

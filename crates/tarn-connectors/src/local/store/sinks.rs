@@ -72,6 +72,10 @@ impl Store {
         self.0.committer.write(move |tables, _| tables.sinks.check_claim(&job, true)).await?
     }
 
+    pub(crate) async fn has_job(&self, instance: u64) -> Result<bool> {
+        self.0.committer.write(move |tables, _| tables.sinks.claims.get(&instance).is_some()).await
+    }
+
     /// Fences the sink's earlier writers. Gives the number of this opening, and the position.
     pub(crate) async fn open_sink(&self, instance: u64, role: Role) -> Result<(u64, Position)> {
         let open = self.0.committer.write(move |tables, group| {

@@ -1,0 +1,273 @@
+//! Processes that do not belong to a running job, and the job's indifference to them.
+
+use crate::*;
+use servers::{Broker, Servers};
+use std::fs;
+
+/// A long silence, so that a busy machine causes no takeover and no check is left to the background.
+const FLAGS: &str = "--silence 2s --memory 128MiB";
+
+/// A process that was started by hand. Dropping it kills it.
+struct Guest {
+    child: Child,
+    dir: TempDir,
+}
+
+impl Guest {
+    /// Has the settings of a worker in `status`, but for its name and folder, and whatever flags are among `words`.
+    fn start(status: &Value, binary: &str, words: &str) -> Guest {
+        let variables = fs::read_to_string(format!("/proc/{}/environ", status["workers"][0]["pid"])).unwrap();
+        let (dir, mut command) = (TempDir::new().unwrap(), Command::new(example(binary)));
+        command.envs(variables.split('\0').filter_map(|variable| variable.split_once('='))).env_remove("TARN_LAUNCHER");
+        command.envs([("TARN_NAME", "guest"), ("TARN_HOST", "guest")]).env("TARN_DIR", dir.path());
+        command.args(words.split_whitespace()).stdin(Stdio::piped());
+        Guest { child: command.stderr(fs::File::create(dir.path().join("log")).unwrap()).spawn().unwrap(), dir }
+    }
+
+    /// Gives its last words.
+    #[track_caller]
+    fn assert_refused(mut self, expected: &str) -> String {
+        let exit = eventually("the stranger has exited", || self.child.try_wait().unwrap());
+        let log = fs::read_to_string(self.dir.path().join("log")).unwrap();
+        let last_words = log.lines().last().unwrap_or_default();
+        assert!(exit.code() == Some(78) && last_words.contains(expected), "{exit}: {log}");
+        last_words.to_owned()
+    }
+}
+
+impl Drop for Guest {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+fn scaled(dir: &TempDir, flags: &str, arguments: &str) -> Command {
+    tarn_run_job(dir.path(), &format!("{FLAGS} {flags}"), &example("scaled"), arguments)
+}
+
+impl Launcher {
+    /// Waits until the job is protected on this many workers, each of which has a task.
+    fn await_workers(&self, count: usize) -> Value {
+        let is_settled = |status: &Value| {
+            let workers = status["workers"].as_array().unwrap();
+            status["protected"] == true && workers.len() == count && workers.iter().all(|it| it["tasks"][0].is_object())
+        };
+        eventually(&format!("the job has {count} workers"), || Some(self.status()).filter(is_settled))
+    }
+
+    /// No process has come or gone since `before`.
+    #[track_caller]
+    fn assert_undisturbed(&self, before: &Value) {
+        let after = self.status();
+        for field in ["state", "epoch", "takeovers", "rollbacks", "coordinators"] {
+            assert_eq!(after[field], before[field], "{field}");
+        }
+    }
+
+    /// Sends `number`, and waits until the job's whole output is `expected`, in any order.
+    fn assert_output_after(&self, number: u64, expected: &[u64]) {
+        outcome(&mut self.tarn("send in"), &format!("{{\"value\": {number}}}")).unwrap();
+        let mut values = eventually("the output is there", || {
+            let lines = outcome(&mut self.tarn("tail out --no-follow"), "").unwrap();
+            let value = |line| serde_json::from_str::<Value>(line).unwrap()["value"].as_u64().unwrap();
+            Some(lines.lines().map(value).collect::<Vec<_>>()).filter(|values| values.len() >= expected.len())
+        });
+        values.sort_unstable();
+        assert_eq!(values, expected);
+    }
+}
+
+#[test]
+fn a_process_with_another_argument_or_binary_is_refused() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start_as(&dir, &mut scaled(&dir, "", "--factor 2 --note hunter2"));
+    launcher.assert_output_after(1, &[2]);
+    let before = launcher.await_workers(2);
+    let strangers = ["worker", "coordinator"].map(|role| {
+        let other_argument = Guest::start(&before, "scaled", &format!("{role} --factor 3 --note hunter3"));
+        (other_argument, Guest::start(&before, "scaled_rebuilt", &format!("{role} --factor 2 --note hunter2")))
+    });
+    for (other_argument, other_binary) in strangers {
+        assert!(!other_argument.assert_refused("the running job in --factor, --note;").contains("hunter"));
+        other_binary.assert_refused("the running job in its binary;");
+    }
+    launcher.assert_undisturbed(&before);
+    launcher.assert_output_after(2, &[2, 4]);
+}
+
+#[test]
+fn a_coordinator_of_other_logic_does_not_lead_workers_that_have_no_other() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start_as(&dir, &mut scaled(&dir, "", ""));
+    let (before, pids) = (launcher.await_workers(2), launcher.pids());
+    pids[..2].iter().for_each(|pid| signal(*pid, Signal::STOP));
+    Guest::start(&before, "scaled", "coordinator --factor 3").assert_refused("the running job in --factor;");
+    pids[..2].iter().for_each(|pid| signal(*pid, Signal::CONT));
+    launcher.assert_output_after(1, &[1]);
+}
+
+#[test]
+fn a_difference_that_the_job_or_the_operator_calls_harmless_is_let_in() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start_as(&dir, &mut scaled(&dir, "--parallelism 4", "--zone a"));
+    let before = launcher.await_workers(2);
+    let flag = format!("--same-logic-as {}", before["logic"].as_str().unwrap());
+    Guest::start(&before, "scaled_rebuilt", "worker --same-logic-as 0123").assert_refused(&flag);
+
+    let _elsewhere = Guest::start(&before, "scaled", "worker --zone b --name elsewhere --host elsewhere");
+    let rebuilt = Guest::start(&before, "scaled_rebuilt", &format!("worker --note new {flag}"));
+    let spare = Guest::start(&before, "scaled_rebuilt", &format!("coordinator --note new {flag}"));
+    launcher.await_workers(4);
+    wait_for_text(&rebuilt.dir.path().join("log"), "connected to coordinator guest");
+    drop(spare);
+    launcher.assert_output_after(1, &[1]);
+}
+
+#[test]
+fn a_job_that_is_restarted_whole_takes_its_new_logic_and_refuses_the_old() {
+    let dir = TempDir::new().unwrap();
+    Launcher::start_as(&dir, &mut scaled(&dir, "", "")).assert_output_after(1, &[1]);
+
+    let mut rebuilt = tarn_run_job(dir.path(), FLAGS, &example("scaled_rebuilt"), "--note new");
+    let launcher = Launcher::start_as(&dir, &mut rebuilt);
+    launcher.assert_output_after(2, &[1, 2]);
+    Guest::start(&launcher.await_workers(2), "scaled", "worker").assert_refused("in its binary, --note;");
+    launcher.end("stop");
+    Launcher::start_as(&dir, &mut scaled(&dir, "", "--factor 10")).assert_output_after(3, &[1, 2, 30]);
+}
+
+#[test]
+fn a_live_process_keeps_its_name_and_a_dead_one_gives_it_up() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start_as(&dir, &mut scaled(&dir, "", ""));
+    let before = launcher.await_workers(2);
+    let namesakes = ["worker", "coordinator"].map(|it| Guest::start(&before, "scaled", &format!("{it} --name {it}-1")));
+    namesakes.into_iter().for_each(|namesake| drop(namesake.assert_refused("give this one another --name")));
+    launcher.assert_undisturbed(&before);
+
+    signal(launcher.pids()[2], Signal::KILL);
+    eventually("there has been a takeover", || (launcher.status()["takeovers"] == 1).then_some(()));
+    assert_eq!(launcher.await_workers(2)["rollbacks"], 0);
+    assert!(!fs::read_to_string(dir.path().join("worker-1.log")).unwrap().contains("already running"));
+}
+
+#[test]
+fn a_second_launcher_on_the_same_etcd_is_refused_and_so_is_a_worker_with_another_embedded_log() {
+    let (etcd, [dir, second_dir, other_dir]) = (Servers::start("etcd", &[]), [(); 3].map(|()| TempDir::new().unwrap()));
+    let flags = format!("--etcd {}", etcd.endpoints);
+    let launcher = Launcher::start_as(&dir, &mut scaled(&dir, &flags, ""));
+    let before = launcher.await_workers(2);
+
+    let mut second = scaled(&second_dir, &format!("{flags} --workers 3 --parallelism 2"), "");
+    let complaint = second_dir.path().join("complaint");
+    let mut second = Launcher::start_as(&second_dir, second.stderr(fs::File::create(&complaint).unwrap()));
+    assert!(!eventually("the second launcher has exited", || second.child.try_wait().unwrap()).success());
+    wait_for_text(&complaint, "another `tarn run` is running this job on the same etcd");
+    launcher.assert_undisturbed(&before);
+
+    let other = Launcher::start_as(&other_dir, &mut scaled(&other_dir, "", ""));
+    let checkpoints = dir.path().join("checkpoints");
+    let words = format!("worker {flags} --checkpoints {}", checkpoints.display());
+    Guest::start(&other.await_workers(2), "scaled", &words).assert_refused("embedded log is not the one");
+    launcher.assert_undisturbed(&before);
+    launcher.assert_output_after(1, &[1]);
+
+    drop(launcher);
+    Launcher::start_as(&dir, &mut scaled(&dir, &flags, "")).assert_output_after(2, &[1, 2]);
+}
+
+#[test]
+fn a_process_with_another_kafka_cluster_is_refused() {
+    let (kafka, other) = std::thread::scope(|scope| {
+        let other = scope.spawn(|| Broker::with_topic("in", 2));
+        (Broker::with_topic("in", 2), other.join().unwrap())
+    });
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start_as(&dir, &mut scaled(&dir, &format!("--kafka {}", kafka.0.endpoints), ""));
+    let before = launcher.await_workers(2);
+    for role in ["worker", "coordinator"] {
+        let stranger = Guest::start(&before, "scaled", &format!("{role} --kafka {}", other.0.endpoints));
+        stranger.assert_refused(&format!("the Kafka cluster at {} is not the one", other.0.endpoints));
+    }
+    kafka.send("in", r#"{"key": 1, "value": 1}"#);
+    eventually("the output is there", || (kafka.read("out") == [1]).then_some(()));
+    assert_eq!(launcher.status()["rollbacks"], 0);
+}
+
+#[test]
+fn a_worker_with_another_database_is_refused_by_a_running_job_and_by_a_new_one() {
+    let (postgres, dir) = (Servers::start("postgres", &[]), TempDir::new().unwrap());
+    let url = |database| format!("postgres://tarn:tarn-secret@{}/{database}", postgres.endpoints);
+    let tables = "CREATE TABLE draws (id int, key int, draw bigint, previous bigint);
+        CREATE TABLE latest (id int, key int PRIMARY KEY, draw bigint, previous bigint)";
+    servers::run(Command::new("psql").args([&url("tarn"), "--no-psqlrc", "-c", tables]));
+    let flags = format!("{FLAGS} --postgres {}", url("tarn"));
+    let launcher = Launcher::start_as(&dir, &mut tarn_run_job(dir.path(), &flags, &example("draws"), ""));
+    let before = launcher.await_workers(2);
+    for database in ["postgres", "missing"] {
+        let stranger = Guest::start(&before, "draws", &format!("worker --postgres {}", url(database)));
+        assert!(!stranger.assert_refused("PostgreSQL database is not the one").contains("tarn-secret"));
+    }
+    assert_eq!(launcher.await_workers(2)["rollbacks"], 0);
+    launcher.end("cancel");
+    servers::run(Command::new("psql").args([&url("tarn"), "--no-psqlrc", "-c", "DELETE FROM tarn_jobs"]));
+
+    // This launcher only lends its store. The new job waits for three workers, so the stranger is given tasks.
+    let lender_dir = TempDir::new().unwrap();
+    let lender = Launcher::start(&lender_dir, &flags);
+    wait_for_text(&lender_dir.path().join("worker-1.log"), "TARN_LOCAL");
+    let start = |words: &str| Guest::start(&lender.status(), "draws", &format!("{words} --workers 3"));
+    let http = format!("{}:{}", postgres.address, servers::PORT + 99);
+    let _coordinator = start(&format!("coordinator --http {http}"));
+    let _workers = ["a", "b"].map(|name| start(&format!("worker --name {name} --host {name}")));
+    start(&format!("worker --postgres {}", url("postgres"))).assert_refused("PostgreSQL database is not the one");
+    eventually("the new job is protected", || {
+        let status = outcome(&mut tarn(&format!("status --json --url {http}")), "").ok()?;
+        let status: Value = serde_json::from_str(&status).unwrap();
+        assert_ne!(status["state"], "failed", "{status}");
+        (status["protected"] == true && status["workers"][2].is_null()).then_some(())
+    });
+}
+
+#[test]
+fn a_process_with_a_checkpoint_folder_of_its_own_is_refused() {
+    let (dir, unshared) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let launcher = Launcher::start_as(&dir, &mut scaled(&dir, "--parallelism 4", ""));
+    let before = launcher.await_workers(2);
+    for role in ["worker", "coordinator"] {
+        let stranger = Guest::start(&before, "scaled", &format!("{role} --checkpoints {}", unshared.path().display()));
+        stranger.assert_refused("is not shared with the job");
+    }
+    assert_eq!(unshared.path().read_dir().unwrap().count(), 0);
+    launcher.assert_undisturbed(&before);
+
+    // A folder that was emptied for everyone is still shared.
+    fs::remove_dir_all(dir.path().join("checkpoints")).unwrap();
+    let _newcomer = Guest::start(&before, "scaled", "worker");
+    launcher.await_workers(3);
+    outcome(&mut launcher.tarn("checkpoint"), "").unwrap();
+}
+
+#[test]
+fn an_object_store_that_is_away_keeps_no_worker_out() {
+    let dir = TempDir::new().unwrap();
+    let mut command = scaled(&dir, "--checkpoints http://127.0.0.1:1/bucket", "");
+    let launcher = Launcher::start_as(&dir, command.envs([("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b")]));
+    launcher.await_workers(2);
+    signal(launcher.pids()[2], Signal::KILL);
+    eventually("there has been a takeover", || (launcher.status()["takeovers"] == 1).then_some(()));
+    launcher.await_workers(2);
+    launcher.assert_output_after(1, &[1]);
+    wait_for_text(&dir.path().join("said"), "the checkpoint store is unavailable");
+}
+
+/// The warning must come before that of the first call to give up on Kafka.
+#[test]
+fn a_broker_address_that_never_answers_is_the_first_warning() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start_as(&dir, &mut scaled(&dir, "--kafka 127.0.0.1:1", ""));
+    let first = eventually("there is a warning", || launcher.status()["warnings"][0].as_str().map(str::to_owned));
+    assert!(first.contains("no broker at 127.0.0.1:1 has answered"), "{first}");
+    wait_for_text(&dir.path().join("said"), "no broker at 127.0.0.1:1 has answered");
+}

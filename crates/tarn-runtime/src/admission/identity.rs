@@ -1,0 +1,138 @@
+//! What tells one job's processes from others that have the same plan.
+
+use crate::settings::Settings;
+use anyhow::{Context, Result};
+use aws_lc_rs::digest;
+use elf::ElfStream;
+use elf::endian::AnyEndian;
+use elf::note::Note;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
+
+/// The file that this process runs, even if another has since taken its name.
+const EXECUTABLE: &str = "/proc/self/exe";
+
+/// The job's own arguments, as a digest of each one's values. The values may be secrets, and are not kept.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Arguments(BTreeMap<String, u64>);
+
+impl Arguments {
+    /// Adds the argument that people know as `name`.
+    pub fn add<'a>(&mut self, name: String, values: impl IntoIterator<Item = &'a OsStr>) {
+        let digest = digest_of([name.as_bytes()].into_iter().chain(values.into_iter().map(|it| it.as_bytes())));
+        self.0.insert(name, digest);
+    }
+}
+
+/// The logic that a process runs, and the launcher that it runs under.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    binary: u64,
+    arguments: Arguments,
+    /// The id of another logic, from which the operator says that this one differs harmlessly.
+    same_logic_as: Option<String>,
+    launcher: Option<String>,
+}
+
+impl Identity {
+    pub fn of_this_process(settings: &Settings) -> Result<Identity> {
+        let binary = build_id().map_or_else(hash_executable, Ok);
+        Ok(Identity {
+            binary: binary.with_context(|| format!("cannot read {EXECUTABLE} to tell which binary this is"))?,
+            arguments: settings.arguments.clone(),
+            same_logic_as: settings.same_logic_as.clone(),
+            launcher: settings.launcher.clone(),
+        })
+    }
+
+    /// The identity as the control record keeps it.
+    pub fn to_stored(&self) -> String {
+        serde_json::to_string(self).expect("an identity is plain data")
+    }
+
+    /// Text that cannot be read gives an identity that no process has.
+    pub fn from_stored(text: &str) -> Identity {
+        serde_json::from_str(text).unwrap_or_default()
+    }
+
+    /// What operators call this binary with these arguments.
+    pub fn logic_id(&self) -> String {
+        let words = [&self.binary].into_iter().chain(self.arguments.0.values()).map(|word| word.to_le_bytes());
+        format!("{:016x}", digest_of(words))
+    }
+
+    /// Why this process may not run beside the `job`'s, with the remedy, unless it may.
+    pub fn conflict_with(&self, job: &Identity) -> Option<String> {
+        if self.launcher.as_ref().zip(job.launcher.as_ref()).is_some_and(|(own, other)| own != other) {
+            let why = "another `tarn run` is running this job on the same etcd; end that one first, or give this job \
+                       another name or another --etcd";
+            return Some(why.into());
+        }
+        let (own_id, job_id) = (self.logic_id(), job.logic_id());
+        let is_declared_same = |one: &Identity, id: &str| one.same_logic_as.as_deref() == Some(id);
+        if own_id == job_id || is_declared_same(self, &job_id) || is_declared_same(job, &own_id) {
+            return None;
+        }
+        let (own, other) = (&self.arguments.0, &job.arguments.0);
+        let names = own.keys().chain(other.keys()).filter(|name| own.get(*name) != other.get(*name));
+        let names: BTreeSet<&str> = names.map(String::as_str).collect();
+        let differences: Vec<&str> =
+            (self.binary != job.binary).then_some("its binary").into_iter().chain(names).collect();
+        Some(format!(
+            "this process differs from the running job in {}; start it with the job's binary and arguments. If the \
+             difference changes no output and no state, add --same-logic-as {job_id}. Otherwise run `tarn stop`, end \
+             all the job's processes, and then start the new ones",
+            differences.join(", ")
+        ))
+    }
+}
+
+/// A cryptographic hash, because a fast one can be run backwards to a short password.
+fn digest_of(parts: impl IntoIterator<Item = impl AsRef<[u8]>>) -> u64 {
+    let mut context = digest::Context::new(&digest::SHA256);
+    for part in parts {
+        context.update(&(part.as_ref().len() as u64).to_le_bytes());
+        context.update(part.as_ref());
+    }
+    u64::from_le_bytes(*context.finish().as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
+}
+
+/// The linker's hash of the binary, if it wrote one. It takes a few small reads, and stripping leaves it as it is.
+fn build_id() -> Option<u64> {
+    let mut binary = ElfStream::<AnyEndian, _>::open_stream(File::open(EXECUTABLE).ok()?).ok()?;
+    let section = *binary.section_header_by_name(".note.gnu.build-id").ok()??;
+    binary.section_data_as_notes(&section).ok()?.find_map(|note| match note {
+        Note::GnuBuildId(id) => Some(digest_of([id.0])),
+        _ => None,
+    })
+}
+
+fn hash_executable() -> std::io::Result<u64> {
+    let (mut file, mut hash, mut buffer) = (File::open(EXECUTABLE)?, xxhash_rust::xxh3::Xxh3::new(), vec![0; 1 << 20]);
+    while let length @ 1.. = file.read(&mut buffer)? {
+        hash.update(&buffer[..length]);
+    }
+    Ok(hash.digest())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build(binary: u64, same_logic_as: Option<&Identity>) -> Identity {
+        Identity { binary, same_logic_as: same_logic_as.map(Identity::logic_id), ..Identity::default() }
+    }
+
+    #[test]
+    fn a_declaration_that_is_left_in_a_deployment_covers_no_later_pair_of_builds() {
+        let first = build(1, None);
+        let (second, third) = (build(2, Some(&first)), build(3, Some(&first)));
+        assert_eq!((second.conflict_with(&first), first.conflict_with(&second)), (None, None));
+        assert_eq!(build(2, None).conflict_with(&second), None);
+        assert!(third.conflict_with(&second).is_some_and(|why| why.contains(&second.logic_id())));
+    }
+}

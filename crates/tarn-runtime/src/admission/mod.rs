@@ -1,0 +1,96 @@
+//! Keeps out the processes that would run other logic, use other stores, or take a live process's name.
+//!
+//! Every greeting between a worker and a coordinator carries an [`Identity`], so a coordinator hears only workers of
+//! its own logic. Each new leader stores its identity in the control record. A coordinator that conflicts with the
+//! record may stay only if nothing is left of the job that wrote it. `journal/joining.md` has the reasons.
+
+mod identity;
+mod stores;
+
+pub use identity::Arguments;
+pub(crate) use identity::Identity;
+pub(crate) use stores::{Store, StoreCheck, answer_store_check};
+
+use crate::command::Refusal;
+use crate::job::Job;
+use crate::net::{self, DialError, Notice, Purpose};
+use crate::retry::persist;
+use futures::{StreamExt, stream};
+use tarn_protocol::{Member, Record, wire};
+use tokio::time::{sleep, timeout};
+
+/// In silences. A leader that hears any worker writes the record every two.
+const STANDSTILL_SILENCES: u32 = 3;
+/// In silences: how long a process that is on its way out gets to go. A coordinator takes one after SIGTERM.
+const EXIT_SILENCES: u32 = 2;
+const PINGS_AT_ONCE: usize = 256;
+
+/// Why this process may not run beside the job that wrote `record`, unless it may.
+pub(crate) fn conflict(job: &Job, record: &Record) -> Option<Refusal> {
+    let stored = (record.version > 0).then(|| Identity::from_stored(&record.assignment.identity))?;
+    job.identity.conflict_with(&stored).map(Refusal)
+}
+
+/// Refuses a worker whose name a live member has, since the leader would take that member for dead.
+pub(crate) async fn check_worker(job: &Job, me: &Member) -> Result<(), Refusal> {
+    let record = read_record(job).await?;
+    let namesakes = record.assignment.members.iter().filter(|member| member.name == me.name);
+    let namesakes = namesakes.map(|member| (member.id.0, member.address.clone())).collect();
+    let Some(address) = find_survivor(job, namesakes).await else { return Ok(()) };
+    Err(conflict(job, &record).unwrap_or_else(|| name_is_taken("worker", &me.name, &address)))
+}
+
+/// Refuses a coordinator that conflicts with a live job, has a live coordinator's name, or has other stores.
+pub(crate) async fn check_coordinator(job: &Job, me: &Notice) -> Result<(), Refusal> {
+    let (record, notices) = (read_record(job).await?, read_notices(job).await?);
+    let endpoint = |notice: &Notice| (notice.id.0, notice.address.clone());
+    if conflict(job, &record).is_some() {
+        let workers = record.assignment.members.iter().map(|member| (member.id.0, member.address.clone()));
+        // The job's addresses may mean nothing here, as under a `tarn run` on another machine. Its record still moves.
+        let standstill = if record.progress.has_ended() { 0 } else { STANDSTILL_SILENCES };
+        let (survivor, ()) = tokio::join!(
+            find_survivor(job, notices.iter().map(endpoint).chain(workers).collect()),
+            sleep(job.settings.silence * standstill)
+        );
+        // Another coordinator that was started with this one may have taken the lead by now.
+        let later = read_record(job).await?;
+        if let Some(refusal) = conflict(job, &later).filter(|_| survivor.is_some() || later.version > record.version) {
+            return Err(refusal);
+        }
+    }
+    match find_survivor(job, notices.iter().filter(|notice| notice.name == me.name).map(endpoint).collect()).await {
+        Some(address) => Err(name_is_taken("coordinator", &me.name, &address)),
+        None => job.store_check.attempt(job).await,
+    }
+}
+
+/// Whether the worker or coordinator with this id answers within a silence.
+pub(crate) async fn answers(job: &Job, id: u64, address: &str) -> bool {
+    let dialed = timeout(job.settings.silence, net::dial(job, address, Purpose::Ping { to: id })).await;
+    matches!(dialed, Ok(Ok(_) | Err(DialError::Incompatible(_))))
+}
+
+/// The address of any of these `processes` that is up, and stays up. One that has died costs only a refused connection.
+async fn find_survivor(job: &Job, processes: Vec<(u64, String)>) -> Option<String> {
+    let survives = |(id, address): (u64, String)| async move {
+        answers(job, id, &address).await.then_some(())?;
+        sleep(job.settings.silence * EXIT_SILENCES).await;
+        answers(job, id, &address).await.then_some(address)
+    };
+    stream::iter(processes).map(survives).buffer_unordered(PINGS_AT_ONCE).filter_map(std::future::ready).next().await
+}
+
+fn name_is_taken(kind: &str, name: &str, address: &str) -> Refusal {
+    Refusal(format!(
+        "a {kind} called {name:?} is already running at {address}; end it, or give this one another --name"
+    ))
+}
+
+pub(crate) async fn read_record(job: &Job) -> Result<Record, Refusal> {
+    persist("reach the control store", || job.read_record()).await.map_err(Refusal)
+}
+
+async fn read_notices(job: &Job) -> Result<Vec<Notice>, Refusal> {
+    let notices = persist("reach the control store", || job.control.notices()).await.map_err(Refusal)?;
+    Ok(notices.iter().filter_map(|notice| wire::decode(notice).ok()).collect())
+}
