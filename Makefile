@@ -4,9 +4,13 @@
 # build, and any difference would compile RocksDB again, which takes minutes.
 WHOLE := --release --workspace --locked
 CARGO := scripts/with-tools cargo
+# The same, but Tarn's own crates panic when arithmetic overflows.
+CHECKED := $(CARGO) --config .cargo/overflow-checks.toml
 SCENARIO ?= steady
+# The cluster cases need root, and fail without it unless SKIP_CLUSTER=1 is given.
+FAULTS := target/release/tarn-bench faults $(if $(filter 1,$(SKIP_CLUSTER)),--skip-cluster)
 
-.PHONY: build test lint demo bench faults fuzz
+.PHONY: build test lint demo bench faults fuzz sim
 .NOTPARALLEL:
 
 # Leaves tarn, kestrel and tarn-bench in target/release.
@@ -17,7 +21,9 @@ test: lint build
 	scripts/servers install
 	$(CARGO) test $(WHOLE)
 	$(CARGO) test $(WHOLE) --test cli a_new_project_builds -- --ignored
-	target/release/tarn-bench faults --short
+	$(CHECKED) test $(WHOLE) --lib --bins fuzz::
+	$(CHECKED) test $(WHOLE) --test seeds --test scenarios
+	$(FAULTS) --short
 
 lint:
 	$(CARGO) fmt --all --check
@@ -33,8 +39,13 @@ bench: build
 	@target/release/tarn-bench $(SCENARIO) $(ARGS)
 
 faults: build
-	@target/release/tarn-bench faults $(ARGS)
+	@$(FAULTS) $(ARGS)
 
 # Gives each decoder ten million inputs, and prints a line for it. Some make files, which is far quicker in memory.
 fuzz:
-	TMPDIR=/dev/shm FUZZ_INPUTS=$${FUZZ_INPUTS:-10000000} $(CARGO) test $(WHOLE) --lib --bins fuzz:: -- --nocapture
+	TMPDIR=/dev/shm FUZZ_INPUTS=$${FUZZ_INPUTS:-10000000} $(CHECKED) test $(WHOLE) --lib --bins fuzz:: -- --nocapture
+
+# Runs the simulator with overflow checks.
+sim:
+	$(CHECKED) build $(WHOLE) --bin tarn-sim
+	@target/release/tarn-sim $(or $(ARGS),run --seeds 100000)

@@ -62,3 +62,10 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.vertex }} limits {{ $labels.job }}. The console says why."
+
+      - alert: TarnCertificateExpiring
+        expr: tarn_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A certificate of {{ $labels.job }} expires within a week. Replace its file; no restart is needed."

@@ -84,8 +84,8 @@ changed, or that were new, ran again at e2a8ed1, 3c293b9 or cd7a0d5. There was n
 
 ## Not covered
 
-- It has no guidance from coverage, so it is weaker than libFuzzer for each input. Release builds wrap on overflow, and
-  that is what was run.
+- It has no guidance from coverage, so it is weaker than libFuzzer for each input.
+- The long runs above were of builds that wrap on overflow. `make fuzz` now checks it: see [overflow checks](overflow-checks.md).
 - The last two targets hand forged messages to the simulator's running workers and leader. They leave out the records in
   frames and the changes in cuts. Forged orders, and forged calls to the local store, are decoded but not carried out.
 - A decoder that spins shows only as a test that never ends.

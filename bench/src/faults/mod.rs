@@ -11,7 +11,7 @@ mod workers;
 
 use crate::rig::sandbox;
 use crate::run::{Options, Report};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::Serialize;
 use std::thread;
@@ -77,6 +77,9 @@ pub struct Suite {
     /// Leave this case out; may be repeated
     #[arg(long, value_name = "NAME")]
     skip: Vec<String>,
+    /// Leave out the cases that need a cluster, and so root, namespaces and loop devices
+    #[arg(long)]
+    skip_cluster: bool,
     /// List the cases, and run none
     #[arg(long)]
     list: bool,
@@ -112,7 +115,7 @@ pub struct Summary {
     pub passed: Vec<&'static str>,
     /// The names of the others.
     pub failed: Vec<&'static str>,
-    /// The names of those that this machine cannot run.
+    /// The names of those that `--skip-cluster` left out.
     pub skipped: Vec<&'static str>,
 }
 
@@ -131,17 +134,17 @@ impl Suite {
             }
             return Ok(summary);
         }
+        if self.skip_cluster {
+            summary.skipped = sandboxed.drain(..).map(|case| case.name).collect();
+            summary.skipped.iter().for_each(|name| eprintln!("SKIPPED {name}"));
+        }
+        ensure!(sandboxed.len() + plain.len() > 0, "these flags leave no case to run; --list shows them all");
         if !sandboxed.is_empty() {
-            match sandbox::check() {
-                Ok(()) => sandbox::enter()?,
-                Err(why) if self.short => {
-                    summary.skipped = sandboxed.drain(..).map(|case| case.name).collect();
-                    eprintln!("SKIPPED {}, because no cluster can be made here: {why:#}", summary.skipped.join(", "));
-                }
-                Err(why) => {
-                    return Err(why.context("no cluster can be made here; --short runs the cases that need none"));
-                }
-            }
+            sandbox::check().context(
+                "no cluster can be made here; to leave out the cases that need one, give --skip-cluster, or \
+                 SKIP_CLUSTER=1 to make",
+            )?;
+            sandbox::enter()?;
         }
         let summary = Mutex::new(summary);
         self.run_side_by_side(sandboxed, plain, &summary);

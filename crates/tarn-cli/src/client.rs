@@ -1,15 +1,22 @@
 //! A client of Tarn's HTTP API.
 
 use crate::http::Problem;
+use anyhow::ensure;
 use axum::body::Body;
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderValue, Method, Request, StatusCode, Uri};
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
 use serde::de::DeserializeOwned;
+use std::convert::Infallible;
+use std::error::Error;
+use std::path::PathBuf;
 use std::time::Duration;
-use std::{env, fmt};
+use std::{env, fmt, io};
+use tarn_connectors::certificates::client_config;
 use tarn_runtime::settings::Secret;
+use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
 
 /// How long a server may take to start its answer.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -18,28 +25,35 @@ const DOCUMENT_BYTES_MAX: usize = 64 << 20;
 /// Which job to talk to.
 #[derive(clap::Args)]
 pub struct Target {
-    /// Where the job serves HTTP
-    #[arg(long, env = "TARN_URL", value_parser = base_url, default_value = "http://127.0.0.1:7070")]
+    /// Where the job serves HTTP, or a proxy in front of it serves HTTPS
+    #[arg(long, env = "TARN_URL", hide_env_values = true, value_parser = base_url, default_value = "http://127.0.0.1:7070")]
     pub url: String,
+    /// For an https URL: a PEM file of the authorities to trust, in place of the system's
+    #[arg(long, env = "TARN_CA_FILE", value_name = "FILE")]
+    ca_file: Option<PathBuf>,
     /// The job's read or admin token, if it has any; by default TARN_ADMIN_TOKEN or TARN_READ_TOKEN
     #[arg(long, env = "TARN_TOKEN", hide_env_values = true)]
     token: Option<Secret>,
 }
 
 impl Target {
-    pub fn client(&self) -> Client {
+    pub fn client(&self) -> anyhow::Result<Client> {
+        ensure!(!self.url.contains('@'), "the URL must not hold a password; give --token, or set TARN_TOKEN");
         let of_the_job =
             || ["TARN_ADMIN_TOKEN", "TARN_READ_TOKEN"].iter().find_map(|name| env::var(name).ok()?.parse().ok());
-        Client::new(self.token.clone().or_else(of_the_job).as_ref())
+        let token = self.token.clone().or_else(of_the_job);
+        match self.url.parse::<Uri>().ok().as_ref().and_then(Uri::scheme_str) {
+            Some("http") => Ok(Client::plain(token.as_ref())),
+            Some("https") => Ok(Client::new(token.as_ref(), client_config("the job", self.ca_file.as_deref(), None)?)),
+            _ => anyhow::bail!("{} is not an HTTP or HTTPS address, such as http://127.0.0.1:7070", self.url),
+        }
     }
 }
 
-fn base_url(text: &str) -> Result<String, &'static str> {
-    let url = if text.contains("://") { text.to_owned() } else { format!("http://{text}") };
-    match url.parse::<Uri>() {
-        Ok(uri) if uri.scheme_str() == Some("http") => Ok(url.trim_end_matches('/').into()),
-        _ => Err("write a plain HTTP address, such as http://127.0.0.1:7070"),
-    }
+/// It never fails, since that error would quote a password.
+fn base_url(text: &str) -> Result<String, Infallible> {
+    let scheme = if text.contains("://") { "" } else { "http://" };
+    Ok(format!("{scheme}{}", text.trim_end_matches('/')))
 }
 
 /// The URL of a stream's messages.
@@ -60,6 +74,8 @@ pub enum Failure {
     Absent(String),
     /// There was no whole answer in time, so the request may have had its effect.
     Unanswered(String),
+    /// The request was not sent, since nothing shows that only the job would read it.
+    Insecure(String),
     /// The server said no.
     Refused(StatusCode, String),
     /// The server is a coordinator that does not lead.
@@ -70,7 +86,9 @@ impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Failure::Absent(server) => write!(f, "nothing answers at {server}; start `tarn run`, or give its --url"),
-            Failure::Unanswered(reason) | Failure::Refused(_, reason) => f.write_str(reason),
+            Failure::Unanswered(reason) | Failure::Insecure(reason) | Failure::Refused(_, reason) => {
+                f.write_str(reason)
+            }
             Failure::Spare(problem) => {
                 f.write_str("no coordinator is known to lead")?;
                 problem.warnings.iter().flatten().try_for_each(|warning| write!(f, "; the one asked {warning}"))
@@ -79,18 +97,28 @@ impl fmt::Display for Failure {
     }
 }
 
-impl std::error::Error for Failure {}
+impl Error for Failure {}
 
 /// Keeps its connections open between requests.
 pub struct Client {
-    pool: legacy::Client<HttpConnector, Body>,
+    pool: legacy::Client<HttpsConnector<HttpConnector>, Body>,
     authorization: Option<HeaderValue>,
 }
 
 impl Client {
-    pub fn new(token: Option<&Secret>) -> Client {
+    /// For `http` URLs. It does not load the system's authorities, which is slow.
+    pub fn plain(token: Option<&Secret>) -> Client {
+        let tls = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .expect("the default provider has the default versions");
+        Client::new(token, tls.with_root_certificates(RootCertStore::empty()).with_no_client_auth())
+    }
+
+    fn new(token: Option<&Secret>, tls: ClientConfig) -> Client {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
+        connector.enforce_http(false);
+        let connector = HttpsConnector::from((connector, tls));
         // A token that no header can hold is wrong, and the server will say so.
         let authorization = token.and_then(|token| format!("Bearer {}", token.reveal()).try_into().ok());
         Client { pool: legacy::Client::builder(TokioExecutor::new()).build(connector), authorization }
@@ -102,7 +130,7 @@ impl Client {
         let server = request.uri().authority().map(ToString::to_string).unwrap_or_default();
         let response = match tokio::time::timeout(PATIENCE, self.pool.request(request)).await {
             Ok(Ok(response)) => response.map(Body::new),
-            Ok(Err(error)) if error.is_connect() => return Err(Failure::Absent(server)),
+            Ok(Err(error)) if error.is_connect() => return Err(unreached(server, &error)),
             Ok(Err(error)) => return Err(Failure::Unanswered(format!("lost the connection to {server}: {error}"))),
             Err(_) => return Err(Failure::Unanswered(format!("{server} did not answer within {PATIENCE:?}"))),
         };
@@ -124,6 +152,12 @@ impl Client {
     /// The leader's answer at `path`. The server at `base` is asked first, and if it is a spare, whom it names.
     pub async fn ask_leader<T: DeserializeOwned>(&self, method: Method, base: &str, path: &str) -> Result<T, Failure> {
         let body = match self.call(method.clone(), &format!("{base}{path}")).await {
+            Err(Failure::Spare(Problem { leader: Some(leader), .. })) if base.starts_with("https:") => {
+                Err(Failure::Insecure(format!(
+                    "{base} is a spare coordinator, and the leader's own address, {leader}, has no TLS; give the \
+                     --url of the proxy in front of the leader"
+                )))
+            }
             Err(Failure::Spare(Problem { leader: Some(leader), .. })) => {
                 self.call(method, &format!("http://{leader}{path}")).await
             }
@@ -136,6 +170,21 @@ impl Client {
     pub async fn call(&self, method: Method, url: &str) -> Result<Body, Failure> {
         let request = Request::builder().method(method).uri(url).body(Body::empty());
         self.send(request.map_err(|error| Failure::Unanswered(format!("cannot ask for {url}: {error}")))?).await
+    }
+}
+
+/// Why no connection was made.
+fn unreached(server: String, error: &(dyn Error + 'static)) -> Failure {
+    // The `source` of an `io::Error` passes over the error that it wraps.
+    let mut causes = std::iter::successors(Some(error), |error| match error.downcast_ref::<io::Error>() {
+        Some(error) => error.get_ref().map(|inner| inner as _),
+        None => (*error).source(),
+    });
+    match causes.find_map(|cause| cause.downcast_ref::<rustls::Error>()) {
+        Some(why) => Failure::Insecure(format!(
+            "TLS with {server} failed: {why}; name its authority with --ca-file, or use http:// if it has no TLS"
+        )),
+        None => Failure::Absent(server),
     }
 }
 

@@ -4,6 +4,7 @@
 //! A call never hangs for good: it ends in bounded time, with [`Error::Unavailable`] if need be, and the caller
 //! decides whether to try again.
 
+pub mod certificates;
 pub mod etcd;
 pub mod kafka;
 pub mod local;

@@ -139,3 +139,20 @@ async fn both_ends_check_certificates_over_tls() {
             .contains("certificate")
     );
 }
+
+#[tokio::test]
+async fn a_renewed_client_certificate_is_used_with_no_restart() {
+    let (servers, own) = (Servers::start("etcd", &["--secure"]), tempfile::tempdir().unwrap());
+    let (certificate, key) = (own.path().join("own.crt"), own.path().join("own.key"));
+    let self_signed = "req -x509 -newkey rsa:2048 -nodes -subj /O=stranger -out own.crt -keyout own.key";
+    let made = std::process::Command::new("openssl").args(self_signed.split(' ')).current_dir(&own).output().unwrap();
+    assert!(made.status.success(), "{made:?}");
+    let pem = |name: &str| servers.dir.join("etcd-tls").join(name);
+    let identity = Some((certificate.clone(), key.clone()));
+    let access = Access { authorities: Some(pem("ca.pem")), identity, user: None };
+    let etcd = Etcd::new(&format!("https://{}:{}", servers.address, PORT + 6), access, "job").unwrap();
+    assert!(etcd.read().await.is_err());
+    std::fs::copy(pem("server.crt"), certificate).unwrap();
+    std::fs::copy(pem("server.key"), key).unwrap();
+    servers::eventually("etcd lets it in", async || etcd.read().await.ok()).await;
+}

@@ -14,12 +14,13 @@ use base64::prelude::BASE64_STANDARD;
 use std::net::IpAddr;
 use std::sync::Arc;
 use subtle::ConstantTimeEq;
+use tarn_connectors::transport::listener::Ticket;
 
 /// They say only yes or no, and what calls them often cannot send a token.
 const PROBES: [&str; 2] = ["/healthz", "/readyz"];
 
 /// Puts every route of `routes`, and its fallbacks, behind the guard.
-pub fn guarded(routes: Router, security: &Security) -> Router {
+pub(crate) fn guarded(routes: Router, security: &Security) -> Router {
     routes.layer(middleware::from_fn_with_state(Arc::new(security.clone()), guard))
 }
 
@@ -27,7 +28,12 @@ async fn guard(State(security): State<Arc<Security>>, request: Request, next: Ne
     let is_probe = request.method().is_safe() && PROBES.contains(&request.uri().path());
     let mut response = match admit(&security, request.method(), request.headers()) {
         Err(refusal) if !is_probe => refusal.into_response(),
-        _ => next.run(request).await,
+        // Its connection is still a stranger's, which must not be kept for a request that the deadline would cut short.
+        Err(_) => ([(header::CONNECTION, "close")], next.run(request).await).into_response(),
+        Ok(()) => {
+            request.extensions().get().inspect(|ticket| Ticket::trust(ticket));
+            next.run(request).await
+        }
     };
     // A page that framed the console could have its buttons pressed.
     response.headers_mut().insert(header::X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));

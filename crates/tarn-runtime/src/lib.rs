@@ -9,6 +9,7 @@ mod coordinator;
 mod fuzz;
 mod guard;
 mod history;
+pub mod http;
 mod job;
 mod logs;
 pub mod monitor;
@@ -23,5 +24,5 @@ mod worker;
 
 pub use admission::Arguments;
 pub use command::{Command, REFUSED_EXIT_CODE, exit_code, run, set_up_process};
-pub use guard::guarded;
+pub use net::listen;
 pub use settings::Settings;

@@ -148,7 +148,8 @@ pub(crate) async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unp
     Ok(wire::decode(&packet)?)
 }
 
-pub(crate) fn listen(address: SocketAddr) -> Result<TcpListener> {
+/// Listens with a backlog that holds all of a large job's workers. Call it inside the Tokio runtime.
+pub fn listen(address: SocketAddr) -> Result<TcpListener> {
     let listen = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -156,17 +157,6 @@ pub(crate) fn listen(address: SocketAddr) -> Result<TcpListener> {
         socket.listen(4096)
     };
     listen().with_context(|| format!("cannot listen on {address}"))
-}
-
-/// The next connection. A failure to accept one, such as for want of files, passes.
-pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
-    loop {
-        match listener.accept().await {
-            Ok(accepted) => return accepted,
-            Err(error) => tracing::warn!("cannot accept a connection: {error}"),
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
 }
 
 /// Why a connection could not be made.

@@ -28,6 +28,9 @@ pub trait Program: Send + Sync {
     /// A stage whose state is to be migrated or discarded when going on from this version, if there is any.
     fn stage_changed_since(&self, version: u32) -> Option<String>;
 
+    /// Whether any later vertex waits for the watermarks of this one.
+    fn has_watermarks(&self, vertex: VertexId) -> bool;
+
     /// Called once when a worker starts, inside the Tokio runtime, so that service clients can connect early.
     fn warm_up(&self);
 

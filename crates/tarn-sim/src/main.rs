@@ -110,7 +110,7 @@ fn run(seeds: &Seeds, Flavour { event_time, operated }: Flavour) -> bool {
 fn show(failures: &BTreeMap<u64, Failure>, flags: &str) {
     for kind in FailureKind::VARIANTS {
         for (seed, failure) in failures.iter().filter(|(_, failure)| failure.kind == *kind).take(FAILURES_SHOWN) {
-            println!("cargo run --release -p tarn-sim -- trace {seed}{flags}    # {failure}");
+            println!("make sim ARGS='trace {seed}{flags}'    # {failure}");
         }
     }
 }

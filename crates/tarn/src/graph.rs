@@ -204,6 +204,10 @@ impl Program for Graph {
         mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, time.map_or(-1, |time| time.as_millis() as _));
     }
 
+    fn has_watermarks(&self, vertex: VertexId) -> bool {
+        self.onward_from(vertex).skip(1).any(|later| later.reads_watermark)
+    }
+
     fn warm_up(&self) {
         self.warm_ups.iter().for_each(|warm_up| warm_up());
     }

@@ -75,7 +75,7 @@ async fn see_through(target: &Target, path: String) -> Result<()> {
 }
 
 async fn repeat_until_done(target: &Target, mut path: String) -> Result<Answer> {
-    let (client, started) = (target.client(), Instant::now());
+    let (client, started) = (target.client()?, Instant::now());
     let (mut answered_at, mut told, mut told_at) = (None, String::new(), started);
     loop {
         let news = match client.ask_leader::<Answer>(Method::POST, &target.url, &path).await {
@@ -106,6 +106,7 @@ fn may_pass(failure: &Failure, was_answered: bool) -> bool {
     match failure {
         Failure::Absent(_) => was_answered,
         Failure::Unanswered(_) | Failure::Spare(_) => true,
+        Failure::Insecure(_) => false,
         Failure::Refused(status, _) => *status == StatusCode::SERVICE_UNAVAILABLE,
     }
 }

@@ -42,7 +42,7 @@ pub struct Options {
 
 pub async fn run(options: Options) -> Result<()> {
     let mut sender = Sender {
-        client: options.target.client(),
+        client: options.target.client()?,
         url: messages_url(&options.target, &options.stream),
         id: uuid::Uuid::new_v4().to_string(),
         sequence: 0,
@@ -146,7 +146,7 @@ impl Sender {
 fn may_pass(failure: &Failure) -> bool {
     match failure {
         Failure::Absent(_) | Failure::Unanswered(_) => true,
-        Failure::Spare(_) => false,
+        Failure::Spare(_) | Failure::Insecure(_) => false,
         Failure::Refused(status, _) => {
             [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE, StatusCode::REQUEST_TIMEOUT]
                 .contains(status)

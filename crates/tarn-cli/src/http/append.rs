@@ -22,7 +22,7 @@ const CLIENT_BYTES_MAX: usize = 128;
 /// A body holds room in the write queue while it arrives, so it may not dawdle.
 const BODY_PATIENCE: Duration = Duration::from_secs(30);
 /// The most that is allocated on the word of `Content-Length` alone.
-const TRUSTED_BYTES_MAX: u64 = 256 << 10;
+const TRUSTED_BYTES_MAX: u64 = 64 << 10;
 
 pub async fn messages(
     State(api): State<Arc<Api>>,

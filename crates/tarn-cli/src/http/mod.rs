@@ -14,9 +14,9 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
+use std::convert::Infallible;
 use std::sync::Arc;
 use tarn_connectors::Error;
 use tarn_connectors::local::{Store, Stream};
@@ -42,7 +42,7 @@ pub struct Api {
 }
 
 /// Serves until it is dropped.
-pub async fn serve(listener: TcpListener, api: Api, security: Security) -> std::io::Result<()> {
+pub async fn serve(listener: TcpListener, api: Api, security: Security) -> Infallible {
     let router = Router::new()
         .route("/status", get(status))
         .route("/streams", get(streams))
@@ -54,9 +54,7 @@ pub async fn serve(listener: TcpListener, api: Api, security: Security) -> std::
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("{method} is not allowed here; {ROUTES}"))
         })
         .with_state(Arc::new(api));
-    let router = tarn_runtime::guarded(router, &security);
-    // Otherwise a followed stream's small chunks would wait for acknowledgements. Failing that is only slower.
-    axum::serve(listener.tap_io(|socket| drop(socket.set_nodelay(true))), router).await
+    tarn_runtime::http::serve(listener, router, &security).await
 }
 
 async fn status(State(api): State<Arc<Api>>) -> Json<Status> {

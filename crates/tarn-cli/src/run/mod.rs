@@ -25,7 +25,6 @@ use tarn_connectors::local::{self, Limits, Retention, Store};
 use tarn_runtime::Settings;
 use tarn_runtime::settings::Given;
 use tarn_runtime::status::JobState;
-use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// How much input may be on its way to the disk: four of the largest requests.
@@ -61,14 +60,13 @@ pub async fn run(options: Options) -> Result<()> {
     let plan = job.describe(&given).await?;
     let folder = Folder::lock(&settings.dir)?;
     let address = settings.http.context("the launcher has no HTTP address")?;
-    let http_listener = TcpListener::bind(address)
-        .await
-        .with_context(|| format!("cannot serve on {address}; choose another --http"))?;
+    let http_listener =
+        tarn_runtime::listen(address).with_context(|| format!("cannot serve on {address}; choose another --http"))?;
     let url = format!("http://{}", http_listener.local_addr()?);
 
     let is_resumed = folder.check(&plan.name, &settings)?;
     let store = Store::open(&folder.store(), limits(&settings))?;
-    let store_listener = TcpListener::bind("127.0.0.1:0").await.context("cannot listen on the loopback address")?;
+    let store_listener = tarn_runtime::listen(([127, 0, 0, 1], 0).into())?;
     given.set("local", store_listener.local_addr()?.to_string());
     given.set_default("checkpoints", folder.checkpoints());
     tokio::spawn(local::serve(store_listener, transport, store.clone()));
@@ -85,7 +83,7 @@ pub async fn run(options: Options) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     introduce(&plan.name, &settings, is_resumed, &url);
     let mut supervisor = Supervisor::start(job, &given, folder.path(), settings.workers);
-    let leader = Arc::new(Leader::new(supervisor.roster(), Client::new(security.admin_token.as_ref())));
+    let leader = Arc::new(Leader::new(supervisor.roster(), Client::plain(security.admin_token.as_ref())));
     let (workers, Settings { tolerate, kafka, .. }) = (supervisor.wanted_workers(), settings);
     let api = Api { plan, store, leader: leader.clone(), workers, tolerate, kafka, kill_button: options.kill_button };
     tokio::spawn(http::serve(http_listener, api, security));

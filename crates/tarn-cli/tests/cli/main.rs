@@ -2,6 +2,8 @@
 //!
 //! Mostly the job is `idle-job`, which has a plan and processes but does nothing, since the launcher is what is tested.
 
+mod certificates;
+mod floods;
 mod histories;
 mod http;
 mod joining;

@@ -81,7 +81,7 @@ fn a_wrong_stream_or_address_is_explained() {
     assert!(outcome(&mut launcher.tarn("status"), "").unwrap().starts_with("starting, not protected"));
     assert_refused(&mut launcher.tarn("send a/b?"), "has no stream \"a/b?\"; it has in, out");
     assert_refused(&mut launcher.tarn("tail out --partition 9"), "has no partition 9");
-    assert_refused(&mut tarn("status --url https://example.com"), "plain HTTP");
+    assert_refused(&mut tarn("status --url ftp://example.com"), "HTTP or HTTPS");
     for command in ["status", "send in", "tail out"] {
         assert_refused(&mut tarn(&format!("{command} --url 127.0.0.1:1")), "start `tarn run`, or give its --url");
     }

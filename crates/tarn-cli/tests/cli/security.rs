@@ -79,10 +79,20 @@ fn no_complaint_about_a_setting_quotes_a_secret() {
         ("--kafka me:hunter2@k:1", "must not hold a password"),
         ("--etcd e:1,http://me:hunter2@e:2", "must not hold a password"),
         ("--checkpoints s3://me:hunter2@bucket/x", "must not hold a password"),
+        ("--checkpoints s3://me:hunter2/x@bucket", "must not hold a password"),
+        ("--checkpoints s3://me:hunter2,x@bucket", "must not hold a password"),
+        ("--checkpoints s3://hunter2@bucket", "must not hold a password"),
+        ("--checkpoints s3://bucket/x?secret=hunter2", "must not hold a password"),
+        ("--kafka me:hunter2/x@k:1", "must not hold a password"),
+        ("--etcd me:hunter2,x@e:1", "must not hold a password"),
     ] {
         let complaint = outcome(&mut tarn_run(dir.path(), flags), "").unwrap_err();
         assert!(complaint.contains(remedy) && !complaint.contains("hunter2"), "{flags}: {complaint}");
     }
+    let mut by_endpoint = tarn_run(dir.path(), "--checkpoints s3://bucket/team@site");
+    assert_refused(by_endpoint.env("AWS_ENDPOINT", "http://me:hunter2@s3"), "AWS_ENDPOINT must not hold a password");
+    let complaint = outcome(&mut tarn("status --url http://me:hunter2@127.0.0.1:1"), "").unwrap_err();
+    assert!(complaint.contains("--token") && !complaint.contains("hunter2"), "{complaint}");
     for command in ["run --help", "status --help"] {
         let help = outcome(tarn(command).envs([("TARN_TOKEN", ADMIN), ("TARN_ADMIN_TOKEN", ADMIN)]), "").unwrap();
         assert!(!help.contains("hunter2"), "{help}");

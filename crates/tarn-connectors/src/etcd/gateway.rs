@@ -1,6 +1,7 @@
 //! Calls to the JSON gateway that etcd serves on its client port, with failover between members.
 
 use super::wire::{Refusal, Response};
+use crate::certificates::Renewable;
 use crate::{Error, Result};
 use parking_lot::Mutex;
 use reqwest::{Certificate, Identity, Url};
@@ -56,7 +57,7 @@ struct Failure {
 }
 
 pub struct Gateway {
-    http: reqwest::Client,
+    http: Renewable<reqwest::Client>,
     members: Vec<Url>,
     /// The member to try first: the last that has not failed.
     preferred: AtomicUsize,
@@ -69,18 +70,11 @@ impl Gateway {
         let scheme = if access.authorities.is_some() || access.identity.is_some() { "https" } else { "http" };
         let members =
             endpoints.split(',').map(|endpoint| member_url(endpoint.trim(), scheme)).collect::<Result<Vec<_>>>()?;
-        let mut http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).timeout(CALL_TIMEOUT);
-        if let Some(path) = &access.authorities {
-            http = http.tls_certs_only(Certificate::from_pem_bundle(&read(path)?).map_err(|why| unusable(path, why))?);
-        } else if members.iter().all(|member| member.scheme() == "http") {
-            // The system's are slow to load, and a small container has none.
-            http = http.tls_certs_only([]);
-        }
-        if let Some((certificate, key)) = &access.identity {
-            let both = [read(certificate)?, read(key)?].join(&b'\n');
-            http = http.identity(Identity::from_pem(&both).map_err(|why| unusable(key, why))?);
-        }
-        let http = http.build().map_err(|why| Error::Fatal(format!("cannot set up TLS for etcd: {}", causes(why))))?;
+        let is_plain = members.iter().all(|member| member.scheme() == "http");
+        let identity = access.identity.as_ref().map(|(certificate, key)| (certificate.as_path(), key.as_path()));
+        let http = Renewable::new(access.authorities.as_deref(), identity, move |authorities, identity| {
+            http_client(authorities, identity, is_plain)
+        })?;
         Ok(Gateway { http, members, preferred: AtomicUsize::new(0), user: access.user, token: Mutex::default() })
     }
 
@@ -124,7 +118,7 @@ impl Gateway {
     ) -> std::result::Result<Response, Failure> {
         let unavailable = |why: String| Error::Unavailable(format!("cannot use etcd at {member}: {why}"));
         let lost = |why: reqwest::Error| Failure { may_have_run: !why.is_connect(), error: unavailable(causes(why)) };
-        let mut post = self.http.post(format!("{member}v3/{path}")).body(request.to_string());
+        let mut post = self.http.get().post(format!("{member}v3/{path}")).body(request.to_string());
         if let Some(token) = token {
             post = post.header("authorization", token);
         }
@@ -156,6 +150,29 @@ impl Gateway {
         };
         Failure { error, may_have_run: true }
     }
+}
+
+fn http_client(
+    authorities: Option<&Path>,
+    identity: Option<(&Path, &Path)>,
+    is_plain: bool,
+) -> Result<reqwest::Client> {
+    let mut http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).timeout(CALL_TIMEOUT);
+    if let Some(path) = authorities {
+        let found = Certificate::from_pem_bundle(&read(path)?).map_err(|why| unusable(path, why))?;
+        if found.is_empty() {
+            return Err(unusable(path, "it holds no certificate"));
+        }
+        http = http.tls_certs_only(found);
+    } else if is_plain {
+        // The system's are slow to load, and a small container has none.
+        http = http.tls_certs_only([]);
+    }
+    if let Some((certificate, key)) = identity {
+        let both = [read(certificate)?, read(key)?].join(&b'\n');
+        http = http.identity(Identity::from_pem(&both).map_err(|why| unusable(key, why))?);
+    }
+    http.build().map_err(|why| Error::Fatal(format!("cannot set up TLS for etcd: {}", causes(why))))
 }
 
 fn member_url(endpoint: &str, scheme: &str) -> Result<Url> {

@@ -3,11 +3,11 @@
 use super::wire::{self, Frame, LONG_POLL, Reply, Request};
 use super::{Run, Store};
 use crate::Result;
+use crate::transport::listener::{self, Callers, Ticket};
 use crate::transport::{Socket, Transport};
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::io::{AsyncWriteExt, BufReader, BufWriter, ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -24,42 +24,42 @@ type Answer = (io::Result<Vec<u8>>, OwnedSemaphorePermit);
 
 /// Answers every client of `listener`. Dropping the future closes their connections.
 pub async fn serve(listener: TcpListener, transport: Transport, store: Store) -> Infallible {
-    let mut connections = JoinSet::new();
-    loop {
-        match listener.accept().await {
-            Ok((socket, peer)) => {
-                let (transport, store) = (transport.clone(), store.clone());
-                connections.spawn(async move {
-                    let Err(error) = converse(socket, transport, store).await;
-                    if error.kind() == ErrorKind::InvalidData {
-                        tracing::error!("closed the connection from {peer} to the store: {error}");
-                    }
-                });
-            }
-            Err(error) => {
-                tracing::error!("the store cannot accept a connection: {error}");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
+    let handle = |socket, ticket| {
+        let conversation = converse(socket, ticket, transport.clone(), store.clone());
+        async {
+            let Err(error) = conversation.await;
+            // Clients come and go, and only nonsense is worth a line in the log.
+            if error.kind() == ErrorKind::InvalidData { Err(error.into()) } else { Ok(()) }
         }
-        while connections.try_join_next().is_some() {}
-    }
+    };
+    listener::serve(listener, Callers::Peers, handle).await
 }
 
-async fn converse(socket: TcpStream, transport: Transport, store: Store) -> io::Result<Infallible> {
-    let (incoming, outgoing) = tokio::io::split(transport.as_server(socket).await?);
+async fn converse(socket: TcpStream, ticket: Ticket, transport: Transport, store: Store) -> io::Result<Infallible> {
+    let socket = transport.as_server(socket).await?;
+    // Without TLS, only a whole call shows that the caller is one of the job's processes.
+    let mut unproven = Some(ticket);
+    unproven.take_if(|_| matches!(socket, Socket::Tls(_))).inspect(Ticket::trust);
+    let (incoming, outgoing) = tokio::io::split(socket);
     let (answers, queued) = mpsc::channel(REPLIES_QUEUED_MAX);
     tokio::select! {
-        ended = start_calls(incoming, store, answers) => ended,
+        ended = start_calls(incoming, unproven, store, answers) => ended,
         ended = send_replies(outgoing, queued) => ended,
     }
 }
 
-async fn start_calls(socket: ReadHalf<Socket>, store: Store, answers: mpsc::Sender<Answer>) -> io::Result<Infallible> {
+async fn start_calls(
+    socket: ReadHalf<Socket>,
+    mut unproven: Option<Ticket>,
+    store: Store,
+    answers: mpsc::Sender<Answer>,
+) -> io::Result<Infallible> {
     let mut socket = BufReader::new(socket);
     let room = Arc::new(Semaphore::new(UNANSWERED_BYTES_MAX));
     let mut calls = JoinSet::new();
     loop {
         let Frame { call, content, size_bytes } = wire::read(&mut socket).await?;
+        unproven.take().inspect(Ticket::trust);
         let weight = size_bytes.clamp(CALL_BYTES_MIN, UNANSWERED_BYTES_MAX) as u32;
         let weight = room.clone().acquire_many_owned(weight).await.map_err(io::Error::other)?;
         let (store, answers) = (store.clone(), answers.clone());

@@ -1,12 +1,11 @@
 //! Connections, and what the server's errors mean for the job.
 
+use crate::certificates::{Renewable, client_config};
 use crate::{Error, Result};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
-use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -27,7 +26,7 @@ const FATAL_CLASSES: [&str; 11] = ["0A", "21", "22", "23", "28", "3D", "3F", "42
 #[derive(Clone)]
 pub struct Server {
     config: Config,
-    tls: MakeRustlsConnect,
+    tls: Renewable<MakeRustlsConnect>,
 }
 
 impl Server {
@@ -41,23 +40,16 @@ impl Server {
         let config = url.parse().ok().filter(|config: &Config| !config.get_hosts().is_empty());
         let mut config = config.ok_or_else(|| Error::Fatal(unreadable.into()))?;
         config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT));
-        let authorities = match std::env::var_os("PGSSLROOTCERT").map(PathBuf::from) {
-            Some(file) => rustls_native_certs::load_certs_from_paths(Some(&file), None),
-            None => rustls_native_certs::load_native_certs(),
-        };
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(authorities.certs);
-        let tls = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-            .with_safe_default_protocol_versions()
-            .expect("the default provider has the default versions")
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        Ok(Server { config, tls: MakeRustlsConnect::new(tls) })
+        let authorities = std::env::var_os("PGSSLROOTCERT").map(PathBuf::from);
+        let tls = Renewable::new(authorities.as_deref(), None, |authorities, _| {
+            client_config("PostgreSQL", authorities, None).map(MakeRustlsConnect::new)
+        })?;
+        Ok(Server { config, tls })
     }
 
     /// A new session, which `pg_stat_activity` shows as `label`.
     pub(super) async fn connect(&self, label: &str) -> Result<Session> {
-        let (client, connection) = self.config.clone().application_name(label).connect(self.tls.clone()).await?;
+        let (client, connection) = self.config.clone().application_name(label).connect(self.tls.get()).await?;
         let session = Session { client, connection: tokio::spawn(connection).abort_handle() };
         session.client.batch_execute(SESSION).await?;
         Ok(session)

@@ -4,11 +4,13 @@
 //! by the job's authority and bears [`CERTIFIED_NAME`]. The greeting then says which process it is.
 
 mod handed_over;
+pub mod listener;
 mod socket;
 
 pub use handed_over::HandedOver;
 pub use socket::Socket;
 
+use crate::certificates::{self, Renewable};
 use crate::{Error, Result};
 use std::fmt::Display;
 use std::io;
@@ -35,14 +37,21 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How this process's connections are protected.
 #[derive(Clone)]
-pub struct Transport(Option<(TlsConnector, TlsAcceptor)>);
+pub struct Transport(Option<Renewable<(TlsConnector, TlsAcceptor)>>);
 
 impl Transport {
     /// No protection.
     pub const PLAIN: Transport = Transport(None);
 
-    /// Mutual TLS 1.3, with the three PEM files in `folder`.
+    /// Mutual TLS 1.3, with the three PEM files in `folder`. When they change, new connections use the new ones.
     pub fn mutual_tls(folder: &Path) -> Result<Transport> {
+        let [authority, chain, key] = [AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE].map(|name| folder.join(name));
+        let folder = folder.to_owned();
+        let ends = Renewable::new(Some(&authority), Some((&chain, &key)), move |_, _| Transport::load(&folder))?;
+        Ok(Transport(Some(ends)))
+    }
+
+    fn load(folder: &Path) -> Result<(TlsConnector, TlsAcceptor)> {
         let [authority_path, chain_path, key_path] =
             [AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE].map(|name| folder.join(name));
         let mut roots = RootCertStore::empty();
@@ -69,7 +78,7 @@ impl Transport {
                 .with_protocol_versions(&[&rustls::version::TLS13])?
                 .with_root_certificates(roots)
                 .with_client_auth_cert(chain, key)?;
-            Ok(Transport(Some((Arc::new(client).into(), Arc::new(server).into()))))
+            Ok((Arc::new(client).into(), Arc::new(server).into()))
         };
         configure().map_err(|error: rustls::Error| unusable(&key_path, error))
     }
@@ -77,14 +86,14 @@ impl Transport {
     /// Protects a connection that this process made.
     pub async fn as_client(&self, tcp: TcpStream) -> io::Result<Socket> {
         tcp.set_nodelay(true)?;
-        let Some((connector, _)) = &self.0 else { return Ok(Socket::Plain(tcp)) };
+        let Some((connector, _)) = self.0.as_ref().map(Renewable::get) else { return Ok(Socket::Plain(tcp)) };
         Ok(Socket::Tls(Box::new(TlsStream::Client(handshake(connector.connect(certified_name(), tcp)).await?))))
     }
 
     /// Protects a connection that this process accepted. Under TLS, nothing that a stranger sent is ever returned.
     pub async fn as_server(&self, tcp: TcpStream) -> io::Result<Socket> {
         tcp.set_nodelay(true)?;
-        let Some((_, acceptor)) = &self.0 else { return Ok(Socket::Plain(tcp)) };
+        let Some((_, acceptor)) = self.0.as_ref().map(Renewable::get) else { return Ok(Socket::Plain(tcp)) };
         let stream = handshake(acceptor.accept(tcp)).await?;
         // rustls checks a server's name, but not a client's, and the authority may sign for other things too.
         let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
@@ -111,11 +120,7 @@ fn check_name(certificate: &CertificateDer) -> Result<(), rustls::Error> {
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let found = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    match found.map_err(|error| unusable(path, error))? {
-        found if found.is_empty() => Err(unusable(path, "it holds no certificate")),
-        found => Ok(found),
-    }
+    certificates::read(path).map_err(|error| unusable(path, error))
 }
 
 fn unusable(path: &Path, why: impl Display) -> Error {

@@ -161,7 +161,7 @@ impl Primary {
             standbys: Standbys::new(role.task),
             cuts: Cuts::default(),
             standstill: Standstill::default(),
-            promises: cx.driver.watermark(role).map(|_| Promises::new(promised_us)),
+            promises: cx.driver.has_watermarks(role.task).then(|| Promises::new(promised_us)),
         }
     }
 

@@ -114,7 +114,7 @@ impl Primary {
         (self.offset, self.by) = (self.offset + 1, step.by);
         made.frames.into_iter().for_each(|(channel, frame)| self.outlets.push(channel, frame, step.tick, self.offset));
         if let Some(promises) = &mut self.promises {
-            promises.push(self.offset, cx.driver.watermark(self.role).unwrap_or_default());
+            promises.push(self.offset, cx.driver.watermark(self.role));
         }
         if !made.sink.is_empty() {
             let (sink, mut rest) = (self.sink.as_mut().expect("only a sink makes output to commit"), made.sink);

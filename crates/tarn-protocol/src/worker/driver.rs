@@ -76,8 +76,11 @@ pub trait Driver {
     /// Runs a step, live or replayed, on frames that are each named by their producer. An error stops the job.
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String>;
 
-    /// The watermark of a started task's output as of its last step, or `None` if no later task ever waits for one.
-    fn watermark(&mut self, primary: Role) -> Option<Watermark>;
+    /// Whether any later task ever waits for this one's watermarks. It is asked before the task has started.
+    fn has_watermarks(&self, task: TaskId) -> bool;
+
+    /// The watermark of a started task's output as of its last step, if it [has any](Driver::has_watermarks).
+    fn watermark(&mut self, primary: Role) -> Watermark;
 
     /// The time of the watermark that a logged step acted on, or 0.
     fn relied_us(&mut self, primary: Role, choices: &[u8]) -> u64;

@@ -10,6 +10,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tarn_connectors::transport::listener::{self, Callers, Ticket};
 use tarn_protocol::message::Order;
 use tarn_protocol::{Assignment, Epoch, Member, wire};
 use tokio::io::BufReader;
@@ -75,17 +76,16 @@ pub(super) fn send<'a>(lines: impl Iterator<Item = &'a mut Line>, order: &Order,
 }
 
 pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
-    for number in 0.. {
-        let ((stream, from), process) = (net::accept(&listener).await, process.clone());
-        tokio::spawn(async move {
-            if let Err(error) = attend(&process, number, stream).await {
-                tracing::warn!("dropped a connection from {from}: {error:#}");
-            }
-        });
-    }
+    let mut number = 0;
+    let handle = |tcp, ticket| {
+        number += 1;
+        let process = process.clone();
+        async move { attend(&process, number, tcp, ticket).await }
+    };
+    listener::serve(listener, Callers::Peers, handle).await;
 }
 
-async fn attend(process: &Process, number: u64, tcp: TcpStream) -> Result<()> {
+async fn attend(process: &Process, number: u64, tcp: TcpStream, ticket: Ticket) -> Result<()> {
     let is_for_me = |purpose: &Purpose| match purpose {
         Purpose::Control { to, .. } | Purpose::StoreCheck { to, .. } => *to == process.me.id,
         Purpose::Ping { to } => *to == process.me.id.0,
@@ -98,6 +98,7 @@ async fn attend(process: &Process, number: u64, tcp: TcpStream) -> Result<()> {
         }
         _ => return Ok(()),
     };
+    ticket.trust();
     let ((reader, mut writer), welcomed_at) = (tokio::io::split(stream), Instant::now());
     let mut reader = BufReader::new(reader);
     let FromWorker::Clock(reading) = timeout(ABANDON_AFTER, net::read(&mut reader, net::GREETING_BYTES_MAX)).await??

@@ -7,7 +7,6 @@ use crate::monitor::{self, console, metrics};
 use crate::retry;
 use crate::settings::Settings;
 use crate::status::{History, Status};
-use crate::threads::die;
 use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -44,8 +43,7 @@ pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
         .nest("/admin", admin_routes())
         .merge(console::routes())
         .with_state(process.clone());
-    let routes = crate::guarded(routes, &process.job.settings.security);
-    axum::serve(listener, routes).await.unwrap_or_else(|error| die(error));
+    crate::http::serve(listener, routes, &process.job.settings.security).await;
 }
 
 /// A spare's refusal, which says where the leader is if it knows.

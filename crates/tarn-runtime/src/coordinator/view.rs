@@ -10,6 +10,7 @@ use crate::status::{
     WorkerStatus,
 };
 use std::collections::{BTreeMap, BTreeSet};
+use tarn_connectors::certificates;
 use tarn_protocol::{Course, Epoch, Member, Record, TaskId, WorkerId};
 
 const WARNINGS_MAX: usize = 16;
@@ -85,6 +86,7 @@ impl View {
             logic: process.job.identity.logic_id(),
             protected: is_running && self.record.is_protected(tolerate as usize),
             tolerate,
+            certificate_expiry_unix_seconds: first_certificate_expiry(&workers),
             vertices: vertices(process, &workers),
             progress: Progress::sum(self.measures.values().flat_map(|it| it.readings.progress.iter().copied())),
             workers,
@@ -132,6 +134,11 @@ impl View {
             load,
         }
     }
+}
+
+fn first_certificate_expiry(workers: &[WorkerStatus]) -> Option<u64> {
+    let of_workers = workers.iter().filter_map(|worker| worker.counters.get("certificate_expiry_timestamp_seconds"));
+    of_workers.copied().filter(|seconds| *seconds > 0).chain(certificates::first_expiry_unix_seconds()).min()
 }
 
 fn coordinators(Process { me, notices, .. }: &Process) -> Vec<CoordinatorStatus> {

@@ -17,6 +17,7 @@ pub fn of_job(status: &Status) -> Response {
         status.coordinators.iter().any(|it| it.leader) as u8,
     );
     page.job(status);
+    page.certificate_expiry(status.certificate_expiry_unix_seconds);
     page.recoveries(status);
     page.checkpoints(status);
     page.commit_delays(&status.commit_delays);
@@ -29,6 +30,7 @@ pub fn of_job(status: &Status) -> Response {
 pub(crate) fn of_spare() -> Response {
     let mut page = Page::default();
     page.gauge("leader", "Whether a leading coordinator gave these figures.", 0);
+    page.certificate_expiry(tarn_connectors::certificates::first_expiry_unix_seconds());
     page.into_response()
 }
 
@@ -58,6 +60,11 @@ impl Page {
         self.gauge("job_protected", "Whether every task has all its standbys.", u8::from(status.protected));
         self.gauge("job_epoch", "The assignment's epoch.", status.epoch);
         self.gauge("workers", "The workers that are members of the job.", status.workers.len());
+    }
+
+    fn certificate_expiry(&mut self, unix_seconds: Option<u64>) {
+        let value = unix_seconds.map_or("+Inf".into(), |seconds| seconds.to_string());
+        self.gauge("certificate_expiry_timestamp_seconds", "When the first certificate in use expires.", value);
     }
 
     fn recoveries(&mut self, status: &Status) {

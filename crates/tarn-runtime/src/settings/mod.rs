@@ -272,13 +272,17 @@ impl Settings {
         self.security.check_meeting_place("listen", self.listen)?;
         self.local.map_or(Ok(()), |local| self.security.check_meeting_place("local", local))?;
         self.security.check_http(self.http)?;
-        for (setting, addresses, remedy) in [
+        let s3_remedy = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
+        let is_s3 = self.checkpoints.as_ref().is_some_and(|url| url.starts_with("s3://"));
+        let s3_endpoints = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"]
+            .map(|variable| (variable, std::env::var(variable).ok().filter(|_| is_s3), s3_remedy));
+        let settings = [
             ("etcd", Some(self.etcd.join(",")), "docs/etcd.md says how to log in"),
             ("kafka", self.kafka.clone(), "give it as --kafka-option sasl.password=.."),
-            ("checkpoints", self.checkpoints.clone(), "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"),
-        ] {
-            let mut addresses = addresses.iter().flat_map(|addresses| addresses.split(','));
-            addresses.try_for_each(|address| security::check_no_password(setting, address, remedy))?;
+            ("checkpoints", self.checkpoints.clone(), s3_remedy),
+        ];
+        for (setting, address, remedy) in settings.into_iter().chain(s3_endpoints) {
+            address.map_or(Ok(()), |address| security::check_no_password(setting, &address, remedy))?;
         }
         ensure!(
             self.kafka_options.iter().all(|option| !option.key.is_empty()),

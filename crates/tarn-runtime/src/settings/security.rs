@@ -81,11 +81,21 @@ fn is_loopback(address: SocketAddr) -> bool {
 }
 
 /// Refuses a password in an address, since addresses appear in logs and errors.
+///
+/// A password may hold any character, so the text is not split at a slash or a comma as a parser would split it.
 pub(super) fn check_no_password(setting: &str, address: &str, remedy: &str) -> Result<()> {
-    let after_scheme = address.split_once("://").map_or(address, |(_, rest)| rest);
-    let authority = after_scheme.split('/').next().unwrap_or_default();
-    ensure!(!(authority.contains('@') && authority.contains(':')), "{setting} must not hold a password; {remedy}");
+    let is_folder = address.starts_with(['/', '.']) || address.starts_with("file://");
+    let rest =
+        ["s3://", "http://", "https://"].iter().find_map(|scheme| address.strip_prefix(scheme)).unwrap_or(address);
+    let has_user = rest.rsplit_once('@').is_some_and(|(before, _)| before.contains(':') || is_user(address, before));
+    let has_query = address.contains("://") && address.contains('?');
+    ensure!(is_folder || !(has_user || has_query), "{setting} must not hold a password, a user or a query; {remedy}");
     Ok(())
+}
+
+/// A lone token may stand where a URL has its user. Further on, `@` is just a character of the path.
+fn is_user(address: &str, before_at: &str) -> bool {
+    address.contains("://") && !before_at.contains('/')
 }
 
 /// Text that must never be shown. It has no `Display`, and parsing never fails, since that error would quote it.

@@ -31,8 +31,10 @@ pub struct Status {
     pub error: Option<String>,
     /// The latest times that an operator had it go on with `tarn recover`, and so not exactly once, oldest first.
     pub waivers: Vec<WaiverStatus>,
-    /// What its processes have been retrying for a while, such as a store that is away.
+    /// What its processes have been retrying for a while, such as a store that is away, and certificates to renew.
     pub warnings: Vec<String>,
+    /// When the first certificate of the leader or a worker expires, if they have any.
+    pub certificate_expiry_unix_seconds: Option<u64>,
     /// Whether every task has all its standbys, ready to take over.
     pub protected: bool,
     /// How many standbys that is.

@@ -25,7 +25,7 @@ const QUEUED_BYTES_MAX: u64 = 64 << 20;
 
 pub(super) enum Request {
     Write { primary: Role, channel: usize, first: u64, frames: Vec<Bytes> },
-    Read { primary: Role, channel: usize, first: u64 },
+    Read { primary: Role, channel: usize, first: u64, limit_bytes: usize },
     Trim { primary: Role, firsts: Vec<u64> },
     Retire(Role),
 }
@@ -115,8 +115,9 @@ impl Files {
                 self.write(primary, channel, first, &frames)?;
                 self.sizes.queued_bytes.fetch_sub(size_bytes(&frames), Relaxed);
             }
-            Request::Read { primary, channel, first } => {
-                inbox.done(Event::Unarchived { primary, channel, first, frames: self.read(primary, channel, first)? });
+            Request::Read { primary, channel, first, limit_bytes } => {
+                let frames = self.read(primary, channel, first, limit_bytes)?;
+                inbox.done(Event::Unarchived { primary, channel, first, frames });
             }
             Request::Trim { primary, firsts } => {
                 self.blocks.retain(|(r, channel, end), _| *r != primary || *end > firsts[*channel])
@@ -146,8 +147,8 @@ impl Files {
         Ok(())
     }
 
-    /// The frames from `first` to the end of its block.
-    fn read(&self, primary: Role, channel: usize, first: u64) -> Result<Vec<Bytes>> {
+    /// The frames from `first` on that are in its block and fit in `limit_bytes`. The first is given whatever its size.
+    fn read(&self, primary: Role, channel: usize, first: u64, limit_bytes: usize) -> Result<Vec<Bytes>> {
         let found = self.blocks.range((primary, channel, first + 1)..=(primary, channel, u64::MAX)).next();
         let Some(((.., end), block)) = found.filter(|((.., end), block)| end - block.frames <= first) else {
             return Ok(Vec::new());
@@ -156,7 +157,13 @@ impl Files {
         block.segment.file.read_exact_at(&mut bytes, block.offset).with_context(place)?;
         let mut frames: Vec<Bytes> = wire::decode(&bytes).with_context(place)?;
         ensure!(frames.len() as u64 == block.frames, "{} holds another block than was written there", place());
-        Ok(frames.split_off((first - (end - block.frames)) as usize))
+        let (mut frames, mut total_bytes) = (frames.split_off((first - (end - block.frames)) as usize), 0);
+        let fits = |frame: &&Bytes| {
+            total_bytes += frame.len();
+            total_bytes <= limit_bytes
+        };
+        frames.truncate(frames.iter().take_while(fits).count().max(1));
+        Ok(frames)
     }
 
     fn segment(&mut self) -> Result<Rc<Segment>> {
@@ -206,12 +213,20 @@ mod tests {
     fn frames_come_back_from_any_number_on() {
         let (_dir, files) = files();
         for first in 5..40 {
-            let read = files.read(Role::default(), 0, first).unwrap();
+            let read = files.read(Role::default(), 0, first, usize::MAX).unwrap();
             assert!(!read.is_empty());
             assert_eq!(read, frames(first..first + read.len() as u64));
         }
-        assert!(files.read(Role::default(), 0, 4).unwrap().is_empty());
-        assert!(files.read(Role::default(), 0, 40).unwrap().is_empty());
+        assert!(files.read(Role::default(), 0, 4, usize::MAX).unwrap().is_empty());
+        assert!(files.read(Role::default(), 0, 40, usize::MAX).unwrap().is_empty());
+    }
+
+    #[test]
+    fn a_read_keeps_to_its_limit_but_gives_one_frame_at_least() {
+        let (_dir, files) = files();
+        for (limit_bytes, end) in [(1, 6), (159_999, 6), (160_000, 7)] {
+            assert!(files.read(Role::default(), 0, 5, limit_bytes).unwrap() == frames(5..end), "{limit_bytes}");
+        }
     }
 
     #[test]
@@ -225,7 +240,7 @@ mod tests {
     fn a_damaged_block_is_an_error() {
         let (_dir, files) = files();
         files.blocks.values().next().unwrap().segment.file.write_all_at(b"x", 1000).unwrap();
-        assert!(files.read(Role::default(), 0, 5).is_err());
+        assert!(files.read(Role::default(), 0, 5, usize::MAX).is_err());
     }
 }
 
@@ -243,7 +258,7 @@ mod fuzz {
             let (bytes, block) = (crate::fuzz::packet(contents), files.blocks.values_mut().next().unwrap());
             block.segment.file.write_all_at(&bytes, 0).unwrap();
             block.length = bytes.len();
-            files.read(Role::default(), 0, 2).is_ok()
+            files.read(Role::default(), 0, 2, usize::MAX).is_ok()
         });
     }
 }

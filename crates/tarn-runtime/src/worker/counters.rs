@@ -81,4 +81,6 @@ counters! {
     standby_lag_bytes,
     sent_log_disk_bytes,
     sent_log_disk_frames,
+    /// When the first of its certificates expires, or 0 if it has none.
+    certificate_expiry_timestamp_seconds,
 }

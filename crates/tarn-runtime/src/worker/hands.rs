@@ -3,7 +3,6 @@
 use super::archive::{Archive, Request};
 use super::gauges::Gauges;
 use super::holding::Holding;
-use super::inbox::Note;
 use super::liaison::Liaison;
 use super::links::Links;
 use super::running::Running;
@@ -32,6 +31,8 @@ pub(super) struct Hands {
     pub archive: Archive,
     pub gauges: Gauges,
     pub ledger_writes: Vec<Errand>,
+    /// Primaries that could not start in this round, and why. The inbox may be full, and this thread cannot wait for it.
+    pub failed_starts: Vec<(Role, String)>,
     /// Whether this round may take live steps.
     pub is_step_time: bool,
     /// What this round has done, which decides when the next one starts.
@@ -80,7 +81,7 @@ impl Hands {
         let state = holding.state.as_mut().expect("a primary starts once its state is here");
         match Running::start(&process, &instance, primary, &memo, &holding.repairs, state) {
             Ok(running) => holding.running = Some(running),
-            Err(reason) => drop(process.inbox.offer(Note::Halt(primary, reason))),
+            Err(reason) => self.failed_starts.push((primary, reason)),
         }
     }
 
@@ -252,9 +253,13 @@ impl Driver for Hands {
         Ok(made)
     }
 
-    fn watermark(&mut self, primary: Role) -> Option<Watermark> {
-        // A task that failed to start has stopped the job, and until then must hold up the tasks after it.
-        self.at_work(primary).map_or(Some(Watermark::default()), |(running, _)| running.watermark())
+    fn has_watermarks(&self, task: TaskId) -> bool {
+        let job = &self.process.job;
+        job.program.has_watermarks(job.topology.locate(task).0)
+    }
+
+    fn watermark(&mut self, primary: Role) -> Watermark {
+        self.at_work(primary).and_then(|(running, _)| running.watermark()).unwrap_or_default()
     }
 
     fn relied_us(&mut self, _: Role, choices: &[u8]) -> u64 {
@@ -317,8 +322,8 @@ impl Driver for Hands {
         self.archive.request(Request::Write { primary, channel, first, frames });
     }
 
-    fn unarchive(&mut self, primary: Role, channel: usize, first: u64, _limit_bytes: usize) {
-        self.archive.request(Request::Read { primary, channel, first });
+    fn unarchive(&mut self, primary: Role, channel: usize, first: u64, limit_bytes: usize) {
+        self.archive.request(Request::Read { primary, channel, first, limit_bytes });
     }
 
     fn trim_archive(&mut self, primary: Role, firsts: &[u64]) {

@@ -3,7 +3,7 @@
 use super::Process;
 use crate::monitor::{self, metrics};
 use crate::net;
-use crate::threads::{self, Errand, die};
+use crate::threads::{self, Errand};
 use anyhow::Result;
 use axum::Router;
 use axum::extract::State;
@@ -42,8 +42,8 @@ pub(super) fn start(process: Arc<Process>, address: SocketAddr) -> Result<Errand
         .route("/readyz", get(readyz))
         .route("/metrics", get(own_metrics))
         .with_state(process.clone());
-    let routes = crate::guarded(routes, &process.job.settings.security);
-    Ok(Errand::start(&runtime, async { axum::serve(listener, routes).await.unwrap_or_else(|error| die(error)) }))
+    let serving = crate::http::serve(listener, routes, &process.job.settings.security);
+    Ok(Errand::start(&runtime, async { match serving.await {} }))
 }
 
 fn is_healthy(process: &Process) -> bool {

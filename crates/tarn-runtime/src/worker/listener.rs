@@ -4,27 +4,21 @@ use super::{Process, links, seeding};
 use crate::net::{self, Purpose};
 use anyhow::Result;
 use std::sync::Arc;
+use tarn_connectors::transport::listener::{self, Callers, Ticket};
 use tokio::net::{TcpListener, TcpStream};
 
 pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
-    loop {
-        let (stream, from) = net::accept(&listener).await;
-        let process = process.clone();
-        tokio::spawn(async move {
-            if let Err(error) = receive(process, stream).await {
-                tracing::warn!("dropped a connection from {from}: {error:#}");
-            }
-        });
-    }
+    listener::serve(listener, Callers::Peers, |tcp, ticket| receive(process.clone(), tcp, ticket)).await;
 }
 
-async fn receive(process: Arc<Process>, tcp: TcpStream) -> Result<()> {
+async fn receive(process: Arc<Process>, tcp: TcpStream, ticket: Ticket) -> Result<()> {
     let is_for_me = |purpose: &Purpose| match purpose {
         Purpose::Link { to, .. } | Purpose::Snapshot { to, .. } => *to == process.me.id,
         Purpose::Ping { to } => *to == process.me.id.0,
         Purpose::Control { .. } | Purpose::StoreCheck { .. } => false,
     };
     let (stream, purpose) = net::welcome(&process.job, tcp, is_for_me).await?;
+    ticket.trust();
     match purpose {
         Purpose::Link { from, .. } => links::hand_over(&process, from, stream, false),
         Purpose::Snapshot { task, cut, has_leftover, .. } => {

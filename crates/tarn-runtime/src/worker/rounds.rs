@@ -26,6 +26,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
+use tarn_connectors::certificates::first_expiry_unix_seconds;
 use tarn_protocol::message::Order;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Record, Role, Time, Worker};
@@ -56,6 +57,7 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
         holdings: Default::default(),
         liaison,
         ledger_writes: Vec::new(),
+        failed_starts: Vec::new(),
         is_step_time: true,
         stepped: false,
         has_backlog: false,
@@ -149,6 +151,7 @@ impl Rounds {
         let Rounds { process, worker, hands, cadence, .. } = self;
         hands.is_step_time = cadence.may_step(started);
         let busy = worker.poll(process.clock.now(), hands) | std::mem::take(&mut hands.has_backlog);
+        hands.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
         let stepped = std::mem::take(&mut hands.stepped);
         // A replay steps at any time, and must not keep putting off the live tasks' turn.
         if stepped && hands.is_step_time {
@@ -179,7 +182,7 @@ impl Rounds {
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
         // A timer that is overdue belongs to a task that is pushed back, and must not make the loop spin.
         let wait =
-            until_timer.map_or(Duration::MAX, Duration::from_micros).clamp(Duration::from_millis(1), longest_wait);
+            until_timer.map_or(Duration::MAX, Duration::from_micros).max(Duration::from_millis(1)).min(longest_wait);
         wait.min(self.cadence.patience(started, self.hands.links.has_unwritten()))
     }
 
@@ -218,6 +221,7 @@ impl Rounds {
         hands.liaison.mention(FromWorker::Readings(Box::new(readings)));
         process.health.lock().note(process, worker.record());
         process.counters.state_reads.set(process.pool.store_reads());
+        process.counters.certificate_expiry_timestamp_seconds.set(first_expiry_unix_seconds().unwrap_or(0));
         meter.excuse_reads(process.pool.take_awaited_reads());
         let primaries = || hands.holdings.values().filter_map(|holding| holding.running.as_ref());
         let timer_bytes: usize = primaries().map(Running::timer_bytes).sum();

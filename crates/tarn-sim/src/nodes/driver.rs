@@ -253,8 +253,14 @@ impl Driver for Hands<'_> {
         Ok(made)
     }
 
-    fn watermark(&mut self, primary: Role) -> Option<Watermark> {
-        self.holding(primary).event_time.as_ref().map(|event_time| Watermark::at(event_time.watermark_us))
+    fn has_watermarks(&self, _: TaskId) -> bool {
+        self.world.setup.event_time
+    }
+
+    fn watermark(&mut self, primary: Role) -> Watermark {
+        let holding = self.holding(primary);
+        assert!(holding.is_ready, "only a task that has started knows its watermark");
+        Watermark::at(holding.event_time.as_ref().expect("it has watermarks").watermark_us)
     }
 
     fn relied_us(&mut self, _: Role, choices: &[u8]) -> u64 {

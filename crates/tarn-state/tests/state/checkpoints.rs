@@ -1,5 +1,6 @@
-//! Checkpoints in a folder, and also in S3 if `TARN_TEST_S3` is the address of a server that takes any keys, like moto.
+//! Checkpoints in a folder, and in a real S3 server.
 
+use crate::servers::Servers;
 use crate::support::*;
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -8,6 +9,7 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
+use std::sync::LazyLock;
 use tarn_protocol::{Epoch, Role, TaskId, Tick};
 use tarn_state::{Checkpoints, Error, Result, Snapshot, SpreadCheckpoints, State};
 use tempfile::TempDir;
@@ -54,7 +56,8 @@ impl Place {
     }
 
     fn all() -> impl Iterator<Item = Place> {
-        [Place::folder()].into_iter().chain(std::env::var("TARN_TEST_S3").ok().map(|endpoint| Place::s3(&endpoint)))
+        static S3: LazyLock<Servers> = LazyLock::new(|| Servers::start("s3", &[]));
+        [Place::folder(), Place::s3(&format!("http://{}", S3.endpoints.trim_start_matches("http://")))].into_iter()
     }
 
     async fn objects(&self) -> BTreeMap<String, u64> {

@@ -7,5 +7,7 @@ mod corruption;
 mod leftovers;
 mod model;
 mod scan;
+#[path = "../../../tarn-connectors/tests/servers/mod.rs"]
+mod servers;
 mod spool;
 mod support;

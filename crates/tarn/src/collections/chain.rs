@@ -72,6 +72,10 @@ pub(crate) fn renamed(name: &[u8], slot: u8) -> Vec<u8> {
     [&[MARKER, slot], &name[2..]].concat()
 }
 
+fn damaged() -> Fault {
+    Fault::new("one of its stored collections is damaged")
+}
+
 impl<'a> Chain<'a> {
     pub fn open(mut rows: Rows<'a>, name: Vec<u8>) -> Result<Self> {
         let head_row = rows.resolve(&name)?;
@@ -105,7 +109,7 @@ impl<'a> Chain<'a> {
         let Some(id) = cursor.next.take() else { return Ok(None) };
         let (links, value) = self.follow(&id)?;
         if links.previous != cursor.last {
-            return Err(Fault::new("one of its stored collections is damaged"));
+            return Err(damaged());
         }
         *cursor = Cursor { last: Some(id.clone()), next: links.next };
         Ok(Some((id, value)))
@@ -118,7 +122,7 @@ impl<'a> Chain<'a> {
 
     /// Adds an entry under an id of its own.
     pub fn push(&mut self, value: &[u8], expires_us: u64) -> Result<()> {
-        self.head.pushed += 1;
+        self.head.pushed = self.head.pushed.checked_add(1).ok_or_else(damaged)?;
         self.append(&self.head.pushed.to_be_bytes(), value, expires_us)
     }
 
@@ -144,7 +148,7 @@ impl<'a> Chain<'a> {
             Some(next) => self.relink(next, |links| links.previous = previous)?,
             None => self.head.last = previous,
         }
-        self.head.len -= 1;
+        self.head.len = self.head.len.checked_sub(1).ok_or_else(damaged)?;
         self.write_head()
     }
 
@@ -207,7 +211,7 @@ impl<'a> Chain<'a> {
             None => self.head.first = Some(id.into()),
         }
         self.write(id, &Links { previous, next: None, expires_us }, value)?;
-        self.head.len += 1;
+        self.head.len = self.head.len.checked_add(1).ok_or_else(damaged)?;
         self.write_head()
     }
 

@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use tarn_connectors::StreamId;
 use tarn_protocol::{VertexId, Watermark};
-use tarn_runtime::program::{EventTime, Failure, Legacy, StageMarker, Stages, StepInput, StepOutput};
+use tarn_runtime::program::{EventTime, Failure, Legacy, Program, StageMarker, Stages, StepInput, StepOutput};
 use tarn_state::State;
 
 pub(crate) struct Task {
@@ -101,7 +101,7 @@ impl Task {
             members.push(Member { label, marker, operator, outputs: std::mem::take(&mut wiring.written) });
         }
         let salt = (wiring.setting.vertex.0 as u64) << 48 | u64::from(wiring.setting.index) << 32;
-        let is_awaited = wiring.graph.onward_from(wiring.setting.vertex).skip(1).any(|later| later.reads_watermark);
+        let is_awaited = wiring.graph.has_watermarks(wiring.setting.vertex);
         let (graph, idle_after) = (wiring.graph, vertex.watermarks.and_then(|watermarks| watermarks.idle_after));
         Task {
             members,

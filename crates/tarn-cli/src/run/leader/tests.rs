@@ -40,7 +40,7 @@ async fn summary(leader: &Leader) -> (JobState, u32, Vec<bool>) {
 #[tokio::test]
 async fn the_status_follows_the_lead_through_a_pause_and_ignores_the_deposed() {
     let roster = Roster::default();
-    let leader = Leader::new(roster.clone(), Client::new(None));
+    let leader = Leader::new(roster.clone(), Client::plain(None));
     let (first, second) = (coordinator(&roster, 1, Mood::Spare).await, coordinator(&roster, 2, Mood::Spare).await);
     assert_eq!(summary(&leader).await, (JobState::Starting, 0, vec![false, false]));
 

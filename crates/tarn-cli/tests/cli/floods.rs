@@ -1,0 +1,182 @@
+//! Floods of connections that say nothing, or only half of something.
+
+use crate::*;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use tarn_connectors::transport::Transport;
+
+/// So few that a small flood would take them all.
+const OPEN_FILES: usize = 480;
+const FLOOD: usize = 500;
+
+fn with_few_files(command: &Command) -> Command {
+    let mut limited = Command::new("sh");
+    limited.args(["-c", &format!(r#"ulimit -n {OPEN_FILES} && exec "$0" "$@""#)]).arg(command.get_program());
+    limited.args(command.get_args()).envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    limited
+}
+
+fn allow_many_files() {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+}
+
+fn open_files(pid: u32) -> Vec<PathBuf> {
+    let entries = fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
+    entries.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok()).collect()
+}
+
+fn listening_addresses(pid: u32) -> BTreeSet<SocketAddr> {
+    const LISTENING: &str = "0A";
+    let (files, sockets) = (open_files(pid), fs::read_to_string("/proc/net/tcp").unwrap());
+    let rows = sockets.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+    rows.filter(|row| row[3] == LISTENING && files.contains(&format!("socket:[{}]", row[9]).into()))
+        .map(|row| ([127, 0, 0, 1], u16::from_str_radix(&row[1][9..], 16).unwrap()).into())
+        .collect()
+}
+
+fn flood(address: SocketAddr, count: usize, bytes: &[u8]) -> Vec<TcpStream> {
+    allow_many_files();
+    let connect = |_| {
+        let mut connection = TcpStream::connect(address).unwrap();
+        connection.set_write_timeout(Some(Duration::from_secs(60))).unwrap();
+        connection.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        // To hang up is a fine answer.
+        let _ = connection.write_all(bytes);
+        connection
+    };
+    (0..count).map(connect).collect()
+}
+
+/// Watches a process for long enough to have accepted the flood.
+fn assert_has_files_to_spare(pid: u32) {
+    for _ in 0..10 {
+        let count = open_files(pid).len();
+        assert!(count < OPEN_FILES * 3 / 4, "process {pid} has {count} files open");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn assert_closed(connections: Vec<TcpStream>) {
+    for mut connection in connections {
+        let outcome = connection.read_to_end(&mut Vec::new());
+        assert!(!outcome.is_err_and(|error| error.kind() == ErrorKind::WouldBlock), "a stranger is still connected");
+    }
+}
+
+fn with_tls(dir: &TempDir) -> String {
+    outcome(tarn("certs").arg(dir.path().join("certs")), "").unwrap();
+    format!("--tls {}/certs", dir.path().display())
+}
+
+#[test]
+fn silent_connections_to_every_port_neither_take_its_files_nor_keep_a_new_worker_out() {
+    let dir = TempDir::new().unwrap();
+    let command = tarn_run_job(dir.path(), &with_tls(&dir), &example("template"), "");
+    let launcher = Launcher::start_as(&dir, &mut with_few_files(&command));
+    launcher.await_state("running");
+    let (pids, mut strangers) = (launcher.pids(), Vec::new());
+    for pid in pids.into_iter().chain([launcher.child.id()]) {
+        strangers.extend(listening_addresses(pid).into_iter().flat_map(|address| flood(address, FLOOD, b"")));
+        assert_has_files_to_spare(pid);
+    }
+    assert!(strangers.len() >= 8 * FLOOD, "the launcher and coordinators have two ports each, and workers one");
+
+    signal(pids[3], Signal::KILL);
+    eventually("another worker has joined", || {
+        (launcher.pids()[3] != pids[3] && launcher.status()["protected"] == true).then_some(())
+    });
+    outcome(&mut launcher.tarn("send visits"), r#"{"page": "home"}"#).unwrap();
+    eventually("it is counted", || {
+        outcome(&mut launcher.tarn("tail counts --no-follow"), "").ok().filter(|all| all.contains(r#""visits":1"#))
+    });
+    assert_closed(strangers);
+    assert_eq!(launcher.pids()[..3], pids[..3]);
+}
+
+#[test]
+fn half_sent_requests_take_little_memory_and_do_not_keep_the_operator_out() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start(&dir, "");
+    let address = launcher.url.trim_start_matches("http://").parse().unwrap();
+    let peak_mib = || {
+        let status = fs::read_to_string(format!("/proc/{}/status", launcher.child.id())).unwrap();
+        let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
+    };
+    let post = "POST /streams/in/messages HTTP/1.1\r\nHost: localhost\r\n";
+    let (header, body) = (format!("{post}Padding: "), format!("{post}Content-Length: 16000000\r\n\r\n"));
+    for (start, padding_bytes) in [(&header, 400_000), (&header, 60_000), (&body, 400_000)] {
+        let _strangers = flood(address, 2000, &[start.as_bytes(), &vec![b'x'; padding_bytes]].concat());
+        launcher.status();
+        assert!(peak_mib() < 512, "the launcher took {} MiB", peak_mib());
+    }
+}
+
+#[tokio::test]
+async fn six_hundred_processes_that_dial_at_once_get_in_during_a_flood_from_another_host() {
+    allow_many_files();
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start(&dir, &with_tls(&dir));
+    let is_store = |address: &SocketAddr| !launcher.url.ends_with(&address.to_string());
+    let store = listening_addresses(launcher.child.id()).into_iter().find(is_store).unwrap();
+    let dial = async |host, count| {
+        let mut connections = Vec::new();
+        for _ in 0..count {
+            let socket = tokio::net::TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+            connections.push(socket.connect(store).await.unwrap());
+        }
+        connections
+    };
+    let mut peers = Vec::new();
+    for host in 10..70 {
+        peers.extend(dial(host, 10).await);
+    }
+    let _strangers = dial(2, 1500).await;
+    let transport = Transport::mutual_tls(&dir.path().join("certs")).unwrap();
+    futures::future::try_join_all(peers.into_iter().map(|peer| transport.as_client(peer))).await.unwrap();
+}
+
+/// A worker that has no coordinator, and the address of its HTTP. It ends when its standard input is dropped.
+fn lone_worker(dir: &TempDir, flags: &str) -> (Launcher, SocketAddr) {
+    let mut command = Command::new(example("template"));
+    let usual = "worker --local 127.0.0.1:1 --http 127.0.0.1:0 --exit-with-stdin true --checkpoints";
+    command.args(usual.split(' ')).arg(dir.path().join("checkpoints")).arg("--dir").arg(dir.path().join("worker"));
+    let child = with_few_files(command.args(flags.split_whitespace())).stdin(Stdio::piped()).spawn().unwrap();
+    let mut worker = Launcher { child, url: String::new() };
+    let address = eventually("it serves", || {
+        assert_eq!(worker.child.try_wait().unwrap(), None, "the worker has exited");
+        listening_addresses(worker.child.id()).into_iter().find(|address| {
+            let mut answer = String::new();
+            let _ = flood(*address, 1, b"GET /healthz HTTP/1.0\r\n\r\n")[0].read_to_string(&mut answer);
+            answer.starts_with("HTTP")
+        })
+    });
+    worker.url = format!("http://{address}");
+    (worker, address)
+}
+
+#[test]
+fn a_flooded_worker_still_answers_its_probes() {
+    let dir = TempDir::new().unwrap();
+    let (worker, address) = lone_worker(&dir, "");
+    let strangers = flood(address, FLOOD, b"GET /metrics HTTP/1.1\r\nHost: loc");
+    assert_has_files_to_spare(worker.child.id());
+    assert_eq!(worker.request("GET /healthz", &[], b"").0, 200);
+    assert_closed(strangers);
+}
+
+#[test]
+fn a_worker_runs_with_the_shortest_silence_that_the_settings_allow() {
+    let dir = TempDir::new().unwrap();
+    let (worker, _) = lone_worker(&dir, "--silence 3ms --tick-interval 1ms --flush-interval 1ms");
+    eventually("its event loop has gone round many times", || {
+        let metrics = String::from_utf8(worker.request("GET /metrics", &[], b"").1).unwrap();
+        let line = metrics.lines().find(|line| line.starts_with("tarn_worker_rounds_total"))?;
+        line.rsplit(' ').next()?.parse().ok().filter(|rounds: &u64| *rounds > 100)
+    });
+}
