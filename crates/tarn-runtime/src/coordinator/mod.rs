@@ -18,6 +18,8 @@ mod view;
 use crate::admission;
 use crate::clock::Clock;
 use crate::command::{Refusal, exit_refused};
+use axum::http::StatusCode;
+use crate::history;
 use crate::job::{Instance, Job};
 use crate::net::{self, FromWorker, Notice};
 use crate::program::Program;
@@ -145,6 +147,15 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let _attending = Errand::start(&here, attendance::serve(process.clone(), listener));
     let _serving = web.map(|web| Errand::start(&answering, http::serve(process.clone(), web)));
     let _warning = Errand::start(&here, warn_until_kafka_answers(process.clone()));
+    let vetting = async { history::vet(&process.job, &admission::read_record(&process.job).await?).await };
+    let vetted = tokio::select! {
+        vetted = vetting => vetted,
+        () = turn_away(&mut inbox) => Ok(()),
+    };
+    match vetted {
+        Err(Refusal(reason)) if process.me.http.is_some() => explain_refusal(&mut inbox, reason).await,
+        vetted => vetted?,
+    }
     let check_in = async {
         let record = chores::check_in(&process.job).await?;
         admission::check_coordinator(&process.job, &process.me).await?;
@@ -200,6 +211,21 @@ async fn warn_until_kafka_answers(process: Arc<Process>) {
 
 async fn finish_store_check(process: Arc<Process>) {
     process.job.store_check.finish(&process.job).await.unwrap_or_else(|refusal| exit_refused(refusal))
+}
+
+/// The job cannot run, and this coordinator may store nothing. It stays up all the same, so that the status says why.
+async fn explain_refusal(inbox: &mut mpsc::Receiver<Note>, reason: String) {
+    tracing::error!("the job cannot start: {reason}");
+    loop {
+        match inbox.recv().await.expect("the process holds a sender") {
+            Note::View(reply) => drop(reply.send(Ok(View::of_refusal(reason.clone())))),
+            Note::Admin(_, reply) => drop(reply.send(Ok(Err((StatusCode::CONFLICT, reason.clone()))))),
+            Note::Recover(_, reply) => {
+                drop(reply.send(Ok(recover::Case::Settled(Err((StatusCode::CONFLICT, reason.clone()))))))
+            }
+            _ => {}
+        }
+    }
 }
 
 /// Drops every note, so that whoever asks for the status is told that this is no leader.

@@ -2,7 +2,6 @@
 
 use super::{Process, claiming};
 use crate::command::Refusal;
-use crate::history;
 use crate::job::{Instance, Job};
 use crate::program::Plan;
 use crate::retry::persist;
@@ -33,9 +32,6 @@ pub(super) async fn await_vacancy(job: &Job) -> Result<Record, Refusal> {
     let mut first_seen = None;
     loop {
         let record = persist("reach the control store", || job.read_record()).await.map_err(Refusal)?;
-        if first_seen.is_none() {
-            history::vet(job, &record).await?;
-        }
         job.check_against(&record)?;
         let is_other = record.version > 0 && record.assignment.job != job.description;
         if !is_other || record.progress.has_ended() || record.progress.course.is_at_stopping_point() {

@@ -76,6 +76,12 @@ impl Desk {
 }
 
 impl View {
+    /// Of a job that was not let in.
+    pub fn of_refusal(reason: String) -> View {
+        let outline = Status { state: JobState::Failed, error: Some(reason), ..Status::default() };
+        View { outline, record: Record::default(), measures: BTreeMap::new() }
+    }
+
     pub fn status(mut self, process: &Process) -> Status {
         // A worker that was evicted may still be connected.
         self.measures.retain(|worker, _| self.record.assignment.member(*worker).is_some());
