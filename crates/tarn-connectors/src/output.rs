@@ -1,9 +1,10 @@
-//! Output: transactions that readers see whole or not at all, each of which records how far its sink has come.
+//! Output: fenced writers, whose every commit records how far its sink has come.
 
 use crate::{Message, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use tarn_protocol::{Role, Tick};
 
 /// An output stream's place in [`JobIdentity::outputs`].
@@ -69,7 +70,32 @@ pub trait Writer: Send {
     /// After any error the writer is spent, and only [`Output::open`] can tell whether the transaction happened. If a
     /// store has let half of it happen, `open` gives the count from before it and its frontier, and the new writer
     /// leaves that half out when it is given the same frames.
+    ///
+    /// A writer that has [`partial`](Writer::partial) progress uses no transaction, and may return before a slow
+    /// partition has its messages. It goes on writing them.
     async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()>;
+
+    /// If the store's partitions advance alone: how many frames they all have, and how many any has a part of. After an
+    /// open the first may be too low, and the writer skips what it is given again.
+    fn partial(&self) -> Option<Range<u64>> {
+        None
+    }
+
+    /// Says that the writer needs no more of the first `count` frames, and waits a little for those that it is writing.
+    /// If it `closes`, the next open will not need the output itself, however much later that is.
+    async fn flush(&mut self, _count: u64, _closes: bool) -> Result<()> {
+        Ok(())
+    }
+
+    /// Whether it was opened so long ago that it must be opened again before it commits.
+    fn has_expired(&self) -> bool {
+        false
+    }
+
+    /// The most partitions of one stream that a single commit has gone to, with that stream's name and partitions.
+    fn spread(&self) -> Option<(u32, &str, u32)> {
+        None
+    }
 }
 
 /// A message on its way to an output stream.

@@ -53,6 +53,10 @@ pub struct Plan {
     pub vertices: Vec<PlannedVertex>,
     /// The streams that its sinks write, numbered by this list.
     pub outputs: Vec<String>,
+    /// Whether they commit to Kafka in transactions. It comes from the settings, and is here because one kind of sink
+    /// cannot take over from the other.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_transactional: bool,
 }
 
 /// A run of fused stages.
@@ -116,6 +120,7 @@ impl Plan {
             self.outputs.starts_with(&former.outputs) && pairs().all(|(new, old)| new.shape.sink || !old.shape.sink),
             "an output is gone, or a new one comes before an old one (dead letters count as the last)",
         )?;
+        require(self.is_transactional == former.is_transactional, "its kafka-option sink differs")?;
         require(self.version >= former.version, "its version is lower")
     }
 

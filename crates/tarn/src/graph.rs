@@ -187,7 +187,14 @@ impl Program for Graph {
         let vertices =
             self.vertices.iter().map(|vertex| vertex.plan(parallelism, self.dead_letters.is_some())).collect();
         let (version, state) = (self.succession.version, self.succession.state.clone());
-        Plan { name: self.name.clone(), version, state, vertices, outputs: self.outputs.clone() }
+        Plan {
+            name: self.name.clone(),
+            version,
+            state,
+            vertices,
+            outputs: self.outputs.clone(),
+            is_transactional: false,
+        }
     }
 
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String> {

@@ -100,7 +100,7 @@ impl Primary {
     /// If this holds for every task at one cut, no frame or answer is left to cause another step.
     fn is_at_rest(&self, cx: &mut Cx) -> bool {
         let mut tails = (0..self.tail_count()).map(|place| self.tail(cx, place, u64::MAX));
-        let is_passed_on = tails.all(|tail| tail.first == tail.end);
+        let is_passed_on = tails.all(|tail| tail.first == tail.end) && self.sink.iter().all(|sink| sink.is_closed());
         is_passed_on && !cx.driver.awaits_answers(self.role) || !cx.config().keeps(Safeguard::RestBeforeStop)
     }
 

@@ -145,6 +145,13 @@ pub trait Driver {
     /// Rule 4: tries, once, to commit frames with their new total `count` and the `frontier`.
     /// Ends in [`Event::Committed`] or [`Event::CommitFailed`].
     fn commit(&mut self, primary: Role, frames: Vec<Bytes>, count: u64, frontier: Tick);
+
+    /// Tells a writer whose partitions advance alone that it needs no more of the first `count` frames, and waits a
+    /// little for those that it has not confirmed. If it `closes`, it records that it has written no others.
+    /// Ends as a commit does, unless it returns false because the store takes each commit whole.
+    fn flush_sink(&mut self, _primary: Role, _count: u64, _closes: bool) -> bool {
+        false
+    }
 }
 
 /// What a live step is chosen from, beside what the driver knows.
@@ -213,12 +220,13 @@ pub enum Event {
     },
     /// The ledger has confirmed the write with this number.
     InLedger(u64),
-    /// A sink is open. Its last transaction recorded this count and this frontier.
-    SinkOpened(Role, u64, Tick),
+    /// A sink is open. The store has all of the frames before the range, and may have a part of each within it. The
+    /// tick is the highest frontier that any of them was committed under.
+    SinkOpened(Role, std::ops::Range<u64>, Tick),
     /// What the control store held at some moment after the sink asked.
     OwnerRead(Role, Record),
-    /// The sink's transaction is committed.
-    Committed(Role),
-    /// The sink's transaction was fenced, or its outcome is unknown.
+    /// The sink's writer can take more, and the store has all of this many frames.
+    Committed(Role, u64),
+    /// The sink's commit was fenced, or its outcome is unknown.
     CommitFailed(Role),
 }

@@ -175,7 +175,7 @@ impl Worker {
             | Event::Unarchived { primary: role, .. }
             | Event::SinkOpened(role, ..)
             | Event::OwnerRead(role, _)
-            | Event::Committed(role)
+            | Event::Committed(role, _)
             | Event::CommitFailed(role) => {
                 if let Some(primary) = roles.primary(role) {
                     primary.on_event(cx, event);

@@ -54,6 +54,9 @@ struct Assessment<'a> {
     losses: Vec<String>,
 }
 
+/// How many of a sink's frames the store has all of and any of, and their frontier.
+type Committed = (Range<u64>, Tick);
+
 /// How far a source task had come in one partition.
 struct Reading {
     task: TaskId,
@@ -78,10 +81,10 @@ impl Assessment<'_> {
         let (mut repeated, mut incomplete, mut target) = (BTreeSet::new(), BTreeSet::new(), Tick::ZERO);
         for (sink, (position, uncommitted)) in sinks.into_iter().zip(found) {
             let counts_from = assignment.reshaped.max(progress.recounted);
-            let Position { count, frontier } =
-                position.filter(|at| at.frontier.epoch >= counts_from).unwrap_or_default();
+            let (found, frontier) = position.filter(|(_, frontier)| frontier.epoch >= counts_from).unwrap_or_default();
+            let (count, is_partial) = (found.end, found.end > found.start.max(uncommitted.start));
             target = target.max(frontier);
-            if is_lost || count > uncommitted.end || frontier > progress.checkpoint {
+            if is_lost || is_partial || count > uncommitted.end || frontier > progress.checkpoint {
                 repeated.extend(self.outputs_of(sink));
             } else if count < uncommitted.start {
                 incomplete.extend(self.outputs_of(sink));
@@ -104,7 +107,7 @@ impl Assessment<'_> {
     }
 
     /// The sink's position, unless that is lost, and the frames that the checkpoint holds for it.
-    async fn look_at_sink(&self, task: TaskId, is_topic_gone: bool) -> Result<(Option<Position>, Range<u64>)> {
+    async fn look_at_sink(&self, task: TaskId, is_topic_gone: bool) -> Result<(Option<Committed>, Range<u64>)> {
         let part = self.part(task).await?;
         let uncommitted = part.map_or(Ok(0..0), |part| uncommitted_in_part(&self.job.topology, task, &part));
         let (uncommitted, is_table) = (uncommitted.map_err(|why| anyhow!(why))?, self.table_of(task).is_some());
@@ -112,7 +115,9 @@ impl Assessment<'_> {
             return Ok((None, uncommitted));
         }
         match self.instance.stores.output.open(Role { task, since: self.record.assignment.epoch }).await {
-            Ok((_, position)) => Ok((Some(position), uncommitted)),
+            Ok((writer, Position { count, frontier })) => {
+                Ok((Some((writer.partial().unwrap_or(count..count), frontier)), uncommitted))
+            }
             // No waiver replaces a table.
             Err(Error::Fatal(_)) if !is_table => Ok((None, uncommitted)),
             Err(error) => Err(error).context("cannot find out what the job has committed"),

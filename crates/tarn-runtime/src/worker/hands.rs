@@ -356,4 +356,9 @@ impl Driver for Hands {
         self.process.counters.commits.add(1);
         self.sink(primary).call(Call::Commit(frames, Position { count, frontier }));
     }
+
+    fn flush_sink(&mut self, primary: Role, count: u64, closes: bool) -> bool {
+        self.sink(primary).call(Call::Flush { count, closes });
+        true
+    }
 }

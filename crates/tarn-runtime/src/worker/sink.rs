@@ -4,7 +4,7 @@ use super::Process;
 use super::inbox::Note;
 use crate::history;
 use crate::job::Instance;
-use crate::retry::{Backoff, persist};
+use crate::retry::{self, Backoff, persist};
 use crate::threads::Errand;
 use bytes::Bytes;
 use std::sync::Arc;
@@ -14,11 +14,15 @@ use tarn_protocol::Role;
 use tarn_protocol::worker::Event;
 use tokio::sync::mpsc;
 
+/// Fewer appends than this for one commit of every sink are no load worth a warning.
+const SPREAD_APPENDS_MIN: u32 = 256;
+
 pub(super) enum Call {
     Open,
     ReadOwner,
     Prepare,
     Commit(Vec<Bytes>, Position),
+    Flush { count: u64, closes: bool },
 }
 
 pub(super) struct Sink {
@@ -62,7 +66,7 @@ impl Sink {
     }
 
     pub fn call(&mut self, call: Call) {
-        self.has_prepared = matches!(call, Call::Prepare);
+        self.has_prepared = matches!(call, Call::Prepare) || self.has_prepared && matches!(call, Call::Flush { .. });
         assert!(self.calls.try_send(call).is_ok(), "a sink makes one call at a time");
     }
 }
@@ -83,26 +87,63 @@ impl Caller {
             Call::Open => self.open().await.map(Some),
             Call::ReadOwner => Ok(Some(Event::OwnerRead(role, self.read_owner().await?))),
             Call::Prepare => {
-                self.writer.as_mut().expect("a sink opens before it commits").prepare().await;
+                self.writer().prepare().await;
                 self.is_preparing.store(false, Ordering::Release);
                 Ok(None)
             }
-            Call::Commit(frames, position) => {
-                match self.writer.as_mut().expect("a sink opens before it commits").commit(&frames, position).await {
-                    Ok(()) => {
-                        self.backoff.reset();
-                        self.process.tray.lock().committed(frames);
-                        Ok(Some(Event::Committed(role)))
-                    }
-                    Err(Error::Fatal(reason)) => Err(reason),
-                    Err(error) => {
-                        self.process.counters.refused_commits.add(matches!(error, Error::Fenced).into());
-                        self.writer = None;
-                        self.backoff.wait(error).await;
-                        Ok(Some(Event::CommitFailed(role)))
-                    }
-                }
+            Call::Commit(..) if self.writer().has_expired() => {
+                self.writer = None;
+                Ok(Some(Event::CommitFailed(role)))
             }
+            Call::Commit(frames, position) => {
+                let outcome = self.writer().commit(&frames, position).await;
+                let event = self.conclude(outcome, position.count).await?;
+                if matches!(event, Event::Committed(_, confirmed) if confirmed == position.count) {
+                    self.process.tray.lock().committed(frames);
+                    self.warn_if_spread();
+                }
+                Ok(Some(event))
+            }
+            Call::Flush { count, closes } => {
+                let outcome = self.writer().flush(count, closes).await;
+                self.conclude(outcome, count).await.map(Some)
+            }
+        }
+    }
+
+    fn writer(&mut self) -> &mut dyn Writer {
+        self.writer.as_deref_mut().expect("a sink opens before it commits")
+    }
+
+    /// What to tell the protocol of a call after which the writer has been given `count` frames.
+    async fn conclude(&mut self, outcome: tarn_connectors::Result<()>, count: u64) -> Result<Event, String> {
+        match outcome {
+            Ok(()) => {
+                self.backoff.reset();
+                Ok(Event::Committed(self.role, self.writer().partial().map_or(count, |partial| partial.start)))
+            }
+            Err(Error::Fatal(reason)) => Err(reason),
+            Err(error) => {
+                self.process.counters.refused_commits.add(matches!(error, Error::Fenced).into());
+                self.writer = None;
+                self.backoff.wait(error).await;
+                Ok(Event::CommitFailed(self.role))
+            }
+        }
+    }
+
+    /// Kafka's cost is in appends, and a commit makes one for each partition that it goes to.
+    fn warn_if_spread(&self) {
+        let job = &self.process.job;
+        let sinks = job.plan.vertices[job.topology.locate(self.role.task).0.0].shape.parallelism;
+        let Some((written, topic, partitions)) = self.writer.as_ref().and_then(|writer| writer.spread()) else {
+            return;
+        };
+        if written * sinks >= SPREAD_APPENDS_MIN.max(4 * partitions) {
+            retry::warn_for_good(format!(
+                "must spread each commit over many partitions of topic {topic:?}, which multiplies the brokers' work; key the \
+                 messages as the last key_by does, and give the topic a multiple of {sinks} partitions"
+            ));
         }
     }
 
@@ -111,8 +152,8 @@ impl Caller {
         loop {
             match self.instance.stores.output.open(self.role).await {
                 Ok((writer, position)) => {
-                    self.writer = Some(writer);
-                    return Ok(Event::SinkOpened(self.role, position.count, position.frontier));
+                    let found = self.writer.insert(writer).partial().unwrap_or(position.count..position.count);
+                    return Ok(Event::SinkOpened(self.role, found, position.frontier));
                 }
                 Err(Error::Fatal(reason)) => return Err(reason),
                 Err(error) => backoff.wait(error).await,

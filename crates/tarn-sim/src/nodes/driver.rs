@@ -89,7 +89,7 @@ impl Hands<'_> {
             Reply::Event(event) => Some(event),
             Reply::Opened { sink, writer, count, frontier } => {
                 self.holdings.get_mut(&sink)?.writer = Some(writer);
-                Some(Event::SinkOpened(sink, count, frontier))
+                Some(Event::SinkOpened(sink, count..count, frontier))
             }
             Reply::Downloaded(primary, Some((rows, part))) => {
                 self.holdings.get_mut(&primary)?.rows = Some(rows);

@@ -106,7 +106,7 @@ impl World {
                 if committed && caller.is_store() {
                     self.note(Moment::CommitUnknown, Some(sink.task));
                 }
-                Some(Reply::Event(if committed { Event::Committed(sink) } else { Event::CommitFailed(sink) }))
+                Some(Reply::Event(if committed { Event::Committed(sink, count) } else { Event::CommitFailed(sink) }))
             }
             Call::Upload(primary, checkpoint, rows, part) => {
                 checkpoints.insert((checkpoint, primary.task), (rows, part));
