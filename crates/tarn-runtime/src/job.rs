@@ -49,7 +49,9 @@ pub(crate) struct Instance {
 impl Job {
     /// Call it inside the Tokio runtime that the control store should use.
     pub fn new(settings: Settings, program: Arc<dyn Program>) -> Result<Job> {
-        let plan = Arc::new(program.plan(settings.parallelism));
+        let plan =
+            Plan { is_transactional: stores::is_transactional(&settings)?, ..program.plan(settings.parallelism) };
+        let plan = Arc::new(plan);
         let description = serde_json::to_string(&plan)?;
         let checkpoints_url = settings.checkpoints.clone().context(
             "checkpoints is not set; give --checkpoints a folder that every process sees, or s3://bucket/prefix",
@@ -195,5 +197,6 @@ impl Job {
 /// A plan in one line, for errors.
 pub(crate) fn outline(plan: &Plan) -> String {
     let vertices = plan.vertices.iter().map(|v| format!("{} x{}", v.stages.join("+"), v.shape.parallelism));
-    format!("\"{}\" version {} ({})", plan.name, plan.version, vertices.collect::<Vec<_>>().join(", "))
+    let sink = if plan.is_transactional { ", with transactions" } else { "" };
+    format!("\"{}\" version {} ({}){sink}", plan.name, plan.version, vertices.collect::<Vec<_>>().join(", "))
 }

@@ -108,9 +108,18 @@ pub(crate) fn postgres_server(settings: &Settings, plan: &Plan) -> Result<Option
     Ok(Some(Server::new(url.reveal())?))
 }
 
-fn kafka_stores(settings: &Settings, brokers: &str, job: JobIdentity, generation: Epoch) -> Result<Stores> {
+/// Whether the job's sinks commit to Kafka in transactions.
+pub(crate) fn is_transactional(settings: &Settings) -> Result<bool> {
+    settings.kafka.as_ref().map_or(Ok(false), |brokers| Ok(kafka_options(settings, brokers)?.is_transactional))
+}
+
+fn kafka_options(settings: &Settings, brokers: &str) -> Result<kafka::Options> {
     let options = settings.kafka_options.iter().map(|option| (option.key.as_str(), option.value.as_str()));
-    let kafka = Arc::new(Kafka::new(kafka::Options::new(brokers, options)?, job)?.in_generation(generation));
+    Ok(kafka::Options::new(brokers, options)?)
+}
+
+fn kafka_stores(settings: &Settings, brokers: &str, job: JobIdentity, generation: Epoch) -> Result<Stores> {
+    let kafka = Arc::new(Kafka::new(kafka_options(settings, brokers)?, job)?.in_generation(generation));
     let claims = Claims { streams: Some(kafka.clone()), tables: None };
     Ok(Stores { input: kafka.clone(), output: kafka.clone(), ledger: kafka.clone(), claims, kafka: Some(kafka) })
 }

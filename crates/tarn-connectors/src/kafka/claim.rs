@@ -1,6 +1,7 @@
 //! Setting up a job's topics, and checking that Kafka and the control store remember the same job.
 
 use super::Kafka;
+use super::append::Expiries;
 use super::client::{ScanEnd, Topic, TopicSettings};
 use super::pins::{AllPins, Pin};
 use crate::{Error, Result};
@@ -15,10 +16,10 @@ impl Kafka {
     /// It may be repeated, and cut short at any point.
     pub(super) async fn claim_new(&self) -> Result<()> {
         self.refuse_rivals(&self.pins.all().await?).await?;
-        let partitions = own_partitions(self.job.tasks, self.job.workers);
-        let own = self.own_topics(self.job.instance).map(|name| (name, TopicSettings::Kept { partitions }));
-        let outputs = self.job.outputs.iter().map(|name| (name.clone(), TopicSettings::Default));
-        try_join_all(outputs.chain(own).map(|(name, settings)| self.adopt(name, settings))).await?;
+        tokio::try_join!(
+            self.adopt_own_topics(),
+            try_join_all(self.job.outputs.iter().map(|name| self.adopt_output(name)))
+        )?;
         // This pin comes last, so whoever sees it sees all the outputs that go with it.
         self.adopt(self.claims_name(self.job.instance), TopicSettings::Kept { partitions: 1 }).await?;
         let pins = self.pins.all().await?;
@@ -62,18 +63,38 @@ impl Kafka {
         self.refuse_rivals(&pins).await?;
         for output in &self.job.outputs {
             if !pins.contains_key(&(self.job.instance, output.clone())) {
-                self.adopt(output.clone(), TopicSettings::Default).await?;
+                self.adopt_output(output).await?;
                 self.refuse_rivals(&self.pins.all().await?).await?;
             }
         }
         Ok(())
     }
 
-    pub(super) fn own_topics(&self, instance: u64) -> [String; 2] {
-        [self.ledger_name(instance), self.positions_name(instance)]
+    pub(super) fn own_topics(&self, instance: u64) -> [String; 3] {
+        [self.ledger_name(instance), self.positions_name(instance), self.bookmarks_name(instance)]
     }
 
-    pub(super) async fn adopt(&self, name: String, settings: TopicSettings) -> Result<Pin> {
+    pub(super) async fn adopt_own_topics(&self) -> Result<()> {
+        let partitions = own_partitions(self.job.tasks, self.job.workers);
+        let age_limit = Expiries::read(&self.client).await?.age_limit();
+        let [ledger, positions, bookmarks] = self.own_topics(self.job.instance);
+        tokio::try_join!(
+            self.adopt(ledger, TopicSettings::Kept { partitions }),
+            self.adopt(positions, TopicSettings::Kept { partitions }),
+            self.adopt(bookmarks, TopicSettings::Compacted { partitions, age_limit }),
+        )
+        .map(drop)
+    }
+
+    async fn adopt_output(&self, name: &str) -> Result<Pin> {
+        let settings = match self.is_transactional {
+            true => TopicSettings::Default,
+            false => TopicSettings::Guarded { age_limit: Expiries::read(&self.client).await?.age_limit() },
+        };
+        self.adopt(name.to_owned(), settings).await
+    }
+
+    async fn adopt(&self, name: String, settings: TopicSettings) -> Result<Pin> {
         let topic = Topic::named(&name);
         self.client.ensure_topic(&topic, settings).await?;
         // An output is read only when Kafka has just failed, which would be a bad time to find an ACL missing.
@@ -127,14 +148,13 @@ impl Kafka {
 
     /// Whether the very topic that was pinned is still there.
     pub(super) async fn exists(&self, pin: &Pin) -> Result<bool> {
-        let found = self.client.describe_surely(&Topic::named(&pin.name)).await?;
-        Ok(found.is_some_and(|layout| layout.id.as_u128() == pin.id))
+        self.client.has_topic(&Topic::named(&pin.name), pin.id).await
     }
 }
 
 /// Tasks are dealt out in turn, to workers and to partitions alike. So if this number divides the workers', all of a
 /// worker's tasks share a partition, and its write to the ledger is one request.
-pub(super) fn own_partitions(tasks: u32, workers: u32) -> u32 {
+fn own_partitions(tasks: u32, workers: u32) -> u32 {
     let most = tasks.div_ceil(TASKS_PER_PARTITION).next_power_of_two().min(OWN_PARTITIONS_MAX);
     (most / 2 + 1..=most).rfind(|count| workers.is_multiple_of(*count)).unwrap_or(most)
 }

@@ -1,14 +1,16 @@
 //! Kafka as a job's input, output and ledger. `docs/kafka.md` is the user's guide.
 //!
-//! Streams are topics of the same names, and hold nothing but plain messages. Tarn keeps four topics of its own:
+//! Streams are topics of the same names, and hold nothing but plain messages. Tarn keeps five topics of its own:
 //!
 //! | topic | holds |
 //! | --- | --- |
 //! | `tarn-JOB-pins` | Which topics each instance of the job uses, and how many partitions they had |
 //! | `tarn-JOB-INSTANCE-claims` | Which copy of the instance's control store may write. Deleting it retires the instance |
-//! | `tarn-JOB-INSTANCE-positions` | Each sink's position, written in the transaction that reaches it |
+//! | `tarn-JOB-INSTANCE-positions` | Each transactional sink's position, written in the transaction that reaches it |
+//! | `tarn-JOB-INSTANCE-bookmarks` | Where to find each idempotent sink's position in its output |
 //! | `tarn-JOB-INSTANCE-ledger` | Decision logs |
 
+mod append;
 mod claim;
 mod claim_store;
 mod client;
@@ -26,6 +28,7 @@ mod records;
 mod renewal;
 mod tally;
 
+pub use append::POSITION_HEADER;
 pub use options::Options;
 pub use renewal::Renewal;
 
@@ -53,6 +56,9 @@ pub struct Kafka {
     pins: Arc<Pins>,
     appends: Semaphore,
     opens: Semaphore,
+    is_transactional: bool,
+    /// How long an idempotent sink stays open, and when the settings behind that were read.
+    lease_length: tokio::sync::Mutex<Option<(Duration, std::time::Instant)>>,
 }
 
 impl Kafka {
@@ -67,10 +73,11 @@ impl Kafka {
             )));
         }
         let group = options.group_id.clone().unwrap_or_else(|| job.name.clone());
+        let (is_transactional, lease_length) = (options.is_transactional, Default::default());
         let client = Arc::new(Client::new(options));
         let pins = Arc::new(Pins::new(client.clone(), &job, Epoch::default()));
         let (appends, opens) = (Semaphore::new(APPENDS_AT_ONCE_MAX), Semaphore::new(OPENS_AT_ONCE_MAX));
-        Ok(Kafka { client, job, group, pins, appends, opens })
+        Ok(Kafka { client, job, group, pins, appends, opens, is_transactional, lease_length })
     }
 
     /// Succeeds once any broker has answered.
@@ -93,6 +100,10 @@ impl Kafka {
     /// The name of a topic or a transactional id that belongs to one instance of the job.
     fn own_name(&self, instance: u64, what: impl std::fmt::Display) -> String {
         format!("tarn-{}-{instance:016x}-{what}", self.job.name)
+    }
+
+    fn bookmarks_name(&self, instance: u64) -> String {
+        self.own_name(instance, "bookmarks")
     }
 
     fn claims_name(&self, instance: u64) -> String {

@@ -1,11 +1,14 @@
 //! The `kafka` and `kafka-option` settings. Options have the names that librdkafka gives them.
 
 use super::client::{Credentials, Mechanism, Tls};
+use super::records::Compression;
 use crate::{Error, Result};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const KNOWN: [&str; 12] = [
+const KNOWN: &[&str] = &[
+    "sink",
+    "compression.type",
     "security.protocol",
     "ssl.ca.location",
     "ssl.certificate.location",
@@ -23,6 +26,9 @@ const KNOWN: [&str; 12] = [
 /// How to reach Kafka. It holds a password, and so it has no `Debug`.
 #[derive(Clone)]
 pub struct Options {
+    /// Whether sinks commit in transactions, and not with idempotent appends.
+    pub is_transactional: bool,
+    pub(super) compression: Compression,
     pub(super) bootstrap: Vec<String>,
     pub(super) tls: Option<Tls>,
     pub(super) credentials: Option<Credentials>,
@@ -48,7 +54,14 @@ impl Options {
         // Otherwise a forgotten protocol would send in the clear what its user believes to be encrypted.
         given.refuse_unless(tls, "ssl.", "ssl or sasl_ssl")?;
         given.refuse_unless(sasl, "sasl.", "sasl_ssl or sasl_plaintext")?;
+        let codecs = || given.invalid("compression.type", "none, gzip, snappy, lz4 or zstd");
         Ok(Options {
+            is_transactional: match given.get("sink").unwrap_or("idempotent") {
+                "idempotent" => false,
+                "transactional" => true,
+                _ => return Err(given.invalid("sink", "idempotent or transactional")),
+            },
+            compression: Compression::named(given.get("compression.type").unwrap_or("none")).ok_or_else(codecs)?,
             bootstrap: brokers.split(',').map(broker_address).collect::<Result<_>>()?,
             tls: tls.then(|| given.tls()).transpose()?,
             credentials: sasl.then(|| given.credentials()).transpose()?,

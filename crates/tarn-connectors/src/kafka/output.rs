@@ -1,4 +1,5 @@
-//! Output: one transactional id for each task, and in each transaction the sink's messages and its position.
+//! Output. Each task has one transactional id. By default it only fences with that, and `append` has the rest. The writer
+//! here is the other kind, which puts the sink's messages and its position in a transaction.
 
 use super::Kafka;
 use super::client::{Client, Outbox, Producer, Topic};
@@ -18,7 +19,8 @@ pub const OPENS_AT_ONCE_MAX: usize = 32;
 #[async_trait]
 impl Output for Kafka {
     async fn claim(&self, new: bool) -> Result<()> {
-        if new { self.claim_new().await } else { self.claim_again().await }
+        if new { self.claim_new().await } else { self.claim_again().await }?;
+        if self.is_transactional { Ok(()) } else { self.lease_length().await.map(drop) }
     }
 
     async fn vet_new(&self) -> Result<()> {
@@ -27,7 +29,11 @@ impl Output for Kafka {
 
     async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {
         let _turn = self.opens.acquire().await;
-        let (outputs, positions) = self.output_pins().await?;
+        if !self.is_transactional {
+            return self.open_appending(sink.task).await;
+        }
+        let (outputs, positions) =
+            (self.output_pins().await?, self.pins.get(&self.positions_name(self.job.instance)).await?);
         // An output that its owner has emptied by creating it again is still good to write to, so only names are used.
         let topics = outputs.iter().map(|pin| Topic::named(&pin.name)).chain([positions.topic()]).collect();
         let positions = Positions::new(self.client.clone(), positions.partition_for(sink.task));
@@ -55,8 +61,11 @@ impl Output for Kafka {
 
     async fn warm_up(&self) -> Result<()> {
         self.client.keep_warm();
-        let (outputs, positions) = self.output_pins().await?;
-        self.client.expect(&positions.topic()).await?;
+        let outputs = self.output_pins().await?;
+        self.client.expect(&self.pins.get(&self.progress_name()).await?.topic()).await?;
+        if !self.is_transactional {
+            self.lease_length().await?;
+        }
         for pin in outputs {
             let now = self.client.expect(&Topic::named(&pin.name)).await?.partitions();
             if now > pin.partitions {
@@ -71,13 +80,21 @@ impl Output for Kafka {
 }
 
 impl Kafka {
-    /// The pins of the output topics, and of the positions topic.
-    async fn output_pins(&self) -> Result<(Vec<Pin>, Pin)> {
+    /// The name of the topic that tells what this kind of sink has committed.
+    pub(super) fn progress_name(&self) -> String {
+        if self.is_transactional {
+            self.positions_name(self.job.instance)
+        } else {
+            self.bookmarks_name(self.job.instance)
+        }
+    }
+
+    pub(super) async fn output_pins(&self) -> Result<Vec<Pin>> {
         let mut outputs = Vec::new();
         for name in &self.job.outputs {
             outputs.push(self.pins.get(name).await?);
         }
-        Ok((outputs, self.pins.get(&self.positions_name(self.job.instance)).await?))
+        Ok(outputs)
     }
 }
 
@@ -109,6 +126,7 @@ impl Writer for KafkaWriter {
     async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()> {
         let mut producer = self.take_producer()?;
         let mut outbox = self.client.outbox(&self.topics);
+        outbox.compression = self.client.compression();
         let first_frame = position.count.saturating_sub(frames.len() as u64);
         for (number, frame) in (first_frame..).zip(frames) {
             self.sort(number, frame, &mut outbox)?;

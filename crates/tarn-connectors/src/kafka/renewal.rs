@@ -4,8 +4,7 @@
 //! *generation* of pins instead. Its leader copies the old ones into that, but for those which the operator gave up.
 
 use super::Kafka;
-use super::claim::own_partitions;
-use super::client::{Topic, TopicSettings};
+use super::client::Topic;
 use super::pins::{Pin, Pins};
 use crate::{Error, Result};
 use std::sync::Arc;
@@ -34,6 +33,7 @@ impl Kafka {
             (self.job.instance, self.pins.generation, self.own_topics(self.job.instance));
         let pins = self.pins.all().await?;
         for pin in pins.values().filter(|pin| pin.instance == instance && pin.generation < generation) {
+            // Bookmarks stay, since they say which partitions to fence. A new generation reads nothing else in them.
             if renewal.forgets_positions && pin.name == self.positions_name(instance) {
                 self.client.delete_topic(&pin.topic()).await?;
                 // The broker that is asked next may not have heard yet.
@@ -50,10 +50,7 @@ impl Kafka {
             }
         }
         if renewal.replaces_missing {
-            let partitions = own_partitions(self.job.tasks, self.job.workers);
-            for name in own_topics {
-                self.adopt(name, TopicSettings::Kept { partitions }).await?;
-            }
+            self.adopt_own_topics().await?;
         }
         Ok(())
     }
@@ -75,7 +72,7 @@ impl Kafka {
 
     /// Whether the topic that says what the sinks have committed is gone, or nothing tells which topic that is.
     pub async fn has_lost_positions(&self) -> Result<bool> {
-        match self.pins.all().await?.get(&(self.job.instance, self.positions_name(self.job.instance))) {
+        match self.pins.all().await?.get(&(self.job.instance, self.progress_name())) {
             Some(pin) => Ok(!self.exists(pin).await?),
             None => Ok(true),
         }

@@ -5,6 +5,7 @@ mod conformance;
 #[path = "../servers/mod.rs"]
 mod servers;
 
+mod append;
 mod faults;
 mod input;
 mod measure;
@@ -32,6 +33,7 @@ struct Job {
     identity: JobIdentity,
     brokers: String,
     outsider: Outsider,
+    options: Vec<(&'static str, &'static str)>,
 }
 
 impl Job {
@@ -39,7 +41,12 @@ impl Job {
         let name = unique(&format!("job{}-", std::process::id()));
         let outputs = vec![format!("{name}-first"), format!("{name}-second")];
         let identity = JobIdentity { name, instance: 0xabc, outputs, tasks: 24, workers: 4 };
-        Job { identity, brokers: brokers.to_owned(), outsider: Outsider::new(brokers) }
+        Job {
+            identity,
+            brokers: brokers.to_owned(),
+            outsider: Outsider::new(brokers),
+            options: vec![("sink", "transactional")],
+        }
     }
 
     async fn new() -> Job {
@@ -48,7 +55,7 @@ impl Job {
 
     /// The connector, as one more process would have it.
     fn process(&self) -> Kafka {
-        Kafka::new(Options::new(&self.brokers, []).unwrap(), self.identity.clone()).unwrap()
+        Kafka::new(Options::new(&self.brokers, self.options.clone()).unwrap(), self.identity.clone()).unwrap()
     }
 
     async fn claim(&self) -> Kafka {

@@ -36,7 +36,15 @@ impl Outsider {
 
     /// Every committed message, each as one line in kcat's `format`.
     pub fn consume(&self, topic: &str, format: &str) -> Vec<String> {
-        let flags = ["-C", "-e", "-X", "isolation.level=read_committed", "-X", "check.crcs=true", "-f"];
+        self.consume_at("isolation.level=read_committed", topic, format)
+    }
+
+    pub fn consume_uncommitted(&self, topic: &str, format: &str) -> Vec<String> {
+        self.consume_at("isolation.level=read_uncommitted", topic, format)
+    }
+
+    fn consume_at(&self, isolation: &str, topic: &str, format: &str) -> Vec<String> {
+        let flags = ["-C", "-e", "-X", isolation, "-X", "check.crcs=true", "-f"];
         run(self.kcat(topic).args(flags).arg(format!("{format}\n"))).lines().map(str::to_owned).collect()
     }
 

@@ -13,6 +13,7 @@ use kafka_protocol::messages::{
     CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest, GroupId, OffsetCommitRequest,
 };
 use std::sync::Arc;
+use std::time::Duration;
 
 const REPLICAS_WANTED: usize = 3;
 
@@ -23,6 +24,10 @@ pub enum TopicSettings {
     Default,
     /// So that what is acknowledged survives the loss of a broker, and stays until [`Client::delete_before`].
     Kept { partitions: u32 },
+    /// The same, but of each key only the last message stays. It refuses timestamps older than `age_limit`.
+    Compacted { partitions: u32, age_limit: Duration },
+    /// As the brokers' defaults say, but for refusing such timestamps.
+    Guarded { age_limit: Duration },
 }
 
 impl Client {
@@ -35,6 +40,16 @@ impl Client {
         let creatable = match settings {
             TopicSettings::Default => creatable.with_num_partitions(-1).with_replication_factor(-1),
             TopicSettings::Kept { partitions } => self.kept(creatable.with_num_partitions(partitions as i32)),
+            TopicSettings::Compacted { partitions, age_limit } => {
+                let kept = self.kept(creatable.with_num_partitions(partitions as i32));
+                // A reader may go through all that has not been compacted yet, and the newest segment never has.
+                let changes = [("cleanup.policy", "compact"), ("segment.bytes", "1048576"), ("segment.ms", "600000")];
+                let compacted = changes.into_iter().fold(kept, |topic, (name, value)| set(topic, name, value.into()));
+                self.guarded(set(compacted, "message.timestamp.type", "CreateTime".into()), age_limit).await?
+            }
+            TopicSettings::Guarded { age_limit } => {
+                self.guarded(creatable.with_num_partitions(-1).with_replication_factor(-1), age_limit).await?
+            }
         };
         let request = CreateTopicsRequest::default().with_topics(vec![creatable]);
         self.retry(|| async {
@@ -66,6 +81,19 @@ impl Client {
             Ok(code == ResponseError::TopicAlreadyExists.code())
         };
         if self.retry(exists).await? { self.expect(topic).await.map(Some) } else { Ok(None) }
+    }
+
+    /// Has the topic refuse old timestamps, if the brokers can: Kafka has had that setting since 3.6.
+    async fn guarded(&self, topic: CreatableTopic, age_limit: Duration) -> Result<CreatableTopic> {
+        let is_known =
+            self.broker_settings(&["log.message.timestamp.before.max.ms"]).await?.is_none_or(|it| !it.is_empty());
+        let limit_ms = age_limit.as_millis().to_string();
+        Ok(if is_known { set(topic, "message.timestamp.before.max.ms", limit_ms) } else { topic })
+    }
+
+    /// Whether the topic of this name is the one with this id.
+    pub async fn has_topic(&self, topic: &Topic, id: u128) -> Result<bool> {
+        Ok(self.describe_surely(topic).await?.is_some_and(|layout| layout.id.as_u128() == id))
     }
 
     fn kept(&self, topic: CreatableTopic) -> CreatableTopic {
@@ -145,4 +173,10 @@ impl Client {
         })
         .await
     }
+}
+
+fn set(mut topic: CreatableTopic, name: &'static str, value: String) -> CreatableTopic {
+    topic.configs.retain(|config| config.name != *name);
+    topic.configs.push(CreatableTopicConfig::default().with_name(name.into()).with_value(Some(value.into())));
+    topic
 }

@@ -20,6 +20,11 @@ const RESPONSE_BYTES_MAX: usize = 256 << 20;
 /// A request, and the versions of it that this client is written for. Kafka 3.1 has the lowest of each.
 pub trait Api: Request<Response: Send> + Sync {
     const SPOKEN: RangeInclusive<i16>;
+
+    /// The highest of them that means what this very request is meant to.
+    fn version_max(&self) -> i16 {
+        *Self::SPOKEN.end()
+    }
 }
 
 macro_rules! spoken {
@@ -34,7 +39,7 @@ spoken! {
     CreateTopicsRequest: 5..=7,
     DeleteRecordsRequest: 2..=2,
     DeleteTopicsRequest: 6..=6,
-    EndTxnRequest: 3..=5,
+    DescribeConfigsRequest: 4..=4,
     FetchRequest: 13..=16,
     FindCoordinatorRequest: 4..=6,
     InitProducerIdRequest: 4..=5,
@@ -44,6 +49,15 @@ spoken! {
     ProduceRequest: 9..=12,
     SaslAuthenticateRequest: 2..=2,
     SaslHandshakeRequest: 1..=1,
+}
+
+impl Api for EndTxnRequest {
+    const SPOKEN: RangeInclusive<i16> = 3..=5;
+
+    /// Only a fence aborts, and from version 5 on that would use up the epoch that it is meant to announce.
+    fn version_max(&self) -> i16 {
+        if self.committed { 5 } else { 3 }
+    }
 }
 
 /// The last versions of transaction protocol 1. Later ones may be used only once the cluster has enabled protocol 2.
@@ -112,7 +126,7 @@ impl Connection {
     }
 
     pub async fn send<R: Api>(&mut self, request: &R) -> Attempt<R::Response> {
-        let version = self.version::<R>()?;
+        let version = self.version::<R>()?.min(request.version_max());
         self.correlation_id = self.correlation_id.wrapping_add(1);
         let frame = self
             .encode(request, version)

@@ -97,6 +97,12 @@ impl Client {
         Ok(self.retry(|| self.fetch(partition, place, Isolation::Committed, 1)).await?.unwrap_or_default())
     }
 
+    /// The next batches, committed or not, or `None` if the offset is out of range. It waits a little for the first.
+    pub async fn read_uncommitted(&self, partition: &Partition, offset: u64) -> Result<Option<Fetched>> {
+        let place = Place { offset, leader_epoch: None };
+        self.retry(|| self.fetch(partition, place, Isolation::Uncommitted, FOLLOW_BYTES_MAX)).await
+    }
+
     /// Fails unless this client may read the partition. A fetch from beyond its end is answered at once.
     pub async fn check_readable(&self, partition: &Partition) -> Result<()> {
         self.look_back(partition, i64::MAX as u64).await.map(drop)

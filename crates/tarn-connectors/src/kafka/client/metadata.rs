@@ -54,6 +54,13 @@ pub struct Partition {
     pub index: i32,
 }
 
+impl Partition {
+    /// The same partition, of no other topic than the one with this id.
+    pub fn with_topic_id(self, id: u128) -> Partition {
+        Partition { topic: Topic { id: Some(Uuid::from_u128(id)), ..self.topic }, ..self }
+    }
+}
+
 impl fmt::Display for Partition {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "partition {} of {}", self.index, self.topic)

@@ -8,11 +8,13 @@ mod failure;
 mod fetch;
 #[cfg(test)]
 mod fuzz;
+mod idempotent;
 mod metadata;
 mod offsets;
 mod pool;
 mod produce;
 mod sasl;
+mod settings;
 mod tls;
 mod transaction;
 mod watch;
@@ -61,6 +63,7 @@ pub struct Client {
     /// Lowered when a topic turns out to have a smaller limit than Kafka's default.
     batch_bytes_max: AtomicUsize,
     clock: Mutex<BrokerClock>,
+    shared_requests: idempotent::SharedRequests,
     warming: Mutex<Option<tokio::task::JoinHandle<()>>>,
 }
 
@@ -75,6 +78,7 @@ impl Client {
             turn: AtomicUsize::new(std::process::id() as usize),
             batch_bytes_max: AtomicUsize::new(produce::BATCH_BYTES_MAX),
             clock: Mutex::new(BrokerClock::new()),
+            shared_requests: Default::default(),
             warming: Mutex::default(),
         }
     }

@@ -3,7 +3,7 @@
 use super::failure::{Attempt, Attempts, Failure, check, only};
 use super::metadata::Broker;
 use super::{Client, Partition, Topic};
-use crate::kafka::records::{BatchBuilder, Stamp};
+use crate::kafka::records::{BatchBuilder, Compression, Stamp};
 use crate::{Error, Message, Result};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -23,6 +23,8 @@ const REQUEST_BYTES_FULL: usize = 8 << 20;
 pub struct Outbox<'a> {
     topics: &'a [Topic],
     batch_bytes_max: usize,
+    /// Only output is compressed.
+    pub compression: Compression,
     now_ms: i64,
     /// By the topic's place in `topics`, and the partition.
     batches: BTreeMap<(usize, u32), Vec<BatchBuilder>>,
@@ -48,7 +50,10 @@ impl Outbox<'_> {
             let partition = self.topics[topic].partition(index);
             let finish = |builder: BatchBuilder| {
                 let count = builder.count();
-                Sealed { count, bytes: builder.finish(stamp(&partition, count), self.now_ms) }
+                Sealed {
+                    count,
+                    bytes: builder.compressed(self.compression).finish(stamp(&partition, count), self.now_ms),
+                }
             };
             Parcel { unsent: builders.into_iter().map(finish).collect(), partition, appended: Appended::default() }
         };
@@ -96,10 +101,20 @@ pub struct Appended {
 }
 
 impl Client {
+    /// The size at which batches are split.
+    pub fn batch_bytes_max(&self) -> usize {
+        self.batch_bytes_max.load(Ordering::Relaxed)
+    }
+
+    pub fn compression(&self) -> Compression {
+        self.options.compression
+    }
+
     pub fn outbox<'a>(&self, topics: &'a [Topic]) -> Outbox<'a> {
         Outbox {
             topics,
-            batch_bytes_max: self.batch_bytes_max.load(Ordering::Relaxed),
+            batch_bytes_max: self.batch_bytes_max(),
+            compression: Compression::None,
             now_ms: self.clock.lock().now_ms(),
             batches: BTreeMap::new(),
         }
@@ -166,7 +181,11 @@ impl Client {
         if let Some(ResponseError::MessageTooLarge | ResponseError::RecordListTooLarge) =
             ResponseError::try_from_code(result.error_code)
         {
-            return Err(Failure::Final(self.too_large(partition, &parcel.unsent[0])));
+            return Err(Failure::Final(self.too_large(
+                partition,
+                parcel.unsent[0].bytes.len(),
+                parcel.unsent[0].count,
+            )));
         }
         let record_error = result.record_errors.first().and_then(|error| error.batch_index_error_message.as_ref());
         match record_error.or(result.error_message.as_ref()) {
@@ -182,9 +201,9 @@ impl Client {
         Ok(())
     }
 
-    fn too_large(&self, partition: &Partition, batch: &Sealed) -> Error {
-        let (topic, size_bytes) = (&partition.topic, batch.bytes.len());
-        if batch.count == 1 {
+    pub(super) fn too_large(&self, partition: &Partition, size_bytes: usize, count: i32) -> Error {
+        let topic = &partition.topic;
+        if count == 1 {
             return Error::Fatal(format!(
                 "a message of {size_bytes} bytes is too large for {topic}; raise the topic's max.message.bytes"
             ));

@@ -103,10 +103,24 @@ impl Producer {
         Ok(appended)
     }
 
+    /// Aborts an empty transaction, whose markers tell these partitions of this producer's epoch. Kafka answers before it
+    /// has written them. Those of one topic must be next to each other.
+    pub async fn abort_in(&self, partitions: &[Partition]) -> Result<()> {
+        self.add_partitions(partitions).await?;
+        let request = self.end_request().with_committed(false);
+        let attempt = || async { self.coordinator.check(self.coordinator.send(&request).await?.error_code, "abort") };
+        self.coordinator.client.retry(attempt).await
+    }
+
+    fn end_request(&self) -> EndTxnRequest {
+        let request = EndTxnRequest::default().with_transactional_id(self.coordinator.of.clone());
+        request.with_producer_id(self.id).with_producer_epoch(self.epoch)
+    }
+
     fn stamp(&mut self, partition: &Partition, count: i32) -> Stamp {
         let next = self.sequences.entry(partition.clone()).or_default();
         let first_sequence = std::mem::replace(next, next.wrapping_add(count) & i32::MAX);
-        Stamp { producer_id: self.id.0, producer_epoch: self.epoch, first_sequence }
+        Stamp { producer_id: self.id.0, producer_epoch: self.epoch, first_sequence, is_transactional: true }
     }
 
     /// Protocol 2 would have each leader do this, but a leader that finds the coordinator busy, with the last
@@ -139,11 +153,7 @@ impl Producer {
     }
 
     async fn end(&mut self) -> Result<()> {
-        let request = EndTxnRequest::default()
-            .with_transactional_id(self.coordinator.of.clone())
-            .with_producer_id(self.id)
-            .with_producer_epoch(self.epoch)
-            .with_committed(true);
+        let request = self.end_request().with_committed(true);
         let attempt = || async {
             // A request that went unanswered may yet arrive, and under protocol 1 it would then commit the first half
             // of a later transaction (KAFKA-17754). So there is none in this epoch.

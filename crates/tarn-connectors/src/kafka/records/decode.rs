@@ -49,6 +49,8 @@ pub struct RecordBatch {
     pub producer_id: i64,
     pub producer_epoch: i16,
     pub kind: Kind,
+    /// The highest of its records'.
+    pub timestamp_ms: i64,
     /// Where its records are in the buffer, compressed or not.
     pub body: Range<usize>,
     pub(super) compression: u16,
@@ -60,6 +62,8 @@ pub struct Record {
     pub offset: u64,
     pub key: Option<Range<usize>>,
     pub value: Range<usize>,
+    /// Their number, and then each one.
+    pub headers: Range<usize>,
 }
 
 impl RecordBatch {
@@ -91,7 +95,8 @@ impl RecordBatch {
         }
 
         let mut header = bytes.get(CHECKED_FROM..HEADER_BYTES).ok_or(Malformed::Layout)?;
-        let (attributes, last_offset_delta, _timestamps) = (header.get_u16(), header.get_u32(), header.get_u128());
+        let (attributes, last_offset_delta) = (header.get_u16(), header.get_u32());
+        let (_first_timestamp_ms, timestamp_ms) = (header.get_i64(), header.get_i64());
         let (producer_id, producer_epoch, _first_sequence) = (header.get_i64(), header.get_i16(), header.get_i32());
         let base_offset = u64::try_from(base_offset).map_err(|_| Malformed::Layout)?;
         let mut batch = RecordBatch {
@@ -99,6 +104,7 @@ impl RecordBatch {
             leader_epoch,
             producer_id,
             producer_epoch,
+            timestamp_ms,
             kind: if attributes & TRANSACTIONAL_BIT == 0 { Kind::Plain } else { Kind::Transactional },
             body: place.start + HEADER_BYTES..place.end,
             compression: attributes & COMPRESSION_BITS,
@@ -118,6 +124,20 @@ impl RecordBatch {
             Some([_, _, 0, 1, ..]) => Kind::Commit,
             _ => Kind::Other,
         })
+    }
+
+    /// The value of the last header of this name on the message at the batch's last offset, if that is still there.
+    pub fn last_header(&self, buffer: &[u8], name: &str) -> Result<Option<Vec<u8>>, Malformed> {
+        let mut plain = Vec::new();
+        let body = self.decompress(buffer, &mut plain)?;
+        let Some(last) = self.records(&plain, body).last().transpose()? else { return Ok(None) };
+        let mut fields = Cursor { bytes: &plain[..last.headers.end], at: last.headers.start };
+        let mut found = None;
+        for _ in 0..fields.varint().ok_or(Malformed::Layout)? {
+            let (key, value) = fields.sized().zip(fields.sized()).ok_or(Malformed::Layout)?;
+            found = value.filter(|_| key.is_some_and(|key| plain[key] == *name.as_bytes())).or(found);
+        }
+        Ok(found.filter(|_| last.offset + 1 == self.offsets.end).map(|value| plain[value].to_vec()))
     }
 
     pub fn is_compressed(&self) -> bool {
@@ -156,18 +176,20 @@ impl<'a> Cursor<'a> {
     /// The record whose fields are the rest of the bytes or, if it `is_truncated`, begin with them.
     #[inline(always)]
     pub fn fields(mut self, offsets: &Range<u64>, is_truncated: bool) -> Option<Record> {
-        // The record's attributes, its first byte, are unused, and Tarn has no use for its headers.
+        // The record's attributes, its first byte, are unused.
         self.at += 1;
         let _timestamp_delta = self.varint()?;
         let offset = offsets.start.checked_add_signed(self.varint()?).filter(|offset| offsets.contains(offset))?;
         if is_truncated {
             return Some(Record {
+                headers: self.bytes.len()..self.bytes.len(),
                 offset,
                 key: self.start_of_sized(),
                 value: self.start_of_sized().unwrap_or_default(),
             });
         }
-        Some(Record { offset, key: self.sized()?, value: self.sized()?.unwrap_or_default() })
+        let (key, value) = (self.sized()?, self.sized()?.unwrap_or_default());
+        Some(Record { offset, key, value, headers: self.at..self.bytes.len() })
     }
 
     /// A length, and as many of those bytes as are there.

@@ -1,29 +1,33 @@
 //! Writing a record batch.
 
-use super::{CHECKED_FROM, COUNTED_FROM, FORMAT, HEADER_BYTES, TRANSACTIONAL_BIT};
+use super::{CHECKED_FROM, COUNTED_FROM, Compression, FORMAT, HEADER_BYTES, TRANSACTIONAL_BIT};
 use crate::Message;
 use bytes::{BufMut, Bytes};
 
 /// The most that a record takes beyond its key and value.
 const RECORD_OVERHEAD_BYTES_MAX: usize = 23;
 
-/// Puts a batch in a transaction, and lets the broker recognise it if it is sent twice.
+/// Lets the broker recognise a batch that is sent twice, and refuse one from a writer that has been fenced.
 #[derive(Clone, Copy, Debug)]
 pub struct Stamp {
     pub producer_id: i64,
     pub producer_epoch: i16,
     pub first_sequence: i32,
+    pub is_transactional: bool,
 }
 
-/// An uncompressed batch that is being filled.
+/// A batch that is being filled.
 pub struct BatchBuilder {
     bytes: Vec<u8>,
     count: i32,
+    /// Where its last record begins, and where the part after that record's length does.
+    last: (usize, usize),
+    compression: Compression,
 }
 
 impl BatchBuilder {
     pub fn new() -> BatchBuilder {
-        BatchBuilder { bytes: vec![0; HEADER_BYTES], count: 0 }
+        BatchBuilder { bytes: vec![0; HEADER_BYTES], count: 0, last: (0, 0), compression: Compression::None }
     }
 
     /// How many messages it has.
@@ -46,7 +50,9 @@ impl BatchBuilder {
         let length = 3 + varints_bytes + key.len() + value.len();
 
         let bytes = &mut self.bytes;
+        let start = bytes.len();
         put_varint(bytes, length as i64);
+        self.last = (start, bytes.len());
         bytes.extend_from_slice(&[0, 0]);
         put_varint(bytes, offset_delta);
         put_varint(bytes, key_length);
@@ -57,10 +63,38 @@ impl BatchBuilder {
         self.count += 1;
     }
 
-    /// Fills in the header. A batch without a stamp is outside any transaction.
+    /// Gives the last message, which has no header yet, this one.
+    pub fn add_header_to_last(&mut self, name: &str, value: &[u8]) {
+        let mut record = self.bytes.split_off(self.last.1);
+        record.pop();
+        put_varint(&mut record, 1);
+        for field in [name.as_bytes(), value] {
+            put_varint(&mut record, field.len() as i64);
+            record.extend_from_slice(field);
+        }
+        self.bytes.truncate(self.last.0);
+        put_varint(&mut self.bytes, record.len() as i64);
+        self.bytes.extend_from_slice(&record);
+    }
+
+    /// Has the batch compressed when it is finished, if that makes it smaller.
+    pub fn compressed(self, compression: Compression) -> BatchBuilder {
+        BatchBuilder { compression, ..self }
+    }
+
+    /// Fills in the header. A batch without a stamp may be appended twice.
     pub fn finish(mut self, stamp: Option<Stamp>, now_ms: i64) -> Bytes {
-        let attributes = if stamp.is_some() { TRANSACTIONAL_BIT } else { 0 };
-        let stamp = stamp.unwrap_or(Stamp { producer_id: -1, producer_epoch: -1, first_sequence: -1 });
+        let unstamped = Stamp { producer_id: -1, producer_epoch: -1, first_sequence: -1, is_transactional: false };
+        let stamp = stamp.unwrap_or(unstamped);
+        let mut attributes = if stamp.is_transactional { TRANSACTIONAL_BIT } else { 0 };
+        if self.compression != Compression::None {
+            let mut packed = vec![0; HEADER_BYTES];
+            if self.compression.pack(&self.bytes[HEADER_BYTES..], &mut packed).is_ok()
+                && packed.len() < self.bytes.len()
+            {
+                (self.bytes, attributes) = (packed, attributes | self.compression as u16);
+            }
+        }
 
         let mut checked = &mut self.bytes[CHECKED_FROM..HEADER_BYTES];
         checked.put_u16(attributes);

@@ -10,6 +10,7 @@
 //!
 //! The batch's numbers are big-endian. A record's are zigzag varints, and a length of -1 means null.
 
+mod compress;
 mod decode;
 mod decompress;
 mod encode;
@@ -19,6 +20,7 @@ mod large;
 #[cfg(test)]
 mod tests;
 
+pub use compress::Compression;
 pub use decode::{Kind, Malformed, RecordBatch};
 pub use encode::{BatchBuilder, Stamp};
 pub use large::LargeBatch;

@@ -1,0 +1,59 @@
+//! What a sink stores about its progress: a header in each batch of output, and now and then a bookmark.
+
+use serde::{Deserialize, Serialize};
+use tarn_protocol::{Epoch, Tick};
+
+/// A place in a sink's output: just before one message of one frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Cursor {
+    pub frame: u64,
+    pub message: u64,
+}
+
+impl Cursor {
+    /// How many frames have a message before it.
+    pub fn frames_begun(self) -> u64 {
+        self.frame + u64::from(self.message > 0)
+    }
+}
+
+/// The value of a batch's header.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Header {
+    /// The partition has all its messages before this.
+    pub end: Cursor,
+    /// The frontier that allowed the batch (rule 9).
+    pub frontier: Tick,
+}
+
+/// A sink's entry in a compacted topic. Only its latest counts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Bookmark {
+    /// Frames are numbered afresh in each [generation](tarn_protocol::Assignment::generation).
+    pub generation: Epoch,
+    /// Whose batches to look for.
+    pub producer_id: i64,
+    /// How many frames every partition has.
+    pub count: u64,
+    pub frontier: Tick,
+    /// No other partition has, or will be sent, a message of any later frame until another bookmark lists it.
+    pub listed: Vec<Listing>,
+}
+
+/// One partition that the sink may be writing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Listing {
+    pub topic: String,
+    pub topic_id: u128,
+    pub partition: u32,
+    /// The partition has all its messages before `end`, and has no later ones below the offset `floor`.
+    pub end: Cursor,
+    pub floor: u64,
+}
+
+impl Bookmark {
+    /// How many frames any partition has a part of.
+    pub fn frames_begun(&self) -> u64 {
+        self.listed.iter().map(|listing| listing.end.frames_begun()).fold(self.count, u64::max)
+    }
+}

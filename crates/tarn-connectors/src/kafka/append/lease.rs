@@ -1,0 +1,123 @@
+//! How long a writer may trust that a successor's fence would still keep it out.
+//!
+//! A partition forgets a producer some time after its last batch or marker. A fence comes after the open of the writer
+//! that it fences. So a writer that stops well within that time of its own open is always still remembered.
+//!
+//! A process can be paused between looking at its clock and writing. But a batch's timestamp comes from that same look,
+//! so a topic that refuses old timestamps refuses whatever a writer sends too late.
+
+use crate::kafka::client::{Client, Topic};
+use crate::{Error, Result};
+use std::time::{Duration, Instant, SystemTime};
+
+const LEASE_MAX: Duration = Duration::from_secs(3600);
+/// A pause can outlast a shorter expiry too easily for the writer's own clock to be the only guard.
+const UNGUARDED_EXPIRY_MIN: Duration = Duration::from_secs(600);
+/// Retention makes a partition forget only if its brokers restart too, so it is no reason to open more often than this.
+const RETENTION_COUNTED_MIN: Duration = Duration::from_secs(60);
+/// Kafka's default for `producer.id.expiration.ms`.
+const USUAL_EXPIRY: Duration = Duration::from_secs(86_400);
+
+const BROKER_EXPIRIES: [&str; 2] = ["producer.id.expiration.ms", "transactional.id.expiration.ms"];
+const RETENTION: &str = "retention.ms";
+const TIMESTAMP_TYPE: &str = "message.timestamp.type";
+const AGE_LIMIT: &str = "message.timestamp.before.max.ms";
+
+/// How long the brokers remember a producer that has fallen silent.
+#[derive(Clone, Copy)]
+pub(in crate::kafka) struct Expiries {
+    shortest: Duration,
+}
+
+impl Expiries {
+    pub async fn read(client: &Client) -> Result<Expiries> {
+        let Some(settings) = client.broker_settings(&BROKER_EXPIRIES).await? else {
+            tracing::warn!(
+                "Kafka does not let this job read its brokers' settings, so their expiries are taken to be the usual"
+            );
+            return Ok(Expiries { shortest: USUAL_EXPIRY });
+        };
+        Ok(Expiries { shortest: settings.values().filter_map(|ms| duration(ms)).min().unwrap_or(USUAL_EXPIRY) })
+    }
+
+    /// The oldest timestamp that a topic of Tarn's making accepts.
+    pub fn age_limit(self) -> Duration {
+        LEASE_MAX.min(self.shortest / 4)
+    }
+
+    /// How long a writer of these topics may take new frames. It refuses topics that cannot be written safely.
+    pub async fn lease_for(self, client: &Client, topics: &[Topic]) -> Result<Duration> {
+        let mut lease = self.age_limit();
+        for topic in topics {
+            let settings =
+                client.topic_settings(topic, &[RETENTION, TIMESTAMP_TYPE, AGE_LIMIT]).await?.unwrap_or_default();
+            let setting = |name: &str| settings.get(name).map(String::as_str);
+            let age_limit =
+                setting(AGE_LIMIT).and_then(duration).filter(|_| setting(TIMESTAMP_TYPE) == Some("CreateTime"));
+            if self.shortest < UNGUARDED_EXPIRY_MIN && age_limit.is_none_or(|limit| limit > self.shortest / 2) {
+                return Err(Error::Fatal(format!(
+                    "Kafka forgets a producer after {}, so a worker that was paused for longer could write to {topic} \
+                     after it had been replaced; raise the brokers' {} and {}, set the topic's {AGE_LIMIT} to {}, or \
+                     use --kafka-option sink=transactional",
+                    humantime::format_duration(self.shortest),
+                    BROKER_EXPIRIES[0],
+                    BROKER_EXPIRIES[1],
+                    self.age_limit().as_millis()
+                )));
+            }
+            if let Some(retention) = setting(RETENTION).and_then(duration) {
+                lease = lease.min(retention.max(RETENTION_COUNTED_MIN) / 4);
+            }
+        }
+        Ok(lease)
+    }
+}
+
+/// Kafka writes -1 for no limit.
+fn duration(milliseconds: &str) -> Option<Duration> {
+    milliseconds.parse().ok().map(Duration::from_millis)
+}
+
+/// One writer's lease, and the clock that stamps its batches.
+#[derive(Clone, Copy)]
+pub(super) struct Lease {
+    pub length: Duration,
+    began_at: Instant,
+    began_on_wall: SystemTime,
+    /// The brokers' time at `began_at`, or a little later.
+    began_ms: i64,
+}
+
+impl Lease {
+    /// Call it before the writer takes its epoch.
+    pub fn begin(length: Duration) -> Lease {
+        // Sinks that were opened together need not all open again together.
+        let spread = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ()) % 256;
+        let length = length - length / 1024 * spread as u32;
+        Lease { length, began_at: Instant::now(), began_on_wall: SystemTime::now(), began_ms: 0 }
+    }
+
+    /// Takes the brokers' time from a marker that has just been written.
+    pub fn with_broker_time(self, now_ms: i64) -> Lease {
+        Lease { began_ms: now_ms - self.began_at.elapsed().as_millis() as i64, ..self }
+    }
+
+    /// Whether the writer may take no new frames.
+    pub fn has_expired(&self) -> bool {
+        self.age() >= self.length
+    }
+
+    /// The timestamp for a batch that is sent now. A writer has as long again as its lease to finish what it has taken.
+    pub fn timestamp_ms(&self) -> Result<i64> {
+        let timestamp_ms = self.began_ms + self.began_at.elapsed().as_millis() as i64;
+        match self.age() < 2 * self.length {
+            true => Ok(timestamp_ms),
+            false => Err(Error::Unavailable("the sink has been open for too long, and must be opened again".into())),
+        }
+    }
+
+    /// The monotonic clock stands still while a machine is suspended, and the wall clock may be set back.
+    fn age(&self) -> Duration {
+        self.began_at.elapsed().max(self.began_on_wall.elapsed().unwrap_or_default())
+    }
+}

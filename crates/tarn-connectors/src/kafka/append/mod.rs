@@ -1,0 +1,27 @@
+//! A sink that commits with one idempotent append to each partition, and no transaction.
+//!
+//! Only final output is ever written, so nothing has to be taken back, and readers need no isolation level. What is left
+//! of a transaction's job is to fence the last writer, and to tell the next one how far that had come.
+//!
+//! - **The fence** is Kafka's own. A sink writes with the producer id and epoch of its transactional id, and a
+//!   partition refuses any epoch below the highest that it has seen. An empty transaction's markers show it the new one.
+//! - **The position** is a header on the last message of each batch, so it is stored exactly when the messages are.
+//! - **The bookmark** says where to look for those headers. It lists the partitions that the sink may be writing, each
+//!   with an offset before which there is nothing new. A partition is listed before it is written, and bookmarks are
+//!   fenced like output, so an open needs to fence and search only the listed partitions.
+//!
+//! A partition forgets a producer after a while, and with it the fence. So a writer has a *lease*, far shorter than that.
+//! `journal/idempotent-sink.md` has the reasons.
+
+mod bookmark;
+mod lane;
+mod lease;
+mod open;
+mod pump;
+mod search;
+mod writer;
+
+pub(super) use lease::Expiries;
+
+/// The name of the header that holds a sink's position.
+pub const POSITION_HEADER: &str = "tarn";

@@ -1,0 +1,199 @@
+//! Opening a sink: fencing its earlier writers, and then finding how far they came.
+
+use super::POSITION_HEADER;
+use super::bookmark::{Bookmark, Header, Listing};
+use super::lease::{Expiries, Lease};
+use super::search::{Marker, await_marker, find_last};
+use super::writer::{AppendWriter, Destination};
+use crate::kafka::Kafka;
+use crate::kafka::client::{Client, Partition, Producer, Topic};
+use crate::kafka::pins::Pin;
+use crate::kafka::records::{Kind, RecordBatch};
+use crate::{Error, Position, Result, Writer};
+use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+use tarn_protocol::TaskId;
+
+/// After epoch 32,766 a transactional id gets another producer id, whose markers fence nobody. So no sink writes in the
+/// epochs just before, and whoever gets one of those fences with it and then uses them up.
+const WRITING_EPOCH_MAX: i16 = 32_000;
+const PARTITIONS_AT_ONCE_MAX: usize = 16;
+const FENCE_TRIES: u32 = 5;
+/// The brokers' and topics' settings are read again when they are this old.
+const SETTINGS_AGE_MAX: Duration = Duration::from_secs(600);
+
+impl Kafka {
+    pub(in crate::kafka) async fn open_appending(&self, task: TaskId) -> Result<(Box<dyn Writer>, Position)> {
+        let (outputs, bookmarks) =
+            (self.output_pins().await?, self.pins.get(&self.bookmarks_name(self.job.instance)).await?);
+        let lease = Lease::begin(self.lease_length().await?);
+        let opening =
+            Opening { client: &self.client, task, bookmarks: bookmarks.partition_for(task), markers: HashMap::new() };
+        let transactional_id = self.own_name(self.job.instance, task);
+        let (producer, found, now_ms) = Box::pin(opening.run(&transactional_id, self)).await?;
+        let position = Position { count: found.count, frontier: found.frontier };
+        let destination = Destination {
+            client: self.client.clone(),
+            task,
+            generation: self.pins.generation,
+            producer,
+            lease: lease.with_broker_time(now_ms),
+            bookmarks: bookmarks.partition_for(task),
+            outputs: outputs.iter().map(|Pin { name, partitions, .. }| (Topic::named(name), *partitions)).collect(),
+        };
+        Ok((Box::new(AppendWriter::new(destination, found)), position))
+    }
+
+    /// How long a sink stays open. It refuses brokers and topics on which the fence would not last.
+    pub(in crate::kafka) async fn lease_length(&self) -> Result<Duration> {
+        let mut known = self.lease_length.lock().await;
+        if let Some((length, _)) = known.filter(|(_, read_at)| read_at.elapsed() < SETTINGS_AGE_MAX) {
+            return Ok(length);
+        }
+        let names = self.job.outputs.iter().cloned().chain([self.bookmarks_name(self.job.instance)]);
+        let topics = Vec::from_iter(names.map(|name| Topic::named(&name)));
+        let length = Expiries::read(&self.client).await?.lease_for(&self.client, &topics).await?;
+        *known = Some((length, Instant::now()));
+        Ok(length)
+    }
+}
+
+struct Opening<'a> {
+    client: &'a Client,
+    task: TaskId,
+    bookmarks: Partition,
+    /// The partitions that have been fenced.
+    markers: HashMap<Partition, Marker>,
+}
+
+impl Opening<'_> {
+    /// Gives the producer id and epoch to write with, the bookmark brought up to date, and the brokers' time.
+    async fn run(mut self, transactional_id: &str, kafka: &Kafka) -> Result<((i64, i16), Bookmark, i64)> {
+        let init = || Producer::init(kafka.client.clone(), transactional_id.to_owned());
+        // The last writer may list more partitions until it is fenced, but seldom does, so one fence usually serves.
+        let peek = async {
+            let offsets =
+                self.client.first_offset(&self.bookmarks).await?..self.client.end_offset(&self.bookmarks).await?;
+            let bookmark = self.last_bookmark(offsets.clone()).await?;
+            let mut ends = self.ends_of_unfenced(bookmark.as_ref()).await?;
+            ends.push((self.bookmarks.clone(), offsets.end));
+            Ok((bookmark, offsets.end, ends))
+        };
+        let (producer, (peeked, peeked_until, ends)) = tokio::try_join!(init(), peek)?;
+        self.fence(&producer, ends).await?;
+        let marker = self.markers[&self.bookmarks];
+        let mut bookmark = self.last_bookmark(peeked_until..marker.offset).await?.or(peeked).unwrap_or_default();
+        let ends = self.ends_of_unfenced(Some(&bookmark)).await?;
+        self.fence(&producer, ends).await?;
+
+        let (producer_id, epoch) = producer.identity();
+        if epoch > WRITING_EPOCH_MAX {
+            while init().await?.identity().0 == producer_id {}
+            return Err(Error::Unavailable(format!("task {}'s sink has been given a new producer id", self.task)));
+        }
+        if bookmark.generation == kafka.pins.generation {
+            self.catch_up(&mut bookmark).await?;
+        } else {
+            bookmark.listed.clear();
+        }
+        Ok(((producer_id, epoch), bookmark, marker.timestamp_ms))
+    }
+
+    async fn last_bookmark(&self, offsets: std::ops::Range<u64>) -> Result<Option<Bookmark>> {
+        let pick = |batch: &RecordBatch, buffer: &[u8]| {
+            let damaged =
+                || Error::Fatal(format!("offset {} of {} is not Tarn's", batch.offsets.start, self.bookmarks));
+            let mut records = batch.records(buffer, batch.body.clone()).filter(|_| batch.kind == Kind::Plain);
+            let Some(record) = records.next().transpose().map_err(|_| damaged())? else { return Ok(None) };
+            let is_own = record.key.is_some_and(|key| buffer[key] == self.task.0.to_be_bytes());
+            is_own.then(|| postcard::from_bytes(&buffer[record.value]).map_err(|_| damaged())).transpose()
+        };
+        // Compaction removes only a bookmark that has a successor.
+        Ok(find_last(self.client, &self.bookmarks, offsets, pick).await?.found)
+    }
+
+    /// Where each listed partition that has not been fenced ends now. One whose topic has been deleted needs no fence.
+    async fn ends_of_unfenced(&self, bookmark: Option<&Bookmark>) -> Result<Vec<(Partition, u64)>> {
+        let mut partitions = Vec::new();
+        for same in bookmark.map_or(&[][..], |it| &it.listed).chunk_by(|a, b| a.topic == b.topic) {
+            let unfenced = same.iter().map(Listing::partition).filter(|it| !self.markers.contains_key(it));
+            let unfenced = Vec::from_iter(unfenced);
+            if !unfenced.is_empty() && self.client.has_topic(&unfenced[0].topic, same[0].topic_id).await? {
+                partitions.extend(unfenced);
+            }
+        }
+        let ends = self.client.end_offsets(&Vec::from_iter(&partitions)).await?;
+        let mut ends = Vec::from_iter(ends.into_iter().map(|(partition, end)| (partition.clone(), end)));
+        ends.sort_by(|(a, _), (b, _)| a.topic.name.cmp(&b.topic.name));
+        Ok(ends)
+    }
+
+    /// Aborts an empty transaction in these partitions, until each has its marker after the offset beside it.
+    async fn fence(&mut self, producer: &Producer, mut unfenced: Vec<(Partition, u64)>) -> Result<()> {
+        for _ in 0..FENCE_TRIES {
+            if unfenced.is_empty() {
+                break;
+            }
+            producer.abort_in(&Vec::from_iter(unfenced.iter().map(|(partition, _)| partition.clone()))).await?;
+            let waits =
+                unfenced.iter().map(|(partition, end)| await_marker(self.client, partition, *end, producer.identity()));
+            let waits = stream::iter(Vec::from_iter(waits)).buffered(PARTITIONS_AT_ONCE_MAX);
+            let markers: Vec<_> = waits.try_collect().await?;
+            self.markers
+                .extend(unfenced.iter().zip(markers).filter_map(|((it, _), marker)| Some((it.clone(), marker?))));
+            unfenced.retain(|(partition, _)| !self.markers.contains_key(partition));
+        }
+        match unfenced.first() {
+            None => Ok(()),
+            Some((partition, _)) => Err(Error::Unavailable(format!("Kafka has not yet fenced {partition}"))),
+        }
+    }
+
+    /// Adds to the bookmark what was written after it.
+    async fn catch_up(&self, bookmark: &mut Bookmark) -> Result<()> {
+        let searches = Vec::from_iter(bookmark.listed.iter().map(|it| self.last_header(it, bookmark.producer_id)));
+        let found: Vec<_> = stream::iter(searches).buffered(PARTITIONS_AT_ONCE_MAX).try_collect().await?;
+        for (listing, (header, marker)) in bookmark.listed.iter_mut().zip(found) {
+            let Header { end, frontier } = header.unwrap_or_default();
+            (listing.end, listing.floor) = (listing.end.max(end), marker.offset + 1);
+            bookmark.frontier = bookmark.frontier.max(frontier);
+        }
+        Ok(())
+    }
+
+    async fn last_header(&self, listing: &Listing, producer_id: i64) -> Result<(Option<Header>, Marker)> {
+        let partition = listing.partition();
+        let unknown = |why: &str| {
+            Error::Fatal(format!("{partition} {why}, so nothing tells what task {} has committed there", self.task))
+        };
+        let marker =
+            *self.markers.get(&partition).ok_or_else(|| unknown("has been deleted while the job was using it"))?;
+        if marker.offset < listing.floor {
+            return Err(unknown("has lost messages that Kafka had confirmed"));
+        }
+        // The inner `None` is a batch of this sink's whose last message, and so its header, has been compacted away.
+        let pick = |batch: &RecordBatch, buffer: &[u8]| {
+            if batch.producer_id != producer_id || batch.kind != Kind::Plain {
+                return Ok(None);
+            }
+            let unreadable = |why| Error::Fatal(partition.unreadable(batch.offsets.start, why));
+            let value = batch.last_header(buffer, POSITION_HEADER).map_err(unreadable)?;
+            Ok(Some(value.and_then(|value| postcard::from_bytes::<Header>(&value).ok())))
+        };
+        let last = find_last(self.client, &partition, listing.floor..marker.offset, pick).await?;
+        if last.has_gap || matches!(last.found, Some(None)) {
+            return Err(unknown(&format!(
+                "has had messages after offset {} removed; its retention.ms and min.compaction.lag.ms must outlast an outage",
+                listing.floor
+            )));
+        }
+        Ok((last.found.flatten(), marker))
+    }
+}
+
+impl Listing {
+    fn partition(&self) -> Partition {
+        Topic::named(&self.topic).partition(self.partition)
+    }
+}

@@ -1,0 +1,277 @@
+//! The task that does a sink's writing: it sorts messages into lanes, sends their batches, and keeps the bookmark.
+//!
+//! Each lane advances alone, so a partition that waits for a failed broker holds up no other.
+
+use super::bookmark::{Bookmark, Cursor};
+use super::lane::{Lane, Status};
+use super::writer::{Destination, Order, Report};
+use crate::kafka::client::Partition;
+use crate::kafka::records::{BatchBuilder, Stamp};
+use crate::{Error, Message, Result, Written, partition_of};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tarn_protocol::Tick;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep_until, timeout};
+
+/// An open searches back through about this much of each busy partition, and five times as much of a quiet one.
+const BOOKMARK_INTERVAL: Duration = Duration::from_secs(1);
+const FLOOR_AGE_MAX: Duration = Duration::from_secs(5);
+/// A partition that is not written for this long leaves the bookmark, so that an idle sink does nothing at all.
+const LISTED_IDLE_MAX: Duration = Duration::from_secs(60);
+
+/// An output stream's number, and a partition's.
+type LaneId = (u16, u32);
+
+/// The end of a request to Kafka.
+enum Done {
+    /// With the offset after the batch, if Kafka said.
+    Written(LaneId, Option<u64>),
+    /// Each lane's topic id and end, for lanes that are to be listed.
+    Located(Vec<(LaneId, u128, u64)>),
+    Refloored(Vec<(LaneId, u128, u64)>),
+    Bookmarked,
+}
+
+pub(super) struct Pump {
+    to: Destination,
+    lanes: BTreeMap<LaneId, Lane>,
+    requests: FuturesUnordered<BoxFuture<'static, Result<Done>>>,
+    /// How many frames it has been given, under what frontier, and how many orders that took.
+    given: u64,
+    frontier: Tick,
+    orders: u64,
+    /// The lanes that the last order waits for, which leaves out those that were already slow.
+    awaited: Vec<LaneId>,
+    is_closing: bool,
+    /// The last bookmark that was sent, and whether Kafka has yet to acknowledge it.
+    bookmark: Bookmark,
+    is_bookmarking: bool,
+    bookmark_sequence: i32,
+    is_reflooring: bool,
+    next_chores_at: Instant,
+    spread: (u32, u16),
+}
+
+impl Pump {
+    pub fn new(to: Destination, mut found: Bookmark) -> Pump {
+        if found.generation != to.generation {
+            found = Bookmark { generation: to.generation, producer_id: to.producer.0, ..Bookmark::default() };
+        }
+        // The next open would look for the batches of the producer that the bookmark names.
+        let status = if found.producer_id == to.producer.0 { Status::Listed } else { Status::Located };
+        let mut lanes = BTreeMap::new();
+        for listing in &found.listed {
+            if let Some(stream) = to.outputs.iter().position(|(topic, _)| topic.name.as_str() == listing.topic) {
+                let partition = to.outputs[stream].0.partition(listing.partition);
+                lanes.insert((stream as u16, listing.partition), Lane::found(partition, listing, status));
+            }
+        }
+        Pump {
+            lanes,
+            requests: FuturesUnordered::new(),
+            given: found.count,
+            frontier: found.frontier,
+            orders: 0,
+            awaited: Vec::new(),
+            is_closing: false,
+            bookmark: Bookmark { producer_id: to.producer.0, ..found },
+            is_bookmarking: false,
+            bookmark_sequence: 0,
+            is_reflooring: false,
+            next_chores_at: Instant::now(),
+            spread: (0, 0),
+            to,
+        }
+    }
+
+    pub async fn run(mut self, mut orders: mpsc::Receiver<Order>, reports: watch::Sender<Result<Report>>) {
+        loop {
+            let is_listed = self.lanes.values().any(|lane| lane.status != Status::Unlisted);
+            let outcome = tokio::select! {
+                Some(order) = orders.recv() => self.take(order).await,
+                Some(done) = self.requests.next() => done.and_then(|done| self.on_done(done)),
+                () = sleep_until(self.next_chores_at), if is_listed && self.orders > 0 => self.do_chores(),
+                else => return,
+            };
+            if reports.send(outcome.map(|()| self.report())).is_err() || reports.borrow().is_err() {
+                return;
+            }
+        }
+    }
+
+    fn report(&self) -> Report {
+        let is_written = |id: &LaneId| self.lanes[id].first_unwritten().is_none();
+        let is_closed = !self.is_bookmarking && self.bookmark.listed.is_empty();
+        let is_done = self.awaited.iter().all(is_written) && (is_closed || !self.is_closing);
+        Report { orders: self.orders, is_done, confirmed: self.confirmed(), spread: self.spread }
+    }
+
+    fn confirmed(&self) -> u64 {
+        self.lanes.values().filter_map(Lane::first_unwritten).fold(self.given, u64::min)
+    }
+
+    async fn take(&mut self, Order { frames, count, frontier, closes }: Order) -> Result<()> {
+        let slow = self.lanes_with(|lane| lane.first_unwritten().is_some());
+        self.frontier = self.frontier.max(frontier);
+        for (number, frame) in (count.saturating_sub(frames.len() as u64)..).zip(&frames) {
+            self.sort(number, frame)?;
+            // A commit after an outage may be tens of megabytes.
+            tokio::task::consume_budget().await;
+        }
+        (self.given, self.orders, self.is_closing) = (count, self.orders + 1, closes);
+
+        let busy = self.lanes_with(|lane| lane.first_unwritten().is_some());
+        for same in busy.chunk_by(|a, b| a.0 == b.0) {
+            self.spread = self.spread.max((same.len() as u32, same[0].0));
+        }
+        let has_prompt = busy.iter().any(|id| !slow.contains(id));
+        self.awaited = busy.iter().copied().filter(|id| !has_prompt || !slow.contains(id)).collect();
+        let unlisted = Vec::from_iter(busy.iter().copied().filter(|id| self.lanes[id].status == Status::Unlisted));
+        if !unlisted.is_empty() {
+            unlisted.iter().for_each(|id| self.lane(*id).status = Status::Locating);
+            let locating = self.locate(unlisted);
+            self.requests.push(Box::pin(async { locating.await.map(Done::Located) }));
+        }
+        busy.into_iter().try_for_each(|id| self.send(id))?;
+        self.write_bookmark_if_awaited()
+    }
+
+    fn sort(&mut self, number: u64, mut frame: &[u8]) -> Result<()> {
+        let malformed = || Error::Fatal(format!("task {} made a malformed frame of output", self.to.task));
+        let (mut at, batch_bytes_max) = (Cursor { frame: number, message: 0 }, self.to.client.batch_bytes_max());
+        while !frame.is_empty() {
+            let Written { stream, message } = Written::take(&mut frame).ok_or_else(malformed)?;
+            let (topic, count) = self.to.outputs.get(usize::from(stream)).ok_or_else(malformed)?;
+            let index = message.key.map_or(self.to.task.0 % count, |key| partition_of(key, *count));
+            let lane = self.lanes.entry((stream, index)).or_insert_with(|| Lane::new(topic.partition(index)));
+            lane.push(at, self.frontier, message, batch_bytes_max);
+            at.message += 1;
+        }
+        Ok(())
+    }
+
+    fn lane(&mut self, id: LaneId) -> &mut Lane {
+        self.lanes.get_mut(&id).expect("a lane is never removed")
+    }
+
+    fn on_done(&mut self, done: Done) -> Result<()> {
+        match done {
+            Done::Written(id, offset_after) => {
+                self.lane(id).on_acknowledged(offset_after);
+                self.send(id)?;
+            }
+            Done::Located(ends) => ends.into_iter().for_each(|(id, topic_id, end)| self.lane(id).locate(topic_id, end)),
+            Done::Refloored(ends) => {
+                self.is_reflooring = false;
+                for (id, topic_id, end) in ends {
+                    if self.lanes[&id].topic_id == topic_id {
+                        self.lane(id).raise_floor(end);
+                    }
+                }
+            }
+            Done::Bookmarked => {
+                self.is_bookmarking = false;
+                for id in self.lanes_with(|lane| lane.status == Status::Listing) {
+                    self.lane(id).status = Status::Listed;
+                    self.send(id)?;
+                }
+            }
+        }
+        self.write_bookmark_if_awaited()
+    }
+
+    fn lanes_with(&self, is_wanted: impl Fn(&Lane) -> bool) -> Vec<LaneId> {
+        self.lanes.iter().filter(|(_, lane)| is_wanted(lane)).map(|(id, _)| *id).collect()
+    }
+
+    fn send(&mut self, id: LaneId) -> Result<()> {
+        let Some((batch, sequence)) = self.lane(id).take_batch() else { return Ok(()) };
+        let (partition, topic_id, count) = (self.lanes[&id].partition.clone(), self.lanes[&id].topic_id, batch.count());
+        let appending =
+            self.append(partition.with_topic_id(topic_id), batch.compressed(self.to.client.compression()), sequence)?;
+        let offset_after = move |offset: Option<u64>| offset.map(|offset| offset + count as u64);
+        self.requests.push(Box::pin(async move { Ok(Done::Written(id, offset_after(appending.await?))) }));
+        Ok(())
+    }
+
+    fn append(
+        &self,
+        partition: Partition,
+        batch: BatchBuilder,
+        first_sequence: i32,
+    ) -> Result<impl Future<Output = Result<Option<u64>>> + use<>> {
+        let (client, lease, (producer_id, producer_epoch)) = (self.to.client.clone(), self.to.lease, self.to.producer);
+        let stamp = Stamp { producer_id, producer_epoch, first_sequence, is_transactional: false };
+        let count = batch.count();
+        let bytes: Bytes = batch.finish(Some(stamp), lease.timestamp_ms()?);
+        Ok(async move { client.append_once(&partition, bytes, count, || lease.timestamp_ms().map(drop)).await })
+    }
+
+    /// Asks for these lanes' topic ids and ends.
+    fn locate(&self, ids: Vec<LaneId>) -> impl Future<Output = Result<Vec<(LaneId, u128, u64)>>> + use<> {
+        let client = self.to.client.clone();
+        let partitions = Vec::from_iter(ids.iter().map(|id| self.lanes[id].partition.clone()));
+        async move {
+            let mut located = Vec::new();
+            for (partition, end) in client.end_offsets(&Vec::from_iter(&partitions)).await? {
+                let id = ids[partitions.iter().position(|asked| asked == partition).expect("it was asked about")];
+                located.push((id, client.topic_id(&partition.topic).await?.as_u128(), end));
+            }
+            Ok(located)
+        }
+    }
+
+    /// Keeps the bookmark fresh, so that an open has little to search, and none of it old enough for retention.
+    fn do_chores(&mut self) -> Result<()> {
+        self.next_chores_at = Instant::now() + BOOKMARK_INTERVAL.min(self.to.lease.length / 4);
+        let stale = self.lanes_with(|lane| lane.status == Status::Listed && lane.floor_at.elapsed() >= FLOOR_AGE_MAX);
+        if !stale.is_empty() && !std::mem::replace(&mut self.is_reflooring, true) {
+            // An old floor is still a right one.
+            let locating = timeout(FLOOR_AGE_MAX, self.locate(stale));
+            let ends = async { locating.await.ok().and_then(Result::ok).unwrap_or_default() };
+            self.requests.push(Box::pin(async { Ok(Done::Refloored(ends.await)) }));
+        }
+        self.write_bookmark()
+    }
+
+    fn write_bookmark_if_awaited(&mut self) -> Result<()> {
+        let is_awaited = self.is_closing || self.lanes.values().any(|lane| lane.status == Status::Located);
+        if is_awaited { self.write_bookmark() } else { Ok(()) }
+    }
+
+    fn write_bookmark(&mut self) -> Result<()> {
+        if self.is_bookmarking {
+            return Ok(());
+        }
+        // A writer whose lease has ended cannot keep the floors fresh for much longer.
+        let (count, lists_none) = (self.confirmed(), self.is_closing || self.to.lease.has_expired());
+        let (mut listed, mut lists_more) = (Vec::new(), false);
+        for lane in self.lanes.values_mut().filter(|lane| !matches!(lane.status, Status::Unlisted | Status::Locating)) {
+            let is_settled = lane.first_unwritten().is_none() && lane.frames_begun() <= count;
+            if is_settled && (lists_none || lane.written_at.elapsed() >= LISTED_IDLE_MAX) {
+                lane.status = Status::Unlisted;
+                continue;
+            }
+            if lane.status == Status::Located {
+                (lane.status, lists_more) = (Status::Listing, true);
+            }
+            listed.push(lane.listing());
+        }
+        let bookmark = Bookmark { count, frontier: self.frontier, listed, ..self.bookmark.clone() };
+        if bookmark == self.bookmark && !lists_more {
+            return Ok(());
+        }
+        let (mut batch, value) =
+            (BatchBuilder::new(), postcard::to_stdvec(&bookmark).expect("a bookmark is plain data"));
+        batch.push(Message { key: Some(&self.to.task.0.to_be_bytes()), value: &value });
+        let appending = self.append(self.to.bookmarks.clone(), batch, self.bookmark_sequence)?;
+        self.requests.push(Box::pin(async { appending.await.map(|_| Done::Bookmarked) }));
+        (self.bookmark, self.is_bookmarking, self.bookmark_sequence) = (bookmark, true, self.bookmark_sequence + 1);
+        Ok(())
+    }
+}

@@ -1,0 +1,119 @@
+//! The [`Writer`] of an open sink. It hands frames to a [`Pump`], and waits for it only as long as that is prompt.
+
+use super::bookmark::Bookmark;
+use super::lease::Lease;
+use super::pump::Pump;
+use crate::kafka::client::{Client, Partition, Topic};
+use crate::{Error, Position, Result, Writer};
+use async_trait::async_trait;
+use bytes::Bytes;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_protocol::{Epoch, TaskId, Tick};
+use tokio::sync::{mpsc, watch};
+use tokio::task::AbortHandle;
+use tokio::time::timeout;
+
+/// A commit waits this long at most. A partition that is not written by then is slow, and later commits do not wait for it.
+const SLOW_AFTER: Duration = Duration::from_millis(100);
+
+/// Where one sink writes, and by what right.
+pub(super) struct Destination {
+    pub client: Arc<Client>,
+    pub task: TaskId,
+    pub generation: Epoch,
+    /// Its producer id and epoch.
+    pub producer: (i64, i16),
+    pub lease: Lease,
+    pub bookmarks: Partition,
+    /// The output streams by number, each with how many partitions it had when the job began.
+    pub outputs: Vec<(Topic, u32)>,
+}
+
+/// The last of `count` frames, which may be none.
+pub(super) struct Order {
+    pub frames: Vec<Bytes>,
+    pub count: u64,
+    pub frontier: Tick,
+    pub closes: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Report {
+    /// How many orders have been taken, and whether the last has been carried out in all but slow partitions.
+    pub orders: u64,
+    pub is_done: bool,
+    /// How many frames every partition has.
+    pub confirmed: u64,
+    /// The most partitions of one stream that have been waited for at once, and that stream.
+    pub spread: (u32, u16),
+}
+
+pub(super) struct AppendWriter {
+    lease: Lease,
+    outputs: Vec<(Topic, u32)>,
+    orders: mpsc::Sender<Order>,
+    reports: watch::Receiver<Result<Report>>,
+    last: Report,
+    begun: u64,
+    pump: AbortHandle,
+}
+
+impl AppendWriter {
+    /// It writes nothing before its first order, since whoever opened it may turn out not to be the owner.
+    pub fn new(to: Destination, found: Bookmark) -> AppendWriter {
+        let (last, begun) = (Report { confirmed: found.count, ..Report::default() }, found.frames_begun());
+        let (lease, outputs) = (to.lease, to.outputs.clone());
+        let ((orders, ordered), (reporter, reports)) = (mpsc::channel(1), watch::channel(Ok(last)));
+        let pump = tokio::spawn(Pump::new(to, found).run(ordered, reporter)).abort_handle();
+        AppendWriter { lease, outputs, orders, reports, last, begun, pump }
+    }
+
+    async fn give(&mut self, order: Order) -> Result<()> {
+        let (number, closes) = (self.last.orders + 1, order.closes);
+        self.begun = self.begun.max(order.count);
+        // If the pump has ended, its last report says why.
+        let _ = self.orders.send(order).await;
+        self.await_report(|report| report.orders == number).await?;
+        let done = self.await_report(|report| report.is_done);
+        if closes { done.await } else { timeout(SLOW_AFTER, done).await.unwrap_or(Ok(())) }?;
+        self.await_report(|_| true).await
+    }
+
+    async fn await_report(&mut self, is_wanted: impl Fn(&Report) -> bool) -> Result<()> {
+        let report = self.reports.wait_for(|report| report.as_ref().map_or(true, &is_wanted)).await;
+        self.last = report.map_err(|_| Error::Unavailable("a sink's writer has ended".into()))?.clone()?;
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Writer for AppendWriter {
+    async fn commit(&mut self, frames: &[Bytes], Position { count, frontier }: Position) -> Result<()> {
+        self.give(Order { frames: frames.to_vec(), count, frontier, closes: false }).await
+    }
+
+    async fn flush(&mut self, count: u64, closes: bool) -> Result<()> {
+        self.give(Order { frames: Vec::new(), count, frontier: Tick::ZERO, closes }).await
+    }
+
+    fn partial(&self) -> Option<Range<u64>> {
+        Some(self.last.confirmed..self.begun)
+    }
+
+    fn has_expired(&self) -> bool {
+        self.lease.has_expired()
+    }
+
+    fn spread(&self) -> Option<(u32, &str, u32)> {
+        let (written, stream) = self.last.spread;
+        self.outputs.get(usize::from(stream)).map(|(topic, partitions)| (written, topic.name.as_str(), *partitions))
+    }
+}
+
+impl Drop for AppendWriter {
+    fn drop(&mut self) {
+        self.pump.abort();
+    }
+}

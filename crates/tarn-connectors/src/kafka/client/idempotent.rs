@@ -1,0 +1,177 @@
+//! Appending one idempotent batch, in a request that it shares with whatever else is on its way to the same broker.
+
+use super::failure::{Attempt, Attempts, Failure, check, only};
+use super::metadata::Broker;
+use super::{Client, Partition};
+use crate::{Error, Result};
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
+
+/// A worker's sinks all commit when the frontier moves, within a round of each other. The first is sent at once, and
+/// those that follow within this time go together.
+const REQUEST_SPACING: Duration = Duration::from_millis(2);
+/// A broker answers once every partition of a request is replicated, or at the request's timeout. So one that is shared
+/// has a short timeout, and a batch that fails goes again alone.
+const SHARED_TIMEOUT: Duration = Duration::from_millis(500);
+const REQUEST_BYTES_FULL: usize = 8 << 20;
+/// Long enough for Kafka to replace a failed broker, since giving up makes all of the sink's partitions wait.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// By broker, the batches that wait for the next shared request.
+#[derive(Default)]
+pub(super) struct SharedRequests(Mutex<HashMap<i32, NextRequest>>);
+
+#[derive(Default)]
+struct NextRequest {
+    last_at: Option<Instant>,
+    waiting: Vec<Waiting>,
+}
+
+struct Waiting {
+    partition: Partition,
+    batch: Bytes,
+    reply: oneshot::Sender<Attempt<Arc<ProduceResponse>>>,
+}
+
+impl Client {
+    /// Sends a batch of `count` messages, unchanged, until Kafka has it, and tells its offset if Kafka did. Kafka takes it
+    /// once only. `may_send` is asked before each attempt.
+    pub async fn append_once(
+        self: &Arc<Client>,
+        partition: &Partition,
+        batch: Bytes,
+        count: i32,
+        may_send: impl Fn() -> Result<()>,
+    ) -> Result<Option<u64>> {
+        let (began, mut attempts, mut is_first) = (Instant::now(), Attempts::new(), true);
+        loop {
+            let attempt = async {
+                let broker = self.route(partition).await?.broker;
+                may_send().map_err(Failure::Final)?;
+                let response = match std::mem::take(&mut is_first) {
+                    true => self.share_request(broker, partition, batch.clone()).await?,
+                    false => self.send_batches(&broker, &[(partition, &batch)]).await?,
+                };
+                self.outcome(&response, partition, &batch, count)
+            };
+            let failure = match attempt.await {
+                Ok(offset) => return Ok(offset),
+                Err(failure) => failure,
+            };
+            let may_pass = matches!(failure, Failure::Stale(_)) && began.elapsed() < PATIENCE;
+            match attempts.after(failure, self).await {
+                Err(Error::Unavailable(_)) if may_pass => attempts = Attempts::new(),
+                outcome => outcome?,
+            }
+        }
+    }
+
+    async fn share_request(
+        self: &Arc<Client>,
+        broker: Broker,
+        partition: &Partition,
+        batch: Bytes,
+    ) -> Attempt<Arc<ProduceResponse>> {
+        let (reply, response) = oneshot::channel();
+        {
+            let mut next_requests = self.shared_requests.0.lock();
+            let next = next_requests.entry(broker.id).or_default();
+            next.waiting.push(Waiting { partition: partition.clone(), batch, reply });
+            if next.waiting.len() == 1 {
+                let at = next.last_at.map(|last| last + REQUEST_SPACING).filter(|at| *at > Instant::now());
+                tokio::spawn(self.clone().send_next(broker, at));
+            }
+        }
+        response.await.unwrap_or_else(|_| Err(Failure::Stale("a request to Kafka was abandoned".into())))
+    }
+
+    async fn send_next(self: Arc<Client>, broker: Broker, at: Option<Instant>) {
+        if let Some(at) = at {
+            sleep_until(at).await;
+        }
+        let empty = NextRequest { last_at: Some(Instant::now()), waiting: Vec::new() };
+        let mut waiting = self.shared_requests.0.lock().insert(broker.id, empty).unwrap_or_default().waiting;
+        waiting.retain(|waiting| !waiting.reply.is_closed());
+        waiting.sort_by(|a, b| {
+            (&a.partition.topic.name, a.partition.index).cmp(&(&b.partition.topic.name, b.partition.index))
+        });
+        // A request has one batch at most for each partition, and two sinks may write to the same.
+        let mut requests: Vec<(Vec<Waiting>, usize)> = Vec::new();
+        for next in waiting {
+            let is_twin = |last: &Waiting| {
+                (&last.partition.topic.name, last.partition.index) == (&next.partition.topic.name, next.partition.index)
+            };
+            let has_room = |(batches, size_bytes): &(Vec<Waiting>, usize)| {
+                *size_bytes < REQUEST_BYTES_FULL && !batches.last().is_some_and(is_twin)
+            };
+            let (batches, size_bytes) = match requests.iter().position(has_room) {
+                Some(place) => &mut requests[place],
+                None => requests.push_mut(Default::default()),
+            };
+            *size_bytes += next.batch.len();
+            batches.push(next);
+        }
+        let send = async |(batches, _): (Vec<Waiting>, usize)| {
+            let response =
+                self.send_batches(&broker, &Vec::from_iter(batches.iter().map(|it| (&it.partition, &it.batch)))).await;
+            batches.into_iter().for_each(|waiting| drop(waiting.reply.send(response.clone())));
+        };
+        futures::future::join_all(requests.into_iter().map(send)).await;
+    }
+
+    /// Those of one topic must be next to each other.
+    async fn send_batches(&self, broker: &Broker, batches: &[(&Partition, &Bytes)]) -> Attempt<Arc<ProduceResponse>> {
+        let data = |(partition, batch): &(&Partition, &Bytes)| {
+            PartitionProduceData::default().with_index(partition.index).with_records(Some((*batch).clone()))
+        };
+        let topic = |same: &[(&Partition, &Bytes)]| {
+            let topic = TopicProduceData::default().with_name(same[0].0.topic.name.clone());
+            topic.with_partition_data(same.iter().map(data).collect())
+        };
+        let timeout = if batches.len() > 1 { SHARED_TIMEOUT } else { self.options.request_timeout };
+        let request = ProduceRequest::default()
+            .with_transactional_id(None)
+            .with_acks(-1)
+            .with_timeout_ms(timeout.as_millis() as i32)
+            .with_topic_data(batches.chunk_by(|a, b| a.0.topic.name == b.0.topic.name).map(topic).collect());
+        self.send(broker, &request).await.map(Arc::new)
+    }
+
+    fn outcome(
+        &self,
+        response: &ProduceResponse,
+        partition: &Partition,
+        batch: &Bytes,
+        count: i32,
+    ) -> Attempt<Option<u64>> {
+        let topic = only(response.responses.iter().filter(|topic| topic.name == partition.topic.name))?;
+        let result = only(topic.partition_responses.iter().filter(|result| result.index == partition.index))?;
+        match ResponseError::try_from_code(result.error_code) {
+            Some(ResponseError::DuplicateSequenceNumber) => return Ok(None),
+            Some(ResponseError::MessageTooLarge | ResponseError::RecordListTooLarge) => {
+                return Err(Failure::Final(self.too_large(partition, batch.len(), count)));
+            }
+            // The batch before this one was acknowledged, and the partition no longer has it.
+            Some(ResponseError::OutOfOrderSequenceNumber) => {
+                return Err(Failure::Suspect(format!(
+                    "the output store has lost messages that it confirmed, in {partition}; see docs/kafka.md for how to prevent that"
+                )));
+            }
+            _ => {}
+        }
+        let record_error = result.record_errors.first().and_then(|error| error.batch_index_error_message.as_ref());
+        match record_error.or(result.error_message.as_ref()) {
+            Some(detail) => check(result.error_code, format_args!("write to {partition} ({detail})"))?,
+            None => check(result.error_code, format_args!("write to {partition}"))?,
+        }
+        Ok(u64::try_from(result.base_offset).ok())
+    }
+}
