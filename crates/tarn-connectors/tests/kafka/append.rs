@@ -175,12 +175,15 @@ async fn with_short_expiries_a_zombie_is_kept_out_by_its_lease_and_its_batches_b
             return writer;
         }
     };
-    let mut zombie = write("one", 1).await;
+    write("one", 1).await;
+    // One that had written would have found out by its next bookmark, while the fence still stood.
+    let (mut zombie, _) = open(&kafka).await;
     write("two", 2).await;
     let is_forgotten = async || (!job.outsider.tool("TransactionsCommand", &["list"]).contains("tarn-")).then_some(());
     eventually("Kafka has forgotten the producer", is_forgotten).await;
     assert!(zombie.has_expired());
-    assert!(matches!(commit(&mut zombie, &one("zombie"), 2).await, Err(Error::Unavailable(_))));
+    let refusal = commit(&mut zombie, &one("zombie"), 2).await.unwrap_err().to_string();
+    assert!(refusal.contains("open for too long"), "{refusal}");
     write("three", 3).await;
     assert_eq!(job.read_both_ways("%s"), ["one", "two", "three"]);
 
@@ -193,7 +196,7 @@ async fn with_short_expiries_a_zombie_is_kept_out_by_its_lease_and_its_batches_b
         servers.order("resume", "kafka").await;
     });
     let refusal = refusal.0.unwrap_err().to_string();
-    assert!(refusal.contains("imestamp") || refusal.contains("open for too long"), "{refusal}");
+    assert!(refusal.contains("imestamp"), "{refusal}");
     assert_eq!(job.read_both_ways("%s"), ["one", "two", "three", "four"]);
 }
 
