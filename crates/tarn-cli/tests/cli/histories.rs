@@ -8,31 +8,31 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 const KEYS: u64 = 50;
 const MOVED_ON: &str = "another copy of job \"tally\"";
 
-struct Site(Broker);
+pub struct Site(pub Broker);
 
 impl Site {
-    fn new() -> Site {
+    pub fn new() -> Site {
         Site(Broker::with_topic("in", 2))
     }
 
-    fn command(&self, dir: &TempDir, flags: &str, arguments: &str) -> Command {
+    pub fn command(&self, dir: &TempDir, flags: &str, arguments: &str) -> Command {
         let flags = format!("--kafka {} --parallelism 2 --memory 128MiB {flags}", self.0.0.endpoints);
         tarn_run_job(dir.path(), &flags, &example("tally"), arguments)
     }
 
-    fn start(&self, dir: &TempDir, flags: &str, arguments: &str) -> Launcher {
+    pub fn start(&self, dir: &TempDir, flags: &str, arguments: &str) -> Launcher {
         let launcher = Launcher::start_as(dir, &mut self.command(dir, flags, arguments));
         launcher.await_state("running");
         launcher
     }
 
-    fn send(&self, messages: Range<u64>) {
+    pub fn send(&self, messages: Range<u64>) {
         let line = |number| format!("{{\"key\": \"{0}\", \"value\": [{0}, {number}]}}\n", number % KEYS);
         self.0.send("in", &messages.map(line).collect::<String>());
     }
 
     /// Each of the first `count` messages has been counted once, and in order.
-    fn assert_counted(&self, count: u64) {
+    pub fn assert_counted(&self, count: u64) {
         let mut counted = eventually("the output is there", || {
             let rows = self.0.read("out").into_iter().filter_map(|row| serde_json::from_value::<[u64; 3]>(row).ok());
             Some(Vec::from_iter(rows.map(|[_, number, count]| (number, count))))
@@ -55,7 +55,7 @@ fn copy_of(dir: &TempDir) -> TempDir {
 
 /// Runs a launcher that should be refused. One that is let in is ended, so that the test fails and does not hang.
 #[track_caller]
-fn assert_turned_away(command: &mut Command, expected: &str) {
+pub fn assert_turned_away(command: &mut Command, expected: &str) {
     let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     let began = Instant::now();
     while child.try_wait().unwrap().is_none() && began.elapsed() < Duration::from_secs(20) {

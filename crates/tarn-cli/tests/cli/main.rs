@@ -16,6 +16,7 @@ mod resuming;
 mod security;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;
+mod sinks;
 mod tables;
 mod transport;
 

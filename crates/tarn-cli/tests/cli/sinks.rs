@@ -1,0 +1,40 @@
+//! The two kinds of Kafka sink, in a real job.
+
+use crate::histories::{Site, assert_turned_away};
+use crate::*;
+
+const TRANSACTIONS: &str = "--kafka-option sink=transactional";
+
+#[test]
+fn a_stopped_job_changes_from_one_kind_of_sink_to_the_other_and_back() {
+    let (site, dir) = (Site::new(), TempDir::new().unwrap());
+    for (turn, flags) in (0..).zip(["", TRANSACTIONS, "", TRANSACTIONS]) {
+        let launcher = site.start(&dir, flags, "");
+        site.send(turn * 1000..turn * 1000 + 500);
+        drop(launcher);
+        let other = if flags.is_empty() { TRANSACTIONS } else { "" };
+        assert_turned_away(&mut site.command(&dir, other, ""), "its kafka-option sink differs");
+
+        let launcher = site.start(&dir, flags, "");
+        site.send(turn * 1000 + 500..(turn + 1) * 1000);
+        site.assert_counted((turn + 1) * 1000);
+        launcher.end("stop");
+    }
+}
+
+#[test]
+fn a_stopped_job_goes_on_when_all_its_output_has_gone() {
+    let (site, dir) = (Site::new(), TempDir::new().unwrap());
+    let launcher = site.start(&dir, "", "");
+    site.send(0..1000);
+    site.assert_counted(1000);
+    launcher.end("stop");
+    for order in ["--delete", "--create"] {
+        servers::script(&["tool", "TopicCommand", "--bootstrap-server", &site.0.0.endpoints, order, "--topic", "out"]);
+    }
+    let _launcher = site.start(&dir, "", "");
+    site.send(1000..1001);
+    let counts = || Vec::from_iter(site.0.read("out").into_iter().filter(|row| row[2].is_u64()));
+    let counted = eventually("the output is there", || Some(counts()).filter(|rows| !rows.is_empty()));
+    assert_eq!(counted, [serde_json::json!([0, 1000, 21])]);
+}
