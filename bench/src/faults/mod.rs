@@ -101,6 +101,7 @@ fn gentler_default(flag: clap::Arg) -> clap::Arg {
         Some("payments-per-flag") => "50",
         Some("invalid-one-in") => "200",
         Some("checkpoint-interval") => "3s",
+        Some("sink") => "idempotent",
         Some("warm-up") => "1s",
         Some("progress") => "0s",
         _ => return flag,

@@ -29,6 +29,9 @@ pub struct Options {
     /// Go through Kafka: these brokers, or else one that is started for the run
     #[arg(long, value_name = "BROKERS")]
     pub kafka: Option<Option<String>>,
+    /// The engine's Kafka sink. What the idempotent one writes is read with `read_uncommitted`, which is stricter
+    #[arg(long)]
+    pub sink: Option<Sink>,
     /// Have Kafka delete payments this old, to spare its disk; a rollback or a backlog must not reach further back
     #[arg(long, value_parser = humantime::parse_duration)]
     pub input_retention: Option<Duration>,
@@ -64,7 +67,25 @@ pub struct Options {
     pub tolerances: Tolerances,
 }
 
+/// How the engine commits output to Kafka.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Sink {
+    /// With one idempotent append
+    Idempotent,
+    /// In a transaction
+    Transactional,
+}
+
 impl Options {
+    /// What has a process of the engine use these brokers, with `--sink`.
+    pub fn kafka_flags(&self, brokers: &str) -> Vec<String> {
+        let sink = self.sink.map(|sink| match sink {
+            Sink::Idempotent => "--kafka-option=sink=idempotent".to_owned(),
+            Sink::Transactional => "--kafka-option=sink=transactional".to_owned(),
+        });
+        [format!("--kafka={brokers}")].into_iter().chain(sink).collect()
+    }
+
     /// `--rate`, or its default.
     pub fn rate(&self) -> u64 {
         self.rate.unwrap_or(DEFAULT_RATE_PER_CORE * u64::from(self.engine.cores().min(8)))

@@ -1,7 +1,7 @@
 //! Bringing a run up, as far as a warm engine under its load.
 
 use super::narrator::Narrator;
-use super::{Options, Run};
+use super::{Options, Run, Sink};
 use crate::contract::Stream;
 use crate::load::Load;
 use crate::reader::Reader;
@@ -34,7 +34,8 @@ impl Topics {
             }
         };
         let prefix = format!("bench-{:08x}-", rand::random::<u32>());
-        let kafka = Arc::new(Kafka::new(&brokers, &prefix));
+        let kafka = Kafka::new(&brokers, &prefix);
+        let kafka = Arc::new(if options.sink == Some(Sink::Idempotent) { kafka.reading_uncommitted() } else { kafka });
         let retention_ms = options.input_retention.map(|time| time.as_millis().to_string());
         for stream in Stream::ALL {
             let settings = match &retention_ms {
@@ -76,7 +77,7 @@ impl Run {
         )?;
         let topics = options.kafka.as_ref().map(|lent| Topics::create(lent.as_deref(), options, folder));
         let topics = topics.transpose()?;
-        engine_options.extra_flags.extend(topics.iter().map(|topics| format!("--kafka={}", topics.brokers)));
+        engine_options.extra_flags.extend(topics.iter().flat_map(|topics| options.kafka_flags(&topics.brokers)));
         let job = options.kestrel(&risk.address, topics.as_ref().map(|topics| topics.prefix.as_str()));
         let (began, engine) = (Instant::now(), Engine::start(&engine_options, &job, folder)?);
         let start_time = began.elapsed();

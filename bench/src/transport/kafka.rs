@@ -1,4 +1,4 @@
-//! Kafka, through a standard client: an idempotent producer and a `read_committed` consumer.
+//! Kafka, through a standard client: an idempotent producer and a consumer, by default `read_committed`.
 
 mod bulk;
 mod line;
@@ -27,6 +27,7 @@ const BATCH_BYTES_MAX: usize = 64 << 10;
 pub struct Kafka {
     brokers: String,
     prefix: String,
+    isolation_level: &'static str,
     /// How often writers have been told to look for new partitions.
     rescans: Arc<AtomicU32>,
     /// A client that sees uncommitted messages too, once one is needed.
@@ -37,7 +38,18 @@ impl Kafka {
     /// The topics whose names are `prefix` followed by a stream's name.
     pub fn new(brokers: &str, prefix: &str) -> Kafka {
         let (brokers, prefix) = (brokers.to_owned(), prefix.to_owned());
-        Kafka { brokers, prefix, rescans: Arc::default(), onlooker: Mutex::default() }
+        Kafka {
+            brokers,
+            prefix,
+            isolation_level: "read_committed",
+            rescans: Arc::default(),
+            onlooker: Mutex::default(),
+        }
+    }
+
+    /// Has its readers see all that is written, even by a transaction that is open or aborted.
+    pub fn reading_uncommitted(self) -> Kafka {
+        Kafka { isolation_level: "read_uncommitted", ..self }
     }
 
     /// How many brokers are up.
@@ -74,10 +86,14 @@ impl Kafka {
     }
 
     fn consumer(&self, stream: &str, partitions: &[u32], reports_end: bool) -> Result<BaseConsumer> {
-        let consumer: BaseConsumer = self
-            .config()
+        let mut config = self.config();
+        if partitions.len() > 1 {
+            // A frozen leader never says that it has been replaced. Clients of one partition are too many to keep asking.
+            config.set("topic.metadata.refresh.interval.ms", "1000").set("metadata.max.age.ms", "900000");
+        }
+        let consumer: BaseConsumer = config
             .set("group.id", "tarn-bench")
-            .set("isolation.level", "read_committed")
+            .set("isolation.level", self.isolation_level)
             .set("enable.auto.commit", "false")
             .set("enable.auto.offset.store", "false")
             .set("enable.partition.eof", reports_end.to_string())

@@ -2,7 +2,7 @@
 
 use super::Site;
 use crate::rig::{open_files, resident_bytes, threads};
-use crate::run::Run;
+use crate::run::{Run, Sink};
 use anyhow::{Result, ensure};
 use std::collections::BTreeMap;
 
@@ -29,7 +29,13 @@ impl Growth {
         let objects = site.stores.bucket.list()?;
         note("objects in S3".into(), 16, objects.len() as u64);
         note("MiB in S3".into(), 16, objects.iter().map(|(_, size)| size).sum::<u64>() >> 20);
-        for topic in ["ledger", "positions"] {
+        let is_idempotent = run.options.sink == Some(Sink::Idempotent);
+        if is_idempotent {
+            let positions = run.kafka()?.offsets("-positions")?;
+            ensure!(positions.iter().all(|range| range.end == 0), "an idempotent sink wrote positions: {positions:?}");
+        }
+        // Compaction moves no offset, so the bookmarks are counted as if there were none.
+        for topic in ["ledger", if is_idempotent { "bookmarks" } else { "positions" }] {
             let offsets = run.kafka()?.offsets(&format!("-{topic}"))?;
             let count = offsets.iter().map(|range| range.end - range.start).sum::<i64>();
             note(format!("records in the {topic} topic"), 10_000, count as u64);

@@ -48,7 +48,9 @@ pub fn strangers(name: &str, options: Options) -> Result<Report> {
             command.arg("10").arg(run.options.engine.binary("kestrel")?).arg("worker").args(arguments);
             command.args(["--name=stranger", "--insecure", &format!("--listen={}:0", machine.address), "--dir"]);
             command.arg(machine.disk.path().join("stranger")).args(&run.options.engine.extra_flags);
-            command.arg(format!("--kafka={}", site.stores.kafka.endpoints)).envs(run.options.engine.variables.clone());
+            command
+                .args(run.options.kafka_flags(&site.stores.kafka.endpoints))
+                .envs(run.options.engine.variables.clone());
             anyhow::Ok(String::from_utf8_lossy(&command.output()?.stderr).into_owned())
         };
         let said = stranger(&[&prefix, &other_parallelism])?;

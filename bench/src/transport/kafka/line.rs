@@ -1,15 +1,17 @@
 //! A connection to one broker, for requests that the standard client has no good way to make.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use kafka_protocol::messages::{RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 /// After this a broker is taken to be away.
 const SILENCE: Duration = Duration::from_secs(5);
+/// After this it may be, and its partitions may have another leader.
+const DOUBT: Duration = Duration::from_millis(500);
 
 /// It connects when it is first used, and again after any failure.
 pub struct Line {
@@ -22,7 +24,8 @@ impl Line {
         Line { address: (host.to_owned(), port), stream: None }
     }
 
-    pub fn call<R: Request>(&mut self, request: &R, version: i16) -> Result<R::Response> {
+    /// While no answer comes, it asks now and then whether one `is_wanted` still.
+    pub fn call<R: Request>(&mut self, request: &R, version: i16, is_wanted: impl Fn() -> bool) -> Result<R::Response> {
         let mut stream = self.stream.take().map_or_else(|| self.connect(), Ok)?;
         let header = RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version);
         let size_bytes = header.compute_size(R::header_version(version))? + request.compute_size(version)?;
@@ -31,6 +34,11 @@ impl Line {
         request.encode(&mut frame, version)?;
         stream.write_all(&frame)?;
 
+        stream.set_read_timeout(Some(DOUBT))?;
+        while stream.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+            ensure!(is_wanted(), "{}:{} does not answer", self.address.0, self.address.1);
+        }
+        stream.set_read_timeout(Some(SILENCE))?;
         let (mut size, mut answer) = ([0; 4], Vec::new());
         stream.read_exact(&mut size)?;
         (&stream).take(u32::from_be_bytes(size).into()).read_to_end(&mut answer)?;
@@ -43,9 +51,8 @@ impl Line {
 
     fn connect(&self) -> Result<TcpStream> {
         let address = self.address.to_socket_addrs()?.next().context("a broker's host has no address")?;
-        let stream = TcpStream::connect_timeout(&address, SILENCE)?;
+        let stream = TcpStream::connect_timeout(&address, DOUBT)?;
         stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(SILENCE))?;
         stream.set_write_timeout(Some(SILENCE))?;
         Ok(stream)
     }

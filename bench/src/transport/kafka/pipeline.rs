@@ -2,10 +2,14 @@
 //!
 //! librdkafka makes a request for each partition, and spins while a partition's last one is unanswered. That took more
 //! CPU than the engine did.
+//!
+//! A broker answers a request only when every partition in it is replicated, and a connection's requests in turn. So that
+//! one silent follower does not hold up all of a leader's partitions, a request times out soon, and those that it left
+//! unacknowledged are sent again on a second connection.
 
 use super::line::Line;
 use super::{Kafka, REQUEST_TIMEOUT, nullable_value};
-use crate::clock::now_us;
+use crate::clock::{micros, now_us};
 use crate::contract::partition_of;
 use crate::transport::Batch;
 use anyhow::{Context, Result, bail, ensure};
@@ -15,6 +19,7 @@ use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProdu
 use kafka_protocol::messages::{InitProducerIdRequest, ProduceRequest, TopicName};
 use kafka_protocol::records::{self, Compression, Record, RecordBatchEncoder, RecordEncodeOptions, TimestampType};
 use parking_lot::{Mutex, MutexGuard};
+use rdkafka::metadata::Metadata;
 use rdkafka::producer::{BaseProducer, Producer};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -25,7 +30,9 @@ use std::time::{Duration, Instant};
 /// Well under the megabyte that a broker takes by default.
 const BATCH_BYTES_FULL: usize = 512 << 10;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-const LEADERS_TIMEOUT: Duration = Duration::from_secs(1);
+const LEADERS_TIMEOUT: Duration = Duration::from_millis(500);
+/// The longest for which a partition waits for the followers of others.
+const REPLICATION_TIMEOUT_MS: i32 = 250;
 const PRODUCE_VERSION: i16 = 9;
 const INIT_PRODUCER_VERSION: i16 = 4;
 
@@ -41,6 +48,7 @@ struct Shared {
     client: BaseProducer,
     lanes: Vec<Lane>,
     unacknowledged: AtomicU64,
+    slowest_us: AtomicU64,
     failure: Mutex<Option<anyhow::Error>>,
 }
 
@@ -48,16 +56,30 @@ struct Shared {
 #[derive(Default)]
 struct Lane {
     leader: AtomicI32,
-    queued: Mutex<VecDeque<Batch>>,
+    /// With the time at which each was begun.
+    queued: Mutex<VecDeque<(Instant, Batch)>>,
     /// Held for as long as a request is out, so that an old leader and a new one are never written to at once.
     flight: Mutex<Flight>,
 }
 
 #[derive(Default)]
 struct Flight {
-    /// The batch that is sent until it is acknowledged, and how many messages it has.
-    sealed: Option<(Bytes, i32)>,
+    /// The batch that is sent until it is acknowledged.
+    sealed: Option<Sealed>,
     next_sequence: i32,
+}
+
+struct Sealed {
+    records: Bytes,
+    count: i32,
+    queued_at: Instant,
+}
+
+/// What one of the two connections to a broker carries.
+#[derive(Clone, Copy, PartialEq)]
+enum Attempt {
+    First,
+    Later,
 }
 
 impl Kafka {
@@ -67,23 +89,25 @@ impl Kafka {
         let metadata = client.client().fetch_metadata(Some(&topic), REQUEST_TIMEOUT)?;
         let partitions = metadata.topics().first().map_or(0, |topic| topic.partitions().len());
         ensure!(partitions > 0, "there is no topic {topic} at {}", self.brokers);
-        let brokers = metadata.brokers().iter();
-        let mut lines: BTreeMap<_, _> = brokers.map(|it| (it.id(), Line::new(it.host(), it.port() as u16))).collect();
+        let both = metadata.brokers().iter().flat_map(|broker| [(broker, Attempt::First), (broker, Attempt::Later)]);
+        let mut lines =
+            Vec::from_iter(both.map(|(it, attempt)| (it.id(), attempt, Line::new(it.host(), it.port() as u16))));
         let shared = Arc::new(Shared {
             topic: TopicName(topic.into()),
-            producer: new_producer(lines.values_mut().next().context("no broker is up")?)?,
+            producer: new_producer(&mut lines.first_mut().context("no broker is up")?.2)?,
             client,
             lanes: (0..partitions).map(|_| Lane::default()).collect(),
             unacknowledged: AtomicU64::new(0),
+            slowest_us: AtomicU64::new(0),
             failure: Mutex::default(),
         });
-        shared.find_leaders()?;
-        for (broker, mut line) in lines {
+        shared.note_leaders(&metadata);
+        for (broker, attempt, mut line) in lines {
             let shared = Arc::downgrade(&shared);
             spawn(move || {
                 while let Some(shared) = shared.upgrade() {
                     let started = Instant::now();
-                    if let Err(error) = shared.deliver(broker, &mut line) {
+                    if let Err(error) = shared.deliver(broker, attempt, &mut line) {
                         *shared.failure.lock() = Some(error);
                     }
                     sleep(linger.saturating_sub(started.elapsed()));
@@ -98,7 +122,7 @@ impl Kafka {
 fn new_producer(line: &mut Line) -> Result<(i64, i16)> {
     let (request, started) = (InitProducerIdRequest::default().with_transactional_id(None), Instant::now());
     loop {
-        let response = line.call(&request, INIT_PRODUCER_VERSION)?;
+        let response = line.call(&request, INIT_PRODUCER_VERSION, || started.elapsed() < REQUEST_TIMEOUT)?;
         let Some(error) = ResponseError::try_from_code(response.error_code) else {
             return Ok((response.producer_id.0, response.producer_epoch));
         };
@@ -115,9 +139,9 @@ impl Pipeline {
         for message in batch.messages() {
             let partition = partition_of(message.key.unwrap_or_default(), lanes.len() as u32);
             let mut queued = lanes[partition as usize].queued.lock();
-            match queued.back_mut().filter(|last| last.as_bytes().len() < BATCH_BYTES_FULL) {
-                Some(last) => last.push(message.key, message.value),
-                None => queued.push_back_mut(Batch::default()).push(message.key, message.value),
+            match queued.back_mut().filter(|(_, last)| last.as_bytes().len() < BATCH_BYTES_FULL) {
+                Some((_, last)) => last.push(message.key, message.value),
+                None => queued.push_back_mut((Instant::now(), Batch::default())).1.push(message.key, message.value),
             }
         }
         failure.lock().take().map_or(Ok(()), Err)
@@ -127,64 +151,87 @@ impl Pipeline {
     pub fn unacknowledged(&self) -> u64 {
         self.0.unacknowledged.load(Relaxed)
     }
+
+    /// The longest that a message took to be acknowledged, since this was last asked.
+    pub fn take_slowest_us(&self) -> u64 {
+        self.0.slowest_us.swap(0, Relaxed)
+    }
 }
 
 impl Shared {
+    fn find_leaders(&self) {
+        if let Ok(metadata) = self.client.client().fetch_metadata(Some(&self.topic), LEADERS_TIMEOUT) {
+            self.note_leaders(&metadata);
+        }
+    }
+
     /// A partition that has no leader keeps its last, whose refusal makes for another look.
-    fn find_leaders(&self) -> Result<()> {
-        let metadata = self.client.client().fetch_metadata(Some(&self.topic), LEADERS_TIMEOUT)?;
+    fn note_leaders(&self, metadata: &Metadata) {
         for partition in metadata.topics().iter().flat_map(|topic| topic.partitions()) {
             if let Some(lane) = self.lanes.get(partition.id() as usize).filter(|_| partition.leader() >= 0) {
                 lane.leader.store(partition.leader(), Relaxed);
             }
         }
-        Ok(())
     }
 
     /// Sends a broker the next batch of each partition that it leads. It fails only if trying again is of no use.
-    fn deliver(&self, broker: i32, line: &mut Line) -> Result<()> {
-        let mut flights = self.take_flights(broker)?;
+    fn deliver(&self, broker: i32, attempt: Attempt, line: &mut Line) -> Result<()> {
+        let mut flights = self.take_flights(broker, attempt)?;
         if flights.is_empty() {
             return Ok(());
         }
         let data = |(index, flight): (&i32, &MutexGuard<Flight>)| {
-            let records = flight.sealed.as_ref().map(|(records, _)| records.clone());
+            let records = flight.sealed.as_ref().map(|sealed| sealed.records.clone());
             PartitionProduceData::default().with_index(*index).with_records(records)
         };
         let topic = TopicProduceData::default().with_name(self.topic.clone());
         let request = ProduceRequest::default()
             .with_acks(-1)
-            .with_timeout_ms(REQUEST_TIMEOUT.as_millis() as i32)
+            .with_timeout_ms(REPLICATION_TIMEOUT_MS)
             .with_topic_data(vec![topic.with_partition_data(flights.iter().map(data).collect())]);
-        let topics = line.call(&request, PRODUCE_VERSION).map(|response| response.responses).unwrap_or_default();
+        // Sending again to a broker that is only slow would slow it more.
+        let sent = Instant::now();
+        let is_wanted = || {
+            self.find_leaders();
+            let still_leads = |&index: &i32| self.lanes[index as usize].leader.load(Relaxed) == broker;
+            flights.keys().all(still_leads) && sent.elapsed() < REQUEST_TIMEOUT
+        };
+        let topics =
+            line.call(&request, PRODUCE_VERSION, is_wanted).map(|response| response.responses).unwrap_or_default();
         for outcome in topics.iter().flat_map(|topic| &topic.partition_responses) {
             match ResponseError::try_from_code(outcome.error_code) {
                 None | Some(ResponseError::DuplicateSequenceNumber) => {
                     let sealed = flights.remove(&outcome.index).and_then(|mut flight| flight.sealed.take());
-                    self.unacknowledged.fetch_sub(sealed.map_or(0, |(_, count)| count as u64), Relaxed);
+                    if let Some(Sealed { count, queued_at, .. }) = sealed {
+                        self.slowest_us.fetch_max(micros(queued_at.elapsed()), Relaxed);
+                        self.unacknowledged.fetch_sub(count as u64, Relaxed);
+                    }
                 }
                 Some(error) if error.is_retriable() => {}
                 Some(error) => bail!("cannot append to {}/{}: {error}", self.topic.as_str(), outcome.index),
             }
         }
-        if !flights.is_empty() {
+        if !flights.is_empty() && attempt == Attempt::Later {
             drop(flights);
             sleep(RETRY_DELAY);
-            _ = self.find_leaders();
+            self.find_leaders();
         }
         Ok(())
     }
 
     /// By partition, those that have something for this broker.
-    fn take_flights(&self, broker: i32) -> Result<BTreeMap<i32, MutexGuard<'_, Flight>>> {
+    fn take_flights(&self, broker: i32, attempt: Attempt) -> Result<BTreeMap<i32, MutexGuard<'_, Flight>>> {
         let mut flights = BTreeMap::new();
         for (index, lane) in (0..).zip(&self.lanes).filter(|(_, lane)| lane.leader.load(Relaxed) == broker) {
             let Some(mut flight) = lane.flight.try_lock() else { continue };
+            if flight.sealed.is_some() != (attempt == Attempt::Later) {
+                continue;
+            }
             if flight.sealed.is_none() {
-                let Some(batch) = lane.queued.lock().pop_front() else { continue };
+                let Some((queued_at, batch)) = lane.queued.lock().pop_front() else { continue };
                 let (records, count) = self.seal(&batch, flight.next_sequence)?;
                 let next_sequence = flight.next_sequence.wrapping_add(count) & i32::MAX;
-                *flight = Flight { sealed: Some((records, count)), next_sequence };
+                *flight = Flight { sealed: Some(Sealed { records, count, queued_at }), next_sequence };
             }
             flights.insert(index, flight);
         }

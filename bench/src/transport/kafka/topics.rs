@@ -10,6 +10,7 @@ use rdkafka::client::DefaultClientContext;
 use rdkafka::consumer::Consumer;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{BaseProducer, Producer};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -43,6 +44,32 @@ impl Kafka {
             admin.delete_topics(&[&topic], &AdminOptions::new()).await?;
         }
         Ok(())
+    }
+
+    /// Deletes all but Kafka's own topics, whatever their prefix.
+    #[tokio::main(flavor = "current_thread")]
+    pub async fn delete_every_topic(&self) -> Result<()> {
+        let admin: AdminClient<DefaultClientContext> = self.config().create()?;
+        let metadata = admin.inner().fetch_metadata(None, REQUEST_TIMEOUT)?;
+        let topics = Vec::from_iter(metadata.topics().iter().map(|it| it.name()).filter(|it| !it.starts_with("__")));
+        if !topics.is_empty() {
+            let options = AdminOptions::new().operation_timeout(Some(REQUEST_TIMEOUT));
+            for outcome in admin.delete_topics(&topics, &options).await? {
+                outcome.map_err(|(topic, code)| anyhow!("cannot delete topic {topic}: {code}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The ids of the brokers that hold each partition of a stream. It waits until so many `partitions` are known.
+    pub fn replicas(&self, stream: &str, partitions: u32) -> Result<Vec<Vec<i32>>> {
+        let (topic, producer): (_, BaseProducer) = (self.topic(stream), self.config().create()?);
+        wait_for(&format!("the partitions of {topic}"), || {
+            let metadata = producer.client().fetch_metadata(Some(&topic), REQUEST_TIMEOUT)?;
+            let known = metadata.topics().iter().flat_map(|topic| topic.partitions());
+            let replicas = BTreeMap::from_iter(known.map(|it| (it.id(), it.replicas().to_vec())));
+            Ok((replicas.len() == partitions as usize).then(|| replicas.into_values().collect()))
+        })
     }
 
     /// Gives a stream's topic more partitions. Writers keep to the old ones for minutes, or until [`Kafka::rescan`].
