@@ -3,7 +3,7 @@
 use super::plan::Plan;
 use super::sender::Sender;
 use super::shared::Shared;
-use super::wire::{self, Progress, Remark, Reply};
+use super::wire::{self, Progress, Remark, ask};
 use crate::check::streaming::{Answers, Checker, Summary, Transcript};
 use crate::clock::now_us;
 use crate::contract::Stream;
@@ -58,11 +58,6 @@ fn join<T>(thread: ScopedJoinHandle<'_, Result<T>>) -> Result<T> {
     thread.join().map_err(|_| anyhow!("its thread panicked"))?
 }
 
-fn ask(judge: &TcpStream, remark: &Remark) -> Result<Reply> {
-    wire::send(judge, remark)?;
-    wire::receive(judge)
-}
-
 /// Trusts the quickest exchange. The error is at most half of its round trip.
 fn measure_offset_us(judge: &TcpStream) -> Result<i64> {
     let mut best = (u64::MAX, 0);
@@ -79,7 +74,12 @@ fn measure_offset_us(judge: &TcpStream) -> Result<i64> {
 fn follow_judge(plan: &Plan, judge: &TcpStream, shared: &Shared, has_failed: impl Fn() -> bool) -> Result<()> {
     while !has_failed() {
         let waits = std::mem::take(&mut *shared.waits.lock()).counts();
-        let progress = Progress { waits, ..shared.progress.lock().clone() };
+        let progress = {
+            let mut progress = shared.progress.lock();
+            let Progress { place, owed, acknowledged_below, seen, .. } = *progress;
+            let afresh = Progress { place, owed, acknowledged_below, seen, ..Progress::default() };
+            Progress { waits, ..std::mem::replace(&mut *progress, afresh) }
+        };
         let reply = ask(judge, &Remark::Progress(progress))?;
         if reply.is_over {
             break;
@@ -104,8 +104,11 @@ fn check_verdicts(plan: &Plan, place: usize, shared: &Shared) -> Result<Summary>
     plan.topics().read_many(Stream::Verdicts.name(), &partitions, Some(&shared.stop), |partition, message| {
         let seen_us = shared.now_us();
         let sent_us = checker.see(&shared.workload.read(), partition, message, seen_us);
-        shared.waits.lock().record(sent_us.map_or(0, |sent_us| seen_us.saturating_sub(sent_us)));
-        shared.progress.lock().seen += 1;
+        let wait_us = sent_us.map_or(0, |sent_us| seen_us.saturating_sub(sent_us));
+        shared.waits.lock().record(wait_us);
+        let mut progress = shared.progress.lock();
+        progress.seen += 1;
+        progress.partitions.entry(partition).or_default().record(wait_us);
     })?;
     Ok(checker.finish())
 }

@@ -1,5 +1,7 @@
 //! The judge's side of its talk with the clients.
 
+use super::apart::Apart;
+use super::plan::Plan;
 use super::timetable::Timetable;
 use super::wire::{self, Progress, Remark, Reply};
 use crate::check::streaming::{Answers, Summary};
@@ -20,6 +22,10 @@ pub struct Desk {
     pub clients: BTreeMap<usize, Progress>,
     /// Waits are filed when they are reported, about 50 ms after they end at most.
     pub timeline: Timeline,
+    pub apart: Apart,
+    /// The clients' worst figures, one for each remark.
+    pub lags: Timeline,
+    pub appends: Timeline,
     pub summary: Summary,
     pub summaries: usize,
     /// Why a client was lost, if one was.
@@ -43,12 +49,12 @@ impl Desk {
 }
 
 /// Talks to whoever connects, for good.
-pub fn attend(listener: &TcpListener, desk: &Mutex<Desk>, clients: usize) {
+pub fn attend(listener: &TcpListener, desk: &Mutex<Desk>, plan: &Plan) {
     thread::scope(|scope| {
         for connection in listener.incoming().flatten() {
             scope.spawn(move || {
                 let mut place = None;
-                if let (Err(error), Some(place)) = (converse(&connection, desk, clients, &mut place), place) {
+                if let (Err(error), Some(place)) = (converse(&connection, desk, plan, &mut place), place) {
                     desk.lock().loss = Some(format!("client {} is gone ({error:#}); see its own log", place + 1));
                 }
             });
@@ -56,7 +62,8 @@ pub fn attend(listener: &TcpListener, desk: &Mutex<Desk>, clients: usize) {
     });
 }
 
-fn converse(connection: &TcpStream, desk: &Mutex<Desk>, clients: usize, place: &mut Option<usize>) -> Result<()> {
+fn converse(connection: &TcpStream, desk: &Mutex<Desk>, plan: &Plan, place: &mut Option<usize>) -> Result<()> {
+    let clients = plan.clients.len();
     connection.set_nodelay(true)?;
     loop {
         let remark = wire::receive(connection)?;
@@ -66,7 +73,11 @@ fn converse(connection: &TcpStream, desk: &Mutex<Desk>, clients: usize, place: &
             Remark::Clock => {}
             Remark::Progress(progress) => {
                 ensure!(progress.place < clients, "the plan has only {clients} clients");
-                let waits = desk.timeline.at(now_us());
+                let now_us = now_us();
+                desk.lags.at(now_us).record(progress.lag_us);
+                desk.appends.at(now_us).record(progress.append_us);
+                progress.partitions.iter().for_each(|(&partition, &tally)| desk.apart.record(now_us, partition, tally));
+                let waits = desk.timeline.at(now_us);
                 progress.waits.iter().for_each(|&(wait_us, count)| waits.record_many(wait_us, count));
                 *place = Some(progress.place);
                 desk.clients.insert(progress.place, progress);
@@ -77,7 +88,7 @@ fn converse(connection: &TcpStream, desk: &Mutex<Desk>, clients: usize, place: &
                 desk.summaries += 1;
             }
         }
-        let reply = Reply { now_us: now_us(), timetable: desk.timetable, is_over: desk.is_over };
+        let reply = Reply { now_us: now_us(), run: plan.run, timetable: desk.timetable, is_over: desk.is_over };
         drop(desk);
         wire::send(connection, &reply)?;
         if is_last {

@@ -1,6 +1,9 @@
 //! The judge is not told of faults. It finds them in the status and in the waits.
 
+use super::apart::Untouched;
+use super::desk::Desk;
 use super::plan::{Plan, Port};
+use super::requests::Requests;
 use crate::clock::{SECOND_US, Span, micros, millis, now_us};
 use crate::rig::{Status, Watcher};
 use crate::waits::Timeline;
@@ -21,6 +24,9 @@ const CALM_US: u64 = 2 * SECOND_US;
 pub struct Lookout {
     /// Its last status.
     pub status: Status,
+    /// How often a worker has dropped out of the status.
+    pub evictions: u64,
+    pub requests: Requests,
     /// Every change in how the job was, and when it was noticed.
     changes: Vec<(u64, Health)>,
 }
@@ -29,6 +35,7 @@ pub struct Lookout {
 struct Health {
     is_well: bool,
     leader: String,
+    evictions: u64,
     takeovers: u64,
     rollbacks: u64,
 }
@@ -41,8 +48,11 @@ pub struct Incident {
     /// The same, from the start of the load.
     pub at_seconds: f64,
     pub worst_wait_ms: f64,
+    /// For each broker, the payments whose input and output have no replica on it.
+    pub apart_from_broker: Vec<Untouched>,
     /// From its start until the status last turned to running and protected.
     pub protected_again_ms: Option<f64>,
+    pub evictions: u64,
     pub takeovers: u64,
     pub rollbacks: u64,
     pub changed_leader: bool,
@@ -73,10 +83,12 @@ impl Lookout {
         if status.epoch < self.status.epoch {
             return;
         }
+        self.evictions += self.status.workers.iter().filter(|it| status.worker(&it.name).is_err()).count() as u64;
+        self.requests.note(now_us(), &status);
         self.status = status;
         let Status { takeovers, rollbacks, .. } = self.status;
         let leader = self.status.leader().map(|leader| leader.name.clone()).unwrap_or_default();
-        let health = Health { is_well: self.is_well(), leader, takeovers, rollbacks };
+        let health = Health { is_well: self.is_well(), leader, evictions: self.evictions, takeovers, rollbacks };
         if self.changes.last().is_none_or(|(_, last)| *last != health) {
             self.changes.push((now_us(), health));
         }
@@ -84,6 +96,10 @@ impl Lookout {
 
     fn health_at(&self, moment_us: u64) -> Health {
         self.changes.iter().rfind(|(at_us, _)| *at_us <= moment_us).map(|(_, it)| it.clone()).unwrap_or_default()
+    }
+
+    pub fn evictions_during(&self, span: Span) -> u64 {
+        self.health_at(span.until_us).evictions - self.health_at(span.from_us).evictions
     }
 
     /// The stretches of `run` in which the job was unwell or some payment was long delayed. They do not overlap.
@@ -104,13 +120,16 @@ impl Lookout {
         spans
     }
 
-    pub fn incident(&self, timeline: &Timeline, span: Span, load_from_us: u64) -> Incident {
+    pub fn incident(&self, desk: &Desk, span: Span, load_from_us: u64) -> Incident {
+        let seen = Span { until_us: span.until_us + SECOND_US, ..span };
         let (before, after) = (self.health_at(span.from_us), self.health_at(span.until_us));
         let last_change = self.changes.iter().rfind(|(at_us, _)| span.contains(*at_us));
         Incident {
             at_unix_ms: span.from_us / 1000,
             at_seconds: millis(span.from_us.saturating_sub(load_from_us) / 1000),
-            worst_wait_ms: millis(timeline.during(Span { until_us: span.until_us + SECOND_US, ..span }).worst_us()),
+            worst_wait_ms: millis(desk.timeline.during(seen).worst_us()),
+            apart_from_broker: desk.apart.during(seen),
+            evictions: self.evictions_during(span),
             protected_again_ms: last_change.filter(|_| after.is_well).map(|(at_us, _)| millis(at_us - span.from_us)),
             takeovers: after.takeovers.saturating_sub(before.takeovers),
             rollbacks: after.rollbacks.saturating_sub(before.rollbacks),

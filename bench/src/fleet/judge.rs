@@ -1,5 +1,6 @@
 //! The judge: makes the topics, times the run, merges what the clients found, and reports.
 
+use super::apart::Apart;
 use super::desk::{self, Desk};
 use super::incidents::{self, Lookout};
 use super::plan::Plan;
@@ -11,6 +12,7 @@ use crate::contract::Stream;
 use crate::patience::{PATIENCE, wait_at_most};
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::net::{TcpListener, UdpSocket};
 use std::sync::Arc;
 use std::thread::{sleep, spawn};
@@ -18,8 +20,6 @@ use std::time::{Duration, Instant};
 
 /// The clients learn of a change to the timetable this long before it matters. It is also the workload's quiet.
 const NOTICE_US: u64 = 3 * SECOND_US;
-/// For the machines to be started, and for the output to be read again.
-const LONG_PATIENCE: Duration = Duration::from_secs(1200);
 /// How long the clients read on after the last answer that is owed, in case of one that is not.
 const LINGER: Duration = Duration::from_millis(500);
 
@@ -33,7 +33,7 @@ struct Judge {
 pub fn run(plan: &Arc<Plan>) -> Result<Report> {
     let judge = Judge::open(plan)?;
     eprintln!("waiting for the job to be protected, and for {} clients", plan.clients.len());
-    wait_at_most(LONG_PATIENCE, "the job and the clients", || {
+    wait_at_most(plan.patience, "the job and the clients", || {
         judge.ensure_hope()?;
         Ok((judge.lookout.lock().is_well() && judge.desk.lock().clients.len() == plan.clients.len()).then_some(()))
     })?;
@@ -54,17 +54,21 @@ impl Judge {
     fn open(plan: &Arc<Plan>) -> Result<Arc<Judge>> {
         eprintln!("waiting for {} brokers", plan.kafka.len());
         let topics = plan.topics();
-        wait_at_most(LONG_PATIENCE, "the brokers", || Ok(topics.brokers().ok().filter(|&up| up == plan.kafka.len())))?;
+        wait_at_most(plan.patience, "the brokers", || Ok(topics.brokers().ok().filter(|&up| up == plan.kafka.len())))?;
+        if plan.run.is_some() {
+            topics.delete_every_topic()?;
+        }
         for stream in Stream::ALL {
             topics.create_topics(&[stream.name()], plan.partitions_of(stream)).context("try another --prefix")?;
         }
         let address = plan.judge_address()?;
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         let socket = UdpSocket::bind(address)?;
-        let (desk, lookout, readings) = Default::default();
+        let desk = Mutex::new(Desk { apart: Apart::new(plan)?, ..Desk::default() });
+        let (lookout, readings) = Default::default();
         let judge = Arc::new(Judge { plan: plan.clone(), desk, lookout, readings });
         let [attendant, watchman, gatherer] = [(); 3].map(|()| judge.clone());
-        spawn(move || desk::attend(&listener, &attendant.desk, attendant.plan.clients.len()));
+        spawn(move || desk::attend(&listener, &attendant.desk, &attendant.plan));
         spawn(move || incidents::keep_watch(&watchman.plan, &watchman.lookout));
         spawn(move || gatherer.readings.gather(&gatherer.plan, &socket));
         Ok(judge)
@@ -98,20 +102,25 @@ impl Judge {
     fn narrate_a_second(&self, timetable: &Timetable) -> Result<()> {
         sleep(Duration::from_secs(1));
         let until_us = now_us() / SECOND_US * SECOND_US;
-        let (waits, lag_us) = {
-            let desk = self.desk.lock();
-            let lag_us = desk.clients.values().map(|client| client.lag_us).max().unwrap_or(0);
-            (desk.timeline.during(Span { from_us: until_us - SECOND_US, until_us }), lag_us)
-        };
-        let [p50, p99, worst, lag] =
-            [waits.quantile_us(0.5), waits.quantile_us(0.99), waits.worst_us(), lag_us].map(millis);
+        let (span, desk) = (Span { from_us: until_us - SECOND_US, until_us }, self.desk.lock());
+        let [waits, lags, appends] = [&desk.timeline, &desk.lags, &desk.appends].map(|timeline| timeline.during(span));
+        let apart = desk.apart.during(span);
+        drop(desk);
+        let [p50, p99, worst, lag, append] =
+            [waits.quantile_us(0.5), waits.quantile_us(0.99), waits.worst_us(), lags.worst_us(), appends.worst_us()]
+                .map(millis);
+        let harmed = BTreeSet::from_iter(self.plan.broker_faults.iter().map(|fault| fault.place));
+        let apart = String::from_iter(harmed.into_iter().filter_map(|place| {
+            Some(format!("  apart from broker {}: {} ms", place + 1, apart[place].worst_wait_ms?))
+        }));
         let (second, count) = (until_us.saturating_sub(timetable.load.from_us) / SECOND_US, waits.count());
         let job = {
             let status = &self.lookout.lock().status;
             let protection = if status.protected { "protected" } else { "unprotected" };
             format!("{}, {protection}, {} workers, epoch {}", status.state, status.workers.len(), status.epoch)
         };
-        eprintln!("{second:4} s {count:8}/s  p50 {p50:6} p99 {p99:6} worst {worst:6} ms  senders lag {lag} ms  {job}");
+        let senders = format!("senders lag {lag}, append {append} ms");
+        eprintln!("{second:4} s {count:8}/s  p50 {p50:6} p99 {p99:6} worst {worst:6} ms{apart}  {senders}  {job}");
         self.ensure_hope()
     }
 
@@ -137,7 +146,20 @@ impl Judge {
     fn measure(&self, timetable: &Timetable) -> Report {
         let (plan, desk, lookout) = (&self.plan, self.desk.lock(), self.lookout.lock());
         let (timeline, run) = (&desk.timeline, Span::since(timetable.load.from_us));
-        let step = |(rate, span)| StepReport::new(Pace::new(timeline, rate, span), self.readings.usage(plan, span));
+        let step = |(rate, span)| {
+            let (pace, usage) = (Pace::new(timeline, rate, span), self.readings.usage(plan, span));
+            let per_core = if usage.engine_cores > 0.0 { pace.achieved_rate as f64 / usage.engine_cores } else { 0.0 };
+            StepReport {
+                pace,
+                apart_from_broker: desk.apart.during(span),
+                worst_send_lag_ms: millis(desk.lags.during(span).worst_us()),
+                worst_append_ms: millis(desk.appends.during(span).worst_us()),
+                evictions: lookout.evictions_during(span),
+                kafka_per_second: lookout.requests.per_second(span),
+                payments_per_core_second: per_core as u64,
+                usage,
+            }
+        };
         let steps: Vec<_> = timetable.steps(plan).into_iter().map(step).collect();
         let disturbances = lookout.disturbances(plan, timeline, run).into_iter();
         let mut report = Report {
@@ -149,11 +171,14 @@ impl Judge {
             peak_rate: steps.iter().filter(|step| step.pace.may_be_peak()).map(|step| step.pace.rate).max(),
             worst_wait_ms: millis(timeline.during(run).worst_us()),
             clock_offset_ms: millis(self.readings.clock_offset_us()),
+            apart_from_broker: desk.apart.during(run),
+            evictions: lookout.evictions,
+            recoveries: lookout.status.recoveries.clone(),
             takeovers: lookout.status.takeovers,
             rollbacks: lookout.status.rollbacks,
             checkpoints: lookout.status.checkpoints,
             steps,
-            incidents: disturbances.map(|span| lookout.incident(timeline, span, run.from_us)).collect(),
+            incidents: disturbances.map(|span| lookout.incident(&desk, span, run.from_us)).collect(),
             ..Report::default()
         };
         for (name, count) in lookout.status.workers.iter().flat_map(|worker| &worker.counters) {
@@ -162,17 +187,18 @@ impl Judge {
         report
     }
 
-    /// Has the closing payments sent, at the highest rate that held, and then judges all.
+    /// Has the closing payments sent, at the highest rate that was achieved, and then judges all.
     fn close(&self, mut timetable: Timetable, report: &mut Report) -> Result<()> {
-        let held = report.steps.iter().filter(|step| step.pace.held).map(|step| step.pace.rate);
-        timetable.closing = Some((now_us() + NOTICE_US, held.max().unwrap_or(self.plan.steps[0].rate)));
+        let achieved = report.steps.iter().map(|step| step.pace.rate.min(step.pace.achieved_rate));
+        timetable.closing =
+            Some((now_us() + NOTICE_US, achieved.filter(|&rate| rate > 0).max().unwrap_or(self.plan.steps[0].rate)));
         eprintln!("sending the closing payments");
         self.drain(timetable)?;
         sleep(LINGER);
         eprintln!("collecting the clients' summaries");
         self.desk.lock().is_over = true;
         let run = Span::since(timetable.load.from_us);
-        wait_at_most(LONG_PATIENCE, "the clients' summaries", || {
+        wait_at_most(self.plan.patience, "the clients' summaries", || {
             self.ensure_hope()?;
             Ok((self.desk.lock().summaries == self.plan.clients.len()).then_some(()))
         })?;

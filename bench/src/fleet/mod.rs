@@ -4,6 +4,7 @@
 //! share the load and the checking. The judge tells them when to begin, and merges what they find. Only numbers pass
 //! between machines: none can make another run anything.
 
+mod apart;
 mod client;
 mod desk;
 mod incidents;
@@ -12,7 +13,9 @@ mod meter;
 mod plan;
 mod processes;
 mod report;
+mod requests;
 mod sender;
+mod series;
 mod shared;
 mod timetable;
 mod usage;
@@ -23,6 +26,7 @@ use clap::ValueEnum;
 use meter::Meter;
 use plan::Plan;
 use processes::Machine;
+use std::io::Read;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::{fs, thread};
@@ -83,8 +87,20 @@ impl Fleet {
         }
 
         let meter = Meter::start(&host, plan.judge_address()?)?;
-        let machine = Arc::new(Machine { plan: plan.clone(), host, dir, logs, meter });
+        let machine = Arc::new(Machine { plan: plan.clone(), host, dir, logs, meter, unmended: Default::default() });
         let (end, ended) = mpsc::channel();
+        if plan.run.is_some() {
+            machine.clear(&roles);
+        }
+        if plan.run.is_some() && !roles.contains(&Role::Judge) {
+            let Some(mut judge) = machine.await_turn()? else { return Ok(true) };
+            let end = end.clone();
+            thread::spawn(move || {
+                // The judge says nothing unasked, so this returns when it has gone.
+                _ = judge.read(&mut [0]);
+                _ = end.send(Ok(true));
+            });
+        }
         for role in roles {
             for place in plan.places(role, &machine.host) {
                 let (machine, end) = (machine.clone(), end.clone());
@@ -97,20 +113,27 @@ impl Fleet {
             }
         }
         drop(end);
-        ended.recv().unwrap_or(Ok(true))
+        let outcome = ended.recv().unwrap_or(Ok(true));
+        drop(machine.unmended.lock());
+        outcome
     }
 }
 
 /// Plays the role's member number `place`. Only the judge has an opinion of the run.
 fn play(machine: &Machine, role: Role, place: usize) -> Result<Option<bool>> {
     match role {
+        Role::Kafka if machine.plan.run.is_some() => machine.tend_broker(place)?,
+        Role::Etcd | Role::S3 if machine.plan.run.is_some() => {}
         Role::Kafka => machine.kafka(place)?,
         Role::Etcd => machine.etcd(place)?,
         Role::S3 => machine.s3()?,
         Role::Risk => machine.risk()?,
         Role::Coordinator => machine.coordinator(place)?,
         Role::Worker => machine.worker(place)?,
-        Role::Client => client::run(&machine.plan, place)?,
+        Role::Client => {
+            machine.meter.watch("clients", std::process::id());
+            client::run(&machine.plan, place)?
+        }
         Role::Judge => {
             let report = judge::run(&machine.plan)?;
             println!("{}", serde_json::to_string(&report)?);

@@ -6,10 +6,10 @@ use crate::check::streaming::Terms;
 use crate::contract::{Parameters, Stream};
 use crate::transport::Kafka;
 use crate::workload::Shape;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -81,6 +81,19 @@ pub struct Plan {
     /// Goes in front of the names of the job and its topics. Change it to run again on the same servers
     #[arg(long, default_value = "")]
     pub prefix: String,
+    /// This run's number in a series on servers that are already up. It deletes ALL earlier topics and checkpoints
+    /// there, and its commands end when its judge does
+    #[arg(long, value_name = "N")]
+    pub run: Option<u32>,
+    /// The job's binary [default: `kestrel`, beside this program]
+    #[arg(long, value_name = "PATH")]
+    pub kestrel: Option<PathBuf>,
+    /// Harm brokers for a while, such as freeze:5:30s:20s or kill:5:30s:20s for the fifth, 30 s into the load
+    #[arg(long, value_name = "HARM:BROKER:AT:DURATION", num_args = 1.., requires = "run")]
+    pub broker_faults: Vec<BrokerFault>,
+    /// How long the judge waits for the machines to be started, and for the output to be read again
+    #[arg(long, default_value = "20m", value_parser = humantime::parse_duration)]
+    pub patience: Duration,
     #[command(flatten)]
     pub parameters: Parameters,
     #[command(flatten)]
@@ -112,6 +125,47 @@ impl FromStr for Step {
     }
 }
 
+/// Something that a broker's own machine does to it, and later undoes.
+#[derive(Clone, Copy, Debug)]
+pub struct BrokerFault {
+    pub harm: Harm,
+    /// In the plan's list of brokers, from 0.
+    pub place: usize,
+    /// From the start of the load.
+    pub at: Duration,
+    pub duration: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Harm {
+    /// SIGSTOP, and then SIGCONT.
+    Freeze,
+    /// SIGKILL, and then a start on the same data.
+    Kill,
+}
+
+impl FromStr for BrokerFault {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<BrokerFault> {
+        let [harm, broker, at, duration] = text.split(':').collect::<Vec<_>>()[..] else {
+            bail!("write a fault as HARM:BROKER:AT:DURATION, such as freeze:5:30s:20s");
+        };
+        let harm = match harm {
+            "freeze" => Harm::Freeze,
+            "kill" => Harm::Kill,
+            _ => bail!("the harm is {harm:?}, but must be freeze or kill"),
+        };
+        let place = broker.parse::<usize>()?.checked_sub(1).context("brokers are numbered from 1")?;
+        Ok(BrokerFault {
+            harm,
+            place,
+            at: humantime::parse_duration(at)?,
+            duration: humantime::parse_duration(duration)?,
+        })
+    }
+}
+
 /// How far each server's ports are from the plan's first. `scripts/servers` takes nine for each kind.
 #[derive(Clone, Copy)]
 pub enum Port {
@@ -127,7 +181,11 @@ impl Plan {
     pub fn read(path: &Path) -> Result<Plan> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         let words = text.lines().filter_map(|line| line.split('#').next()).flat_map(str::split_whitespace);
-        let plan = Plan::try_parse_from(words).with_context(|| format!("in {}", path.display()))?;
+        let mut plan = Plan::try_parse_from(words).with_context(|| format!("in {}", path.display()))?;
+        plan.prefix.extend(plan.run.map(|run| format!("run{run}-")));
+        for BrokerFault { place, .. } in &plan.broker_faults {
+            ensure!(*place < plan.kafka.len(), "there is no broker {}: the plan has {}", place + 1, plan.kafka.len());
+        }
         let (clients, partitions) = (plan.clients.len(), plan.partitions());
         ensure!(clients <= partitions as usize, "{clients} clients cannot share {partitions} partitions; name fewer");
         let (cards, first) = (plan.shape.cards, plan.steps[0].rate * plan.steps[0].duration.as_secs());

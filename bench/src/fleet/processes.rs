@@ -5,6 +5,7 @@ use super::plan::{Plan, Port, address_of};
 use super::wire;
 use crate::rig::{Group, log_file};
 use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use std::env::current_exe;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -23,25 +24,33 @@ pub struct Machine {
     pub dir: PathBuf,
     pub logs: PathBuf,
     pub meter: Arc<Meter>,
+    /// Held while a broker is harmed, so that a run which ends early does not leave it so.
+    pub unmended: Mutex<()>,
 }
 
 impl Machine {
+    /// Holds the folders of its workers and coordinators.
+    pub fn engine_dir(&self) -> PathBuf {
+        self.dir.join("engine")
+    }
+
     pub fn kafka(&self, place: usize) -> Result<()> {
         let plan = &self.plan;
-        let mut command = self.server(&format!("kafka-{}", place + 1), &plan.kafka, Port::Kafka)?;
+        let name = format!("kafka-{}", place + 1);
+        let mut command = self.server(&name, &plan.kafka, Port::Kafka)?;
         command.args(["--heap", &plan.kafka_heap]);
         // Every sink has a transaction, and each needs a coordinator.
         let spread = format!("transaction.state.log.num.partitions={}", plan.kafka.len());
         command.args([&spread].into_iter().chain(&plan.kafka_set).flat_map(|setting| ["--set", setting]));
-        serve(&mut command)
+        serve(&mut command, || self.watch_server(&name))
     }
 
     pub fn etcd(&self, place: usize) -> Result<()> {
-        serve(&mut self.server(&format!("etcd-{}", place + 1), &self.plan.etcd, Port::Etcd)?)
+        serve(&mut self.server(&format!("etcd-{}", place + 1), &self.plan.etcd, Port::Etcd)?, || Ok(()))
     }
 
     pub fn s3(&self) -> Result<()> {
-        serve(&mut self.server("minio", std::slice::from_ref(&self.host), Port::S3)?)
+        serve(&mut self.server("minio", std::slice::from_ref(&self.host), Port::S3)?, || Ok(()))
     }
 
     pub fn risk(&self) -> Result<()> {
@@ -73,7 +82,7 @@ impl Machine {
     fn kestrel(&self, role: &str, name: &str, place: usize) -> Result<Command> {
         let plan = &self.plan;
         let bucket = |host| format!("http://{host}:{}/checkpoints", plan.port(Port::S3));
-        let mut command = Command::new(current_exe()?.with_file_name("kestrel"));
+        let mut command = Command::new(plan.kestrel.clone().unwrap_or(current_exe()?.with_file_name("kestrel")));
         command.envs(S3_KEYS).args(plan.parameters.flags()).args([
             format!("--risk={}:{}", plan.risk[place % plan.risk.len()], plan.port(Port::Risk)),
             format!("--prefix={}", plan.prefix),
@@ -81,7 +90,7 @@ impl Machine {
             "--insecure".to_owned(),
             format!("--name={name}"),
             format!("--host={}", self.host),
-            format!("--dir={}", self.dir.join(name).display()),
+            format!("--dir={}", self.engine_dir().join(name).display()),
             format!("--listen={}:0", address_of(&self.host)?),
             format!("--workers={}", plan.workers.len()),
             format!("--parallelism={}", plan.parallelism()),
@@ -109,9 +118,10 @@ impl Machine {
 }
 
 /// Runs `scripts/servers`, which leaves the server in its process group, and keeps that group for good.
-fn serve(command: &mut Command) -> Result<()> {
+fn serve(command: &mut Command, once_started: impl FnOnce() -> Result<()>) -> Result<()> {
     let mut group = Group::spawn(command.stdin(Stdio::null()).stdout(Stdio::null()))?;
     ensure!(group.leader.wait()?.success(), "{command:?} failed");
+    once_started()?;
     loop {
         thread::park();
     }

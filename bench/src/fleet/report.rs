@@ -1,8 +1,10 @@
 //! The numbers of a run on many machines.
 
+use super::apart::Untouched;
 use super::incidents::Incident;
 use super::usage::Usage;
 use crate::clock::{Span, millis};
+use crate::rig::Recovery;
 use crate::waits::Timeline;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -33,13 +35,19 @@ pub struct Report {
     pub peak_rate: Option<u64>,
     /// Over all steps and the drain.
     pub worst_wait_ms: f64,
+    /// The same for each broker, of the payments whose input and output have no replica on it.
+    pub apart_from_broker: Vec<Untouched>,
     /// How far the furthest machine's clock was from the judge's. The clients allow for theirs.
     pub clock_offset_ms: f64,
+    /// How often a worker dropped out of the job, for whatever reason.
+    pub evictions: u64,
     pub takeovers: u64,
     pub rollbacks: u64,
     pub checkpoints: u64,
     pub steps: Vec<StepReport>,
     pub incidents: Vec<Incident>,
+    /// The engine's own account of its latest recoveries.
+    pub recoveries: Vec<Recovery>,
     /// The sums of the counters of the workers that were up at the end.
     pub counters: BTreeMap<String, u64>,
 }
@@ -49,6 +57,15 @@ pub struct Report {
 pub struct StepReport {
     #[serde(flatten)]
     pub pace: Pace,
+    /// For each broker, the payments whose input and output have no replica on it.
+    pub apart_from_broker: Vec<Untouched>,
+    /// The furthest that a client was behind in handing inputs to its producer. If it is small, the load kept up.
+    pub worst_send_lag_ms: f64,
+    /// The longest that Kafka then took to acknowledge one. Both are part of the waits.
+    pub worst_append_ms: f64,
+    pub evictions: u64,
+    /// How fast the sums of the workers' `kafka_*` counters grew, if the engine has any.
+    pub kafka_per_second: BTreeMap<String, u64>,
     pub payments_per_core_second: u64,
     #[serde(flatten)]
     pub usage: Usage,
@@ -88,12 +105,5 @@ impl Pace {
 
     pub fn may_be_peak(&self) -> bool {
         self.held && self.seconds >= PEAK_SECONDS_MIN
-    }
-}
-
-impl StepReport {
-    pub fn new(pace: Pace, usage: Usage) -> StepReport {
-        let per_core = if usage.engine_cores > 0.0 { pace.achieved_rate as f64 / usage.engine_cores } else { 0.0 };
-        StepReport { pace, payments_per_core_second: per_core as u64, usage }
     }
 }

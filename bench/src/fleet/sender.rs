@@ -12,8 +12,9 @@ use std::time::Duration;
 
 const PACE: Duration = Duration::from_millis(1);
 const INPUTS_AT_ONCE_MAX: u64 = 20_000;
-/// Beyond this the backlog is only a distance in the timetable, and takes no memory.
-const UNACKNOWLEDGED_MAX: u64 = 500_000;
+/// Beyond this the backlog is only a distance in the timetable, and takes no memory. But then one stuck partition holds
+/// up all, so it is about a gigabyte: a minute or more of what a client can send.
+const UNACKNOWLEDGED_MAX: u64 = 10_000_000;
 
 /// Sends the payments of every so-manyth partition. The first client sends the flags too. So each key has one sender,
 /// and its input order is the order of numbers.
@@ -59,7 +60,10 @@ impl Sender {
 
             let mut progress = shared.progress.lock();
             progress.owed = owed;
-            progress.lag_us = if end < due { now_us.saturating_sub(workload.due_us(end)) } else { 0 };
+            let lag_us = if next < due { shared.now_us().saturating_sub(workload.due_us(next)) } else { 0 };
+            progress.lag_us = progress.lag_us.max(lag_us);
+            let append_us = self.payments.take_slowest_us().max(self.flags.take_slowest_us());
+            progress.append_us = progress.append_us.max(append_us);
             if unacknowledged == 0 {
                 progress.acknowledged_below = next;
             }

@@ -34,6 +34,10 @@ pub struct Usage {
     /// The leader's is the most.
     pub coordinator_cores: Spread,
     pub coordinator_resident_mib: Spread,
+    /// Each broker's process. `busy` has its whole machine, with the kernel's share of the network.
+    pub broker_cores: Spread,
+    /// The process that runs a machine's clients.
+    pub client_cores: Spread,
     /// How busy the machines of each role were, from 0 to 1. This shows where the limit lies.
     pub busy: BTreeMap<String, Spread>,
 }
@@ -102,6 +106,10 @@ impl Readings {
             worker_mib_per_second: sent(|it| it.bytes, f64::from(1 << 20)),
             coordinator_cores,
             coordinator_resident_mib: resident_mib(Role::Coordinator, "coordinator"),
+            broker_cores: cores(Role::Kafka, "kafka"),
+            client_cores: of_hosts(Role::Client, &|_, _, readings| {
+                per_second(readings, |it| Some(it.processes.get("clients")?.cpu_us)) / SECOND_US as f64
+            }),
             busy: Role::value_variants().iter().map(busy).collect(),
         }
     }

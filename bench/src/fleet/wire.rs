@@ -1,11 +1,13 @@
 //! What a client and the judge say to each other. The client speaks, and the judge replies.
 
+use super::apart::Tally;
 use super::timetable::Timetable;
 use crate::check::streaming::{Answers, Summary};
 use crate::patience::wait_at_most;
 use anyhow::{Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
@@ -34,14 +36,20 @@ pub struct Progress {
     pub seen: u64,
     /// The waits since its last remark, as [`Waits::counts`](crate::waits::Waits::counts) gives them.
     pub waits: Vec<(u64, u32)>,
-    /// How far its sender is behind the timetable.
+    /// The same verdicts, by partition.
+    pub partitions: BTreeMap<u32, Tally>,
+    /// The furthest that its sender was behind the timetable, since its last remark.
     pub lag_us: u64,
+    /// The longest that Kafka took to acknowledge an input, since its last remark.
+    pub append_us: u64,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Reply {
     /// The judge's clock.
     pub now_us: u64,
+    /// Its plan's `--run`.
+    pub run: Option<u32>,
     pub timetable: Option<Timetable>,
     /// Whether it is time to hand in the summary.
     pub is_over: bool,
@@ -52,6 +60,11 @@ pub fn connect(judge: SocketAddr) -> Result<TcpStream> {
     let stream = wait_at_most(JUDGE_PATIENCE, "the judge", || Ok(TcpStream::connect(judge).ok()))?;
     stream.set_nodelay(true)?;
     Ok(stream)
+}
+
+pub fn ask(judge: &TcpStream, remark: &Remark) -> Result<Reply> {
+    send(judge, remark)?;
+    receive(judge)
 }
 
 pub fn send(mut stream: &TcpStream, message: &impl Serialize) -> Result<()> {

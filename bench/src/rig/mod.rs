@@ -29,4 +29,4 @@ pub use servers::{RiskService, Server};
 pub use status::{Coordinator, Recovery, Status, Task, Worker};
 pub use usage::{Cpu, cpu_seconds, open_files, resident_bytes, threads};
 pub use watch::Watch;
-pub(crate) use {place::log_file, watch::Watcher};
+pub(crate) use {place::log_file, process::execute, watch::Watcher};
