@@ -5,9 +5,12 @@ use crate::rig::{open_files, resident_bytes, threads};
 use crate::run::{Run, Sink};
 use anyhow::{Result, ensure};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// A measure may end this much higher than it was, in percent, plus its own slack for noise.
 const RISE_PERCENT_MAX: u64 = 25;
+/// Compaction spares the last ten minutes of bookmarks, which by now are well under half of them.
+const COMPACTED_AFTER: Duration = Duration::from_secs(1500);
 
 /// Samples of every measure, by its name and its slack.
 #[derive(Default)]
@@ -29,13 +32,7 @@ impl Growth {
         let objects = site.stores.bucket.list()?;
         note("objects in S3".into(), 16, objects.len() as u64);
         note("MiB in S3".into(), 16, objects.iter().map(|(_, size)| size).sum::<u64>() >> 20);
-        let is_idempotent = run.options.sink == Some(Sink::Idempotent);
-        if is_idempotent {
-            let positions = run.kafka()?.offsets("-positions")?;
-            ensure!(positions.iter().all(|range| range.end == 0), "an idempotent sink wrote positions: {positions:?}");
-        }
-        // Compaction moves no offset, so the bookmarks are counted as if there were none.
-        for topic in ["ledger", if is_idempotent { "bookmarks" } else { "positions" }] {
+        for topic in ["ledger", "positions"] {
             let offsets = run.kafka()?.offsets(&format!("-{topic}"))?;
             let count = offsets.iter().map(|range| range.end - range.start).sum::<i64>();
             note(format!("records in the {topic} topic"), 10_000, count as u64);
@@ -56,6 +53,23 @@ impl Growth {
         ensure!(grown.is_empty(), "these kept growing: {}", grown.join("; "));
         Ok(())
     }
+}
+
+/// An idempotent sink writes bookmarks in place of positions. They come too slowly for [`Growth`] to tell whether they
+/// are ever removed.
+pub fn judge_bookmarks(run: &mut Run, elapsed: Duration) -> Result<()> {
+    if run.options.sink != Some(Sink::Idempotent) {
+        return Ok(());
+    }
+    let kafka = run.kafka()?;
+    let positions = kafka.offsets("-positions")?;
+    ensure!(positions.iter().all(|range| range.end == 0), "an idempotent sink wrote positions: {positions:?}");
+    let written: u64 = kafka.offsets("-bookmarks")?.iter().map(|range| range.end as u64).sum();
+    let held = kafka.held_count("-bookmarks")?;
+    run.note(format!("bookmarks: {held} are left of {written}"));
+    ensure!(held > 0, "there are no bookmarks");
+    ensure!(elapsed < COMPACTED_AFTER || held <= written / 2, "{held} of {written} bookmarks were never compacted");
+    Ok(())
 }
 
 fn median(samples: &[u64]) -> u64 {

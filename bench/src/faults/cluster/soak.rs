@@ -3,7 +3,7 @@
 //! A process that is restarted forgets its leaks. So one worker and one coordinator, the *elders*, are paused and cut
 //! off like the rest, but never killed.
 
-use super::growth::Growth;
+use super::growth::{Growth, judge_bookmarks};
 use super::{Kind, Site, conduct, expect_no_rollback};
 use crate::rig::sandbox::{ETCD, KAFKA, S3};
 use crate::rig::{Cut, Status, Worker};
@@ -62,6 +62,7 @@ pub fn run(name: &str, mut options: Options) -> Result<Report> {
             strike(run, &site, &status, fault, &mut random).with_context(|| format!("fault {count}, {fault:?}"))?;
         }
         run.note(format!("{count} faults, from seed {}", run.seed));
+        judge_bookmarks(run, began.elapsed())?;
         growth.judge(run)
     })
 }

@@ -9,6 +9,7 @@ use rdkafka::admin::{
 use rdkafka::client::DefaultClientContext;
 use rdkafka::consumer::Consumer;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::metadata::{Metadata, MetadataTopic};
 use rdkafka::producer::{BaseProducer, Producer};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -99,9 +100,7 @@ impl Kafka {
     pub fn offsets(&self, ending: &str) -> Result<Vec<Range<i64>>> {
         let producer: BaseProducer = self.config().create()?;
         let metadata = producer.client().fetch_metadata(None, REQUEST_TIMEOUT)?;
-        let is_wanted = |name: &str| name.contains(&self.prefix) && name.ends_with(ending);
-        let topic = metadata.topics().iter().find(|topic| is_wanted(topic.name()));
-        let topic = topic.with_context(|| format!("no topic of this run ends in {ending:?}"))?;
+        let topic = self.find(&metadata, ending)?;
         let offsets = |id| match producer.client().fetch_watermarks(topic.name(), id, REQUEST_TIMEOUT) {
             Err(error) if is_changing_leader(&error) => Ok(None),
             outcome => Ok(Some(outcome.map(|(low, high)| low..high)?)),
@@ -111,6 +110,23 @@ impl Kafka {
             .iter()
             .map(|partition| wait_for("a partition's leader", || offsets(partition.id())))
             .collect()
+    }
+
+    /// How many messages such a topic still has. Its offsets do not say, if it is compacted.
+    pub fn held_count(&self, ending: &str) -> Result<u64> {
+        let metadata = self.config().create::<BaseProducer>()?.client().fetch_metadata(None, REQUEST_TIMEOUT)?;
+        let (topic, mut count) = (self.find(&metadata, ending)?, 0);
+        let partitions = Vec::from_iter(0..topic.partitions().len() as u32);
+        Kafka::new(&self.brokers, "")
+            .reading_uncommitted()
+            .read_many(topic.name(), &partitions, None, |_, _| count += 1)?;
+        Ok(count)
+    }
+
+    fn find<'a>(&self, metadata: &'a Metadata, ending: &str) -> Result<&'a MetadataTopic> {
+        let is_wanted = |name: &str| name.contains(&self.prefix) && name.ends_with(ending);
+        let topic = metadata.topics().iter().find(|topic| is_wanted(topic.name()));
+        topic.with_context(|| format!("no topic of this run ends in {ending:?}"))
     }
 
     /// How many messages have been written to a stream, committed or not. The end of a transaction counts as one.
