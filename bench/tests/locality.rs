@@ -62,4 +62,5 @@ fn a_frozen_broker_holds_up_only_its_own_partitions_and_only_until_it_is_replace
     });
     assert_eq!(meanwhile[1..], [[0], [0]], "the first partition went on only once Kafka had given up on the broker");
     assert_eq!(*seen.lock(), [(); 3].map(|()| Vec::from_iter(0..=ROUNDS)));
+    assert_eq!(kafka.held_count("topic").unwrap(), 3 * u64::from(ROUNDS + 1));
 }

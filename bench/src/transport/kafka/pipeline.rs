@@ -15,24 +15,24 @@ use crate::transport::Batch;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
-use kafka_protocol::messages::{InitProducerIdRequest, ProduceRequest, TopicName};
+use kafka_protocol::messages::{InitProducerIdRequest, MetadataRequest, ProduceRequest, TopicName};
 use kafka_protocol::records::{self, Compression, Record, RecordBatchEncoder, RecordEncodeOptions, TimestampType};
 use parking_lot::{Mutex, MutexGuard};
-use rdkafka::metadata::Metadata;
 use rdkafka::producer::{BaseProducer, Producer};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
 
 /// Well under the megabyte that a broker takes by default.
 const BATCH_BYTES_FULL: usize = 512 << 10;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-const LEADERS_TIMEOUT: Duration = Duration::from_millis(500);
 /// The longest for which a partition waits for the followers of others.
 const REPLICATION_TIMEOUT_MS: i32 = 250;
+const METADATA_VERSION: i16 = 9;
 const PRODUCE_VERSION: i16 = 9;
 const INIT_PRODUCER_VERSION: i16 = 4;
 
@@ -44,8 +44,9 @@ struct Shared {
     topic: TopicName,
     /// The id and epoch by which brokers know a batch that is sent again.
     producer: (i64, i16),
-    /// Only asked who leads.
-    client: BaseProducer,
+    /// One for each broker, only to ask who leads.
+    informants: Vec<Mutex<Line>>,
+    inquiries: AtomicUsize,
     lanes: Vec<Lane>,
     unacknowledged: AtomicU64,
     slowest_us: AtomicU64,
@@ -95,13 +96,22 @@ impl Kafka {
         let shared = Arc::new(Shared {
             topic: TopicName(topic.into()),
             producer: new_producer(&mut lines.first_mut().context("no broker is up")?.2)?,
-            client,
+            informants: metadata
+                .brokers()
+                .iter()
+                .map(|it| Mutex::new(Line::new(it.host(), it.port() as u16)))
+                .collect(),
+            inquiries: AtomicUsize::new(0),
             lanes: (0..partitions).map(|_| Lane::default()).collect(),
             unacknowledged: AtomicU64::new(0),
             slowest_us: AtomicU64::new(0),
             failure: Mutex::default(),
         });
-        shared.note_leaders(&metadata);
+        for partition in metadata.topics()[0].partitions() {
+            // Any broker will do for one that has no leader yet.
+            let leader = if partition.leader() >= 0 { partition.leader() } else { lines[0].0 };
+            shared.lanes[partition.id() as usize].leader.store(leader, Relaxed);
+        }
         for (broker, attempt, mut line) in lines {
             let shared = Arc::downgrade(&shared);
             spawn(move || {
@@ -159,17 +169,18 @@ impl Pipeline {
 }
 
 impl Shared {
+    /// Asks the brokers in turn, where librdkafka would keep asking a frozen one. A partition that has no leader keeps
+    /// its last, whose refusal makes for another look.
     fn find_leaders(&self) {
-        if let Ok(metadata) = self.client.client().fetch_metadata(Some(&self.topic), LEADERS_TIMEOUT) {
-            self.note_leaders(&metadata);
-        }
-    }
-
-    /// A partition that has no leader keeps its last, whose refusal makes for another look.
-    fn note_leaders(&self, metadata: &Metadata) {
-        for partition in metadata.topics().iter().flat_map(|topic| topic.partitions()) {
-            if let Some(lane) = self.lanes.get(partition.id() as usize).filter(|_| partition.leader() >= 0) {
-                lane.leader.store(partition.leader(), Relaxed);
+        let turn = self.inquiries.fetch_add(1, Relaxed) % self.informants.len();
+        let Some(mut line) = self.informants[turn].try_lock() else { return };
+        let topic = MetadataRequestTopic::default().with_name(Some(self.topic.clone()));
+        let request = MetadataRequest::default().with_topics(Some(vec![topic])).with_allow_auto_topic_creation(false);
+        let topics =
+            line.call(&request, METADATA_VERSION, || false).map(|response| response.topics).unwrap_or_default();
+        for partition in topics.iter().flat_map(|topic| &topic.partitions).filter(|it| it.leader_id.0 >= 0) {
+            if let Some(lane) = self.lanes.get(partition.partition_index as usize) {
+                lane.leader.store(partition.leader_id.0, Relaxed);
             }
         }
     }
