@@ -79,7 +79,7 @@ impl Kafka {
         let age_limit = Expiries::read(&self.client).await?.age_limit();
         let [ledger, positions, bookmarks] = self.own_topics(self.job.instance);
         tokio::try_join!(
-            self.adopt(ledger, TopicSettings::Kept { partitions }),
+            self.adopt(ledger, TopicSettings::Paired { pairs: partitions }),
             self.adopt(positions, TopicSettings::Kept { partitions }),
             self.adopt(bookmarks, TopicSettings::Compacted { partitions, age_limit }),
         )

@@ -37,7 +37,7 @@ impl Input for Kafka {
 
     async fn publish_offsets(&self, stream: &str, offsets: &[(u32, u64)]) -> Result<()> {
         // The job does not depend on it, so not even a missing ACL is fatal.
-        let outcome = self.client.commit_offsets(&self.group, &Topic::named(stream), offsets).await;
+        let outcome = self.lag.publish(stream, offsets).await;
         outcome.map_err(|error| Error::Unavailable(error.to_string()))
     }
 }

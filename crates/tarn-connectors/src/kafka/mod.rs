@@ -18,6 +18,7 @@ mod floors;
 mod input;
 mod inquest;
 mod intent;
+mod lag;
 mod ledger;
 mod options;
 mod output;
@@ -27,6 +28,7 @@ mod reader;
 mod records;
 mod renewal;
 mod tally;
+pub mod usage;
 
 pub use append::POSITION_HEADER;
 pub use options::Options;
@@ -34,14 +36,15 @@ pub use renewal::Renewal;
 
 use crate::{Error, JobIdentity, Result};
 use client::Client;
-use ledger::APPENDS_AT_ONCE_MAX;
+use lag::Publisher;
+use ledger::{APPENDS_AT_ONCE_MAX, Pairs, Writes};
 use output::OPENS_AT_ONCE_MAX;
 use pins::Pins;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_protocol::Epoch;
 use tarn_protocol::message::Hearing;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
 /// Leaves room for the rest of the name of one of Tarn's topics, which Kafka limits to 249 characters.
 const JOB_NAME_BYTES_MAX: usize = 200;
@@ -52,9 +55,11 @@ const JOB_NAME_BYTES_MAX: usize = 200;
 pub struct Kafka {
     client: Arc<Client>,
     job: JobIdentity,
-    group: String,
+    lag: Arc<Publisher>,
     pins: Arc<Pins>,
     appends: Semaphore,
+    pairs: OnceCell<Pairs>,
+    ledger_writes: Writes,
     opens: Semaphore,
     is_transactional: bool,
     /// How long an idempotent sink stays open, and when the settings behind that were read.
@@ -74,10 +79,23 @@ impl Kafka {
         }
         let group = options.group_id.clone().unwrap_or_else(|| job.name.clone());
         let (is_transactional, lease_length) = (options.is_transactional, Default::default());
+        let ledger_writes = options.ledger_writes;
         let client = Arc::new(Client::new(options));
+        let lag = Publisher::new(client.clone(), group);
         let pins = Arc::new(Pins::new(client.clone(), &job, Epoch::default()));
         let (appends, opens) = (Semaphore::new(APPENDS_AT_ONCE_MAX), Semaphore::new(OPENS_AT_ONCE_MAX));
-        Ok(Kafka { client, job, group, pins, appends, opens, is_transactional, lease_length })
+        Ok(Kafka {
+            client,
+            job,
+            lag,
+            pins,
+            appends,
+            pairs: OnceCell::new(),
+            ledger_writes,
+            opens,
+            is_transactional,
+            lease_length,
+        })
     }
 
     /// Succeeds once any broker has answered.
@@ -95,6 +113,12 @@ impl Kafka {
     /// Tells, a few times in each `silence` and for ever, which brokers have answered this process within one.
     pub async fn watch_brokers(&self, silence: Duration, tell: impl FnMut(Hearing)) {
         self.client.watch(silence, self.job.workers, tell).await
+    }
+
+    /// Keeps the fetches of readers that have caught up this far apart, or further while the brokers are slow. Readers
+    /// should then not pause by themselves, since only those that come back together can share a request.
+    pub fn set_fetch_interval(&self, least: Duration) {
+        self.client.set_fetch_interval(least);
     }
 
     /// The name of a topic or a transactional id that belongs to one instance of the job.

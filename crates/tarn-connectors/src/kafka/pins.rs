@@ -22,6 +22,9 @@ pub struct Pin {
     pub name: String,
     pub id: u128,
     pub partitions: u32,
+    /// Whether each partition of its first half shared no broker with its counterpart in the second. For the ledger
+    /// that decides where entries go, wherever the replicas are moved later.
+    pub is_paired: bool,
     /// Where it was found, which tells who came first.
     #[serde(skip)]
     pub offset: u64,
@@ -99,7 +102,8 @@ impl Pins {
         let layout = self.client.expect(&Topic::named(name)).await?;
         let (id, partitions) = (layout.id.as_u128(), layout.partitions());
         let (instance, generation) = (self.instance, self.generation);
-        self.add(&Pin { instance, generation, name: name.to_owned(), id, partitions, offset: 0 }).await?;
+        let is_paired = layout.is_paired();
+        self.add(&Pin { instance, generation, name: name.to_owned(), id, partitions, is_paired, offset: 0 }).await?;
         // Another process may have got there first.
         self.load(ScanEnd::Acknowledged).await?;
         self.get(name).await
@@ -122,7 +126,9 @@ impl Pins {
 
     async fn load(&self, end: ScanEnd) -> Result<AllPins> {
         let note = |all: &mut AllPins, scanned: Scanned<'_>| {
-            let pin = postcard::from_bytes::<Pin>(scanned.value).ok().filter(|pin| pin.partitions > 0);
+            // A pin from before there were pairs ends a field early.
+            let pin =
+                postcard::from_bytes::<Pin>(&[scanned.value, &[0]].concat()).ok().filter(|pin| pin.partitions > 0);
             let pin = pin.ok_or_else(|| foreign(&self.partition, &scanned))?;
             let key = (pin.instance, pin.name.clone());
             let is_future = pin.instance == self.instance && pin.generation > self.generation;

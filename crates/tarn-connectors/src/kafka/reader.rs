@@ -11,12 +11,8 @@ use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
-/// After a small fetch the next waits this long, which the timer rounds up to about one of a worker's rounds.
-/// Otherwise there would be a request for every batch that a producer sends.
-const PACE: Duration = Duration::from_millis(1);
-const SMALL_FETCH_BYTES: usize = 64 << 10;
 /// No broker restarts in less, and no healthy fetch takes as long.
 const RESTART_MIN: Duration = Duration::from_secs(1);
 /// A [`Batch`] takes no more compressed batches once they have come to this much.
@@ -33,6 +29,8 @@ pub struct KafkaReader {
     /// Kept here so that a call to `next` that is dropped costs neither the fetch nor its connection.
     fetching: Option<BoxFuture<'static, Result<Fetched>>>,
     fetched_at: Instant,
+    /// Whether the last fetch brought all that there was.
+    is_caught_up: bool,
     witness: Option<Witness>,
     backlog: Backlog,
 }
@@ -48,6 +46,7 @@ impl KafkaReader {
             place: Place { offset, leader_epoch: None },
             fetching: None,
             fetched_at: Instant::now(),
+            is_caught_up: false,
             witness: None,
             backlog: Backlog::default(),
         }
@@ -63,12 +62,9 @@ impl KafkaReader {
 
     fn start_fetch(&self, partition: Partition) -> BoxFuture<'static, Result<Fetched>> {
         let (client, place, witness, fetched_at) = (self.client.clone(), self.place, self.witness, self.fetched_at);
-        let was_small = (1..SMALL_FETCH_BYTES).contains(&self.backlog.buffer.len());
+        let is_caught_up = self.is_caught_up;
         Box::pin(async move {
-            if was_small {
-                sleep_until(fetched_at + PACE).await;
-            }
-            let fetched = client.follow(&partition, place).await?;
+            let fetched = client.follow(&partition, place, is_caught_up).await?;
             if let Some(witness) = witness.filter(|_| fetched_at.elapsed() > RESTART_MIN) {
                 witness.check(&client, &partition, place).await?;
             }
@@ -85,6 +81,7 @@ impl Reader for KafkaReader {
             let fetching = self.fetching.take().unwrap_or_else(|| self.start_fetch(partition.clone()));
             let fetched = self.fetching.insert(fetching).await;
             self.fetching = None;
+            self.is_caught_up = fetched.as_ref().is_ok_and(|fetched| fetched.is_caught_up);
             (self.backlog, self.fetched_at) = (Backlog::new(fetched?), Instant::now());
         }
         let batch = self.backlog.take(&partition, &mut self.place)?;
@@ -130,7 +127,7 @@ struct Backlog {
 }
 
 impl Backlog {
-    fn new(Fetched { buffer, batches, mut aborted }: Fetched) -> Backlog {
+    fn new(Fetched { buffer, batches, mut aborted, .. }: Fetched) -> Backlog {
         aborted.sort_by_key(|transaction| transaction.first_offset);
         let mut aborted = aborted.into_iter().peekable();
         // The producers that are between the start of an aborted transaction and its marker.

@@ -7,6 +7,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
+use tarn_connectors::kafka;
 
 /// The whole job's metrics, from its leader's status.
 pub fn of_job(status: &Status) -> Response {
@@ -153,7 +154,8 @@ impl Page {
     }
 
     fn counters(&mut self, workers: &[(&str, &BTreeMap<String, u64>)]) {
-        for (counters, kind, suffix) in [(TOTALS, "counter", "_total"), (GAUGES, "gauge", "")] {
+        let totals = [TOTALS, kafka::usage::TOTALS].concat();
+        for (counters, kind, suffix) in [(&totals[..], "counter", "_total"), (GAUGES, "gauge", "")] {
             for (counter, meaning) in counters {
                 let meaning = if meaning.is_empty() { &counter.replace('_', " ") } else { meaning.trim() };
                 self.begin(&format!("worker_{counter}{suffix}"), kind, meaning);

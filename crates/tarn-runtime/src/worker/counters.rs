@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use tarn_connectors::kafka;
 
 /// One number.
 #[derive(Default)]
@@ -34,7 +35,8 @@ macro_rules! counters {
         impl Counters {
             pub fn by_name(&self) -> BTreeMap<String, u64> {
                 let names = TOTALS.iter().chain(GAUGES).map(|(name, _)| name.to_string());
-                names.zip([$(self.$total.get(),)* $(self.$gauge.get(),)*]).collect()
+                let of_kafka = kafka::usage::totals().map(|(name, value)| (name.to_owned(), value));
+                names.zip([$(self.$total.get(),)* $(self.$gauge.get(),)*]).chain(of_kafka).collect()
             }
         }
     };

@@ -142,7 +142,12 @@ impl Rounds {
         self.hands.links.follow(&record.assignment);
         let (links, primaries) = self.hands.links.size();
         self.cadence.resize(links, primaries, job.settings.flush_interval, job.settings.silence / 16);
-        *self.process.fetch_interval.lock() = (self.cadence.period / 2).max(job.settings.flush_interval);
+        let mut fetch_interval = (self.cadence.period / 2).max(job.settings.flush_interval);
+        if let Some(kafka) = self.hands.instance.as_ref().and_then(|instance| instance.stores.kafka.as_ref()) {
+            // It paces a broker's partitions together.
+            kafka.set_fetch_interval(std::mem::take(&mut fetch_interval));
+        }
+        *self.process.fetch_interval.lock() = fetch_interval;
         Ok(())
     }
 

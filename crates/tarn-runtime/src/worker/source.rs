@@ -9,19 +9,19 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use tarn_connectors::{Batch, Error, Input, Message};
 use tarn_protocol::Role;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 /// How far each partition is read ahead, beyond the batch that is being fetched.
 const AHEAD_BYTES: usize = 1 << 20;
 /// After a batch smaller than this, the next fetch waits a little, so that it brings more.
 const SMALL_BATCH_BYTES: usize = 64 << 10;
 const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
-const PUBLISHES_PER_DISCOVERY: u32 = 5;
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The offsets that one step took from one partition.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -292,8 +292,9 @@ impl Origin {
                 // All go together, or the first could move the watermark before the rest were known.
                 let _ = found.send(new).await;
                 self.process.inbox.wake();
-                for _ in 0..PUBLISHES_PER_DISCOVERY {
-                    sleep(PUBLISH_INTERVAL).await;
+                let discovery_at = next_multiple_of(DISCOVERY_INTERVAL);
+                while Instant::now() < discovery_at {
+                    sleep_until(next_multiple_of(PUBLISH_INTERVAL)).await;
                     let offsets: Vec<(u32, u64)> = std::mem::take(&mut *read.lock()).into_iter().collect();
                     if !offsets.is_empty() && input.publish_offsets(stream, &offsets).await.is_err() {
                         offsets.into_iter().for_each(|(partition, at)| _ = read.lock().entry(partition).or_insert(at));
@@ -304,4 +305,10 @@ impl Origin {
         let Err(reason): Result<std::convert::Infallible, String> = work.await;
         self.process.inbox.post(Note::Halt(self.role, reason));
     }
+}
+
+/// The same moment for all this process's sources, so that their store can serve them with one request.
+fn next_multiple_of(interval: Duration) -> Instant {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    *ORIGIN + interval * (ORIGIN.elapsed().div_duration_f64(interval) as u32 + 1)
 }

@@ -2,10 +2,12 @@
 
 use super::failure::{Failure, check, only};
 use super::metadata::{Coordinated, Layout};
-use super::{Client, Partition, Topic};
+use super::{Client, Partition, Topic, placement, random_below};
 use crate::Result;
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::create_topics_request::{
+    CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
+};
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
 use kafka_protocol::messages::delete_topics_request::DeleteTopicState;
 use kafka_protocol::messages::offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
@@ -28,6 +30,8 @@ pub enum TopicSettings {
     Compacted { partitions: u32, age_limit: Duration },
     /// As the brokers' defaults say, but for refusing such timestamps.
     Guarded { age_limit: Duration },
+    /// The same, with twice as many partitions if there are enough brokers for it to be [paired](Layout::is_paired).
+    Paired { pairs: u32 },
 }
 
 impl Client {
@@ -50,6 +54,7 @@ impl Client {
             TopicSettings::Guarded { age_limit } => {
                 self.guarded(creatable.with_num_partitions(-1).with_replication_factor(-1), age_limit).await?
             }
+            TopicSettings::Paired { pairs } => self.paired(self.kept(creatable.with_num_partitions(pairs as i32))),
         };
         let request = CreateTopicsRequest::default().with_topics(vec![creatable]);
         self.retry(|| async {
@@ -118,6 +123,18 @@ impl Client {
         topic.with_replication_factor(replicas).with_configs(configs.map(config).into())
     }
 
+    fn paired(&self, topic: CreatableTopic) -> CreatableTopic {
+        let (replicas, pairs) = (topic.replication_factor as usize, topic.num_partitions as usize);
+        // Otherwise every small job would lean on the same brokers.
+        let first = random_below(1 << 16) as usize;
+        let Some(placed) = placement::in_pairs(self.seats(), replicas, pairs, first) else { return topic };
+        let assignments = (0..).zip(placed).map(|(index, brokers)| {
+            let brokers = brokers.into_iter().map(Into::into).collect();
+            CreatableReplicaAssignment::default().with_partition_index(index).with_broker_ids(brokers)
+        });
+        topic.with_num_partitions(-1).with_replication_factor(-1).with_assignments(assignments.collect())
+    }
+
     /// Deletes a topic by its identity, so never another of its name.
     pub async fn delete_topic(&self, topic: &Topic) -> Result<()> {
         let wanted = DeleteTopicState::default().with_name(None).with_topic_id(topic.id.unwrap_or_default());
@@ -165,10 +182,15 @@ impl Client {
         let request = OffsetCommitRequest::default().with_group_id(GroupId(group.to_owned().into()));
         let request = request.with_topics(vec![offsets]);
         self.retry(|| async {
-            let coordinator = self.coordinator(Coordinated::Group, &request.group_id).await?;
+            let known = self.group_coordinator.lock().take();
+            let coordinator = match known {
+                Some(broker) => broker,
+                None => self.coordinator(Coordinated::Group, &request.group_id).await?,
+            };
             for result in self.send(&coordinator, &request).await?.topics.iter().flat_map(|topic| &topic.partitions) {
                 check(result.error_code, format_args!("record offsets of {topic} for group {group:?}"))?;
             }
+            *self.group_coordinator.lock() = Some(coordinator);
             Ok(())
         })
         .await

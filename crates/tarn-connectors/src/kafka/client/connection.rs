@@ -3,13 +3,16 @@
 use super::failure::{Attempt, Failure, check};
 use crate::Error;
 use crate::kafka::Options;
+use crate::kafka::usage::{Total, Traffic};
 use bytes::{BufMut, Bytes};
 use futures::FutureExt;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
+use std::any::Any;
 use std::collections::HashMap;
 use std::io;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
@@ -18,18 +21,35 @@ use tokio::time::Instant;
 const RESPONSE_BYTES_MAX: usize = 256 << 20;
 
 /// A request, and the versions of it that this client is written for. Kafka 3.1 has the lowest of each.
-pub trait Api: Request<Response: Send> + Sync {
+pub trait Api: Request<Response: Send> + Sync + Any {
     const SPOKEN: RangeInclusive<i16>;
 
     /// The highest of them that means what this very request is meant to.
     fn version_max(&self) -> i16 {
         *Self::SPOKEN.end()
     }
+
+    const TRAFFIC: Traffic = match Self::KEY {
+        ProduceRequest::KEY => Traffic::Produce,
+        FetchRequest::KEY => Traffic::Fetch,
+        _ => Traffic::Other,
+    };
+
+    /// How long the broker wants no more such requests, because of a quota.
+    fn throttle_time_ms(_: &Self::Response) -> i32 {
+        0
+    }
 }
 
 macro_rules! spoken {
     ($($request:ty: $versions:expr,)*) => {
-        $(impl Api for $request { const SPOKEN: RangeInclusive<i16> = $versions; })*
+        $(impl Api for $request {
+            const SPOKEN: RangeInclusive<i16> = $versions;
+
+            fn throttle_time_ms(response: &Self::Response) -> i32 {
+                response.throttle_time_ms
+            }
+        })*
     };
 }
 
@@ -47,8 +67,15 @@ spoken! {
     MetadataRequest: 10..=12,
     OffsetCommitRequest: 8..=9,
     ProduceRequest: 9..=12,
-    SaslAuthenticateRequest: 2..=2,
-    SaslHandshakeRequest: 1..=1,
+}
+
+// Logging in is never throttled.
+impl Api for SaslAuthenticateRequest {
+    const SPOKEN: RangeInclusive<i16> = 2..=2;
+}
+
+impl Api for SaslHandshakeRequest {
+    const SPOKEN: RangeInclusive<i16> = 1..=1;
 }
 
 impl Api for EndTxnRequest {
@@ -57,6 +84,10 @@ impl Api for EndTxnRequest {
     /// Only a fence aborts, and from version 5 on that would use up the epoch that it is meant to announce.
     fn version_max(&self) -> i16 {
         if self.committed { 5 } else { 3 }
+    }
+
+    fn throttle_time_ms(response: &EndTxnResponse) -> i32 {
+        response.throttle_time_ms
     }
 }
 
@@ -76,12 +107,14 @@ pub struct Connection {
     versions: HashMap<i16, RangeInclusive<i16>>,
     /// When the broker will want a new login.
     expires_at: Option<Instant>,
+    muted_until: Option<Instant>,
 }
 
 impl Connection {
     /// Connects, learns the broker's versions, and logs in.
     pub async fn open(address: &str, options: &Options) -> Attempt<Connection> {
         let tcp = TcpStream::connect(address).await.map_err(|error| lost(address, error))?;
+        Total::Connections.add(1);
         tcp.set_nodelay(true).map_err(|error| lost(address, error))?;
         let stream: Box<dyn Stream> = match &options.tls {
             Some(tls) => Box::new(tls.connect(address, tcp).await?),
@@ -94,6 +127,7 @@ impl Connection {
             correlation_id: 0,
             versions: HashMap::from([(ApiVersionsRequest::KEY, ApiVersionsRequest::SPOKEN)]),
             expires_at: None,
+            muted_until: None,
         };
         connection.learn_versions().await?;
         if let Some(credentials) = &options.credentials {
@@ -125,14 +159,26 @@ impl Connection {
         self.stream.fill_buf().now_or_never().is_none() && self.expires_at.is_none_or(|at| Instant::now() < at)
     }
 
+    /// Until when the broker reads nothing from it, if it has broken a quota.
+    pub fn muted_until(&self) -> Option<Instant> {
+        self.muted_until.filter(|until| *until > Instant::now())
+    }
+
     pub async fn send<R: Api>(&mut self, request: &R) -> Attempt<R::Response> {
         let version = self.version::<R>()?.min(request.version_max());
         self.correlation_id = self.correlation_id.wrapping_add(1);
         let frame = self
             .encode(request, version)
             .map_err(|error| Failure::Final(Error::Fatal(format!("a request to Kafka cannot be encoded: {error}"))))?;
+        total_for(request).add(1);
         let response = self.exchange(&frame).await.map_err(|error| lost(&self.address, error))?;
-        self.decode::<R>(response, version).map_err(|error| lost(&self.address, error))
+        let response = self.decode::<R>(response, version).map_err(|error| lost(&self.address, error))?;
+        if let Ok(throttle_ms @ 1..) = u64::try_from(R::throttle_time_ms(&response)) {
+            let throttle = Duration::from_millis(throttle_ms);
+            R::TRAFFIC.note_throttle(throttle);
+            self.muted_until = Some(Instant::now() + throttle);
+        }
+        Ok(response)
     }
 
     fn version<R: Api>(&self) -> Attempt<i16> {
@@ -183,6 +229,23 @@ impl Connection {
         let header = ResponseHeader::decode(&mut response, R::Response::header_version(version))?;
         anyhow::ensure!(header.correlation_id == self.correlation_id, "it answered another request");
         R::Response::decode(&mut response, version)
+    }
+}
+
+fn total_for<R: Api>(request: &R) -> Total {
+    let is_ledger = |name: &str| name.starts_with("tarn-") && name.ends_with("-ledger");
+    let produce = (request as &dyn Any).downcast_ref::<ProduceRequest>();
+    match R::KEY {
+        _ if produce.is_some_and(|it| it.topic_data.iter().any(|topic| is_ledger(&topic.name))) => {
+            Total::LedgerRequests
+        }
+        ProduceRequest::KEY => Total::OutputRequests,
+        FetchRequest::KEY => Total::FetchRequests,
+        MetadataRequest::KEY => Total::MetadataRequests,
+        ListOffsetsRequest::KEY => Total::ListOffsetsRequests,
+        OffsetCommitRequest::KEY => Total::OffsetCommitRequests,
+        InitProducerIdRequest::KEY | AddPartitionsToTxnRequest::KEY | EndTxnRequest::KEY => Total::TransactionRequests,
+        _ => Total::OtherRequests,
     }
 }
 

@@ -1,6 +1,7 @@
 //! Why one attempt failed, and whether and when to make another.
 
-use super::Client;
+use super::{Client, random_below};
+use crate::kafka::usage::Total;
 use crate::{Error, Result};
 use kafka_protocol::ResponseError;
 use std::fmt::Display;
@@ -12,12 +13,15 @@ const PATIENCE: Duration = Duration::from_secs(12);
 /// How long a [`Failure::Suspect`] must last to be believed.
 const DOUBT: Duration = Duration::from_secs(3);
 /// The timer rounds it up to the next millisecond.
-const BACKOFF_MIN: Duration = Duration::from_micros(100);
+const BACKOFF_MIN: Duration = Duration::from_micros(500);
+/// While the brokers are quick, a new leader is noticed in about this time.
 const BACKOFF_MAX: Duration = Duration::from_millis(100);
+/// A request that has timed out is probably still in its broker's queue.
+const BACKOFF_AFTER_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub enum Failure {
-    /// The coordinator is still finishing the last transaction, which takes about a millisecond.
+    /// The coordinator is still finishing the last transaction, which takes two replicated writes.
     Busy,
     /// A broker is away, or no longer has that job. Another attempt with fresh metadata may work.
     Stale(String),
@@ -67,19 +71,20 @@ pub fn only<T>(entries: impl IntoIterator<Item = T>) -> Attempt<T> {
 /// Paces the attempts of one call, and ends them.
 pub struct Attempts {
     started_at: Instant,
+    attempted_at: Instant,
     suspected_at: Option<Instant>,
 }
 
 impl Attempts {
     pub fn new() -> Attempts {
-        Attempts { started_at: Instant::now(), suspected_at: None }
+        Attempts { started_at: Instant::now(), attempted_at: Instant::now(), suspected_at: None }
     }
 
     /// Returns when it is time for another attempt, or with the call's error.
     pub async fn after(&mut self, failure: Failure, client: &Client) -> Result<()> {
         let elapsed = self.started_at.elapsed();
-        let backoff = (elapsed / 8).clamp(BACKOFF_MIN, BACKOFF_MAX);
         let suspected_at = self.suspected_at.take().unwrap_or_else(Instant::now);
+        let is_busy = matches!(failure, Failure::Busy);
         match failure {
             Failure::Final(error) => return Err(error),
             Failure::Suspect(text) if suspected_at.elapsed() > DOUBT => return Err(Error::Fatal(text)),
@@ -88,19 +93,30 @@ impl Attempts {
             Failure::Busy if elapsed > PATIENCE => {
                 return Err(Error::Unavailable("Kafka is still finishing an earlier transaction".into()));
             }
-            Failure::Busy => {
-                sleep(backoff).await;
-                return Ok(());
-            }
+            Failure::Busy => {}
             Failure::Suspect(_) => self.suspected_at = Some(suspected_at),
             Failure::Stale(text) => tracing::debug!("trying again: {text}"),
         }
+        let backoff = self.backoff(client);
         sleep(backoff).await;
-        if let Err(Failure::Stale(_)) = client.refresh().await {
+        // Metadata that was asked for since the failure will do, so calls that fail together share one request.
+        if !is_busy && let Err(Failure::Stale(_)) = client.refresh_if_older(backoff).await {
             // What no broker is there to confirm is not believed.
             self.suspected_at = None;
         }
+        Total::Retries.add(1);
+        self.attempted_at = Instant::now();
         Ok(())
+    }
+
+    /// It is never much less than an append takes, so slow brokers are asked less often. The jitter keeps the calls
+    /// that one event has failed from all coming back at once.
+    fn backoff(&self, client: &Client) -> Duration {
+        let least = match self.attempted_at.elapsed() >= client.options.request_timeout {
+            true => BACKOFF_AFTER_TIMEOUT,
+            false => (self.started_at.elapsed() / 4).clamp(BACKOFF_MIN, BACKOFF_MAX),
+        };
+        least.max(client.latency().mean) * (50 + random_below(100)) / 100
     }
 }
 

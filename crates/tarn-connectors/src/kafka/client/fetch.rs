@@ -1,9 +1,11 @@
 //! Reading a partition: as a consumer that follows it, or all at once.
 
-use super::failure::{Attempt, Failure, check, only};
+use super::failure::{Attempt, Attempts, Failure, check, only};
+use super::metadata::Route;
 use super::offsets::End;
 use super::{Client, Partition};
 use crate::kafka::records::{Kind, Malformed, RecordBatch};
+use crate::kafka::usage::Traffic;
 use crate::{Error, Message, Result};
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
@@ -11,14 +13,15 @@ use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::{AbortedTransaction, PartitionData};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How long a broker holds a fetch that has nothing to give. It is less than [`super::SILENCE`].
-const LONG_POLL_MS: i32 = 500;
+pub(super) const LONG_POLL_MS: i32 = 500;
 const FOLLOW_BYTES_MAX: i32 = 1 << 20;
 const SCAN_BYTES_MAX: i32 = 8 << 20;
 /// A leader that is cut off from its cluster looks just like a quiet partition, so silence is checked this often.
-const QUIET_METADATA_AGE: Duration = Duration::from_secs(2);
+pub(super) const QUIET_METADATA_AGE: Duration = Duration::from_secs(2);
 
 const PROBE: Message<'_> = Message { key: None, value: &[] };
 
@@ -37,6 +40,8 @@ pub struct Fetched {
     pub batches: Vec<RecordBatch>,
     /// The aborted transactions that overlap them.
     pub aborted: Vec<AbortedTransaction>,
+    /// Whether the partition had nothing more that is committed.
+    pub is_caught_up: bool,
 }
 
 /// Where a scan stops.
@@ -70,24 +75,46 @@ pub enum Search<T> {
 }
 
 #[derive(Clone, Copy)]
-enum Isolation {
+pub(super) enum Isolation {
     Uncommitted = 0,
     Committed = 1,
 }
 
 impl Client {
     /// The next batches that are in no open transaction. If the partition stays quiet for a while, there are none.
-    pub async fn follow(&self, partition: &Partition, place: Place) -> Result<Fetched> {
-        self.retry(|| async {
-            let Some(fetched) = self.fetch(partition, place, Isolation::Committed, FOLLOW_BYTES_MAX).await? else {
-                return Err(self.out_of_range(partition, place.offset).await?);
-            };
-            if fetched.batches.is_empty() {
-                self.refresh_if_older(QUIET_METADATA_AGE).await?;
+    ///
+    /// A reader that has caught up shares a paced request with others. Any other has one to itself, at once.
+    pub async fn follow(
+        self: &Arc<Client>,
+        partition: &Partition,
+        place: Place,
+        is_caught_up: bool,
+    ) -> Result<Fetched> {
+        let (mut attempts, mut may_share) = (Attempts::new(), is_caught_up);
+        loop {
+            // A second attempt is made alone, so that a partition which keeps failing cuts short no other's long poll.
+            match self.follow_once(partition, place, std::mem::take(&mut may_share)).await {
+                Ok(fetched) => return Ok(fetched),
+                Err(failure) => attempts.after(failure, self).await?,
             }
-            Ok(fetched)
-        })
-        .await
+        }
+    }
+
+    async fn follow_once(self: &Arc<Client>, partition: &Partition, place: Place, may_share: bool) -> Attempt<Fetched> {
+        let route = self.route(partition).await?;
+        let wanted = wanted(partition, &route, place, FOLLOW_BYTES_MAX);
+        let data = match may_share.then(|| self.join_fetch(&route, &wanted)).flatten() {
+            Some(answer) => answer.await?,
+            None => Some(self.fetch_alone(partition, &route, wanted, Isolation::Committed).await?),
+        };
+        let Some(data) = data else { return Ok(Fetched { is_caught_up: true, ..Fetched::default() }) };
+        let Some(fetched) = unpack(data, partition, place.offset)? else {
+            return Err(self.out_of_range(partition, place.offset).await?);
+        };
+        if fetched.batches.is_empty() && !may_share {
+            self.refresh_if_older(QUIET_METADATA_AGE).await?;
+        }
+        Ok(fetched)
     }
 
     /// The batch that holds an offset which was read before, or what follows it, or nothing if it has been deleted.
@@ -195,12 +222,17 @@ impl Client {
         bytes_max: i32,
     ) -> Attempt<Option<Fetched>> {
         let route = self.route(partition).await?;
-        let wanted = FetchPartition::default()
-            .with_partition(partition.index)
-            .with_current_leader_epoch(route.leader_epoch)
-            .with_fetch_offset(place.offset as i64)
-            .with_last_fetched_epoch(place.leader_epoch.unwrap_or(-1))
-            .with_partition_max_bytes(bytes_max);
+        let wanted = wanted(partition, &route, place, bytes_max);
+        unpack(self.fetch_alone(partition, &route, wanted, isolation).await?, partition, place.offset)
+    }
+
+    async fn fetch_alone(
+        &self,
+        partition: &Partition,
+        route: &Route,
+        wanted: FetchPartition,
+        isolation: Isolation,
+    ) -> Attempt<PartitionData> {
         let topic = FetchTopic::default().with_topic_id(route.topic_id);
         let request = FetchRequest::default()
             .with_max_wait_ms(LONG_POLL_MS)
@@ -209,7 +241,10 @@ impl Client {
             .with_topics(vec![topic.with_partitions(vec![wanted])]);
         let response = self.send(&route.broker, &request).await?;
         check(response.error_code, format_args!("read {partition}"))?;
-        unpack(only(only(response.responses)?.partitions)?, partition, place.offset)
+        if response.responses.is_empty() && response.throttle_time_ms > 0 {
+            return Err(Failure::Stale(Traffic::Fetch.describe_throttle()));
+        }
+        only(only(response.responses)?.partitions)
     }
 
     async fn out_of_range(&self, partition: &Partition, offset: u64) -> Attempt<Failure> {
@@ -229,6 +264,15 @@ impl Client {
     }
 }
 
+fn wanted(partition: &Partition, route: &Route, place: Place, bytes_max: i32) -> FetchPartition {
+    FetchPartition::default()
+        .with_partition(partition.index)
+        .with_current_leader_epoch(route.leader_epoch)
+        .with_fetch_offset(place.offset as i64)
+        .with_last_fetched_epoch(place.leader_epoch.unwrap_or(-1))
+        .with_partition_max_bytes(bytes_max)
+}
+
 fn unpack(data: PartitionData, partition: &Partition, offset: u64) -> Attempt<Option<Fetched>> {
     if data.error_code == ResponseError::OffsetOutOfRange.code() {
         return Ok(None);
@@ -239,7 +283,8 @@ fn unpack(data: PartitionData, partition: &Partition, offset: u64) -> Attempt<Op
     }
     let buffer = data.records.unwrap_or_default();
     let batches = RecordBatch::split(&buffer).map_err(|why| Failure::Suspect(partition.unreadable(offset, why)))?;
-    Ok(Some(Fetched { buffer, batches, aborted: data.aborted_transactions.unwrap_or_default() }))
+    let is_caught_up = batches.last().map_or(offset, |batch| batch.offsets.end) as i64 >= data.last_stable_offset;
+    Ok(Some(Fetched { buffer, batches, aborted: data.aborted_transactions.unwrap_or_default(), is_caught_up }))
 }
 
 fn scan_batch(

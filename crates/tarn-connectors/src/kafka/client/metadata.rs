@@ -2,11 +2,12 @@
 
 use super::Client;
 use super::failure::{Attempt, Failure, check, only};
+use super::placement::Seat;
 use crate::{Error, Result};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
-use kafka_protocol::messages::{FindCoordinatorRequest, MetadataRequest, MetadataResponse, TopicName};
+use kafka_protocol::messages::{BrokerId, FindCoordinatorRequest, MetadataRequest, MetadataResponse, TopicName};
 use kafka_protocol::protocol::StrBytes;
 use std::collections::HashMap;
 use std::fmt;
@@ -91,6 +92,7 @@ pub(super) struct Route {
 pub struct Layout {
     pub id: Uuid,
     leaders: Vec<Leader>,
+    replicas: Vec<Vec<BrokerId>>,
 }
 
 #[derive(Clone, Copy)]
@@ -102,6 +104,18 @@ struct Leader {
 impl Layout {
     pub fn partitions(&self) -> u32 {
         self.leaders.len() as u32
+    }
+
+    /// The brokers that should have a partition, the preferred leader first.
+    pub fn replicas(&self, index: u32) -> &[BrokerId] {
+        self.replicas.get(index as usize).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether each partition of the first half shares no broker with its counterpart in the second.
+    pub fn is_paired(&self) -> bool {
+        let (ones, others) = self.replicas.split_at(self.replicas.len() / 2);
+        let is_apart = |(one, other): (&Vec<_>, &Vec<_>)| !one.iter().any(|broker| other.contains(broker));
+        ones.len() == others.len() && ones.iter().zip(others).all(is_apart)
     }
 
     /// The broker that answered may be behind the one that answered before, so the later of each fact is kept.
@@ -117,7 +131,11 @@ impl Layout {
                 None => leaders.push(leader),
             }
         }
-        Layout { id, leaders }
+        Layout {
+            id,
+            leaders,
+            replicas: topic.partitions.into_iter().map(|partition| partition.replica_nodes).collect(),
+        }
     }
 }
 
@@ -127,6 +145,7 @@ const SAME_DEPARTURE: Duration = Duration::from_secs(15);
 #[derive(Default)]
 pub(super) struct Metadata {
     brokers: Vec<Broker>,
+    seats: Vec<Seat>,
     /// How many times a broker has been missing from an answer that was in the one before.
     departures: u64,
     /// When each last was. One that has been dropped may still answer and list itself, and so seem to leave again and again.
@@ -144,6 +163,8 @@ impl Metadata {
             let last = self.departed_at.insert(broker.id, Instant::now());
             self.departures += u64::from(last.is_none_or(|at| at.elapsed() >= SAME_DEPARTURE));
         }
+        self.seats =
+            response.brokers.iter().map(|each| (each.node_id.0, each.rack.as_deref().map(Into::into))).collect();
         self.controller_id = response.controller_id.0;
         for topic in response.topics {
             let Some(name) = topic.name.clone() else { continue };
@@ -226,6 +247,11 @@ impl Client {
     /// The brokers that were alive at the last refresh.
     pub(super) fn brokers(&self) -> Vec<Broker> {
         self.metadata.read().brokers.clone()
+    }
+
+    /// Their racks.
+    pub(super) fn seats(&self) -> Vec<Seat> {
+        self.metadata.read().seats.clone()
     }
 
     pub(super) fn is_member(&self, broker: &Broker) -> bool {

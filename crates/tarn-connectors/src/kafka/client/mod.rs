@@ -1,4 +1,4 @@
-//! A Kafka client with no threads or queues of its own: each call borrows a connection and waits on it.
+//! A Kafka client with no threads of its own: each call borrows a connection and waits on it.
 //!
 //! It knows nothing of jobs. `journal/kafka-client.md` tells why Tarn does not use librdkafka.
 
@@ -9,12 +9,15 @@ mod fetch;
 #[cfg(test)]
 mod fuzz;
 mod idempotent;
+mod latency;
 mod metadata;
 mod offsets;
+mod placement;
 mod pool;
 mod produce;
 mod sasl;
 mod settings;
+mod shared_fetch;
 mod tls;
 mod transaction;
 mod watch;
@@ -33,10 +36,13 @@ use failure::{Attempt, Failure};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use latency::Latency;
 use metadata::{Broker, Metadata};
 use parking_lot::{Mutex, RwLock};
 use pool::Pool;
 use produce::BrokerClock;
+use shared_fetch::SharedFetches;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -64,6 +70,9 @@ pub struct Client {
     batch_bytes_max: AtomicUsize,
     clock: Mutex<BrokerClock>,
     shared_requests: idempotent::SharedRequests,
+    latency: Mutex<Latency>,
+    shared_fetches: SharedFetches,
+    group_coordinator: Mutex<Option<Broker>>,
     warming: Mutex<Option<tokio::task::JoinHandle<()>>>,
 }
 
@@ -79,8 +88,20 @@ impl Client {
             batch_bytes_max: AtomicUsize::new(produce::BATCH_BYTES_MAX),
             clock: Mutex::new(BrokerClock::new()),
             shared_requests: Default::default(),
+            latency: Mutex::default(),
+            shared_fetches: SharedFetches::default(),
+            group_coordinator: Mutex::default(),
             warming: Mutex::default(),
         }
+    }
+
+    pub fn latency(&self) -> Latency {
+        *self.latency.lock()
+    }
+
+    /// Notes how long an append took. Fetches and retries are paced by that.
+    pub fn record_latency(&self, sample: Duration) {
+        self.latency.lock().record(sample);
     }
 
     /// From now on, keeps a few connections to every broker open, so that a takeover waits for no handshake.
@@ -102,6 +123,7 @@ impl Client {
     /// Sends a request to one broker. A broker that is merely slow is waited for, but one that is paused or cut off
     /// is given up on as soon as the cluster has dropped it, which is when its partitions get new leaders.
     async fn send<R: Api>(&self, broker: &Broker, request: &R) -> Attempt<R::Response> {
+        self.pool.await_quota::<R>(&broker.address).await?;
         tokio::select! {
             biased;
             response = self.pool.send(&broker.address, request) => response,
@@ -115,7 +137,7 @@ impl Client {
     /// leader asks a transaction's coordinator about each write, and goes on waiting for one that has been dropped.
     async fn await_departure(&self, broker: &Broker, departures: u64) -> &'static str {
         sleep(SILENCE).await;
-        while self.refresh().await.is_err() || self.is_member(broker) {
+        while self.refresh_if_older(DEPARTURE_POLL).await.is_err() || self.is_member(broker) {
             let has_another_left = self.departures() > departures;
             // A write that only waits for the other's replica is answered in this time.
             sleep(DEPARTURE_POLL).await;
@@ -127,6 +149,7 @@ impl Client {
     }
 
     /// Asks a question that any broker can answer. They take turns, so one that is out of date cannot mislead for long.
+    /// One that has let its turn pass comes last, until it is heard again.
     async fn ask_any<R: Api>(&self, request: &R) -> Attempt<R::Response> {
         let mut addresses: Vec<Arc<str>> = self.brokers().into_iter().map(|broker| broker.address).collect();
         for address in &self.options.bootstrap {
@@ -136,16 +159,30 @@ impl Client {
         }
         let first = self.turn.fetch_add(1, Ordering::Relaxed) % addresses.len();
         addresses.rotate_left(first);
+        addresses.sort_by_cached_key(|address| self.pool.is_silent(address));
 
+        let delay = self.latency().unusual().clamp(HEDGE_DELAY, SILENCE);
         let mut unasked = addresses.iter();
         let mut asked = FuturesUnordered::new();
         loop {
-            asked.extend(unasked.next().map(|address| self.pool.send(address, request)));
-            if let Ok(Some(response)) = tokio::time::timeout(HEDGE_DELAY, asked.next()).await
+            let address = unasked.next();
+            asked.extend(address.map(|address| self.ask(address, request)));
+            if let Ok(Some(response)) = tokio::time::timeout(delay, asked.next()).await
                 && (response.is_ok() || (asked.is_empty() && unasked.len() == 0))
             {
                 return response;
             }
+            address.into_iter().for_each(|address| self.pool.note_silence(address));
         }
     }
+
+    async fn ask<R: Api>(&self, address: &Arc<str>, request: &R) -> Attempt<R::Response> {
+        self.pool.await_quota::<R>(address).await?;
+        self.pool.send(address, request).await
+    }
+}
+
+/// A number below `bound` that differs between calls and between processes.
+fn random_below(bound: u32) -> u32 {
+    RandomState::new().hash_one(()) as u32 % bound
 }

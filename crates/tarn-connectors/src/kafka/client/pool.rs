@@ -4,14 +4,15 @@
 //! hold up everything behind it. Each request has a connection to itself, and the callers bound how many there are.
 
 use super::connection::{Api, Connection, lost};
-use super::failure::Attempt;
+use super::failure::{Attempt, Failure};
 use crate::kafka::Options;
+use crate::kafka::usage::Traffic;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const IDLE_PER_BROKER_MAX: usize = 256;
 /// About what the readers and writers of one takeover need at once.
@@ -26,12 +27,32 @@ pub struct Pool {
     asked: Mutex<HashMap<Arc<str>, Arc<()>>>,
     answered: Mutex<HashSet<Arc<str>>>,
     returned_at: Mutex<HashMap<Arc<str>, Instant>>,
+    /// Those that have failed to answer in time, and have not answered since.
+    silent: Mutex<HashSet<Arc<str>>>,
+    throttled_until: Mutex<HashMap<(Arc<str>, Traffic), Instant>>,
 }
 
 impl Pool {
     pub fn new(options: Arc<Options>) -> Pool {
-        let (idle, asked, answered, returned_at) = Default::default();
-        Pool { options, idle, asked, answered, returned_at }
+        let (idle, asked, answered, returned_at, silent, throttled_until) = Default::default();
+        Pool { options, idle, asked, answered, returned_at, silent, throttled_until }
+    }
+
+    /// Waits for as long as the broker has asked. It enforces a quota only on the connection that broke it, so without
+    /// this the next request would take another and break it further.
+    pub async fn await_quota<R: Api>(&self, address: &Arc<str>) -> Attempt<()> {
+        let until = self.throttled_until.lock().get(&(address.clone(), R::TRAFFIC)).copied();
+        let Some(until) = until.filter(|until| *until > Instant::now()) else { return Ok(()) };
+        let wait = timeout(self.options.request_timeout, sleep_until(until));
+        wait.await.map_err(|_| Failure::Stale(R::TRAFFIC.describe_throttle()))
+    }
+
+    pub fn note_silence(&self, address: &Arc<str>) {
+        self.silent.lock().insert(address.clone());
+    }
+
+    pub fn is_silent(&self, address: &str) -> bool {
+        self.silent.lock().contains(address)
     }
 
     /// Sends a request once, and waits for its response for no longer than the request timeout.
@@ -40,6 +61,11 @@ impl Pool {
         let exchange = async {
             let mut connection = self.borrow(address).await?;
             let response = connection.send(request).await?;
+            if let Some(until) = connection.muted_until() {
+                let mut throttled = self.throttled_until.lock();
+                let known = throttled.entry((address.clone(), R::TRAFFIC)).or_insert(until);
+                *known = until.max(*known);
+            }
             self.give_back(address, connection);
             Ok(response)
         };
@@ -118,11 +144,14 @@ impl Pool {
     }
 
     fn take_idle(&self, address: &str) -> Option<Connection> {
-        self.idle.lock().get_mut(address)?.pop()
+        let mut idle = self.idle.lock();
+        let idle = idle.get_mut(address)?;
+        Some(idle.remove(idle.iter().rposition(|connection| connection.muted_until().is_none())?))
     }
 
     fn give_back(&self, address: &Arc<str>, connection: Connection) {
         self.answered.lock().insert(address.clone());
+        self.silent.lock().remove(address);
         let mut idle = self.idle.lock();
         let idle = idle.entry(address.clone()).or_default();
         if idle.len() == IDLE_PER_BROKER_MAX {

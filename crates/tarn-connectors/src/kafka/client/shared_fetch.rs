@@ -1,0 +1,156 @@
+//! One fetch for all the partitions of a broker whose readers have caught up.
+//!
+//! Readers gather for a moment, their fetch goes out, and its answer releases them all, so they come back together.
+//! A reader that comes while that fetch is held in a long poll starts another gathering, and so never waits for it.
+//! Two groups become one as soon as they gather at the same time.
+
+use super::Client;
+use super::failure::{Attempt, Failure, check};
+use super::fetch::{LONG_POLL_MS, QUIET_METADATA_AGE};
+use super::metadata::{Broker, Route};
+use bytes::Bytes;
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic, ForgottenTopic};
+use kafka_protocol::messages::fetch_response::PartitionData;
+use kafka_protocol::messages::{FetchRequest, FetchResponse};
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
+use uuid::Uuid;
+
+/// Time for the readers that one answer has released to come back.
+const GATHERING_TIME: Duration = Duration::from_millis(1);
+/// However slow the brokers are, they stretch the time between fetches no further.
+const INTERVAL_MAX: Duration = Duration::from_millis(25);
+const RESPONSE_BYTES_MAX: i32 = 8 << 20;
+
+/// A topic's id, and a partition's index.
+type Key = (Uuid, i32);
+/// A broker leaves out a partition that has no news.
+type Answer = Attempt<Option<PartitionData>>;
+
+#[derive(Default)]
+pub struct SharedFetches {
+    brokers: Mutex<HashMap<Arc<str>, Gathering>>,
+    interval_min: Mutex<Duration>,
+}
+
+#[derive(Default)]
+struct Gathering {
+    waiting: BTreeMap<Key, (FetchPartition, oneshot::Sender<Answer>)>,
+    sent_at: Option<Instant>,
+    /// Those that no request is using. The latest comes last.
+    sessions: Vec<Session>,
+}
+
+impl Client {
+    /// Keeps one broker's shared fetches this far apart, however quick the brokers are.
+    pub fn set_fetch_interval(&self, least: Duration) {
+        *self.shared_fetches.interval_min.lock() = least;
+    }
+
+    /// Joins the leader's next shared fetch, unless another reader of the same partition has.
+    pub(super) fn join_fetch(
+        self: &Arc<Client>,
+        route: &Route,
+        wanted: &FetchPartition,
+    ) -> Option<impl Future<Output = Answer> + use<>> {
+        let mut brokers = self.shared_fetches.brokers.lock();
+        let gathering = brokers.entry(route.broker.address.clone()).or_default();
+        let key = (route.topic_id, wanted.partition);
+        if gathering.waiting.contains_key(&key) {
+            return None;
+        }
+        if gathering.waiting.is_empty() {
+            let interval = self.latency().mean.min(INTERVAL_MAX).max(*self.shared_fetches.interval_min.lock());
+            let gathered_at = Instant::now() + GATHERING_TIME;
+            let due = gathering.sent_at.map_or(gathered_at, |sent_at| gathered_at.max(sent_at + interval));
+            tokio::spawn(self.clone().fetch_for_all(route.broker.clone(), due));
+        }
+        let (sender, answer) = oneshot::channel();
+        gathering.waiting.insert(key, (wanted.clone(), sender));
+        Some(async { answer.await.unwrap_or_else(|_| Err(Failure::Stale("a fetch was given up".into()))) })
+    }
+
+    async fn fetch_for_all(self: Arc<Client>, broker: Broker, due: Instant) {
+        sleep_until(due).await;
+        let (waiting, mut session) = {
+            let mut brokers = self.shared_fetches.brokers.lock();
+            let gathering = brokers.entry(broker.address.clone()).or_default();
+            gathering.sent_at = Some(Instant::now());
+            (std::mem::take(&mut gathering.waiting), gathering.sessions.pop().unwrap_or_default())
+        };
+        let split = |(key, (wanted, reader))| ((key, wanted), (key, reader));
+        let (wanted, readers): (_, Vec<(Key, oneshot::Sender<Answer>)>) = waiting.into_iter().map(split).unzip();
+        let response = self.send(&broker, &session.request(wanted)).await;
+        // After a failure there is no telling what the session holds, so it is left for the broker to evict.
+        let mut news = response.and_then(|response| {
+            check(response.error_code, format_args!("read from {}", broker.address))?;
+            let mut brokers = self.shared_fetches.brokers.lock();
+            brokers.entry(broker.address.clone()).or_default().sessions.extend(session.after(&response));
+            Ok(by_partition(response))
+        });
+        let has_records = |data: &PartitionData| data.records.as_ref().is_some_and(|records| !records.is_empty());
+        let is_quiet = news.as_ref().is_ok_and(|news| !news.values().any(has_records));
+        for (key, reader) in readers {
+            let _ = reader.send(news.as_mut().map(|news| news.remove(&key)).map_err(|failure| failure.clone()));
+        }
+        if is_quiet {
+            let _ = self.refresh_if_older(QUIET_METADATA_AGE).await;
+        }
+    }
+}
+
+fn by_partition(response: FetchResponse) -> HashMap<Key, PartitionData> {
+    let mut news = HashMap::new();
+    for topic in response.responses {
+        news.extend(topic.partitions.into_iter().map(|data| ((topic.topic_id, data.partition_index), data)));
+    }
+    if news.len() > 1 {
+        // Otherwise a slow reader would keep the others' records in memory, uncounted.
+        let records = news.values_mut().filter_map(|data| data.records.as_mut());
+        records.for_each(|records| *records = Bytes::copy_from_slice(records));
+    }
+    news
+}
+
+/// What a broker remembers of the last request (KIP-227). The default asks for a new session.
+#[derive(Default)]
+struct Session {
+    id: i32,
+    epoch: i32,
+    partitions: BTreeMap<Key, FetchPartition>,
+}
+
+impl Session {
+    /// A request for exactly these partitions, which names only what has changed.
+    fn request(&mut self, wanted: BTreeMap<Key, FetchPartition>) -> FetchRequest {
+        let before = std::mem::replace(&mut self.partitions, wanted);
+        let changed = Vec::from_iter(self.partitions.iter().filter(|(key, wanted)| before.get(key) != Some(wanted)));
+        let topics = changed.chunk_by(|(a, _), (b, _)| a.0 == b.0).map(|same| {
+            let partitions = same.iter().map(|(_, wanted)| (*wanted).clone()).collect();
+            FetchTopic::default().with_topic_id(same[0].0.0).with_partitions(partitions)
+        });
+        let gone = Vec::from_iter(before.keys().filter(|key| !self.partitions.contains_key(key)));
+        let forgotten = gone.chunk_by(|a, b| a.0 == b.0).map(|same| {
+            ForgottenTopic::default().with_topic_id(same[0].0).with_partitions(same.iter().map(|key| key.1).collect())
+        });
+        FetchRequest::default()
+            .with_max_wait_ms(LONG_POLL_MS)
+            .with_min_bytes(1)
+            .with_max_bytes(RESPONSE_BYTES_MAX)
+            .with_isolation_level(super::fetch::Isolation::Committed as i8)
+            .with_session_id(self.id)
+            .with_session_epoch(self.epoch)
+            .with_topics(topics.collect())
+            .with_forgotten_topics_data(forgotten.collect())
+    }
+
+    /// The session for the next request, unless the broker has no room for one.
+    fn after(self, response: &FetchResponse) -> Option<Session> {
+        let epoch = self.epoch.checked_add(1).unwrap_or(1);
+        (response.session_id != 0).then_some(Session { id: response.session_id, epoch, ..self })
+    }
+}

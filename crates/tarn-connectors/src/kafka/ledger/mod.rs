@@ -1,0 +1,102 @@
+//! The ledger: one message for each entry, keyed by its task, in a topic that only Tarn trims.
+//!
+//! Where there are enough brokers, each task has two partitions and an entry may be in either: see [`pairs`].
+
+mod pairs;
+
+pub use pairs::{Pairs, Writes};
+
+use super::Kafka;
+use super::client::{Client, Partition, ScanEnd, Scanned, Topic};
+use super::pins::Pin;
+use super::usage::Total;
+use crate::{Ledger, LedgerMark, Message, Result};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::HashSet;
+use std::time::Duration;
+use tarn_protocol::TaskId;
+use tokio::time::Instant;
+
+/// Appends that overlap each take a connection to every broker that they write to.
+pub const APPENDS_AT_ONCE_MAX: usize = 8;
+const PARTITIONS_AT_ONCE_MAX: usize = 8;
+const SLOW_WRITE: Duration = Duration::from_millis(100);
+
+/// A partition's index, and a task's entry that is to go there.
+type Entry = (u32, TaskId, Bytes);
+
+#[async_trait]
+impl Ledger for Kafka {
+    async fn append(&self, entries: &[(TaskId, Bytes)]) -> Result<()> {
+        let pin = self.ledger_pin().await?;
+        let called_at = Instant::now();
+        if pin.is_paired {
+            let pairs = || Box::pin(Pairs::new(self.client.clone(), &pin, self.ledger_writes));
+            self.pairs.get_or_try_init(pairs).await?.append(entries).await?;
+        } else {
+            let _turn = self.appends.acquire().await;
+            let started_at = Instant::now();
+            let entries = entries.iter().map(|(task, entry)| (pin.index_for(*task), *task, entry.clone()));
+            append_to(&self.client, pin.topic(), entries.collect()).await?;
+            self.client.record_latency(started_at.elapsed());
+        }
+        let time = called_at.elapsed();
+        Total::LedgerWrites.add(1);
+        Total::LedgerWriteMicroseconds.add(time.as_micros() as u64);
+        Total::SlowLedgerWrites.add((time > SLOW_WRITE).into());
+        Ok(())
+    }
+
+    async fn read(&self, task: TaskId) -> Result<Vec<Bytes>> {
+        let partitions = partitions_of(&self.ledger_pin().await?, task);
+        let keep = |entries: &mut Vec<Bytes>, scanned: Scanned<'_>| {
+            if scanned.key == task.0.to_be_bytes() {
+                entries.push(Bytes::copy_from_slice(scanned.value));
+            }
+            Ok(())
+        };
+        let scans = partitions.iter().map(|partition| self.client.scan(partition, ScanEnd::Acknowledged, keep));
+        let found = try_join_all(scans).await?.into_iter().flat_map(|(entries, _)| entries);
+        let mut seen = HashSet::new();
+        Ok(found.filter(|entry| seen.insert(entry.clone())).collect())
+    }
+
+    async fn mark(&self) -> Result<LedgerMark> {
+        let pin = self.ledger_pin().await?;
+        let partitions = Vec::from_iter((0..pin.partitions).map(|index| pin.topic().partition(index)));
+        let mut ends = self.client.end_offsets(&Vec::from_iter(&partitions)).await?;
+        ends.sort_by_key(|(partition, _)| partition.index);
+        Ok(LedgerMark(ends.into_iter().map(|(_, end)| end).collect()))
+    }
+
+    async fn trim(&self, mark: &LedgerMark) -> Result<()> {
+        let pin = &self.ledger_pin().await?;
+        let ends = (0..pin.partitions).zip(mark.0.clone());
+        let trim = |(index, end)| async move { self.client.delete_before(&pin.topic().partition(index), end).await };
+        stream::iter(ends).map(trim).buffer_unordered(PARTITIONS_AT_ONCE_MAX).try_collect().await
+    }
+}
+
+impl Kafka {
+    async fn ledger_pin(&self) -> Result<Pin> {
+        self.pins.get(&self.ledger_name(self.job.instance)).await
+    }
+}
+
+/// Wherever the task's entries may be.
+fn partitions_of(pin: &Pin, task: TaskId) -> Vec<Partition> {
+    let count = if pin.is_paired { pin.partitions / 2 } else { pin.partitions };
+    (task.0 % count..pin.partitions).step_by(count as usize).map(|index| pin.topic().partition(index)).collect()
+}
+
+async fn append_to(client: &Client, topic: Topic, entries: Vec<Entry>) -> Result<()> {
+    let topics = [topic];
+    let mut outbox = client.outbox(&topics);
+    for (index, task, entry) in entries {
+        outbox.push(0, index, Message { key: Some(&task.0.to_be_bytes()), value: &entry });
+    }
+    client.append(outbox).await.map(drop)
+}
