@@ -11,6 +11,8 @@ mod input;
 mod measure;
 mod output;
 mod outsider;
+mod pairs;
+mod requests;
 mod security;
 mod torn;
 

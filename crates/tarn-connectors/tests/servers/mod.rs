@@ -23,10 +23,14 @@ pub struct Servers {
 }
 
 impl Servers {
+    /// An address has room for three members.
+    pub fn start_six(kind: &str, options: &[&str]) -> Servers {
+        let addresses = [unused_address(), unused_address()].map(|address| format!("{address},{address},{address}"));
+        Servers::start(kind, &[&["--address", &addresses.join(",")], options].concat())
+    }
+
     pub fn start(kind: &str, options: &[&str]) -> Servers {
-        static STARTED: AtomicU32 = AtomicU32::new(0);
-        let host = (std::process::id() % 0xff00 + 0x100) << 8 | (STARTED.fetch_add(1, Ordering::Relaxed) + 1);
-        let address = Ipv4Addr::from(127 << 24 | host);
+        let address = unused_address();
         let dir = tempfile::Builder::new().prefix("tarn-servers-").tempdir().unwrap().keep();
         let janitor = Command::new("sh")
             .args(["-c", r#"trap '' INT; read -r _; "$0" kill "$1" --dir "$2"; rm -rf "$2""#, SCRIPT, kind])
@@ -51,6 +55,12 @@ impl Servers {
         command.args([verb, server, "--dir"]).arg(&self.dir);
         command
     }
+}
+
+fn unused_address() -> Ipv4Addr {
+    static USED: AtomicU32 = AtomicU32::new(0);
+    let host = (std::process::id() % 0xff00 + 0x100) << 8 | (USED.fetch_add(1, Ordering::Relaxed) + 1);
+    Ipv4Addr::from(127 << 24 | host)
 }
 
 impl Drop for Servers {
