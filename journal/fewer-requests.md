@@ -1,0 +1,25 @@
+# Fewer requests
+
+**The problem.** With 60 workers and 250,000 payments a second, the busiest of six brokers used 83% of their CPU while the workers were
+mostly idle. Most of Tarn's requests do not depend on the rate, and nothing counted them. The worker's `kafka_*` counters now do.
+
+| requests | before | now |
+| --- | --- | --- |
+| Fetches | One for each partition, each on its own connection | One for each broker, in a fetch session, as far apart as ledger writes take, up to 25 ms |
+| Publishing offsets | Each source task, each second: finding the coordinator, and a commit | One commit for each worker and topic, each second |
+| Looking for new partitions | Each source task, every 5 s | A worker's sources all look at the same moment, and share requests |
+| Metadata, while a broker is silent | Each waiting request asked five times a second | They share answers that are up to 200 ms old |
+| Retries | After 100 µs at first, and at most 100 ms after a timeout | After about as long as a ledger write takes, and half a second after a timeout, with jitter |
+
+**A shared fetch must hold nobody up.** A broker cannot be told to add a partition to a long poll that it is holding. So only readers that have
+caught up share fetches. They gather for a millisecond, and one answer releases them all, so they come back together. One that comes while a
+poll is held starts another fetch, in another session. A reader that is new, is behind, or has just had an error fetches alone and at once,
+as all did before. That also serves a message which is too large for a partition's share of a fetch. The worker used to pace each partition
+by itself, which would keep readers out of step, so it now hands its interval to the client.
+
+**Quotas.** A broker enforces a quota by ignoring the connection that broke it for a while. Tarn has a pool of connections, so it could take another and
+break the quota further, or lend the ignored one to an unrelated request. Now an ignored connection is not lent, and further requests of that kind
+to that broker wait.
+
+**Seen so far.** With `totals` on four workers and six brokers, on one overloaded machine, the most numerous requests were the "other" ones, about 19 a
+second for each worker. By the code those are signs of life, asked of brokers that a worker has not heard lately. From 16 workers on, workers take turns at that.
