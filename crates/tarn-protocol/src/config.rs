@@ -16,7 +16,7 @@ pub struct Config {
     pub relays_from: usize,
     /// From this many members on, ticks and reports go by way of a tree.
     pub tree_from: usize,
-    /// The time between ticks.
+    /// The least time between ticks. The leader issues fewer while they are slow to become final.
     pub tick_interval: Duration,
     /// The time between cuts, which bounds a takeover's replay.
     pub cut_interval: Duration,
@@ -99,6 +99,11 @@ impl Config {
     /// How long an acknowledgement that nobody is waiting for may be put off, and how often timers are looked at.
     pub(crate) fn sweep_interval(&self) -> Duration {
         self.silence / 8
+    }
+
+    /// The most that the time between ticks is stretched to. Workers take a silence without one for a lost leader.
+    pub(crate) fn tick_interval_max(&self) -> Duration {
+        self.tick_interval.max(self.silence / 8)
     }
 
     /// How often a worker sends every coordinator its report, whether or not that has changed.

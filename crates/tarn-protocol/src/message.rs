@@ -17,7 +17,7 @@ pub enum Message {
     Ping(Path),
     /// It is.
     Pong(Path),
-    /// From the head of a row: a tick from the coordinator.
+    /// From the head of a row: a tick or a frontier from the coordinator.
     Beat(Box<Beat>),
     /// To the head of a row: the sender's standing in this epoch.
     Standing(Epoch, Standing),
@@ -251,7 +251,7 @@ pub struct Effort {
 pub enum Order {
     /// A record that the control store has accepted.
     Assign(Record),
-    /// The next tick.
+    /// The next tick, or the last one again with a higher frontier.
     Beat(Beat),
 }
 

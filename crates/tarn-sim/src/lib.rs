@@ -27,4 +27,4 @@ pub use moment::{Moment, Operation};
 pub use setup::{Fencing, Setup};
 pub use sim::Sim;
 pub use trial::{Outcome, Summary, Trial};
-pub use world::{BarrierId, Node, Packet, Store};
+pub use world::{BarrierId, Node, Packet, Store, Traffic};

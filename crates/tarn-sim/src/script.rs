@@ -2,7 +2,7 @@
 
 use crate::nodes::node_of;
 use crate::world::Effect;
-use crate::{BarrierId, Moment, Node, Packet, Setup, Sim};
+use crate::{BarrierId, Moment, Node, Packet, Setup, Sim, Traffic};
 use std::ops::Range;
 use std::time::Duration;
 use tarn_protocol::TaskId;
@@ -43,6 +43,21 @@ impl Sim {
     /// How many frames of output have been committed.
     pub fn committed(&self) -> usize {
         self.world.output.transactions.iter().map(|transaction| transaction.frames.len()).sum()
+    }
+
+    /// The traffic since this was last called.
+    pub fn take_traffic(&mut self) -> Traffic {
+        std::mem::take(&mut self.world.traffic)
+    }
+
+    /// The leader's present time between ticks.
+    pub fn tick_interval(&self) -> Duration {
+        self.coordinators[self.record().assignment.leader.0 as usize].machine.tick_interval()
+    }
+
+    /// Changes [`Setup::request_cost`].
+    pub fn set_request_cost(&mut self, cost: Duration) {
+        self.world.setup.request_cost = cost;
     }
 
     /// How often something has happened.

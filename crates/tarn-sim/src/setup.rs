@@ -23,6 +23,8 @@ pub struct Setup {
     pub link_latency: Duration,
     /// The longest that a sound store takes to get a call, and to answer it.
     pub store_latency: Duration,
+    /// How long each request occupies the broker that the ledger and the output share. Others queue meanwhile.
+    pub request_cost: Duration,
     /// The longest that a worker lets things pile up before a round.
     pub flush_interval: Duration,
     /// The mean time between inputs, over all sources.
@@ -93,6 +95,7 @@ impl Setup {
             fencing: Fencing::LastWins,
             link_latency: MILLI / 2,
             store_latency: MILLI,
+            request_cost: Duration::ZERO,
             flush_interval: MILLI,
             input_interval: MILLI * 5,
             balk_permille: 0,
@@ -122,6 +125,7 @@ impl Setup {
             fencing: pick(rng, &[Fencing::RefusesOlder, Fencing::LastWins]),
             link_latency: MILLI * pick(rng, &[1, 1, 3, 6]),
             store_latency: MILLI * pick(rng, &[1, 3, 10]),
+            request_cost: Duration::ZERO,
             flush_interval: MILLI * pick(rng, &[1, 3]),
             input_interval: MILLI * pick(rng, &[8, 20, 20, 60]),
             balk_permille: pick(rng, &[0, 0, 50, 300]),

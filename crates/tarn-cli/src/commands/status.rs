@@ -40,7 +40,9 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
     }
     status.warnings.iter().try_for_each(|warning| writeln!(out, "warning: {warning}"))?;
     let (takeovers, rollbacks) = (counted(status.takeovers, "takeover"), counted(status.rollbacks, "rollback"));
-    writeln!(out, "{takeovers}, {rollbacks}, {}, epoch {}\n", counted(status.checkpoints, "checkpoint"), status.epoch)?;
+    writeln!(out, "{takeovers}, {rollbacks}, {}, epoch {}", counted(status.checkpoints, "checkpoint"), status.epoch)?;
+    let [interval_ms, finality_ms] = [status.tick_interval_us, status.finality_us].map(|us| us.div_ceil(1000));
+    writeln!(out, "a tick every {interval_ms} ms, final {finality_ms} ms after it ends\n")?;
 
     let names = status.workers.iter().map(|it| &it.name).chain(status.coordinators.iter().map(|it| &it.name));
     let width = names.map(String::len).max().unwrap_or(0);

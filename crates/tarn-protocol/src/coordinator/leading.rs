@@ -12,7 +12,7 @@ const STEADY_SILENCES: u32 = 40;
 
 impl Coordinator {
     pub(super) fn lead(&mut self, now: Time) {
-        self.pulse.count_reports(&self.contacts);
+        self.pulse.count_reports(now, &self.config, &self.contacts);
         self.contacts.note_cut_off(now, &self.brokers.find_cut_off(now, &self.record.assignment, &self.config));
         if !self.store_is_busy
             && let Some(change) = self.decide(now)
@@ -115,12 +115,17 @@ impl Coordinator {
     }
 
     /// Tells the sinks that are waiting as soon as the frontier moves, which is half a tick sooner than the next beat.
-    pub(super) fn hasten_commits(&mut self) {
+    /// Workers in a tree do not say whether they wait, since each change of that would be a report to the leader.
+    pub(super) fn hasten_commits(&mut self, now: Time) {
+        if !self.pulse.could_move_frontier(&self.contacts) {
+            return;
+        }
         let before = self.pulse.frontier;
-        self.pulse.count_reports(&self.contacts);
+        self.pulse.count_reports(now, &self.config, &self.contacts);
         if self.pulse.frontier > before {
-            let waiting = self.reports().filter(|(_, report)| report.awaits_frontier);
-            let sends: Vec<Action> = waiting.map(|(worker, _)| Action::Send(worker, self.last_beat())).collect();
+            let waiting = self.reports().filter(|(_, report)| report.awaits_frontier).map(|(worker, _)| worker);
+            let told = waiting.chain(self.pulse.heads_to_hasten().iter().copied());
+            let sends: Vec<Action> = told.map(|worker| Action::Send(worker, self.last_beat())).collect();
             self.actions.extend(sends);
         }
     }

@@ -17,6 +17,7 @@ mod election;
 mod failures;
 mod leading;
 mod load;
+mod pace;
 mod pulse;
 mod relief;
 mod resuming;
@@ -39,6 +40,7 @@ use failures::Troubles;
 use pulse::Pulse;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Something for a coordinator's driver to do.
 #[derive(Debug)]
@@ -182,6 +184,16 @@ impl Coordinator {
         self.pulse.tick
     }
 
+    /// The present time between ticks, unless the job is idle.
+    pub fn tick_interval(&self) -> Duration {
+        self.pulse.pace.interval(&self.config)
+    }
+
+    /// How long a tick has lately taken to become final, from when the next was issued.
+    pub fn finality(&self) -> Duration {
+        self.pulse.pace.finality()
+    }
+
     /// Whether it leads, and every task has been live since it was appointed.
     pub fn all_are_live(&self) -> bool {
         self.is_leader() && self.pulse.all_are_live(&self.record.assignment)
@@ -190,14 +202,13 @@ impl Coordinator {
     /// Takes a worker's report.
     pub fn on_report(&mut self, now: Time, from: &Member, report: Report) {
         let (epoch, reported, is_leader) = (self.record.assignment.epoch, report.epoch, self.is_leader());
-        let may_move_frontier = is_leader && report.standing.tick > self.pulse.frontier;
         let contact = self.contacts.on_report(now, from, report, is_leader);
         if is_leader && reported < epoch && contact.told_at.is_none_or(|at| now >= at + self.config.probe_after()) {
             contact.told_at = Some(now);
             self.actions.push_back(Action::Send(from.id, Order::Assign(self.record.clone())));
         }
-        if may_move_frontier && !self.record.assignment.grid.tree {
-            self.hasten_commits();
+        if is_leader {
+            self.hasten_commits(now);
         }
     }
 
@@ -261,7 +272,9 @@ impl Coordinator {
     pub fn next_poll_at(&self) -> Time {
         // A spare that looked too seldom would take each gap for a stall of its own, and never bid.
         let spare_interval = (self.config.tick_interval * 2).min(self.config.silence / 4);
-        if self.is_leader() { self.pulse.next_beat_at() } else { self.polled_at + spare_interval }
+        let next_look_at = self.polled_at + spare_interval;
+        // Failures and complete cuts do not wait for a tick that has been put off.
+        if self.is_leader() { self.pulse.next_beat_at().min(next_look_at) } else { next_look_at }
     }
 
     /// Acts on the time, and on what has arrived.

@@ -4,6 +4,7 @@
 //! when anything is slow, cuts grow rarer instead of piling up.
 
 use super::contacts::Contacts;
+use super::pace::Pace;
 use crate::message::Standing;
 use crate::{Assignment, Config, Course, Progress, Record, Tick, Time, Watermarks, WorkerId};
 use std::collections::{BTreeMap, VecDeque};
@@ -16,12 +17,15 @@ pub(super) struct Pulse {
     /// The last tick issued, and the frontier.
     pub tick: Tick,
     pub frontier: Tick,
+    pub pace: Pace,
     next_beat_at: Time,
     /// When the last tick was issued, and when there was last a step or a cut to be seen through.
     beat_at: Time,
     busy_at: Time,
     /// The workers that have primaries, whose reports are the ones that count, each with the head that speaks for it.
     runners: BTreeMap<WorkerId, Option<WorkerId>>,
+    /// Those before this one have reported a tick above the frontier.
+    awaited: WorkerId,
     /// What they all stood at when reports were last counted.
     standing: Standing,
     /// Whether a cut would hold anything new.
@@ -58,7 +62,8 @@ impl Pulse {
         }
         (self.tick, self.open_cut, self.next_beat_at) = (Tick::start_of(assignment.epoch), None, now);
         self.runners = assignment.tasks.iter().map(|placement| (placement.primary, None)).collect();
-        (self.standing, self.heads) = Default::default();
+        (self.standing, self.heads, self.awaited) = Default::default();
+        self.pace.on_new_epoch();
         for row in assignment.grid.rows().filter(|_| assignment.grid.tree) {
             self.heads.push(row[0]);
             row[1..].iter().for_each(|worker| _ = self.runners.entry(*worker).and_modify(|head| *head = Some(row[0])));
@@ -68,6 +73,8 @@ impl Pulse {
         if assignment.rollback != old.assignment.rollback || assignment.leader != old.assignment.leader {
             (self.frontier, self.uploading) = (Tick::ZERO, None);
             self.marks.clear();
+            // A replay that is ahead of its consumers takes a step a tick.
+            self.pace = Pace::default();
         }
     }
 
@@ -85,7 +92,7 @@ impl Pulse {
     }
 
     /// Rule 3: only ticks of this epoch count.
-    pub fn count_reports(&mut self, contacts: &Contacts) {
+    pub fn count_reports(&mut self, now: Time, config: &Config, contacts: &Contacts) {
         let report = |worker| contacts.report(worker, self.tick.epoch);
         let standing = |(worker, head): (&WorkerId, &Option<WorkerId>)| {
             let own = report(*worker).map(|report| report.standing.clone()).unwrap_or_default();
@@ -93,9 +100,29 @@ impl Pulse {
         };
         self.has_changes = self.runners.keys().any(|worker| report(*worker).is_some_and(|it| it.has_changes));
         self.standing = self.runners.iter().map(standing).reduce(Standing::lower).unwrap_or_default();
-        if self.standing.tick.epoch == self.tick.epoch {
-            self.frontier = self.frontier.max(self.standing.tick);
+        if self.standing.tick.epoch == self.tick.epoch && self.standing.tick > self.frontier {
+            (self.frontier, self.awaited) = (self.standing.tick, WorkerId::default());
+            self.pace.on_frontier(now, config, self.frontier);
         }
+    }
+
+    /// Whether every runner has reported a tick above the frontier. It goes on from the one that it last found
+    /// behind, so however many reports come, each runner is looked at about once for each move of the frontier.
+    pub fn could_move_frontier(&mut self, contacts: &Contacts) -> bool {
+        let report = |worker| contacts.report(worker, self.tick.epoch);
+        let is_ahead = |standing: &Standing| standing.tick > self.frontier && standing.tick.epoch == self.tick.epoch;
+        let is_behind = |(worker, head): &(&WorkerId, &Option<WorkerId>)| {
+            let (own, row) = (report(**worker).map(|it| &it.standing), head.and_then(|it| report(it)?.row.as_ref()));
+            !own.into_iter().chain(row).any(is_ahead)
+        };
+        let behind = self.runners.range(self.awaited..).find(is_behind).map(|(worker, _)| *worker);
+        self.awaited = behind.unwrap_or_default();
+        behind.is_none()
+    }
+
+    /// The heads of the rows that should hear at once of a new frontier. In an idle job nobody waits for one.
+    pub fn heads_to_hasten(&self) -> &[WorkerId] {
+        if self.has_changes { &self.heads } else { &[] }
     }
 
     /// Issues the next tick if it is time, and with it opens a cut if one is due and `may_open`.
@@ -103,7 +130,8 @@ impl Pulse {
         if now < self.next_beat_at {
             return false;
         }
-        self.next_beat_at = (self.next_beat_at + config.tick_interval).max(now + config.tick_interval / 2);
+        let interval = self.pace.interval(config);
+        self.next_beat_at = (self.next_beat_at + interval).max(now + interval / 2);
         let is_awaited =
             progress.course.awaits_checkpoint() || self.checkpoint_wanted_after >= Some(progress.checkpoint);
         let checkpoint_due =
@@ -118,6 +146,9 @@ impl Pulse {
         // In an idle job a tick only shows that the leader lives. The first step is reported at once, and ends that.
         if now >= self.busy_at + config.silence && now < self.beat_at + config.sweep_interval() {
             return false;
+        }
+        if self.is_flowing() {
+            self.pace.on_ended(now, self.tick);
         }
         (self.tick.beat, self.beat_at) = (self.tick.beat + 1, now);
         if may_open && self.is_settled() && (cut_due || checkpoint_due) {

@@ -15,7 +15,8 @@ pub(super) struct Tree {
     head: Option<(WorkerId, Standing)>,
     /// If this worker is the head: the rest of its row, with what each has said.
     row: BTreeMap<WorkerId, Standing>,
-    passed_down: Tick,
+    /// The last tick and frontier that the row was told.
+    passed_down: (Tick, Tick),
 }
 
 impl Tree {
@@ -34,8 +35,8 @@ impl Tree {
     }
 
     pub fn pass_down(&mut self, driver: &mut dyn Driver, beat: &Beat) {
-        if beat.tick > self.passed_down {
-            self.passed_down = beat.tick;
+        if (beat.tick, beat.frontier) > self.passed_down {
+            self.passed_down = (beat.tick, beat.frontier);
             self.row.keys().for_each(|worker| driver.send(*worker, Message::Beat(Box::new(beat.clone()))));
         }
     }

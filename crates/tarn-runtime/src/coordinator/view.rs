@@ -37,6 +37,8 @@ impl Desk {
             checkpoints: progress.checkpoints,
             last_checkpoint: self.chronicle.last_complete_checkpoint(),
             commit_delays: self.chronicle.all_delays.clone(),
+            tick_interval_us: self.coordinator.tick_interval().as_micros() as u64,
+            finality_us: self.coordinator.finality().as_micros() as u64,
             recoveries: self.timeline.recoveries(),
             ..Status::default()
         };

@@ -22,6 +22,7 @@ pub fn of_job(status: &Status) -> Response {
     page.recoveries(status);
     page.checkpoints(status);
     page.commit_delays(&status.commit_delays);
+    page.ticks(status);
     page.tasks(status);
     page.workers(status);
     page.into_response()
@@ -111,6 +112,12 @@ impl Page {
         }
         self.line("_sum", &[], delays.sum_us as f64 / 1e6);
         self.line("_count", &[], count);
+    }
+
+    fn ticks(&mut self, status: &Status) {
+        let [interval, finality] = [status.tick_interval_us, status.finality_us].map(|us| us as f64 / 1e6);
+        self.gauge("tick_interval_seconds", "The present time between ticks, and so between commits.", interval);
+        self.gauge("finality_seconds", "How long a tick has lately taken to become final.", finality);
     }
 
     /// A vertex goes by its first stage. No label names the worker, so that a series outlives a takeover.

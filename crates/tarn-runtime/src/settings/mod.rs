@@ -61,7 +61,7 @@ pub struct Settings {
     #[arg(long, value_name = "WHEN", default_value = "auto")]
     pub report_tree: When,
 
-    /// The time between the coordinator's ticks, and so between commits of output; by default longer above 20 workers
+    /// The least time between the coordinator's ticks, and so between commits of output; by default longer above 20 workers
     #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "10ms")]
     pub tick_interval: Duration,
 

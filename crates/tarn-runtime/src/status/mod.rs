@@ -59,6 +59,10 @@ pub struct Status {
     pub progress: Vec<Progress>,
     /// The times from a sink's step until its output was committed, under this leader.
     pub commit_delays: Delays,
+    /// The present time between ticks, and so between commits. It rises above `tick-interval` when `finality_us` does.
+    pub tick_interval_us: u64,
+    /// How long a tick has lately taken to become final, which is mostly the slowest worker's write to the ledger.
+    pub finality_us: u64,
     /// The workers that are up.
     pub workers: Vec<WorkerStatus>,
     /// The leader and its spares.

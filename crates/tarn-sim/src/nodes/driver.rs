@@ -8,6 +8,7 @@ use crate::world::{Call, Cargo, Due, Node, Packet, Reply, World};
 use crate::{FailureKind, Moment};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 use tarn_protocol::message::{Body, Message};
 use tarn_protocol::worker::{Changed, Driver, Event, Made, Offer};
 use tarn_protocol::{Mark, Role, TaskId, Tick, Watermark, WorkerId, memo_at_rest};
@@ -150,6 +151,10 @@ impl Driver for Hands<'_> {
 
     fn mark(&mut self, task: TaskId, mark: Mark) {
         self.world.note(Moment::Worker(mark), Some(task));
+    }
+
+    fn note_commit_delay(&mut self, delay: Duration) {
+        self.world.traffic.commit_delays.push(delay);
     }
 
     fn retire(&mut self, role: Role) {

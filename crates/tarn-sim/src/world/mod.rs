@@ -36,6 +36,9 @@ pub(crate) struct World {
     pub largest_step_bytes: usize,
     /// Whether workers say that input is piling up.
     pub is_overloaded: bool,
+    pub traffic: Traffic,
+    /// When the broker will have served the requests that it has.
+    broker_free_at: Time,
     pub moments: Vec<(Moment, Option<TaskId>)>,
     /// The first promise to be broken, which ends the run.
     pub failure: Option<Failure>,
@@ -43,6 +46,15 @@ pub(crate) struct World {
     pub verbosity: u8,
     barriers: network::Barriers,
     agenda: Agenda,
+}
+
+/// What the job has asked of the broker, and how long its output has waited.
+#[derive(Debug, Default)]
+pub struct Traffic {
+    /// Requests to the ledger and the output store.
+    pub requests: u64,
+    /// For each step of a sink, the time until its output was committed.
+    pub commit_delays: Vec<Duration>,
 }
 
 impl World {
@@ -57,6 +69,8 @@ impl World {
             version: 0,
             largest_step_bytes: 0,
             is_overloaded: false,
+            traffic: Traffic::default(),
+            broker_free_at: Time::ZERO,
             moments: Vec::new(),
             failure: None,
             verbosity: 0,

@@ -1,6 +1,6 @@
 //! The network. A sound link keeps order; weather and barriers make it lose, repeat, reorder and stall.
 
-use super::{Cargo, Due, Node, Packet, Reply, World};
+use super::{Cargo, Due, Node, Packet, Reply, Store, World};
 use serde::{Serialize, de::DeserializeOwned};
 use std::time::Duration;
 use tarn_protocol::wire;
@@ -82,6 +82,11 @@ impl World {
             }
             _ => self.up_to(self.setup.store_latency),
         };
+        if matches!(packet.to, Node::Store(Store::Ledger | Store::Output)) {
+            self.traffic.requests += 1;
+            self.broker_free_at = self.broker_free_at.max(self.now) + self.setup.request_cost;
+            delay += self.broker_free_at - self.now;
+        }
         if self.chance(self.weather.late_permille) {
             delay += self.up_to(self.weather.lateness);
         }

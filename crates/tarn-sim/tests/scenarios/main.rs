@@ -6,6 +6,7 @@ mod evictions;
 mod found;
 mod links;
 mod operations;
+mod pace;
 mod resuming;
 mod rules;
 mod trades;
