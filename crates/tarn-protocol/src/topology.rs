@@ -24,20 +24,29 @@ pub struct Topology {
     vertices: Vec<Vertex>,
     /// The first task of each vertex, and then the number of tasks.
     starts: Vec<u32>,
+    /// For each vertex, the one that has its tasks' partners.
+    partners: Vec<Option<VertexId>>,
 }
 
 impl Topology {
     /// # Panics
     /// If a vertex has no tasks, or its upstreams are not earlier vertices in ascending order.
     pub fn new(vertices: Vec<Vertex>) -> Topology {
-        let mut starts = vec![0];
+        let (mut starts, mut partners) = (vec![0], vec![None; vertices.len()]);
         for (id, vertex) in vertices.iter().enumerate() {
             assert!(vertex.parallelism > 0, "vertex {id} has no tasks");
             let ordered = vertex.upstreams.iter().chain([&VertexId(id)]).is_sorted_by(|a, b| a < b);
             assert!(ordered, "the upstreams of vertex {id} are out of order");
             starts.push(starts[id] + vertex.parallelism);
+            let is_free_source = |source: &&VertexId| {
+                let Vertex { parallelism, upstreams, .. } = &vertices[source.0];
+                upstreams.is_empty() && *parallelism == vertex.parallelism && partners[source.0].is_none()
+            };
+            if let Some(source) = vertex.upstreams.iter().find(is_free_source) {
+                (partners[source.0], partners[id]) = (Some(VertexId(id)), Some(*source));
+            }
         }
-        Topology { vertices, starts }
+        Topology { vertices, starts, partners }
     }
 
     /// Every vertex, in order.
@@ -64,6 +73,18 @@ impl Topology {
     pub fn locate(&self, task: TaskId) -> (VertexId, u32) {
         let vertex = self.starts.partition_point(|start| *start <= task.0) - 1;
         (VertexId(vertex), task.0 - self.starts[vertex])
+    }
+
+    /// The task that should share a worker with this one. A source task and the task of the same index in the first
+    /// vertex that it feeds are each other's partners, if the two vertices have the same parallelism.
+    pub fn partner(&self, task: TaskId) -> Option<TaskId> {
+        let (vertex, index) = self.locate(task);
+        self.partners[vertex.0].map(|other| TaskId(self.starts[other.0] + index))
+    }
+
+    /// Each source task that has a partner, with that partner.
+    pub fn pairs(&self) -> impl Iterator<Item = (TaskId, TaskId)> {
+        self.tasks().filter_map(|task| Some((task, self.partner(task).filter(|partner| *partner > task)?)))
     }
 
     /// Whether a task commits output.

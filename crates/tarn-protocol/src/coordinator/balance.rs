@@ -6,13 +6,14 @@
 
 use super::effort::Efforts;
 use super::load::Load;
-use super::relief;
 use super::roles::{promote, trade};
+use super::{pairs, relief};
 use crate::{Assignment, Move, Placement, Seat, TaskId, Tick, Topology, VertexId, WorkerId};
 
-const SHORT_OF_HEAVY: f32 = 0.9;
+/// Each standby is a copy of state to make, so only a difference of this many is worth mending.
+pub(super) const STANDBY_SLACK: usize = 3;
 
-/// Plans the moves that would even out primaries, or failing that standbys, and if the job has been `steady` for
+/// Plans the moves that would even out primaries and join partners, or failing that standbys, and if the job has been `steady` for
 /// long enough to be measured, its work. Returns whether it planned any.
 pub(super) fn plan(next: &mut Assignment, topology: &Topology, efforts: &Efforts, steady: bool) -> bool {
     let mut load = Load::of(next, topology, efforts);
@@ -20,16 +21,17 @@ pub(super) fn plan(next: &mut Assignment, topology: &Topology, efforts: &Efforts
     if is_moving {
         return false;
     }
-    plan_primaries(next, topology, &mut load)
+    plan_primaries(next, topology, &mut load);
+    pairs::plan_primaries(next, topology, &mut load)
         || plan_standbys(next, &mut load, true)
         || plan_standbys(next, &mut load, false)
+        || pairs::plan_standbys(next, topology, &mut load)
         || steady && relief::plan(next, &mut load)
 }
 
 /// Tasks of one vertex cost about the same and those of different vertices do not, so it evens out each vertex first,
 /// and then the totals by moves that keep each vertex even.
-fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) -> bool {
-    let mut planned = false;
+fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) {
     let mut counts = vec![vec![0usize; load.len()]; topology.vertices().len()];
     for (task, placement) in next.placements() {
         counts[topology.locate(task).0.0][load.index(placement.primary)] += 1;
@@ -40,7 +42,7 @@ fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) -
                 let rank = |index: &usize| (counts[*index], load.primaries[*index]);
                 let (Some(from), Some(to)) = ((0..load.len()).max_by_key(rank), (0..load.len()).min_by_key(rank))
                 else {
-                    return false;
+                    return;
                 };
                 let evens_totals = counts[from] > counts[to] && load.primaries[from] >= load.primaries[to] + 2;
                 if counts[from] < counts[to] + 2 && !(totals_too && evens_totals) {
@@ -50,11 +52,9 @@ fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) -
                 send_primary(&mut next.tasks[task.index()], load.worker(to));
                 (counts[from], counts[to]) = (counts[from] - 1, counts[to] + 1);
                 load.move_primary(task, from, to);
-                planned = true;
             }
         }
     }
-    planned
 }
 
 /// Which of `tasks` should go from one member to another, if any can.
@@ -68,7 +68,7 @@ fn choose_task(
     let can_move = |task: &TaskId| {
         let (placement, after) = (&next.tasks[task.index()], load.work[to] + load.weight(*task));
         // Counts must not undo what was done for the sake of measured work.
-        (after <= load.heavy * SHORT_OF_HEAVY || after < load.work[from])
+        (load.has_room(to, load.weight(*task)) || after < load.work[from])
             && placement.primary == load.worker(from)
             && placement.moving.is_none()
             && load.can_take(placement, to)
@@ -84,15 +84,16 @@ pub(super) fn send_primary(placement: &mut Placement, worker: WorkerId) {
     placement.moving = Some(if has_copy { Move::TradeWith(worker) } else { Move::PrimaryTo(worker) });
 }
 
-/// Each standby is a copy of state to make, so only a clear imbalance is worth mending. Moves that also spread
-/// their vertex more evenly are tried first.
+/// Moves that also spread their vertex more evenly are tried first.
 fn plan_standbys(next: &mut Assignment, load: &mut Load, must_spread_vertex: bool) -> bool {
-    const SLACK: usize = 3;
     let mut planned = false;
-    for (task, placement) in (0..).map(TaskId).zip(&mut next.tasks) {
+    for task in (0..next.tasks.len() as u32).map(TaskId) {
+        let Some(placement) = next.tasks.get(task.index()).filter(|it| it.moving.is_none()) else { continue };
         let busiest = placement.standbys.iter().map(|seat| seat.worker).max_by_key(|w| load.standbys[load.index(*w)]);
         let fewest = load.standbys.iter().copied().min().unwrap_or(0);
-        let Some(from) = busiest.filter(|from| load.standbys[load.index(*from)] >= fewest + SLACK) else { continue };
+        let Some(from) = busiest.filter(|from| load.standbys[load.index(*from)] >= fewest + STANDBY_SLACK) else {
+            continue;
+        };
         let Some(to) = load.emptiest_for_standby(task, placement) else { continue };
         let from_index = load.index(from);
         if must_spread_vertex && load.siblings(task, load.index(to)) >= load.siblings(task, from_index) {
@@ -100,15 +101,27 @@ fn plan_standbys(next: &mut Assignment, load: &mut Load, must_spread_vertex: boo
         }
         // Counts must not undo what was done for the sake of measured work.
         let is_no_worse = load.could_promote(task, load.index(to)) || !load.could_promote(task, from_index);
-        if is_no_worse && load.standbys[from_index] >= load.standbys[load.index(to)] + SLACK {
-            placement.moving = Some(Move::StandbyFrom(from));
-            placement.standbys.push(Seat::joining(to, next.epoch));
-            load.standbys[from_index] -= 1;
-            load.add_standby(task, placement.primary, to);
+        if is_no_worse && load.standbys[from_index] >= load.standbys[load.index(to)] + STANDBY_SLACK {
+            let follows = |partner: &TaskId| {
+                let (other, to) = (&next.tasks[partner.index()], load.index(to));
+                let is_beside = other.moving.is_none() && other.seat(from).is_some();
+                is_beside && load.is_free_for(other, to) && load.could_promote(*partner, to)
+            };
+            let partner = load.partner_beside(task).filter(follows);
+            [task].into_iter().chain(partner).for_each(|task| move_standby(next, load, task, from, to));
             planned = true;
         }
     }
     planned
+}
+
+/// Plans to replace the standby on `from` with one on `to`.
+pub(super) fn move_standby(next: &mut Assignment, load: &mut Load, task: TaskId, from: WorkerId, to: WorkerId) {
+    let (placement, from_index) = (&mut next.tasks[task.index()], load.index(from));
+    placement.moving = Some(Move::StandbyFrom(from));
+    placement.standbys.push(Seat::joining(to, next.epoch));
+    load.standbys[from_index] -= 1;
+    load.add_standby(task, placement.primary, to);
 }
 
 /// Makes the trades, whose primaries have stopped at `cut`.

@@ -50,7 +50,7 @@ fn choose_move(task: TaskId, placement: &Placement, leaving: &[WorkerId], load: 
         return Some(Move::StandbyFrom(departing));
     }
     let fits = |index: &usize| load.can_take(placement, *index);
-    let to = staying().filter(fits).min_by_key(|index| (!load.could_promote(task, *index), load.primaries[*index]))?;
+    let to = staying().filter(fits).min_by_key(|index| load.cost_of_primary(task, *index))?;
     load.move_primary(task, load.index(departing), to);
     Some(Move::PrimaryTo(load.worker(to)))
 }

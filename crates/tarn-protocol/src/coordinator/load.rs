@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 /// A worker is heavy if it uses more than this share of its core, and this many times the average.
 const HEAVY_WORK: f32 = 0.6;
 const HEAVY_RATIO: f32 = 1.25;
+const SHORT_OF_HEAVY: f32 = 0.9;
 
 /// Counts of roles, and measured work, by each member's place in the assignment.
 pub(super) struct Load<'a> {
@@ -21,6 +22,9 @@ pub(super) struct Load<'a> {
     is_leaving: Vec<bool>,
     pub primaries: Vec<usize>,
     pub standbys: Vec<usize>,
+    /// For each task, the member that runs it, and those that have its standbys.
+    homes: Vec<Option<usize>>,
+    seats: Vec<Vec<usize>>,
     /// How many standbys the second member holds for the first.
     pairs: BTreeMap<(usize, usize), usize>,
     /// For each vertex, how many copies of its tasks each member holds. Sizes of state are not reported, but those
@@ -42,6 +46,8 @@ impl Load<'_> {
             is_leaving: members.iter().map(|member| assignment.leaving.contains(&member.id)).collect(),
             primaries: vec![0; members.len()],
             standbys: vec![0; members.len()],
+            homes: vec![None; assignment.tasks.len()],
+            seats: vec![Vec::new(); assignment.tasks.len()],
             pairs: BTreeMap::new(),
             copies: BTreeMap::new(),
         };
@@ -78,7 +84,24 @@ impl Load<'_> {
         self.work[index] + self.weight(task) < 1.0
     }
 
+    /// Whether the member at `index` would stay clear of being heavy with this much more work.
+    pub fn has_room(&self, index: usize, work: f32) -> bool {
+        self.work[index] + work <= self.heavy * SHORT_OF_HEAVY
+    }
+
+    /// Ranks the members that a task could go to when its own is lost or leaves. The lowest is the best.
+    pub fn cost_of_primary(&self, task: TaskId, index: usize) -> impl Ord + use<> {
+        let runs_partner = self.topology.partner(task).is_some_and(|it| self.homes[it.index()] == Some(index));
+        (!self.could_promote(task, index), !runs_partner, self.primaries[index])
+    }
+
+    /// The task's partner, if one member runs both.
+    pub fn partner_beside(&self, task: TaskId) -> Option<TaskId> {
+        self.topology.partner(task).filter(|partner| self.homes[partner.index()] == self.homes[task.index()])
+    }
+
     pub fn add_primary(&mut self, task: TaskId, index: usize) {
+        self.homes[task.index()] = Some(index);
         self.primaries[index] += 1;
         self.work[index] += self.weight(task);
     }
@@ -92,6 +115,7 @@ impl Load<'_> {
     pub fn add_standby(&mut self, task: TaskId, primary: WorkerId, standby: WorkerId) {
         let pair = (self.index(primary), self.index(standby));
         self.standbys[pair.1] += 1;
+        self.seats[task.index()].push(pair.1);
         *self.pairs.entry(pair).or_default() += 1;
         self.add_copy(task, pair.1);
     }
@@ -117,9 +141,15 @@ impl Load<'_> {
 
     /// The best place for one more standby. One worker's standbys are scattered, so that when it fails the replay, the
     /// extra load and the rebuilding are shared by many. But first each vertex is spread evenly: one of them may have
-    /// nearly all the state, and a worker with twice its share of that would outgrow its memory.
+    /// nearly all the state, and a worker with twice its share of that would outgrow its memory. Partners
+    /// share their standbys' workers, so that a takeover does not part them.
     pub fn best_for_standby(&self, task: TaskId, placement: &Placement) -> Option<WorkerId> {
-        self.choose_seat(task, placement, |index| self.siblings(task, index))
+        let partner = self.partner_beside(task);
+        self.choose_seat(task, placement, |index| match partner {
+            Some(partner) if self.seats[partner.index()].contains(&index) => 0,
+            Some(partner) => 1 + self.siblings(task, index) + self.siblings(partner, index),
+            None => self.siblings(task, index),
+        })
     }
 
     /// The same, by counts of standbys alone.

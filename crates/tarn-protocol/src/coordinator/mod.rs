@@ -18,6 +18,7 @@ mod failures;
 mod leading;
 mod load;
 mod pace;
+mod pairs;
 mod pulse;
 mod relief;
 mod resuming;

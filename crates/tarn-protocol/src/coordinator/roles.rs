@@ -2,6 +2,7 @@
 
 use super::effort::Efforts;
 use super::load::Load;
+use super::pairs;
 use super::stopping::course_after_rollback;
 use crate::{Assignment, Course, Epoch, Member, Placement, Progress, Record, Seat, TaskId, Tick, Topology, WorkerId};
 
@@ -32,9 +33,8 @@ pub(super) fn take_over(next: &mut Assignment, topology: &Topology, efforts: &Ef
         (0..).map(TaskId).zip(&mut next.tasks).filter(|(_, placement)| failed.contains(&placement.primary))
     {
         let candidates = placement.promotable(cut).map(|seat| load.index(seat.worker));
-        let chosen = candidates
-            .min_by_key(|index| (!load.could_promote(task, *index), load.primaries[*index]))
-            .expect("the job survives this failure");
+        let chosen =
+            candidates.min_by_key(|index| load.cost_of_primary(task, *index)).expect("the job survives this failure");
         load.add_primary(task, chosen);
         promote(placement, load.worker(chosen), next.epoch, cut);
         promoted = true;
@@ -76,6 +76,7 @@ pub(super) fn roll_back(next: &mut Assignment, progress: &mut Progress, topology
         appoint(placement, member.id, next.epoch);
     }
     (next.members, next.rollback) = (members, next.epoch);
+    pairs::arrange(next, topology, &mut Load::of(next, topology, &Efforts::default()));
     // To go on from a stopping point undoes nothing.
     let is_resumed = progress.course == Course::Stopped || is_first;
     next.rollbacks += u64::from(progress.started && !is_resumed);

@@ -13,7 +13,11 @@ pub(super) fn fill(next: &mut Assignment, topology: &Topology, efforts: &Efforts
         return false;
     }
     let (mut load, mut added) = (Load::of(next, topology, efforts), false);
-    for (task, placement) in (0..).map(TaskId).zip(&mut next.tasks) {
+    // Partners take two places at once, so they choose first, and the rest even out the counts.
+    let pairs = topology.pairs().filter(|(source, _)| load.partner_beside(*source).is_some());
+    let order: Vec<TaskId> = pairs.flat_map(<[TaskId; 2]>::from).chain(topology.tasks()).collect();
+    for task in order {
+        let placement = &mut next.tasks[task.index()];
         while placement.standbys.len() < placement.standbys_wanted(tolerate) {
             let chosen = match placement.moving {
                 Some(Move::PrimaryTo(worker)) if placement.seat(worker).is_none() => Some(worker),

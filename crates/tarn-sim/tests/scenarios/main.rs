@@ -7,6 +7,7 @@ mod found;
 mod links;
 mod operations;
 mod pace;
+mod pairs;
 mod resuming;
 mod rules;
 mod trades;
