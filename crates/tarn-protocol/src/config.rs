@@ -80,6 +80,17 @@ pub enum Safeguard {
     Fence,
     /// Rule 4: a sink checks that it is still the owner after it has fenced.
     OwnerCheck,
+    /// Rule 4: it checks again each time that it has opened anew.
+    OwnerRecheck,
+    /// Rule 4: a writer skips what each partition already has. This and the next three are a connector's to keep, so
+    /// the simulator takes them from its model of one.
+    SkipWritten,
+    /// Rule 4: a partition is listed in the sink's bookmark before it is written.
+    ListFirst,
+    /// Rule 4: an open fences every partition that the bookmark lists.
+    FenceListed,
+    /// Rule 9: a rollback's target counts a commit that only some partitions have.
+    PartialTarget,
     /// Rule 5: a cut records the output that is not known to be consumed.
     InFlightTail,
     /// A job stops only at a cut at which nothing is in flight.

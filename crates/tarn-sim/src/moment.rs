@@ -57,6 +57,18 @@ pub enum Moment {
     OpenRefused,
     /// An older incarnation fenced a newer one.
     ZombieFenced,
+    /// A writer without transactions confirmed fewer frames than it had been given.
+    CommitPartial,
+    /// Its commit failed because its lease had ended.
+    LeaseEnded,
+    /// It left out a message that an earlier writer had written.
+    MessageSkipped,
+    /// A partition was sent a batch that it already had.
+    BatchRepeated,
+    /// An open met a later one's fence.
+    OpenOvertaken,
+    /// An open found one partition further on than another.
+    OpenFoundUnevenPartitions,
     /// Only some of a ledger write's entries landed.
     LedgerWriteTorn,
     /// The ledger let go of entries.

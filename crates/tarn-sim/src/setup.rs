@@ -43,13 +43,15 @@ pub struct Setup {
     pub roles_apart: bool,
 }
 
-/// The two kinds of output store.
+/// The kinds of output store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fencing {
     /// An incarnation older than one that it has seen is refused.
     RefusesOlder,
-    /// Whoever fences last wins, as in Kafka.
+    /// Whoever fences last wins, as with Kafka's transactions.
     LastWins,
+    /// The same, but there are no transactions: each partition is fenced, and advances, alone.
+    EachPartition,
 }
 
 /// For each vertex of a shape, its upstreams.
@@ -122,7 +124,10 @@ impl Setup {
             config: draw_config(rng, tolerate, hosts.len()),
             hosts,
             coordinators: pick(rng, &[1, 2, 2, 2, 3]),
-            fencing: pick(rng, &[Fencing::RefusesOlder, Fencing::LastWins]),
+            fencing: pick(
+                rng,
+                &[Fencing::RefusesOlder, Fencing::EachPartition, Fencing::EachPartition, Fencing::LastWins],
+            ),
             link_latency: MILLI * pick(rng, &[1, 1, 3, 6]),
             store_latency: MILLI * pick(rng, &[1, 3, 10]),
             request_cost: Duration::ZERO,

@@ -99,7 +99,8 @@ impl Sink {
                 // The store may know of less than it has confirmed, but then has a part of every such frame.
                 let confirmed = start.max(self.log.first().min(begun));
                 let counts = Counts { confirmed, given: confirmed, begun, is_told: false, is_closed: false };
-                if cx.config().keeps(Safeguard::OwnerCheck) {
+                let is_due = self.found.is_none() || cx.config().keeps(Safeguard::OwnerRecheck);
+                if is_due && cx.config().keeps(Safeguard::OwnerCheck) {
                     cx.driver.read_owner(self.role);
                     Phase::Checking(counts)
                 } else {

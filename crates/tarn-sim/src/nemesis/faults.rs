@@ -33,6 +33,8 @@ pub(crate) enum Fault {
     /// The processes fall into two sides.
     Split,
     StoreAway,
+    /// Some partitions of the output have no leader, if the store is one that shows that.
+    PartitionsAway,
     LeaderCrash,
     LeaderPause,
     LeaderCutOffFromWorkers,
@@ -109,6 +111,12 @@ impl Sim {
                 })
             }
             Fault::StoreAway => self.obstruct(move |packet| packet.to == store),
+            Fault::PartitionsAway => {
+                let away = self.world.rng.u8(..);
+                self.obstruct(move |packet| {
+                    packet.partition().is_some_and(|partition| away >> (partition % 8) & 1 == 1)
+                })
+            }
             Fault::LeaderCrash => self.kill([leader], heads),
             Fault::LeaderPause => self.freeze(leader, heads),
             Fault::LeaderCutOffFromWorkers => self.sever(leader, Node::is_worker),

@@ -14,10 +14,11 @@ impl Nemesis<'_> {
         self.wait_for(self.silence * 8, Sim::is_protected);
         self.sim.set_input_flowing(true);
         let task = self.any_task();
-        match self.rng.u8(..5) {
+        match self.rng.u8(..6) {
             0 | 1 => self.orphan_consumers(),
             2 => self.strand_steps_in_ledger(task),
             3 => self.raise_zombie_sink(),
+            4 => self.interrupt_commit(),
             _ => self.keep_in_the_dark(task),
         }
     }
@@ -57,11 +58,28 @@ impl Nemesis<'_> {
         self.plan(vec![Remedy::Lift(mute), Remedy::Lift(no_checkpoints)]);
     }
 
-    /// A sink with final output in hand is left behind by a rollback, and its request to fence lands afterwards.
-    fn raise_zombie_sink(&mut self) {
+    /// A sink is replaced while some of its partitions are behind the others, and their batches land afterwards.
+    fn interrupt_commit(&mut self) {
+        let task = self.any_sink();
+        let (victim, behind) = (self.sim.primary(task), self.rng.u8(..));
+        let is_behind = move |partition: u32| behind >> (partition % 8) & 1 == 1;
+        let stall = self.sim.hold(move |packet| packet.from == victim && packet.partition().is_some_and(is_behind));
+        self.wait_up_to(self.silence);
+        let fault = pick(&mut self.rng, &[Fault::Crash, Fault::CutOffFromCoordinators, Fault::CrashWithStandbys]);
+        self.strike(fault, victim);
+        self.wait_for_any(self.silence * 8, &[Moment::OpenFoundUnevenPartitions, Mark::FirstCommit.into()]);
+        self.sim.lift(stall);
+    }
+
+    fn any_sink(&mut self) -> TaskId {
         let topology = &self.sim.world.setup.topology;
         let sinks: Vec<TaskId> = topology.tasks().filter(|task| topology.is_sink(*task)).collect();
-        let task = pick(&mut self.rng, &sinks);
+        pick(&mut self.rng, &sinks)
+    }
+
+    /// A sink with final output in hand is left behind by a rollback, and its request to fence lands afterwards.
+    fn raise_zombie_sink(&mut self) {
+        let task = self.any_sink();
         let zombie = self.sim.primary(task);
         let fencing = self.sim.hold(move |packet| packet.from == zombie && packet.opens_sink());
         let failing = self.sim.lose(move |packet| packet.from == zombie && packet.committer().is_some());

@@ -1,6 +1,6 @@
 //! How hard a run is hit, and so what it must show.
 
-use crate::{Failure, FailureKind, Moment, Setup, Sim};
+use crate::{Failure, FailureKind, Fencing, Moment, Setup, Sim};
 use fastrand::Rng;
 use tarn_protocol::TaskId;
 
@@ -41,6 +41,10 @@ impl Regime {
         };
         if regime == Regime::NondeterministicStage {
             setup.nondeterministic = Some(TaskId(rng.u32(..setup.topology.task_count() as u32)));
+        }
+        // Without transactions, a partition's loss cannot be told from its having had nothing to write.
+        if regime == Regime::ForgetfulOutput && setup.fencing == Fencing::EachPartition {
+            setup.fencing = Fencing::LastWins;
         }
         regime
     }

@@ -1,5 +1,6 @@
 //! A simulated worker's hands. They panic at any call that [`Driver`]'s documentation does not allow.
 
+use super::appender::Appender;
 use super::node_of;
 use crate::event_time::EventTime;
 use crate::job::{self, Rows, Stages};
@@ -39,6 +40,8 @@ pub(crate) struct Holding {
     is_inheriting: bool,
     uploading: Tick,
     writer: Option<u64>,
+    /// In its place, if the output store has no transactions.
+    appender: Option<Appender>,
 }
 
 pub(super) struct Hands<'a> {
@@ -92,6 +95,18 @@ impl Hands<'_> {
                 self.holdings.get_mut(&sink)?.writer = Some(writer);
                 Some(Event::SinkOpened(sink, count..count, frontier))
             }
+            Reply::OpenedPartitions { sink, writer, generation, found } => {
+                let event = Event::SinkOpened(sink, found.count..found.frames_begun(), found.frontier);
+                self.holdings.get_mut(&sink)?.appender = Some(Appender::new(self.me, sink, writer, generation, found));
+                Some(event)
+            }
+            Reply::Written { sink, writer, partition, end } => {
+                appender(self.holdings, sink, writer)?.on_written(self.world, partition, end)
+            }
+            Reply::WriteFailed { sink, writer } => appender(self.holdings, sink, writer)?.on_failed(self.world),
+            Reply::Waited { sink, writer, order } => {
+                appender(self.holdings, sink, writer)?.on_waited(self.world, order)
+            }
             Reply::Downloaded(primary, Some((rows, part))) => {
                 self.holdings.get_mut(&primary)?.rows = Some(rows);
                 self.world.call(self.me, Call::ReadLedger(primary, Some(part)));
@@ -135,6 +150,11 @@ impl Hands<'_> {
             self.world.fail(FailureKind::Untidy.because(format!("{what} of {size_bytes} bytes was not split")));
         }
     }
+}
+
+/// The writer that an answer is for, unless it has been dropped.
+fn appender(holdings: &mut Holdings, sink: Role, writer: u64) -> Option<&mut Appender> {
+    holdings.get_mut(&sink)?.appender.as_mut().filter(|appender| appender.writer == writer)
 }
 
 impl Driver for Hands<'_> {
@@ -355,7 +375,8 @@ impl Driver for Hands<'_> {
     }
 
     fn open_sink(&mut self, primary: Role) {
-        self.holding(primary).writer = None;
+        let holding = self.holding(primary);
+        (holding.writer, holding.appender) = (None, None);
         self.world.call(self.me, Call::Open(primary));
     }
 
@@ -365,7 +386,15 @@ impl Driver for Hands<'_> {
 
     fn commit(&mut self, sink: Role, frames: Vec<Bytes>, count: u64, frontier: Tick) {
         self.check_split("a transaction", &frames, self.world.setup.config.limits.commit_bytes);
+        if let Some(appender) = self.holdings.get_mut(&sink).and_then(|holding| holding.appender.as_mut()) {
+            return appender.commit(self.world, &frames, count, frontier);
+        }
         let writer = self.holding(sink).writer.expect("a sink commits only once it is open");
         self.world.call(self.me, Call::Commit { sink, writer, frames, count, frontier });
+    }
+
+    fn flush_sink(&mut self, sink: Role, count: u64, closes: bool) -> bool {
+        let appender = self.holdings.get_mut(&sink).and_then(|holding| holding.appender.as_mut());
+        appender.map(|appender| appender.flush(self.world, count, closes)).is_some()
     }
 }

@@ -1,5 +1,6 @@
 //! The simulated processes, each of which drives one of the protocol's two machines.
 
+mod appender;
 mod coordinator;
 mod driver;
 mod worker;

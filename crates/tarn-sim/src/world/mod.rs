@@ -4,6 +4,7 @@ mod agenda;
 mod network;
 mod output;
 mod packet;
+pub(crate) mod partitions;
 mod stores;
 
 pub(crate) use agenda::Due;
@@ -19,7 +20,7 @@ use fastrand::Rng;
 use std::fmt;
 use std::io::Write;
 use std::time::Duration;
-use tarn_protocol::{TaskId, Time};
+use tarn_protocol::{Safeguard, TaskId, Time};
 
 pub(crate) struct World {
     pub setup: Setup,
@@ -96,6 +97,10 @@ impl World {
         let end = &mut self.input_ends[source.index()];
         self.output.audit.expect(&self.setup.topology, source, *end);
         *end += 1;
+    }
+
+    pub fn keeps(&self, safeguard: Safeguard) -> bool {
+        self.setup.config.without != Some(safeguard)
     }
 
     pub fn chance(&mut self, permille: u32) -> bool {

@@ -1,6 +1,7 @@
 //! The output store. All that it commits goes straight to the audit.
 
 use super::World;
+use super::partitions::Shelf;
 use crate::audit::Audit;
 use crate::{FailureKind, Fencing, Moment};
 use bytes::Bytes;
@@ -12,13 +13,16 @@ pub(crate) struct Output {
     pub audit: Audit,
     pub transactions: Vec<Transaction>,
     sinks: BTreeMap<TaskId, Sink>,
+    /// In place of those, if there are no transactions.
+    pub(super) shelves: BTreeMap<TaskId, Shelf>,
 }
 
+/// A transaction, or a batch of a store that has none.
 pub(crate) struct Transaction {
     pub sink: TaskId,
     pub frames: Vec<Bytes>,
-    count: u64,
-    frontier: Tick,
+    pub(super) count: u64,
+    pub(super) frontier: Tick,
 }
 
 #[derive(Default)]
@@ -96,7 +100,7 @@ impl World {
         kept.into_iter().for_each(|transaction| self.publish(transaction));
     }
 
-    fn publish(&mut self, transaction: Transaction) {
+    pub(super) fn publish(&mut self, transaction: Transaction) {
         let read = transaction.frames.iter().try_for_each(|frame| self.output.audit.read(&self.setup.topology, frame));
         if let Err(detail) = read {
             self.fail(FailureKind::Wrong.because(detail));

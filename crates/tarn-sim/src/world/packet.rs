@@ -1,5 +1,6 @@
 //! What travels between processes and stores.
 
+use super::partitions::{Bookmark, Opening, Write};
 use crate::job::Rows;
 use bytes::Bytes;
 use tarn_protocol::message::{Body, Effort, Hearing, Letter, Message, Order, Report};
@@ -88,6 +89,9 @@ pub(crate) enum Call {
         count: u64,
         frontier: Tick,
     },
+    /// These two go to an output store whose partitions advance alone.
+    Opening(Opening),
+    Write(Write),
     Upload(Role, Tick, Rows, Bytes),
     Download(Role, Tick),
     Prune(Tick),
@@ -102,6 +106,29 @@ pub(crate) enum Reply {
         sink: Role,
         writer: u64,
         count: u64,
+    },
+    OpenedPartitions {
+        sink: Role,
+        writer: u64,
+        generation: Epoch,
+        found: Bookmark,
+    },
+    /// A batch has landed in a partition that now ends at `end`, or else a bookmark has.
+    Written {
+        sink: Role,
+        writer: u64,
+        partition: Option<u32>,
+        end: usize,
+    },
+    WriteFailed {
+        sink: Role,
+        writer: u64,
+    },
+    /// From a writer to itself: it has waited long enough for a commit or a flush.
+    Waited {
+        sink: Role,
+        writer: u64,
+        order: u64,
     },
     /// `None` if the part is not there.
     Downloaded(Role, Option<(Rows, Bytes)>),
@@ -155,9 +182,21 @@ impl Packet {
         matches!(self.cargo, Cargo::Call(Call::Append(..)))
     }
 
-    /// The sink whose transaction it holds, if it holds one.
+    /// The sink whose transaction, batch or bookmark it holds, if it holds one.
     pub fn committer(&self) -> Option<TaskId> {
-        if let Cargo::Call(Call::Commit { sink, .. }) = &self.cargo { Some(sink.task) } else { None }
+        match &self.cargo {
+            Cargo::Call(Call::Commit { sink, .. } | Call::Write(Write { sink, .. })) => Some(sink.task),
+            _ => None,
+        }
+    }
+
+    /// The partition of the output that it writes or fences, if it is for one alone.
+    pub fn partition(&self) -> Option<u32> {
+        match &self.cargo {
+            Cargo::Call(Call::Write(write)) => write.content.partition(),
+            Cargo::Call(Call::Opening(opening)) => opening.unfenced.last().copied(),
+            _ => None,
+        }
     }
 
     /// The order that it holds, if it holds one.
@@ -171,7 +210,9 @@ impl Call {
         match self {
             Call::Read | Call::ReadOwner(_) | Call::Swap(_) => Store::Control,
             Call::Append(..) | Call::ReadLedger(..) | Call::MarkLedger | Call::TrimLedger(_) => Store::Ledger,
-            Call::Open(_) | Call::Fence { .. } | Call::Commit { .. } => Store::Output,
+            Call::Open(_) | Call::Fence { .. } | Call::Commit { .. } | Call::Opening(_) | Call::Write(_) => {
+                Store::Output
+            }
             Call::Upload(..) | Call::Download(..) | Call::Prune(_) => Store::Checkpoints,
         }
     }

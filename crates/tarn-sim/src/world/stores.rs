@@ -1,8 +1,8 @@
 //! The control store, the ledger and the checkpoints, and how calls to any store succeed and fail.
 
 use super::{Call, Cargo, Due, Node, Packet, Reply, World};
-use crate::Moment;
 use crate::job::Rows;
+use crate::{Fencing, Moment};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Write;
@@ -41,6 +41,10 @@ impl World {
         match call {
             Call::Read | Call::Swap(_) => self.reply(store, caller, Reply::Stored(None)),
             Call::Commit { sink, .. } => self.reply(store, caller, Reply::Event(Event::CommitFailed(sink))),
+            // A client repeats a batch a few times before it gives up.
+            Call::Write(write) if self.chance(300) => {
+                self.reply(store, caller, Reply::WriteFailed { sink: write.sink, writer: write.writer })
+            }
             Call::MarkLedger | Call::TrimLedger(_) | Call::Prune(_) => {}
             call => {
                 let again = Packet { from: caller, to: store, cargo: Cargo::Call(call) };
@@ -57,7 +61,7 @@ impl World {
                 self.note(Moment::LedgerWriteTorn, None);
                 self.perform(caller, Call::Append(write, entries));
             }
-            Call::Swap(_) | Call::Commit { .. } | Call::Open(_) => {
+            Call::Swap(_) | Call::Commit { .. } | Call::Open(_) | Call::Write(_) => {
                 // It comes from the store itself, so the answer goes nowhere.
                 let (store, delay) = (Node::Store(call.store()), self.up_to(self.setup.store_latency * 3));
                 self.schedule(delay, Due::Arrival(Packet { from: store, to: store, cargo: Cargo::Call(call) }));
@@ -68,6 +72,7 @@ impl World {
 
     fn perform(&mut self, caller: Node, call: Call) -> Option<Reply> {
         let Stores { record, ledger, ledger_end, checkpoints, .. } = &mut self.stores;
+        let has_partitions = self.setup.fencing == Fencing::EachPartition;
         match call {
             Call::Read => Some(Reply::Stored(Some(record.clone()))),
             Call::ReadOwner(sink) => Some(Reply::Event(Event::OwnerRead(sink, record.clone()))),
@@ -92,11 +97,17 @@ impl World {
                 }
                 None
             }
+            Call::Open(sink) if has_partitions => self.begin_opening(caller, sink, None),
+            Call::Opening(opening) => self.go_on_opening(caller, opening),
+            Call::Write(write) => Some(self.write(write)),
             Call::Open(sink) => {
                 self.open_output(sink).map(|(writer, count, frontier)| Reply::Opened { sink, writer, count, frontier })
             }
             Call::Fence { rollback, mut sinks, highest } => {
                 let Some(sink) = sinks.pop() else { return Some(Reply::Fenced(rollback, highest)) };
+                if has_partitions {
+                    return self.begin_opening(caller, sink, Some(Box::new(Call::Fence { rollback, sinks, highest })));
+                }
                 let (_, _, frontier) = self.open_output(sink)?;
                 self.call(caller, Call::Fence { rollback, sinks, highest: highest.max(frontier) });
                 None

@@ -8,6 +8,7 @@ mod links;
 mod operations;
 mod pace;
 mod pairs;
+mod partitions;
 mod resuming;
 mod rules;
 mod trades;

@@ -1,0 +1,222 @@
+//! The output store whose partitions advance alone, as Kafka's do without transactions. Each key has a partition.
+//!
+//! A batch goes to the audit as soon as it lands. An open takes several calls, so anything can happen between them.
+
+use super::output::Transaction;
+use super::{Call, Node, Reply, World};
+use crate::Moment;
+use crate::job::{self, Trail};
+use std::collections::BTreeMap;
+use tarn_protocol::worker::Event;
+use tarn_protocol::{Epoch, Role, Safeguard, Tick};
+
+/// Just before one message of one frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Cursor {
+    pub frame: u64,
+    pub message: usize,
+}
+
+/// What a sink stores now and then about its progress.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Bookmark {
+    pub generation: Epoch,
+    /// How many frames every partition has.
+    pub count: u64,
+    pub frontier: Tick,
+    /// The only partitions that may have anything later.
+    pub listed: BTreeMap<u32, Listing>,
+}
+
+/// A partition has all its messages before `end`, and no later ones in its first `floor` batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Listing {
+    pub end: Cursor,
+    pub floor: usize,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Batch {
+    pub messages: Vec<Trail>,
+    pub first_frame: u64,
+    /// These two are its header.
+    pub end: Cursor,
+    pub frontier: Tick,
+}
+
+/// One idempotent append.
+#[derive(Clone, Debug)]
+pub(crate) struct Write {
+    pub sink: Role,
+    pub writer: u64,
+    pub sequence: u64,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Content {
+    Batch(u32, Batch),
+    Bookmark(Bookmark),
+}
+
+/// An open that is under way.
+#[derive(Clone, Debug)]
+pub(crate) struct Opening {
+    sink: Role,
+    writer: u64,
+    generation: Epoch,
+    /// Read once it has been fenced.
+    bookmark: Option<Bookmark>,
+    pub unfenced: Vec<u32>,
+    /// If it is a rollback's, the call that fences the other sinks.
+    then: Option<Box<Call>>,
+}
+
+/// All that one sink has written.
+#[derive(Default)]
+pub(super) struct Shelf {
+    writers: u64,
+    bookmark: (Fence, Bookmark),
+    /// With each batch's header.
+    partitions: BTreeMap<u32, (Fence, Vec<(Cursor, Tick)>)>,
+}
+
+/// What a partition remembers of a sink's writers.
+#[derive(Default)]
+struct Fence {
+    writer: u64,
+    next_sequence: u64,
+}
+
+impl Fence {
+    /// Refuses a writer that is older than one that it has seen, and remembers any other.
+    fn admits(&mut self, writer: u64) -> bool {
+        if writer > self.writer {
+            *self = Fence { writer, next_sequence: 0 };
+        }
+        writer == self.writer
+    }
+}
+
+impl Cursor {
+    pub fn frames_begun(self) -> u64 {
+        self.frame + u64::from(self.message > 0)
+    }
+}
+
+impl Bookmark {
+    pub fn frames_begun(&self) -> u64 {
+        self.listed.values().map(|listing| listing.end.frames_begun()).fold(self.count, u64::max)
+    }
+}
+
+impl Content {
+    pub fn partition(&self) -> Option<u32> {
+        if let Content::Batch(partition, _) = self { Some(*partition) } else { None }
+    }
+}
+
+impl World {
+    /// How many batches a partition has.
+    pub fn partition_end(&mut self, sink: Role, partition: u32) -> usize {
+        self.shelf(sink).partitions.entry(partition).or_default().1.len()
+    }
+
+    /// Numbers a new writer, which fences nobody yet.
+    pub(super) fn begin_opening(&mut self, caller: Node, sink: Role, then: Option<Box<Call>>) -> Option<Reply> {
+        self.shelf(sink).writers += 1;
+        let (writer, generation) = (self.shelf(sink).writers, self.stores.record.assignment.generation());
+        self.call(caller, Call::Opening(Opening { sink, writer, generation, bookmark: None, unfenced: vec![], then }));
+        None
+    }
+
+    /// Fences the bookmark or one listed partition, and reads it back.
+    pub(super) fn go_on_opening(&mut self, caller: Node, mut opening: Opening) -> Option<Reply> {
+        // Nobody waits for an open whose caller has given up on it, so it may end anywhere.
+        if caller.is_store() && self.rng.bool() {
+            return None;
+        }
+        if !self.fence_next(&mut opening) {
+            self.note(Moment::OpenOvertaken, Some(opening.sink.task));
+            let record = &self.stores.record;
+            return match opening.then.is_some() || record.assignment.is_primary(opening.sink) {
+                true => self.begin_opening(caller, opening.sink, opening.then),
+                false => Some(Reply::Event(Event::OwnerRead(opening.sink, record.clone()))),
+            };
+        }
+        if !opening.unfenced.is_empty() {
+            self.call(caller, Call::Opening(opening));
+            return None;
+        }
+        let Opening { sink, writer, generation, bookmark, then, .. } = opening;
+        let mut found = bookmark.expect("the bookmark is fenced first");
+        if found.generation != generation {
+            found.listed.clear();
+        }
+        if found.listed.values().any(|listing| listing.end.frames_begun() < found.frames_begun()) {
+            self.note(Moment::OpenFoundUnevenPartitions, Some(sink.task));
+        }
+        let Some(Call::Fence { rollback, sinks, highest }) = then.map(|call| *call) else {
+            return Some(Reply::OpenedPartitions { sink, writer, generation, found });
+        };
+        let frontier = if self.keeps(Safeguard::PartialTarget) { found.frontier } else { self.whole_frontier(sink) };
+        self.call(caller, Call::Fence { rollback, sinks, highest: highest.max(frontier) });
+        None
+    }
+
+    /// Returns false if a later writer has been there first.
+    fn fence_next(&mut self, opening: &mut Opening) -> bool {
+        let fences_all = self.keeps(Safeguard::FenceListed);
+        let shelf = self.shelf(opening.sink);
+        let Some((bookmark, partition)) = opening.bookmark.as_mut().zip(opening.unfenced.pop()) else {
+            let (fence, bookmark) = &mut shelf.bookmark;
+            (opening.unfenced, opening.bookmark) = (bookmark.listed.keys().copied().collect(), Some(bookmark.clone()));
+            return fence.admits(opening.writer);
+        };
+        let (fence, headers) = shelf.partitions.entry(partition).or_default();
+        let listing = bookmark.listed.get_mut(&partition).expect("only listed partitions are fenced");
+        if let Some((end, frontier)) =
+            headers[listing.floor..].last().filter(|_| bookmark.generation == opening.generation)
+        {
+            (listing.end, bookmark.frontier) = (listing.end.max(*end), bookmark.frontier.max(*frontier));
+        }
+        listing.floor = headers.len();
+        !fences_all && opening.unfenced.is_empty() || fence.admits(opening.writer)
+    }
+
+    /// The frontier that a rollback would use if it overlooked what only some partitions have.
+    fn whole_frontier(&mut self, sink: Role) -> Tick {
+        let lasts = self.shelf(sink).partitions.values().filter_map(|(_, headers)| headers.last());
+        lasts.map(|(_, frontier)| *frontier).min().unwrap_or_default()
+    }
+
+    pub(super) fn write(&mut self, Write { sink, writer, sequence, content }: Write) -> Reply {
+        let (shelf, partition) = (self.shelf(sink), content.partition());
+        let fence = match partition {
+            Some(partition) => &mut shelf.partitions.entry(partition).or_default().0,
+            None => &mut shelf.bookmark.0,
+        };
+        if !fence.admits(writer) {
+            self.note(Moment::CommitFenced, Some(sink.task));
+            return Reply::WriteFailed { sink, writer };
+        }
+        let is_repeated = sequence < fence.next_sequence;
+        fence.next_sequence = fence.next_sequence.max(sequence + 1);
+        match content {
+            _ if is_repeated => self.note(Moment::BatchRepeated, Some(sink.task)),
+            Content::Bookmark(bookmark) => shelf.bookmark.1 = bookmark,
+            Content::Batch(partition, Batch { messages, end, frontier, .. }) => {
+                shelf.partitions.entry(partition).or_default().1.push((end, frontier));
+                let (sink, frames) = (sink.task, vec![job::encode(&messages)]);
+                self.trace(2, format_args!("task {sink} writes partition {partition} up to {end:?} at {frontier}"));
+                self.publish(Transaction { sink, frames, count: end.frames_begun(), frontier });
+            }
+        }
+        let end = partition.map_or(0, |partition| self.partition_end(sink, partition));
+        Reply::Written { sink, writer, partition, end }
+    }
+
+    fn shelf(&mut self, sink: Role) -> &mut Shelf {
+        self.output.shelves.entry(sink.task).or_default()
+    }
+}
