@@ -113,6 +113,25 @@ Seeds 0 to 999,999 at `ba47ec5` gave no wrong output, but ten got stuck. 50,000 
 
 At `da650b3` all million pass.
 
+## A sink without transactions
+
+About half the seeds draw an output store whose partitions advance alone, and a model of the Kafka sink that writes it. The model has the bookmark,
+an open that fences one partition at a time, batches that split frames, repeated batches, partitions that stall, and a lease that ends every
+70 commits or so. The audit sees each batch as it lands. It shares no code with the connector.
+
+**No seed of 200,000 failed**: 130,000 plain, 40,000 with `--operated` and 30,000 with `--event-time`. In the plain ones, 1.6 million commits confirmed
+fewer frames than they had been given, and 6,464 opens met a later one's fence. Failing seeds of 1,500, with each safeguard taken away:
+
+| without | Wrong | Halted |
+| --- | --- | --- |
+| SkipWritten | 549 | 0 |
+| ListFirst | 27 | 10 |
+| FenceListed | 25 | 2 |
+| PartialTarget | 0 | 126 |
+| OwnerRecheck | 10 | 7 |
+
+It does not model retention, a partition that forgets a producer, `tarn recover`, or a partition that loses batches which it had confirmed.
+
 ## Not covered
 
 - The runtime: sockets, threads, disks, real stores, lookups, and the time that copying state takes.
