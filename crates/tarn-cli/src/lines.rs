@@ -47,7 +47,7 @@ pub fn parse(line: &[u8], number: usize, messages: &mut Vec<u8>) -> Result<(), S
     let key = bytes_of("key", line.key, line.key_words, line.key_base64).map_err(explain)?;
     let value = bytes_of("value", line.value, line.value_words, line.value_base64).map_err(explain)?;
     let value = value.ok_or_else(|| explain("it has no value".into()))?;
-    packed::append(messages, Message { key: key.as_deref(), value: &value });
+    packed::append(messages, Message::new(key.as_deref(), &value));
     Ok(())
 }
 
@@ -127,7 +127,7 @@ mod tests {
 
     fn line_of(value: &[u8], words: bool) -> String {
         let mut line = Vec::new();
-        write(&mut line, 1, 2, Message { key: None, value }, words);
+        write(&mut line, 1, 2, Message::new(None, value), words);
         String::from_utf8(line).unwrap().replace(r#"{"partition":1,"offset":2,"#, "").replace("}\n", "")
     }
 
@@ -150,7 +150,7 @@ mod tests {
 
         #[test]
         fn what_is_written_is_read_back_the_same(key in proptest::option::of(bytes()), value in bytes(), words: bool) {
-            let (message, mut line, mut messages) = (Message { key: key.as_deref(), value: &value }, vec![], vec![]);
+            let (message, mut line, mut messages) = (Message::new(key.as_deref(), &value), vec![], vec![]);
             write(&mut line, 0, 0, message, words);
             prop_assert_eq!(line.iter().filter(|byte| **byte == b'\n').count(), 1);
             parse(&line, 1, &mut messages).unwrap();
@@ -171,7 +171,7 @@ mod fuzz {
             let (mut messages, mut printed, mut again) = (Vec::new(), Vec::new(), Vec::new());
             let is_accepted = !is_bare(line) && parse(line, 1, &mut messages).is_ok();
             // The same bytes as a value, which is how a reader may meet any.
-            let message = Message { key: None, value: line };
+            let message = Message::new(None, line);
             write(&mut printed, 0, 0, message, false);
             parse(&printed, 1, &mut again).unwrap();
             assert!(packed::messages(&again).eq([message]));

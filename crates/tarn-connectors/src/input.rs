@@ -1,21 +1,12 @@
 //! Input: partitioned streams that give the same messages each time they are read from the same offset.
 
-use crate::Result;
+use crate::{Headers, Message, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 use std::ops::Range;
 
 /// A compressed message that unpacks to more than this is [truncated](Batch::is_truncated).
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
-
-/// A key and a value, as they are in a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Message<'a> {
-    /// Decides the partition, and so which messages keep their order.
-    pub key: Option<&'a [u8]>,
-    /// A null value is an empty one.
-    pub value: &'a [u8],
-}
 
 /// Where a job's sources read.
 #[async_trait]
@@ -76,12 +67,18 @@ pub struct Batch {
     end: u64,
 }
 
+/// A [`Message`] whose parts are ranges of a batch's buffer.
 #[derive(Clone, Debug)]
-struct Entry {
-    offset: u64,
-    key: Option<Range<u32>>,
-    value: Range<u32>,
-    is_truncated: bool,
+pub(crate) struct Entry {
+    pub offset: u64,
+    /// Negative if it has none.
+    pub timestamp_ms: i64,
+    pub key: Option<Range<u32>>,
+    pub value: Range<u32>,
+    pub headers: Range<u32>,
+    pub is_tombstone: bool,
+    /// It is only the start of a message that is too large to hold.
+    pub is_truncated: bool,
 }
 
 impl Batch {
@@ -90,16 +87,10 @@ impl Batch {
         Batch { buffer, entries: Vec::new(), end: 0 }
     }
 
-    /// Adds the message at `offset`, given as ranges of the buffer.
-    pub fn push(&mut self, offset: u64, key: Option<Range<u32>>, value: Range<u32>) {
-        self.entries.push(Entry { offset, key, value, is_truncated: false });
-        self.end = offset + 1;
-    }
-
-    /// Adds the start of a message that is too large to hold.
-    pub fn push_truncated(&mut self, offset: u64, key: Option<Range<u32>>, value: Range<u32>) {
-        self.entries.push(Entry { offset, key, value, is_truncated: true });
-        self.end = offset + 1;
+    #[inline]
+    pub(crate) fn push(&mut self, entry: Entry) {
+        self.end = entry.offset + 1;
+        self.entries.push(entry);
     }
 
     /// Notes that the offsets below `end` hold nothing more to read, as after a transaction's marker.
@@ -138,9 +129,16 @@ impl Batch {
     }
 
     /// The message at `index`.
+    #[inline]
     pub fn message(&self, index: usize) -> Message<'_> {
         let slice = |range: &Range<u32>| &self.buffer[range.start as usize..range.end as usize];
         let entry = &self.entries[index];
-        Message { key: entry.key.as_ref().map(slice), value: slice(&entry.value) }
+        Message {
+            key: entry.key.as_ref().map(slice),
+            value: slice(&entry.value),
+            is_tombstone: entry.is_tombstone,
+            headers: Headers::from_encoded(slice(&entry.headers)),
+            timestamp_ms: entry.timestamp_ms.try_into().ok(),
+        }
     }
 }

@@ -16,11 +16,13 @@ mod control;
 mod error;
 mod input;
 mod ledger;
+mod message;
 mod output;
 
 pub use claims::{ClaimStore, StoredClaim};
 pub use control::{ControlStore, Stored};
 pub use error::{Error, Result};
-pub use input::{Batch, Extent, Input, MESSAGE_BYTES_MAX, Message, Reader};
+pub use input::{Batch, Extent, Input, MESSAGE_BYTES_MAX, Reader};
 pub use ledger::{Ledger, LedgerMark};
+pub use message::{Headers, Message, RESERVED_HEADER};
 pub use output::{JobIdentity, Output, Position, StreamId, Writer, Written, partition_of};

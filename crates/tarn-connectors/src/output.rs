@@ -1,5 +1,6 @@
 //! Output: fenced writers, whose every commit records how far its sink has come.
 
+use crate::local::packed;
 use crate::{Message, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -107,30 +108,21 @@ pub struct Written<'a> {
     pub message: Message<'a>,
 }
 
-/// A key length that stands for "no key".
-const NO_KEY: u32 = u32::MAX;
-
 impl<'a> Written<'a> {
-    /// Adds this message to a sink's frame: stream, key length, value length, key, value.
+    /// Adds this message to a sink's frame: its stream, and then the message, [`packed`].
+    #[inline]
     pub fn append(self, frame: &mut Vec<u8>) {
-        let Message { key, value } = self.message;
         frame.extend_from_slice(&self.stream.to_le_bytes());
-        frame.extend_from_slice(&key.map_or(NO_KEY, |key| key.len() as u32).to_le_bytes());
-        frame.extend_from_slice(&(value.len() as u32).to_le_bytes());
-        frame.extend_from_slice(key.unwrap_or_default());
-        frame.extend_from_slice(value);
+        packed::append(frame, self.message);
     }
 
     /// Takes the first message off a frame. Gives `None`, and leaves `frame` alone, if no whole one is there.
+    #[inline]
     pub fn take(frame: &mut &'a [u8]) -> Option<Written<'a>> {
-        let (stream, rest) = frame.split_first_chunk()?;
-        let (key_len, rest) = rest.split_first_chunk()?;
-        let (value_len, rest) = rest.split_first_chunk()?;
-        let key_len = Some(u32::from_le_bytes(*key_len)).filter(|len| *len != NO_KEY);
-        let (key, rest) = rest.split_at_checked(key_len.unwrap_or(0) as usize)?;
-        let (value, rest) = rest.split_at_checked(u32::from_le_bytes(*value_len) as usize)?;
+        let (stream, mut rest) = frame.split_first_chunk()?;
+        let message = packed::take(&mut rest)?;
         *frame = rest;
-        Some(Written { stream: u16::from_le_bytes(*stream), message: Message { key: key_len.map(|_| key), value } })
+        Some(Written { stream: u16::from_le_bytes(*stream), message })
     }
 }
 

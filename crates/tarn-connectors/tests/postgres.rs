@@ -95,7 +95,7 @@ fn position(count: u64) -> Position {
 async fn commit(writer: &mut Box<dyn Writer>, rows: &[&str], count: u64) -> Result<()> {
     let mut frame = Vec::new();
     for row in rows {
-        Written { stream: 0, message: Message { key: None, value: row.as_bytes() } }.append(&mut frame);
+        Written { stream: 0, message: Message::new(None, row.as_bytes()) }.append(&mut frame);
     }
     writer.commit(&[Bytes::from(frame)], position(count)).await
 }

@@ -4,11 +4,10 @@
 //! replay of that step fails on the record in the same way and carries on in the same way.
 
 use crate::fault::{Fault, Result, catch};
-use crate::format::Message;
 use crate::pipe::{Tag, Writer};
 use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
-use tarn_connectors::Written;
+use tarn_connectors::{Message, Written};
 
 /// A longer record is truncated. With the next two, it keeps a letter far below the megabyte that Kafka takes by default.
 const RECORD_BYTES_MAX: usize = 256 << 10;
@@ -119,7 +118,7 @@ impl Step<'_> {
         let letter = DeadLetter { stage: self.stage.to_owned(), reason, record };
         let value = serde_json::to_vec(&letter).expect("it holds only text and JSON");
         let key = self.keys.bytes(key);
-        let message = Message { key: (!key.is_empty()).then(|| &key[..key.len().min(SHOWN_BYTES_MAX)]), value: &value };
+        let message = Message::new((!key.is_empty()).then(|| &key[..key.len().min(SHOWN_BYTES_MAX)]), &value);
         let stream = self.dead_letters.expect("a record is kept at hand only for a dead letter");
         Written { stream, message }.append(&mut self.output.sink);
     }

@@ -109,8 +109,7 @@ struct Rows {
 impl Operator for Rows {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         for (_, row) in self.input.read().as_slice() {
-            Written { stream: self.id, message: Message { key: None, value: row.as_bytes() } }
-                .append(&mut step.output.sink);
+            Written { stream: self.id, message: Message::new(None, row.as_bytes()) }.append(&mut step.output.sink);
         }
         Ok(())
     }

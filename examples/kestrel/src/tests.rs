@@ -75,7 +75,7 @@ fn a_first_verdict_has_every_field_in_its_place() -> Result<(), Error> {
     run.step()?;
     pay(&mut run, 7, [10, 20, 30]);
     run.step_until(|run| run.written("verdicts") == 1)?;
-    let RawMessage { key, value: verdict } = run.take("verdicts").remove(0);
+    let RawMessage { key, value: verdict, .. } = run.take("verdicts").remove(0);
 
     let [.., draw, _, _, _, _, _, _, _, _, _, _, jitter, _, _, _, _] = words::read::<25>(&verdict)?;
     let (now, evicted, risk, flag_chain) = (run.now_us(), mix(10, 0), answer(7), mix(0, 99));
@@ -102,7 +102,7 @@ fn invalid_inputs_are_rejected_as_they_came() -> Result<(), Error> {
     ];
     invalid.iter().for_each(|(stream, key, value)| run.send(stream, key.as_deref(), value));
     run.step()?;
-    assert_eq!(run.take("rejects"), invalid.map(|(_, key, value)| RawMessage { key, value }));
+    assert_eq!(run.take("rejects"), invalid.map(|(_, key, value)| RawMessage { key, value, ..RawMessage::default() }));
     assert_eq!(run.written("verdicts"), 0);
     Ok(())
 }

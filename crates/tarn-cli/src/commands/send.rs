@@ -95,7 +95,7 @@ fn read_line(input: &mut impl BufRead, raw: bool, number: usize, parcel: &mut Ve
     ensure!(line.len() <= LINE_BYTES_MAX, "line {number} is over the limit of {} MiB", LINE_BYTES_MAX >> 20);
     let line = line.strip_suffix(b"\n").unwrap_or(&line);
     if raw || lines::is_bare(line) {
-        packed::append(parcel, Message { key: None, value: line });
+        packed::append(parcel, Message::new(None, line));
     } else {
         lines::parse(line, number, parcel)
             .map_err(|reason| anyhow!("{reason}, or use --raw to send lines as they are"))?;

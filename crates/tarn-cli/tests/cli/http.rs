@@ -23,7 +23,7 @@ fn assert_problem(answer: (u16, Vec<u8>), expected_status: u16, expected: &str) 
 
 fn pack(key: &[u8], values: &[&[u8]]) -> Vec<u8> {
     let mut messages = Vec::new();
-    values.iter().for_each(|value| packed::append(&mut messages, Message { key: Some(key), value }));
+    values.iter().for_each(|value| packed::append(&mut messages, Message::new(Some(key), value)));
     messages
 }
 

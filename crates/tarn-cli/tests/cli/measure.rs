@@ -57,7 +57,7 @@ async fn load(http: &Http, url: &str, messages_per_request: u64) -> Vec<Duration
     for number in 0..SECONDS * REQUESTS_PER_SECOND {
         let (due, mut body) = (ticks.tick().await, Vec::new());
         for key in number * messages_per_request..(number + 1) * messages_per_request {
-            packed::append(&mut body, Message { key: Some(&key.to_le_bytes()), value: &[1; 96] });
+            packed::append(&mut body, Message::new(Some(&key.to_le_bytes()), &[1; 96]));
         }
         if !body.is_empty() {
             let request =
@@ -87,7 +87,7 @@ async fn copy(store: SocketAddr, partition: u32) {
             let batch = reader.next().await.unwrap();
             commit_at.get_or_insert(Instant::now() + COMMIT_INTERVAL);
             for index in 0..batch.len() {
-                Written { stream: 0, message: Message { value: &[2; 200], ..batch.message(index) } }.append(&mut frame);
+                Written { stream: 0, message: Message::new(batch.message(index).key, &[2; 200]) }.append(&mut frame);
             }
         }
         client.append(&[(task, Bytes::from_static(&[3; 500]))]).await.unwrap();

@@ -46,7 +46,8 @@ impl Kafka {
 
     pub(super) async fn swap_claim_in(&self, partition: &Partition, version: u64, value: Bytes) -> Result<bool> {
         let wanted = StoredClaim { version: version + 1, value };
-        let message = Message { key: Some(&wanted.version.to_be_bytes()), value: &wanted.value };
+        let key = wanted.version.to_be_bytes();
+        let message = Message::new(Some(&key), &wanted.value);
         let appended = self.client.append_one(partition, message).await?;
         let has_won = self.claim_in(partition, ScanEnd::Before(appended.offset + 1)).await? == wanted;
         if has_won

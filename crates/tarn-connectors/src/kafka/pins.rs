@@ -111,7 +111,7 @@ impl Pins {
 
     pub async fn add(&self, pin: &Pin) -> Result<()> {
         let value = postcard::to_stdvec(pin).expect("a pin is plain data");
-        self.client.append_one(&self.partition, Message { key: Some(KEY), value: &value }).await.map(drop)
+        self.client.append_one(&self.partition, Message::new(Some(KEY), &value)).await.map(drop)
     }
 
     async fn find(&self, name: &str, oldest: Epoch) -> Result<Option<Pin>> {

@@ -37,7 +37,7 @@ impl Positions {
 
     /// Hands `write` the message that records an intent, for it to put in that transaction.
     pub fn record(task: TaskId, intent: Intent, write: impl FnOnce(Message<'_>)) {
-        write(Message { key: Some(KEY), value: &Note::Intent(task, intent).encode() });
+        write(Message::new(Some(KEY), &Note::Intent(task, intent).encode()));
     }
 
     /// What the task has committed. `producer` must have just initialised its transactional id.
@@ -87,7 +87,7 @@ impl Positions {
     }
 
     async fn append(&self, note: Note) -> Result<()> {
-        self.client.append_one(&self.partition, Message { key: Some(KEY), value: &note.encode() }).await.map(drop)
+        self.client.append_one(&self.partition, Message::new(Some(KEY), &note.encode())).await.map(drop)
     }
 
     /// The tally of everything acknowledged so far, and the offset where that ends.

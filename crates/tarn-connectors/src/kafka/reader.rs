@@ -8,7 +8,6 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use std::collections::{HashSet, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -100,7 +99,7 @@ struct Witness {
 
 impl Witness {
     fn of(batch: &Batch, index: usize) -> Witness {
-        let Message { key, value } = batch.message(index);
+        let Message { key, value, .. } = batch.message(index);
         let checksum = crc32c::crc32c_append(crc32c::crc32c(key.unwrap_or_default()), value);
         Witness { offset: batch.offset(index), checksum }
     }
@@ -190,13 +189,12 @@ impl Backlog {
 
         let buffer = if unpack { Bytes::from(plain) } else { self.buffer.clone() };
         let mut messages = Batch::new(buffer.clone());
-        let narrow = |range: Range<usize>| range.start as u32..range.end as u32;
         for (batch, body) in bodies {
             for record in batch.records(&buffer, body) {
                 let record = record?;
                 // The first batch may begin before the offset that was asked for.
                 if record.offset >= place.offset {
-                    messages.push(record.offset, record.key.map(narrow), narrow(record.value));
+                    messages.push(record.entry(false));
                 }
             }
         }

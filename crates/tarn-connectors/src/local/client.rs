@@ -3,6 +3,7 @@
 use super::connection::Connection;
 use super::wire::{LONG_POLL, Reply, Request};
 use super::{Run, packed};
+use crate::input::Entry;
 use crate::transport::Transport;
 use crate::{
     Batch, ClaimStore, ControlStore, Error, Input, JobIdentity, Ledger, LedgerMark, Output, Position, StoredClaim,
@@ -115,11 +116,22 @@ impl Reader for PartitionReader {
 fn batch_of(run: &Run) -> Option<Batch> {
     let mut batch = Batch::new(run.packed.clone());
     let mut rest = &run.packed[..];
+    let range = |part: &[u8]| {
+        // An empty part may point anywhere.
+        let start = if part.is_empty() { 0 } else { part.as_ptr().addr() - run.packed.as_ptr().addr() };
+        start as u32..(start + part.len()) as u32
+    };
     for offset in run.first..run.end {
-        let key_at = (run.packed.len() - rest.len() + packed::HEADER_BYTES) as u32;
         let message = packed::take(&mut rest)?;
-        let value_at = key_at + message.key.unwrap_or_default().len() as u32;
-        batch.push(offset, message.key.map(|_| key_at..value_at), value_at..value_at + message.value.len() as u32);
+        batch.push(Entry {
+            offset,
+            timestamp_ms: message.timestamp_ms.map_or(-1, |time| time as i64),
+            key: message.key.map(range),
+            value: range(message.value),
+            headers: range(message.headers.encoded()),
+            is_tombstone: message.is_tombstone,
+            is_truncated: false,
+        });
     }
     Some(batch)
 }

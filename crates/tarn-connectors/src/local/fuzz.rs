@@ -28,8 +28,8 @@ fn replies() {
 #[test]
 fn packed_messages() {
     let mut example = Vec::new();
-    packed::append(&mut example, Message { key: Some(b"key"), value: b"value" });
-    packed::append(&mut example, Message { key: None, value: b"" });
+    packed::append(&mut example, Message::new(Some(b"key"), b"value"));
+    packed::append(&mut example, Message::new(None, b""));
     let run = Run { first: 5, end: 7, packed: example.into() };
     Fuzz::new("packed messages")
         .value(&run)
@@ -39,7 +39,7 @@ fn packed_messages() {
 #[test]
 fn sinks_frames() {
     let mut example = Vec::new();
-    Written { stream: 1, message: Message { key: Some(b"key"), value: b"value" } }.append(&mut example);
+    Written { stream: 1, message: Message::new(Some(b"key"), b"value") }.append(&mut example);
     Fuzz::new("sinks' frames").examples([example.repeat(2)]).run(|mut frame| {
         while Written::take(&mut frame).is_some() {}
         frame.is_empty()

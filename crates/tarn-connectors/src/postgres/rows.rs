@@ -95,7 +95,7 @@ mod fuzz {
     fn rows() {
         Fuzz::new("rows for tables").examples([r#"{"a":1,"b\"":[{"c":null}]}"#]).run(|value| {
             let mut frame = Vec::new();
-            Written { stream: 0, message: crate::Message { key: None, value } }.append(&mut frame);
+            Written { stream: 0, message: crate::Message::new(None, value) }.append(&mut frame);
             let Ok(runs) = runs(&[frame.repeat(2).into()]) else { return false };
             assert_eq!(serde_json::from_str::<Vec<IgnoredAny>>(&runs[0].json).unwrap().len(), 2);
             true

@@ -20,7 +20,7 @@ pub fn position(count: u64) -> Position {
 pub fn frame<V: AsRef<[u8]>>(stream: StreamId, key: &[u8], values: impl IntoIterator<Item = V>) -> Bytes {
     let mut frame = Vec::new();
     for value in values {
-        Written { stream, message: Message { key: Some(key), value: value.as_ref() } }.append(&mut frame);
+        Written { stream, message: Message::new(Some(key), value.as_ref()) }.append(&mut frame);
     }
     frame.into()
 }

@@ -44,7 +44,7 @@ async fn messages_without_a_key_go_to_their_tasks_partition() {
     let job = Job::new().await;
     let (mut writer, _) = job.claim().await.open(role(5, 1)).await.unwrap();
     let mut frame = Vec::new();
-    Written { stream: 1, message: Message { key: None, value: b"" } }.append(&mut frame);
+    Written { stream: 1, message: Message::new(None, b"") }.append(&mut frame);
     writer.commit(&[frame.into()], position(1)).await.unwrap();
     assert_eq!(job.outsider.consume(job.output(1), "partition %p, sizes %K %S"), ["partition 2, sizes -1 0"]);
 }

@@ -70,7 +70,7 @@ impl Served {
     /// Appends keyless messages to the stream `in`.
     async fn append(&self, values: &[&[u8]], receipt: Option<(&str, u64)>) -> Result<Appended, Refusal> {
         let mut packed = Vec::new();
-        values.iter().for_each(|value| local::packed::append(&mut packed, Message { key: None, value }));
+        values.iter().for_each(|value| local::packed::append(&mut packed, Message::new(None, value)));
         let receipt = receipt.map(|(client, sequence)| Receipt { client: client.into(), sequence });
         self.store.append(self.store.stream("in").await?, &packed, receipt, Admission::default()).await
     }

@@ -3,7 +3,7 @@
 use super::Operator;
 use crate::encoding::Data;
 use crate::fault::{Fault, Result};
-use crate::format::{Draft, Encode};
+use crate::format::{Draft, Encode, RawMessage};
 use crate::pipe::Reader;
 use crate::step::Step;
 use std::sync::Arc;
@@ -28,16 +28,15 @@ impl<T: Data, F: Encode<T>> Operator for Sink<T, F> {
                 step.spot_check(tag.key, move |sandbox| {
                     let mut draft = Draft::default();
                     format.encode(&record, &mut draft).map_err(Fault::of_record)?;
-                    sandbox.emit([(draft.message().key, draft.message().value)]);
+                    sandbox.emit([RawMessage::from(draft.message())]);
                     Ok(())
                 })?;
             }
-            self.draft.set_key(self.keyed.then(|| step.keys.bytes(tag.key)));
-            self.draft.value().clear();
+            self.draft.reset(self.keyed.then(|| step.keys.bytes(tag.key)));
             self.format.encode(record, &mut self.draft).map_err(|error| {
                 Fault::of_record(format!("one of its records cannot be written to stream \"{}\": {error}", self.stream))
             })?;
-            Written { stream: self.id, message: self.draft.message() }.append(&mut step.output.sink);
+            Written { stream: self.id, message: self.draft.stored() }.append(&mut step.output.sink);
             Ok(())
         })
     }

@@ -4,7 +4,7 @@ use super::{Bequest, Operator, Restore};
 use crate::dead_letter::SHOWN_BYTES_MAX;
 use crate::encoding::Data;
 use crate::fault::{Fault, Result};
-use crate::format::{Decode, Message, RawMessage, Rejected};
+use crate::format::{Decode, Message, Rejected};
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Tag};
 use crate::step::Step;
@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::MESSAGE_BYTES_MAX;
+use tarn_connectors::local::packed;
 use tarn_protocol::Watermark;
 use tarn_runtime::program::{Fetched, Share};
 use tarn_state::State;
@@ -46,14 +47,18 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
             (Tag { rank: Rank::of_input(index), key, lineage }, Arrival { stream: &self.stream, fetched })
         });
         step.attempt_each(arrivals, &mut (), |step, (), tag, Arrival { stream, fetched }| {
+            let &Fetched { partition, offset, .. } = fetched;
+            let message = Message::at(partition, offset, fetched.message);
             if step.wants_spot_check() && !fetched.is_truncated {
-                let (format, RawMessage { key, value }) = (self.format.clone(), fetched.message.into());
+                let (format, mut copy) = (self.format.clone(), Vec::new());
+                packed::append(&mut copy, fetched.message);
                 step.spot_check(tag.key, move |sandbox| {
-                    sandbox.emit(format.decode(Message { key: key.as_deref(), value: &value }));
+                    let stored = packed::take(&mut &copy[..]).expect("it was just packed");
+                    sandbox.emit(format.decode(Message::at(partition, offset, stored)));
                     Ok(())
                 })?;
             }
-            match if fetched.is_truncated { Err(too_large(fetched)) } else { self.format.decode(fetched.message) } {
+            match if fetched.is_truncated { Err(too_large(fetched)) } else { self.format.decode(message) } {
                 Ok(record) => {
                     if let (Some(watermark_of), Some(partitions)) = (&self.watermark_of, &mut self.partitions) {
                         let watermark = partitions.entry(fetched.partition).or_default();
@@ -62,9 +67,9 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                     records.push(tag, record);
                 }
                 Err(error) if self.keeps_rejects => {
-                    rejects.push(tag, Rejected { message: fetched.message.into(), reason: error.to_string() });
+                    rejects.push(tag, Rejected { message: message.into(), reason: error.to_string() });
                 }
-                Err(error) => return Err(undecodable(stream, fetched.message, &error)),
+                Err(error) => return Err(undecodable(stream, message, &error)),
             }
             Ok(())
         })?;
@@ -121,7 +126,7 @@ struct Arrival<'a> {
 impl Serialize for Arrival<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Fetched { partition, offset, message, is_truncated } = *self.fetched;
-        let (stream, key, value) = (self.stream, message.key.map(shown), shown(message.value));
+        let (stream, key, value) = (self.stream, message.key.map(shown), message.nullable_value().map(shown));
         let mut record =
             serde_json::json!({"stream": stream, "partition": partition, "offset": offset, "key": key, "value": value});
         if is_truncated || message.value.len().max(message.key.map_or(0, <[u8]>::len)) > SHOWN_BYTES_MAX {

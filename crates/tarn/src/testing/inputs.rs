@@ -1,6 +1,5 @@
 //! What has been sent to one task of a test run, and not yet taken.
 
-use crate::format::RawMessage;
 use crate::time::micros;
 use std::time::Duration;
 use tarn_protocol::{VertexId, Watermark};
@@ -9,8 +8,8 @@ use tarn_runtime::program::Share;
 /// A step's input. A source task reads one partition, whose number is its index.
 #[derive(Clone, Default)]
 pub(super) struct Inbox {
-    /// Each with its offset.
-    pub messages: Vec<(u64, RawMessage)>,
+    /// Each [packed](tarn_connectors::local::packed), with its offset.
+    pub messages: Vec<(u64, Vec<u8>)>,
     pub frames: Vec<(VertexId, Vec<u8>)>,
     pub share: Option<Share>,
     pub watermark: Watermark,

@@ -4,7 +4,7 @@ mod inputs;
 mod replica;
 mod restart;
 
-use crate::format::{Message, RawMessage};
+use crate::format::{Draft, Encode, Message, Raw, RawMessage};
 use crate::{Error, Job};
 use inputs::{Inbox, Partition};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -13,6 +13,7 @@ use replica::Replicated;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tarn_connectors::local::packed;
 use tarn_connectors::{Written, partition_of};
 use tarn_protocol::{TaskId, Topology, Watermark, Watermarks};
 use tarn_runtime::program::{Plan, Program, Share, TaskSetting};
@@ -124,6 +125,19 @@ impl TestRun {
     /// # Panics
     /// If the job does not read `stream`.
     pub fn send(&mut self, stream: &str, key: Option<&[u8]>, value: &[u8]) {
+        self.send_message(stream, &Message::new(key, value).into());
+    }
+
+    /// Like [`send`](Self::send), for a tombstone or a message with headers or a timestamp. One without a timestamp
+    /// gets the [clock](Self::now_us)'s time, as it would from a Kafka producer.
+    ///
+    /// # Panics
+    /// If the job does not read `stream`, or a header has the reserved name `tarn`.
+    pub fn send_message(&mut self, stream: &str, message: &RawMessage) {
+        let (key, mut draft, mut bytes) = (message.key.as_deref(), Draft::default(), Vec::new());
+        Raw.encode(message, &mut draft).unwrap_or_else(|error| panic!("{error}"));
+        let timestamp_ms = message.timestamp_ms.or(Some(self.clock_us / 1000));
+        packed::append(&mut bytes, tarn_connectors::Message { timestamp_ms, ..draft.stored() });
         assert!(self.plan.inputs().any(|input| input == stream), "the job does not read stream \"{stream}\"");
         let mut first_task = 0;
         for vertex in &self.plan.vertices {
@@ -131,7 +145,7 @@ impl TestRun {
                 let task = first_task + partition_of(key.unwrap_or_default(), vertex.shape.parallelism);
                 let Partition { next_offset: offset, .. } = self.partitions[task as usize];
                 self.partitions[task as usize] = Partition { next_offset: offset + 1, written_at_us: self.clock_us };
-                self.inboxes[task as usize].messages.push((offset, Message { key, value }.into()));
+                self.inboxes[task as usize].messages.push((offset, bytes.clone()));
             }
             first_task += vertex.shape.parallelism;
         }
@@ -164,7 +178,7 @@ impl TestRun {
                 .destination(stream)
                 .and_then(|name| self.outputs.get_mut(name))
                 .expect("planned")
-                .push(message.into());
+                .push(Message::at(0, 0, message).into());
         }
         if self.has_faults {
             self.tasks.iter_mut().try_for_each(Replicated::check_replay)?;

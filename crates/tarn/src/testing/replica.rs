@@ -2,12 +2,12 @@
 
 use super::inputs::Inbox;
 use crate::Error;
-use crate::format::Message;
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tarn_connectors::local::packed;
 use tarn_protocol::{TaskId, Watermark};
 use tarn_runtime::program::{Fetched, Legacy, Program, Share, Stages, StepInput, StepOutput, TaskSetting};
 use tarn_state::{Pool, State};
@@ -200,7 +200,7 @@ impl Primary {
             is_truncated: false,
             partition: self.partition,
             offset: *offset,
-            message: Message { key: raw.key.as_deref(), value: &raw.value },
+            message: packed::take(&mut &raw[..]).expect("the test run packed it"),
         });
         let messages: Vec<_> = messages.collect();
         let frames: Vec<_> = inbox.frames.iter().map(|(from, frame)| (*from, &frame[..])).collect();

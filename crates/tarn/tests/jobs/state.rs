@@ -3,7 +3,7 @@
 use crate::{Outcome, send, take};
 use std::sync::Arc;
 use tarn::Job;
-use tarn::format::{Json, Message};
+use tarn::format::Json;
 use tarn::testing::TestRun;
 use tarn_protocol::VertexId;
 use tarn_runtime::program::{Fetched, StepInput, StepOutput, TaskSetting};
@@ -159,7 +159,7 @@ fn state_is_found_by_name_when_new_code_puts_a_stage_in_front() -> Outcome {
         task.restore(&memo, &mut state)?;
 
         let (mut sent, mut written) = (StepOutput { channels: vec![vec![]], ..<_>::default() }, StepOutput::default());
-        let messages = &[Message { key: None, value: b"[]" }];
+        let messages = &[tarn_connectors::Message::new(None, b"[]")];
         source.run(
             StepInput {
                 messages: &messages.map(|message| Fetched { partition: 0, offset: 0, message, is_truncated: false }),

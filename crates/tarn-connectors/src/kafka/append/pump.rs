@@ -268,7 +268,7 @@ impl Pump {
         }
         let (mut batch, value) =
             (BatchBuilder::new(), postcard::to_stdvec(&bookmark).expect("a bookmark is plain data"));
-        batch.push(Message { key: Some(&self.to.task.0.to_be_bytes()), value: &value });
+        batch.push(Message::new(Some(&self.to.task.0.to_be_bytes()), &value));
         let appending = self.append(self.to.bookmarks.clone(), batch, self.bookmark_sequence)?;
         self.requests.push(Box::pin(async { appending.await.map(|_| Done::Bookmarked) }));
         (self.bookmark, self.is_bookmarking, self.bookmark_sequence) = (bookmark, true, self.bookmark_sequence + 1);

@@ -23,7 +23,7 @@ const SCAN_BYTES_MAX: i32 = 8 << 20;
 /// A leader that is cut off from its cluster looks just like a quiet partition, so silence is checked this often.
 pub(super) const QUIET_METADATA_AGE: Duration = Duration::from_secs(2);
 
-const PROBE: Message<'_> = Message { key: None, value: &[] };
+const PROBE: Message<'_> = Message::new(None, &[]);
 
 /// How far a partition has been read.
 #[derive(Clone, Copy)]

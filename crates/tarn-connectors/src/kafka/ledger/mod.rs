@@ -96,7 +96,7 @@ async fn append_to(client: &Client, topic: Topic, entries: Vec<Entry>) -> Result
     let topics = [topic];
     let mut outbox = client.outbox(&topics);
     for (index, task, entry) in entries {
-        outbox.push(0, index, Message { key: Some(&task.0.to_be_bytes()), value: &entry });
+        outbox.push(0, index, Message::new(Some(&task.0.to_be_bytes()), &entry));
     }
     client.append(outbox).await.map(drop)
 }

@@ -1,7 +1,11 @@
 //! Reading record batches. Any bytes at all give records or an error, never a panic.
 
 use super::decompress::decompress;
-use super::{CHECKED_FROM, COMPRESSION_BITS, CONTROL_BIT, COUNTED_FROM, FORMAT, HEADER_BYTES, TRANSACTIONAL_BIT};
+use super::{
+    APPEND_TIME_BIT, CHECKED_FROM, COMPRESSION_BITS, CONTROL_BIT, COUNTED_FROM, FORMAT, HEADER_BYTES, TRANSACTIONAL_BIT,
+};
+use crate::Headers;
+use crate::input::Entry;
 use bytes::Buf;
 use std::ops::Range;
 
@@ -55,6 +59,16 @@ pub struct RecordBatch {
     pub body: Range<usize>,
     pub(super) compression: u16,
     pub(super) count: u32,
+    pub(super) timing: Timing,
+}
+
+/// How a batch's records get their timestamps.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Timing {
+    /// Each has its producer's time, as a difference from this.
+    Created(i64),
+    /// All have this time, at which the broker appended them.
+    Appended(i64),
 }
 
 /// One message, as ranges of the buffer that it is in.
@@ -62,8 +76,21 @@ pub struct Record {
     pub offset: u64,
     pub key: Option<Range<usize>>,
     pub value: Range<usize>,
-    /// Their number, and then each one.
+    pub is_tombstone: bool,
+    /// Without their count.
     pub headers: Range<usize>,
+    /// Negative if it has none.
+    pub timestamp_ms: i64,
+}
+
+impl Record {
+    #[inline]
+    pub(crate) fn entry(self, is_truncated: bool) -> Entry {
+        let narrow = |range: Range<usize>| range.start as u32..range.end as u32;
+        let Record { offset, key, value, is_tombstone, headers, timestamp_ms } = self;
+        let (key, value, headers) = (key.map(narrow), narrow(value), narrow(headers));
+        Entry { offset, timestamp_ms, key, value, headers, is_tombstone, is_truncated }
+    }
 }
 
 impl RecordBatch {
@@ -96,7 +123,7 @@ impl RecordBatch {
 
         let mut header = bytes.get(CHECKED_FROM..HEADER_BYTES).ok_or(Malformed::Layout)?;
         let (attributes, last_offset_delta) = (header.get_u16(), header.get_u32());
-        let (_first_timestamp_ms, timestamp_ms) = (header.get_i64(), header.get_i64());
+        let (first_ms, last_ms) = (header.get_i64(), header.get_i64());
         let (producer_id, producer_epoch, _first_sequence) = (header.get_i64(), header.get_i16(), header.get_i32());
         let base_offset = u64::try_from(base_offset).map_err(|_| Malformed::Layout)?;
         let mut batch = RecordBatch {
@@ -104,11 +131,16 @@ impl RecordBatch {
             leader_epoch,
             producer_id,
             producer_epoch,
-            timestamp_ms,
+            timestamp_ms: last_ms,
             kind: if attributes & TRANSACTIONAL_BIT == 0 { Kind::Plain } else { Kind::Transactional },
             body: place.start + HEADER_BYTES..place.end,
             compression: attributes & COMPRESSION_BITS,
             count: header.get_u32(),
+            timing: if attributes & APPEND_TIME_BIT == 0 {
+                Timing::Created(first_ms)
+            } else {
+                Timing::Appended(last_ms)
+            },
         };
         if attributes & CONTROL_BIT != 0 {
             batch.kind = batch.control_kind(buffer)?;
@@ -131,13 +163,9 @@ impl RecordBatch {
         let mut plain = Vec::new();
         let body = self.decompress(buffer, &mut plain)?;
         let Some(last) = self.records(&plain, body).last().transpose()? else { return Ok(None) };
-        let mut fields = Cursor { bytes: &plain[..last.headers.end], at: last.headers.start };
-        let mut found = None;
-        for _ in 0..fields.varint().ok_or(Malformed::Layout)? {
-            let (key, value) = fields.sized().zip(fields.sized()).ok_or(Malformed::Layout)?;
-            found = value.filter(|_| key.is_some_and(|key| plain[key] == *name.as_bytes())).or(found);
-        }
-        Ok(found.filter(|_| last.offset + 1 == self.offsets.end).map(|value| plain[value].to_vec()))
+        let named = Headers::from_encoded(&plain[last.headers]).all().filter(|(it, _)| *it == name.as_bytes());
+        let found = named.last().and_then(|(_, value)| value);
+        Ok(found.filter(|_| last.offset + 1 == self.offsets.end).map(<[u8]>::to_vec))
     }
 
     pub fn is_compressed(&self) -> bool {
@@ -154,7 +182,7 @@ impl RecordBatch {
     /// Its records, given where they are to be found uncompressed.
     pub fn records(&self, buffer: &[u8], body: Range<usize>) -> impl Iterator<Item = Result<Record, Malformed>> {
         let mut cursor = Cursor { bytes: &buffer[..body.end], at: body.start };
-        (0..self.count).map(move |_| cursor.record(&self.offsets).ok_or(Malformed::Layout))
+        (0..self.count).map(move |_| cursor.record(&self.offsets, self.timing).ok_or(Malformed::Layout))
     }
 }
 
@@ -168,28 +196,28 @@ impl<'a> Cursor<'a> {
         Cursor { bytes, at }
     }
 
-    fn record(&mut self, offsets: &Range<u64>) -> Option<Record> {
+    fn record(&mut self, offsets: &Range<u64>, timing: Timing) -> Option<Record> {
         let place = self.sized()??;
-        Cursor::new(&self.bytes[..place.end], place.start).fields(offsets, false)
+        Cursor::new(&self.bytes[..place.end], place.start).fields(offsets, timing, false)
     }
 
     /// The record whose fields are the rest of the bytes or, if it `is_truncated`, begin with them.
     #[inline(always)]
-    pub fn fields(mut self, offsets: &Range<u64>, is_truncated: bool) -> Option<Record> {
+    pub fn fields(mut self, offsets: &Range<u64>, timing: Timing, is_truncated: bool) -> Option<Record> {
         // The record's attributes, its first byte, are unused.
         self.at += 1;
-        let _timestamp_delta = self.varint()?;
+        let timestamp_ms = match (timing, self.varint()?) {
+            (Timing::Created(first_ms), delta_ms) => first_ms.wrapping_add(delta_ms),
+            (Timing::Appended(time_ms), _) => time_ms,
+        };
         let offset = offsets.start.checked_add_signed(self.varint()?).filter(|offset| offsets.contains(offset))?;
         if is_truncated {
-            return Some(Record {
-                headers: self.bytes.len()..self.bytes.len(),
-                offset,
-                key: self.start_of_sized(),
-                value: self.start_of_sized().unwrap_or_default(),
-            });
+            let (key, value) = (self.start_of_sized(), self.start_of_sized().unwrap_or_default());
+            return Some(Record { offset, key, value, is_tombstone: false, headers: 0..0, timestamp_ms });
         }
-        let (key, value) = (self.sized()?, self.sized()?.unwrap_or_default());
-        Some(Record { offset, key, value, headers: self.at..self.bytes.len() })
+        let (key, value, _header_count) = (self.sized()?, self.sized()?, self.varint()?);
+        let (is_tombstone, headers) = (value.is_none(), self.at..self.bytes.len());
+        Some(Record { offset, key, value: value.unwrap_or_default(), is_tombstone, headers, timestamp_ms })
     }
 
     /// A length, and as many of those bytes as are there.

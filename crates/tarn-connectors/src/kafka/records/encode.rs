@@ -41,7 +41,7 @@ impl BatchBuilder {
         self.bytes.len() + size_bytes <= size_bytes_max
     }
 
-    pub fn push(&mut self, Message { key, value }: Message<'_>) {
+    pub fn push(&mut self, Message { key, value, .. }: Message<'_>) {
         let key_length = key.map_or(-1, |key| key.len() as i64);
         let key = key.unwrap_or_default();
         let (offset_delta, value_length) = (i64::from(self.count), value.len() as i64);

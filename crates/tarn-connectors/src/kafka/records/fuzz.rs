@@ -11,8 +11,8 @@ const ALLOWANCE_BYTES: usize = 2 * PLAIN_BYTES_MAX + (16 << 20);
 
 fn batch() -> Vec<u8> {
     let mut builder = BatchBuilder::new();
-    builder.push(Message { key: Some(&[0, 0, 0, 1]), value: &[7; 30] });
-    builder.push(Message { key: None, value: b"second" });
+    builder.push(Message::new(Some(&[0, 0, 0, 1]), &[7; 30]));
+    builder.push(Message::new(None, b"second"));
     builder.finish(None, 0).to_vec()
 }
 

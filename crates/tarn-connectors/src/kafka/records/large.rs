@@ -1,6 +1,6 @@
 //! A batch that is too large to unpack whole, read as a stream. A few kilobytes can stand for gigabytes.
 
-use super::decode::{Cursor, Malformed, RecordBatch};
+use super::decode::{Cursor, Malformed, RecordBatch, Timing};
 use super::decompress::stream;
 use crate::{Batch, MESSAGE_BYTES_MAX};
 use bytes::Bytes;
@@ -16,6 +16,7 @@ const VARINT_BYTES_MAX: usize = 10;
 pub struct LargeBatch {
     plain: BufReader<Box<dyn Read + Send + Sync>>,
     offsets: Range<u64>,
+    timing: Timing,
     records_left: u32,
     /// An uncompressed batch has none, since its messages are handed out whole when no neighbour is compressed.
     record_bytes_max: usize,
@@ -26,6 +27,7 @@ impl LargeBatch {
         Ok(LargeBatch {
             plain: BufReader::new(stream(batch.compression, buffer.slice(batch.body.clone()))?),
             offsets: batch.offsets.clone(),
+            timing: batch.timing,
             records_left: batch.count,
             record_bytes_max: if batch.is_compressed() { MESSAGE_BYTES_MAX } else { usize::MAX },
         })
@@ -46,22 +48,18 @@ impl LargeBatch {
             let mut rest = self.plain.by_ref().take(size_bytes as u64);
             rest.by_ref().take(kept_bytes as u64).read_to_end(&mut plain)?;
             copy(&mut rest, &mut sink())?;
-            let fields = Cursor::new(&plain, start).fields(&self.offsets, is_truncated);
+            let fields = Cursor::new(&plain, start).fields(&self.offsets, self.timing, is_truncated);
             let record = fields.filter(|_| rest.limit() == 0).ok_or(Malformed::Layout)?;
             self.records_left -= 1;
             if record.offset < from {
                 plain.truncate(start);
             } else {
-                records.push((record, is_truncated));
+                records.push(record.entry(is_truncated));
                 unpacked_bytes += size_bytes;
             }
         }
         let mut messages = Batch::new(plain.into());
-        let narrow = |range: Range<usize>| range.start as u32..range.end as u32;
-        for (record, is_truncated) in records {
-            let push = if is_truncated { Batch::push_truncated } else { Batch::push };
-            push(&mut messages, record.offset, record.key.map(narrow), narrow(record.value));
-        }
+        records.into_iter().for_each(|entry| messages.push(entry));
         Ok(messages)
     }
 
@@ -87,7 +85,7 @@ mod tests {
     #[test]
     fn the_same_messages_are_truncated_wherever_reading_begins() {
         let (mut builder, sizes) = (BatchBuilder::new(), [3, 2 << 20, MESSAGE_BYTES_MAX + 1, 5]);
-        sizes.iter().for_each(|size| builder.push(Message { key: Some(b"key"), value: &vec![7; *size] }));
+        sizes.iter().for_each(|size| builder.push(Message::new(Some(b"key"), &vec![7; *size])));
         let plain = builder.finish(None, 0);
         let packed = Bytes::from(zstd::encode_all(&plain[HEADER_BYTES..], 1).unwrap());
         let batch = RecordBatch::split(&plain).unwrap().remove(0);

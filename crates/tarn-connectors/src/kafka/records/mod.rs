@@ -33,5 +33,6 @@ const CHECKED_FROM: usize = 21;
 const FORMAT: u8 = 2;
 
 const COMPRESSION_BITS: u16 = 0x07;
+const APPEND_TIME_BIT: u16 = 0x08;
 const TRANSACTIONAL_BIT: u16 = 0x10;
 const CONTROL_BIT: u16 = 0x20;

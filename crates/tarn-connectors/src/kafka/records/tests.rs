@@ -12,7 +12,7 @@ fn messages() -> impl Strategy<Value = Vec<Owned>> {
 fn encode(messages: &[Owned]) -> Vec<u8> {
     let mut builder = BatchBuilder::new();
     for (key, value) in messages {
-        builder.push(Message { key: key.as_deref(), value });
+        builder.push(Message::new(key.as_deref(), value));
     }
     builder.finish(None, 0).to_vec()
 }

@@ -1,6 +1,7 @@
 //! How the messages of a stream become records, and records become messages.
 //!
-//! [`Json`] and [`Raw`] are built in. For another format, implement [`Decode`], [`Encode`] or both:
+//! [`Json`] and [`Raw`] are built in. [`WithMetadata`] adds to any format a message's key, headers, timestamp,
+//! partition and offset, and tombstones. For another format, implement [`Decode`], [`Encode`] or both:
 //!
 //! ```
 //! use tarn::format::{Decode, Draft, Encode, Message};
@@ -9,7 +10,7 @@
 //!
 //! impl Decode<String> for Text {
 //!     fn decode(&self, message: Message<'_>) -> Result<String, tarn::Error> {
-//!         Ok(str::from_utf8(message.value)?.to_owned())
+//!         Ok(str::from_utf8(message.payload()?)?.to_owned())
 //!     }
 //! }
 //!
@@ -24,7 +25,14 @@
 use crate::Error;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-pub use tarn_connectors::Message;
+pub use tarn_connectors::Headers;
+use tarn_connectors::RESERVED_HEADER;
+
+mod envelope;
+mod message;
+
+pub use envelope::{Envelope, WithMetadata};
+pub use message::{Header, Message, RawMessage};
 
 /// A format that a source can read.
 pub trait Decode<T>: Send + Sync + 'static {
@@ -46,6 +54,8 @@ pub struct Draft {
     has_key: bool,
     key: Vec<u8>,
     value: Vec<u8>,
+    is_tombstone: bool,
+    headers: Vec<u8>,
 }
 
 impl Draft {
@@ -63,10 +73,48 @@ impl Draft {
         &mut self.value
     }
 
-    /// The message as it stands.
+    /// Makes the value null, whatever is appended to it. In a compacted topic that deletes the key.
+    pub fn set_tombstone(&mut self) {
+        self.is_tombstone = true;
+    }
+
+    /// Adds a header after any others. Names may repeat. It fails for the name `tarn`, which is reserved.
+    pub fn add_header(&mut self, name: &str, value: Option<&[u8]>) -> Result<(), Error> {
+        if name == RESERVED_HEADER {
+            return Err(format!("the header name \"{name}\" is reserved for Tarn's own use; choose another").into());
+        }
+        Headers::append(&mut self.headers, name, value);
+        Ok(())
+    }
+
+    fn add_headers(&mut self, headers: &[Header]) -> Result<(), Error> {
+        headers.iter().try_for_each(|header| self.add_header(&header.name, header.value.as_deref()))
+    }
+
+    /// The message as it stands, as a source would read it if it were the first of its stream.
     #[inline]
     pub fn message(&self) -> Message<'_> {
-        Message { key: self.has_key.then_some(&self.key), value: &self.value }
+        Message::at(0, 0, self.stored())
+    }
+
+    #[inline]
+    pub(crate) fn stored(&self) -> tarn_connectors::Message<'_> {
+        tarn_connectors::Message {
+            key: self.has_key.then_some(&self.key),
+            value: if self.is_tombstone { &[] } else { &self.value },
+            is_tombstone: self.is_tombstone,
+            headers: Headers::from_encoded(&self.headers),
+            timestamp_ms: None,
+        }
+    }
+
+    /// Starts the next message.
+    #[inline]
+    pub(crate) fn reset(&mut self, key: Option<&[u8]>) {
+        self.set_key(key);
+        self.value.clear();
+        self.headers.clear();
+        self.is_tombstone = false;
     }
 }
 
@@ -76,7 +124,7 @@ pub struct Json;
 
 impl<T: DeserializeOwned> Decode<T> for Json {
     fn decode(&self, message: Message<'_>) -> Result<T, Error> {
-        Ok(serde_json::from_slice(message.value)?)
+        Ok(serde_json::from_slice(message.payload()?)?)
     }
 }
 
@@ -90,15 +138,6 @@ impl<T: Serialize> Encode<T> for Json {
 #[derive(Clone, Copy, Debug)]
 pub struct Raw;
 
-/// A message that owns its bytes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RawMessage {
-    /// Its key, if it has one.
-    pub key: Option<Vec<u8>>,
-    /// Its value. A null value is an empty one.
-    pub value: Vec<u8>,
-}
-
 /// A message that a source could not decode.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rejected {
@@ -106,12 +145,6 @@ pub struct Rejected {
     pub message: RawMessage,
     /// What the format said about it.
     pub reason: String,
-}
-
-impl From<Message<'_>> for RawMessage {
-    fn from(message: Message<'_>) -> RawMessage {
-        RawMessage { key: message.key.map(<[u8]>::to_vec), value: message.value.to_vec() }
-    }
 }
 
 impl Decode<RawMessage> for Raw {
@@ -122,7 +155,7 @@ impl Decode<RawMessage> for Raw {
 
 impl Decode<Vec<u8>> for Raw {
     fn decode(&self, message: Message<'_>) -> Result<Vec<u8>, Error> {
-        Ok(message.value.to_vec())
+        Ok(message.payload()?.to_vec())
     }
 }
 
@@ -136,6 +169,10 @@ impl Encode<Vec<u8>> for Raw {
 impl Encode<RawMessage> for Raw {
     fn encode(&self, message: &RawMessage, draft: &mut Draft) -> Result<(), Error> {
         draft.set_key(message.key.as_deref());
+        draft.add_headers(&message.headers)?;
+        if message.is_tombstone {
+            draft.set_tombstone();
+        }
         self.encode(&message.value, draft)
     }
 }

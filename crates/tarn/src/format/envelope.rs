@@ -1,0 +1,100 @@
+//! Records that carry all of their message, whatever the format of its value.
+
+use super::{Decode, Draft, Encode, Header, Message};
+use crate::{Error, Timed};
+use serde::{Deserialize, Serialize};
+
+/// Reads and writes [`Envelope`]s, whose values are in the format `F`.
+///
+/// ```
+/// use tarn::format::{Envelope, Header, Json, RawMessage, WithMetadata};
+/// # use tarn::{Job, testing::TestRun};
+///
+/// let job = Job::new("limits");
+/// job.source("read", "in", WithMetadata(Json))
+///     .map("double", |limit: Envelope<u64>, _| {
+///         let origin = format!("{}/{}", limit.partition, limit.offset);
+///         limit.map(|cents| 2 * cents).with_header("origin", origin)
+///     })
+///     .sink("out", WithMetadata(Json));
+///
+/// let mut run = TestRun::new(job, 1)?;
+/// run.send("in", Some(b"ann"), b"50");
+/// run.send_message("in", &RawMessage { key: Some(b"ann".into()), is_tombstone: true, ..RawMessage::default() });
+/// run.step()?;
+/// let out = run.take("out");
+/// assert_eq!((&out[0].value[..], out[1].is_tombstone), (&b"100"[..], true));
+/// assert_eq!(out[1].headers, [Header::new("origin", "0/1")]);
+/// # Ok::<(), tarn::Error>(())
+/// ```
+#[derive(Clone, Copy, Debug)]
+pub struct WithMetadata<F>(pub F);
+
+/// A value with the rest of its message, like Kafka's `ConsumerRecord` and `ProducerRecord`. See [`WithMetadata`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Envelope<T> {
+    /// Its key, unless that is null. A sink writes this, and not the key of a keyed stream.
+    pub key: Option<Vec<u8>>,
+    /// Its value, or `None` for a tombstone.
+    pub value: Option<T>,
+    /// Its headers.
+    pub headers: Vec<Header>,
+    /// Its timestamp, in milliseconds since 1970. It is the envelope's [event time](Timed), for which none counts as 0.
+    pub timestamp_ms: Option<u64>,
+    /// The partition that it was read from. A sink goes by the key instead.
+    pub partition: u32,
+    /// Its place in that partition.
+    pub offset: u64,
+}
+
+impl<T> Envelope<T> {
+    /// A message to write, which is a tombstone if it has no value.
+    pub fn new(key: impl Into<Vec<u8>>, value: Option<T>) -> Envelope<T> {
+        Envelope { key: Some(key.into()), value, headers: Vec::new(), timestamp_ms: None, partition: 0, offset: 0 }
+    }
+
+    /// The value of the last header of this name, unless there is none or its value is null.
+    pub fn header(&self, name: &str) -> Option<&[u8]> {
+        self.headers.iter().rfind(|header| header.name == name)?.value.as_deref()
+    }
+
+    /// Adds a header after the others.
+    #[must_use]
+    pub fn with_header(mut self, name: impl Into<String>, value: impl Into<Vec<u8>>) -> Envelope<T> {
+        self.headers.push(Header::new(name, value));
+        self
+    }
+
+    /// Changes the value and keeps the rest. A tombstone stays one.
+    pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Envelope<U> {
+        let Envelope { key, value, headers, timestamp_ms, partition, offset } = self;
+        Envelope { key, value: value.map(change), headers, timestamp_ms, partition, offset }
+    }
+}
+
+impl<T> Timed for Envelope<T> {
+    fn event_time_us(&self) -> u64 {
+        self.timestamp_ms.unwrap_or(0).saturating_mul(1000)
+    }
+}
+
+impl<T, F: Decode<T>> Decode<Envelope<T>> for WithMetadata<F> {
+    fn decode(&self, message: Message<'_>) -> Result<Envelope<T>, Error> {
+        let Message { key, is_tombstone, headers, timestamp_ms, partition, offset, .. } = message;
+        let value = if is_tombstone { None } else { Some(self.0.decode(message)?) };
+        let (key, headers) = (key.map(<[u8]>::to_vec), Header::list(headers));
+        Ok(Envelope { key, value, headers, timestamp_ms, partition, offset })
+    }
+}
+
+impl<T, F: Encode<T>> Encode<Envelope<T>> for WithMetadata<F> {
+    fn encode(&self, envelope: &Envelope<T>, draft: &mut Draft) -> Result<(), Error> {
+        draft.set_key(envelope.key.as_deref());
+        draft.add_headers(&envelope.headers)?;
+        match &envelope.value {
+            Some(value) => self.0.encode(value, draft)?,
+            None => draft.set_tombstone(),
+        }
+        Ok(())
+    }
+}
