@@ -7,7 +7,7 @@ three brokers, the last two from waits that no setting changes. It also wants th
 be 1,536 sinks.
 
 **The choice.** `kafka-protocol` for requests and responses, with our own record batches, routing and retries. The price
-is that we own its bugs, and that it has no Kerberos or OAuth. So its tests run against real brokers, and read what it
+is that we own its bugs, and that it has no Kerberos. So its tests run against real brokers, and read what it
 wrote with librdkafka.
 
 ## Figures

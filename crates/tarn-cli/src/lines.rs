@@ -2,14 +2,16 @@
 //!
 //! A key or a value has three forms. Under `value`, a string stands for its text and any other JSON for itself,
 //! as written. `value_words` is a list of little-endian `u64`, and `value_base64` is any bytes at all.
+//! `"value": null` is a tombstone. Each of `headers` has a `name`, and a `value` or a `value_base64`.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::IgnoredAny;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
-use tarn_connectors::Message;
+use std::time::UNIX_EPOCH;
 use tarn_connectors::local::packed;
+use tarn_connectors::{Headers, Message, RESERVED_HEADER};
 
 /// The media type of JSON lines.
 pub const MEDIA_TYPE: &str = "application/x-ndjson";
@@ -23,15 +25,36 @@ struct Line<'a> {
     key: Option<&'a RawValue>,
     key_words: Option<Vec<u64>>,
     key_base64: Option<String>,
-    #[serde(borrow)]
+    #[serde(borrow, default, deserialize_with = "even_if_null")]
     value: Option<&'a RawValue>,
     value_words: Option<Vec<u64>>,
     value_base64: Option<String>,
+    #[serde(borrow, default)]
+    headers: Vec<Header<'a>>,
+    timestamp_ms: Option<i64>,
     // Allowed, so that what one stream's tail prints can be sent to another.
     #[serde(rename = "partition")]
     _partition: Option<IgnoredAny>,
     #[serde(rename = "offset")]
     _offset: Option<IgnoredAny>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an object with a name and a value")]
+struct Header<'a> {
+    name: String,
+    #[serde(borrow)]
+    value: Option<&'a RawValue>,
+    value_base64: Option<String>,
+}
+
+fn even_if_null<'de, D: Deserializer<'de>>(field: D) -> Result<Option<&'de RawValue>, D::Error> {
+    Deserialize::deserialize(field).map(Some)
+}
+
+/// What a message that is sent without a timestamp gets, as it would from a Kafka producer.
+pub fn now_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 /// Adds the message on `line`, unless it is blank, to the packed `messages`. An error names the line by `number`.
@@ -47,7 +70,18 @@ pub fn parse(line: &[u8], number: usize, messages: &mut Vec<u8>) -> Result<(), S
     let key = bytes_of("key", line.key, line.key_words, line.key_base64).map_err(explain)?;
     let value = bytes_of("value", line.value, line.value_words, line.value_base64).map_err(explain)?;
     let value = value.ok_or_else(|| explain("it has no value".into()))?;
-    packed::append(messages, Message::new(key.as_deref(), &value));
+    let is_tombstone = line.value.is_some_and(|json| json.get() == "null");
+    let mut headers = Vec::new();
+    for Header { name, value, value_base64 } in line.headers {
+        if name == RESERVED_HEADER {
+            return Err(format!("line {number}: the header name {name:?} is reserved; choose another"));
+        }
+        Headers::append(&mut headers, &name, bytes_of("value", value, None, value_base64).map_err(explain)?.as_deref());
+    }
+    let timestamp_ms = line.timestamp_ms.map_or(Ok(now_ms()), u64::try_from);
+    let timestamp_ms = Some(timestamp_ms.map_err(|_| explain("timestamp_ms is negative".into()))?);
+    let (key, headers) = (key.as_deref(), Headers::from_encoded(&headers));
+    packed::append(messages, Message { key, value: &value, is_tombstone, headers, timestamp_ms });
     Ok(())
 }
 
@@ -87,8 +121,26 @@ pub fn write(out: &mut Vec<u8>, partition: u32, offset: u64, message: Message<'_
     if let Some(key) = message.key {
         write_bytes(out, "key", key, words);
     }
-    write_bytes(out, "value", message.value, words);
+    write_value(out, message.nullable_value(), words);
+    let mut headers = message.headers.iter().peekable();
+    let mut before = r#","headers":[{"name":"#;
+    while let Some((name, value)) = headers.next() {
+        out.extend_from_slice(format!("{before}{}", serde_json::Value::from(name)).as_bytes());
+        write_value(out, value, false);
+        out.extend_from_slice(if headers.peek().is_some() { b"}," } else { b"}]" });
+        before = r#"{"name":"#;
+    }
+    if let Some(timestamp_ms) = message.timestamp_ms {
+        write_field(out, "timestamp_ms", "", timestamp_ms);
+    }
     out.extend_from_slice(b"}\n");
+}
+
+fn write_value(out: &mut Vec<u8>, value: Option<&[u8]>, as_words: bool) {
+    match value {
+        Some(value) => write_bytes(out, "value", value, as_words),
+        None => write_field(out, "value", "", ()),
+    }
 }
 
 fn write_bytes(out: &mut Vec<u8>, field: &str, bytes: &[u8], as_words: bool) {
@@ -123,6 +175,7 @@ fn write_field(out: &mut Vec<u8>, field: &str, suffix: &str, content: impl Seria
 #[cfg(test)]
 mod tests {
     use super::*;
+    use proptest::option;
     use proptest::prelude::*;
 
     fn line_of(value: &[u8], words: bool) -> String {
@@ -149,8 +202,20 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(5000))]
 
         #[test]
-        fn what_is_written_is_read_back_the_same(key in proptest::option::of(bytes()), value in bytes(), words: bool) {
-            let (message, mut line, mut messages) = (Message::new(key.as_deref(), &value), vec![], vec![]);
+        fn what_is_written_is_read_back_the_same(
+            key in option::of(bytes()),
+            value in option::of(bytes()),
+            named in proptest::collection::vec((".{0,3}", option::of(bytes())), 0..3),
+            words: bool,
+        ) {
+            let (mut headers, mut line, mut messages) = (vec![], vec![], vec![]);
+            named.iter().for_each(|(name, value)| Headers::append(&mut headers, name, value.as_deref()));
+            let message = Message {
+                is_tombstone: value.is_none(),
+                headers: Headers::from_encoded(&headers),
+                timestamp_ms: Some(7),
+                ..Message::new(key.as_deref(), value.as_deref().unwrap_or_default())
+            };
             write(&mut line, 0, 0, message, words);
             prop_assert_eq!(line.iter().filter(|byte| **byte == b'\n').count(), 1);
             parse(&line, 1, &mut messages).unwrap();
@@ -171,7 +236,7 @@ mod fuzz {
             let (mut messages, mut printed, mut again) = (Vec::new(), Vec::new(), Vec::new());
             let is_accepted = !is_bare(line) && parse(line, 1, &mut messages).is_ok();
             // The same bytes as a value, which is how a reader may meet any.
-            let message = Message::new(None, line);
+            let message = Message { timestamp_ms: Some(7), ..Message::new(None, line) };
             write(&mut printed, 0, 0, message, false);
             parse(&printed, 1, &mut again).unwrap();
             assert!(packed::messages(&again).eq([message]));

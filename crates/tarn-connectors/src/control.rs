@@ -26,6 +26,9 @@ pub trait ControlStore: Send + Sync {
     /// by one and returns true. Otherwise changes nothing and returns false.
     async fn swap(&self, version: u64, assignment: Option<Bytes>, progress: Bytes) -> Result<bool>;
 
+    /// Another record of the same job, which is kept and deleted with this one. `name` may have slashes.
+    fn subrecord(&self, name: &str) -> Box<dyn ControlStore>;
+
     /// Posts how to reach the coordinator called `name`, in place of whatever was posted under that name.
     async fn announce(&self, name: &str, notice: Bytes) -> Result<()>;
 

@@ -1,6 +1,6 @@
 //! Input: partitioned streams that give the same messages each time they are read from the same offset.
 
-use crate::{Headers, Message, Result};
+use crate::{Headers, Message, Result, StartingOffsets};
 use async_trait::async_trait;
 use bytes::Bytes;
 use std::ops::Range;
@@ -14,8 +14,11 @@ pub trait Input: Send + Sync {
     /// How many partitions the stream has now. The number may grow.
     async fn partitions(&self, stream: &str) -> Result<u32>;
 
-    /// The oldest offset that a partition still holds. A job that has never read the partition starts there.
+    /// The oldest offset that a partition still holds.
     async fn first_offset(&self, stream: &str, partition: u32) -> Result<u64>;
+
+    /// Where `start` is now, in each partition. Only a group can have no offset, and its fallback is left to the caller.
+    async fn starting_offsets(&self, stream: &str, start: &StartingOffsets) -> Result<Vec<Option<u64>>>;
 
     /// What the stream holds now, for a job that may have lost its place in it.
     async fn extent(&self, stream: &str) -> Result<Extent> {

@@ -18,6 +18,7 @@ mod input;
 mod ledger;
 mod message;
 mod output;
+mod starting;
 
 pub use claims::{ClaimStore, StoredClaim};
 pub use control::{ControlStore, Stored};
@@ -26,3 +27,4 @@ pub use input::{Batch, Extent, Input, MESSAGE_BYTES_MAX, Reader};
 pub use ledger::{Ledger, LedgerMark};
 pub use message::{Headers, Message, RESERVED_HEADER};
 pub use output::{JobIdentity, Output, Position, StreamId, Writer, Written, partition_of};
+pub use starting::StartingOffsets;

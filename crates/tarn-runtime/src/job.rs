@@ -49,8 +49,10 @@ pub(crate) struct Instance {
 impl Job {
     /// Call it inside the Tokio runtime that the control store should use.
     pub fn new(settings: Settings, program: Arc<dyn Program>) -> Result<Job> {
-        let plan =
-            Plan { is_transactional: stores::is_transactional(&settings)?, ..program.plan(settings.parallelism) };
+        let plan = Plan {
+            is_transactional: stores::is_transactional(&settings, &*program)?,
+            ..program.plan(settings.parallelism)
+        };
         let plan = Arc::new(plan);
         let description = serde_json::to_string(&plan)?;
         let checkpoints_url = settings.checkpoints.clone().context(
@@ -84,7 +86,8 @@ impl Job {
 
     /// The part of an [`instance`](Job::instance) that records pass through.
     pub fn stores(&self, instance: u64, generation: Epoch) -> Result<Stores> {
-        Stores::new(&self.settings, &self.plan, self.store_identity(instance), generation)
+        let tokens = self.program.kafka_token_provider();
+        Stores::new(&self.settings, &self.plan, self.store_identity(instance), generation, tokens)
     }
 
     /// An instance of the job as its stores know it.

@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
+use tarn_connectors::kafka::TokenProvider;
 use tarn_connectors::postgres::Table;
-use tarn_connectors::{Message, StreamId};
+use tarn_connectors::{Message, StartingOffsets, StreamId};
 use tarn_protocol::{Topology, Vertex, VertexId, Watermark};
 use tarn_state::State;
 
@@ -30,6 +31,15 @@ pub trait Program: Send + Sync {
 
     /// Whether any later vertex waits for the watermarks of this one.
     fn has_watermarks(&self, vertex: VertexId) -> bool;
+
+    /// Where the source of this name starts, if it is new. It is no part of the plan, since it may change at any restart.
+    fn starting_offsets(&self, stage: &str) -> StartingOffsets;
+
+    /// A stream to which it writes timestamps of its own choosing, if there is any.
+    fn timed_output(&self) -> Option<&str>;
+
+    /// What makes tokens for Kafka, if the job's code does.
+    fn kafka_token_provider(&self) -> Option<TokenProvider>;
 
     /// Called once when a worker starts, inside the Tokio runtime, so that service clients can connect early.
     fn warm_up(&self);

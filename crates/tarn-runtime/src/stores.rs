@@ -1,15 +1,15 @@
 //! Chooses each store from the settings. Nothing here connects: that waits for the first call.
 
 use crate::job::Job;
-use crate::program::Plan;
+use crate::program::{Plan, Program};
 use crate::retry::Backoff;
 use crate::settings::Settings;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::etcd::{self, Etcd};
-use tarn_connectors::kafka::{self, Kafka};
+use tarn_connectors::kafka::{self, Kafka, TokenProvider};
 use tarn_connectors::postgres::{self, Server, WithTables};
 use tarn_connectors::{ClaimStore, ControlStore, Error, Input, JobIdentity, Ledger, Output, local};
 use tarn_protocol::Epoch;
@@ -57,9 +57,15 @@ impl Claims {
 
 impl Stores {
     /// The stores of one instance of a job. Call it inside the Tokio runtime.
-    pub fn new(settings: &Settings, plan: &Plan, job: JobIdentity, generation: Epoch) -> Result<Stores> {
+    pub fn new(
+        settings: &Settings,
+        plan: &Plan,
+        job: JobIdentity,
+        generation: Epoch,
+        tokens: Option<TokenProvider>,
+    ) -> Result<Stores> {
         let stores = match &settings.kafka {
-            Some(brokers) => kafka_stores(settings, brokers, job.clone(), generation),
+            Some(brokers) => kafka_stores(settings, brokers, job.clone(), generation, tokens),
             None => local_stores(settings, job.clone()),
         }?;
         let Some(server) = postgres_server(settings, plan)? else { return Ok(stores) };
@@ -108,18 +114,32 @@ pub(crate) fn postgres_server(settings: &Settings, plan: &Plan) -> Result<Option
     Ok(Some(Server::new(url.reveal())?))
 }
 
-/// Whether the job's sinks commit to Kafka in transactions.
-pub(crate) fn is_transactional(settings: &Settings) -> Result<bool> {
-    settings.kafka.as_ref().map_or(Ok(false), |brokers| Ok(kafka_options(settings, brokers)?.is_transactional))
+/// Whether the job's sinks commit to Kafka in transactions. It fails if they must and do not.
+pub(crate) fn is_transactional(settings: &Settings, program: &dyn Program) -> Result<bool> {
+    let Some(brokers) = &settings.kafka else { return Ok(false) };
+    let is_transactional = kafka_options(settings, brokers, program.kafka_token_provider())?.is_transactional;
+    if let Some(stream) = program.timed_output().filter(|_| !is_transactional) {
+        bail!(
+            "the job writes event time as the timestamps of {stream:?}, and an old timestamp would make Kafka forget the \
+             default sink's producer; add --kafka-option sink=transactional, or use sink in place of timed_sink"
+        );
+    }
+    Ok(is_transactional)
 }
 
-fn kafka_options(settings: &Settings, brokers: &str) -> Result<kafka::Options> {
+fn kafka_options(settings: &Settings, brokers: &str, tokens: Option<TokenProvider>) -> Result<kafka::Options> {
     let options = settings.kafka_options.iter().map(|option| (option.key.as_str(), option.value.as_str()));
-    Ok(kafka::Options::new(brokers, options)?)
+    Ok(kafka::Options::with_token_provider(brokers, options, tokens)?)
 }
 
-fn kafka_stores(settings: &Settings, brokers: &str, job: JobIdentity, generation: Epoch) -> Result<Stores> {
-    let kafka = Arc::new(Kafka::new(kafka_options(settings, brokers)?, job)?.in_generation(generation));
+fn kafka_stores(
+    settings: &Settings,
+    brokers: &str,
+    job: JobIdentity,
+    generation: Epoch,
+    tokens: Option<TokenProvider>,
+) -> Result<Stores> {
+    let kafka = Arc::new(Kafka::new(kafka_options(settings, brokers, tokens)?, job)?.in_generation(generation));
     let claims = Claims { streams: Some(kafka.clone()), tables: None };
     Ok(Stores { input: kafka.clone(), output: kafka.clone(), ledger: kafka.clone(), claims, kafka: Some(kafka) })
 }

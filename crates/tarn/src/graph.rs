@@ -11,7 +11,8 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::rc::Rc;
-use tarn_connectors::{StreamId, postgres};
+use tarn_connectors::kafka::TokenProvider;
+use tarn_connectors::{StartingOffsets, StreamId, postgres};
 use tarn_protocol::VertexId;
 use tarn_runtime::program::{Plan, PlannedVertex, Program, Stages, TaskSetting};
 
@@ -30,6 +31,11 @@ pub(crate) struct Graph {
     pub mistakes: Vec<String>,
     /// The job's arguments in which its processes may differ.
     pub per_process_arguments: Vec<String>,
+    /// By the source's name.
+    pub starting_offsets: BTreeMap<String, StartingOffsets>,
+    /// The first stream that a timed sink writes.
+    pub timed_output: Option<String>,
+    pub token_provider: Option<TokenProvider>,
     pub warm_ups: Vec<Box<dyn Fn() + Send + Sync>>,
     /// Makes witnesses cover every record and every write to state, at a cost that only a test can bear.
     pub is_scrutinized: bool,
@@ -213,6 +219,18 @@ impl Program for Graph {
 
     fn has_watermarks(&self, vertex: VertexId) -> bool {
         self.onward_from(vertex).skip(1).any(|later| later.reads_watermark)
+    }
+
+    fn starting_offsets(&self, stage: &str) -> StartingOffsets {
+        self.starting_offsets.get(stage).cloned().unwrap_or_default()
+    }
+
+    fn timed_output(&self) -> Option<&str> {
+        self.timed_output.as_deref()
+    }
+
+    fn kafka_token_provider(&self) -> Option<TokenProvider> {
+        self.token_provider.clone()
     }
 
     fn warm_up(&self) {

@@ -163,6 +163,12 @@ fn check_stages(graph: &Graph, mistakes: &mut Vec<String>) {
             mistakes.push(format!("two stages are named \"{stage}\", but state is found by name, so rename one"));
         }
     }
+    let is_source =
+        |stage: &str| graph.vertices.iter().any(|it| it.source.is_some() && it.stages().next() == Some(stage));
+    for stage in graph.starting_offsets.keys().filter(|stage| !is_source(stage)) {
+        mistakes
+            .push(format!("\"{stage}\" has starting offsets but is no source, so give the name of a source's stage"));
+    }
     for stage in graph.vertices.iter().filter_map(|vertex| vertex.stages().nth(VERTEX_STAGES_MAX)) {
         mistakes
             .push(format!("stage \"{stage}\" has {VERTEX_STAGES_MAX} stages before it, so put a key_by among them"));

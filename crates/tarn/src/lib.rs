@@ -54,6 +54,7 @@ mod fuzz;
 mod graph;
 pub mod http;
 mod job;
+mod kafka;
 mod keyed;
 mod launch;
 mod lineage;
@@ -80,6 +81,8 @@ pub use launch::{NoArguments, main};
 pub use service::{CallId, Lookup, Outcome, Service};
 pub use stream::{Stream, Unkeyed};
 pub use table::Table;
+pub use tarn_connectors::StartingOffsets;
+pub use tarn_connectors::kafka::OAuthToken;
 pub use time::{Timed, Watermarks};
 pub use windowed::{Joined, Window, Windows, WithLate};
 

@@ -183,6 +183,44 @@ impl<T: Data, K: 'static> Stream<T, K> {
 
     /// Writes each record to `stream`, exactly once. Its message has the record's key, unless `format` sets another.
     pub fn sink(self, stream: &str, format: impl Encode<T>) {
+        self.add_sink(stream, format, None);
+    }
+
+    /// Like [`sink`](Self::sink), and gives each message its record's event time as its timestamp.
+    ///
+    /// On Kafka this needs `--kafka-option sink=transactional`, and without that the job refuses to start.
+    ///
+    /// ```
+    /// # use tarn::{Job, Timed, format::Json, testing::TestRun};
+    /// #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    /// struct Sale {
+    ///     at_us: u64,
+    /// }
+    ///
+    /// impl Timed for Sale {
+    ///     fn event_time_us(&self) -> u64 {
+    ///         self.at_us
+    ///     }
+    /// }
+    ///
+    /// let job = Job::new("stamps");
+    /// job.source::<Sale>("read", "in", Json).timed_sink("out", Json);
+    ///
+    /// let mut run = TestRun::new(job, 1)?;
+    /// run.send("in", None, br#"{"at_us": 7000}"#);
+    /// run.step()?;
+    /// assert_eq!(run.take("out")[0].timestamp_ms, Some(7));
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn timed_sink(self, stream: &str, format: impl Encode<T>)
+    where
+        T: crate::Timed,
+    {
+        self.graph.borrow_mut().timed_output.get_or_insert_with(|| stream.to_owned());
+        self.add_sink(stream, format, Some(crate::time::time_of));
+    }
+
+    fn add_sink(self, stream: &str, format: impl Encode<T>, time_of: Option<fn(&T) -> u64>) {
         let graph = &mut *self.graph.borrow_mut();
         let Feed { port, route, stage } = self.flow.place(graph);
         let (id, stream, format) = (graph.output_id(stream), stream.to_owned(), Arc::new(format));
@@ -193,6 +231,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
             id,
             stream: stream.clone(),
             format: format.clone(),
+            time_of,
             draft: Default::default(),
         });
     }

@@ -26,7 +26,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
   {"key": "alice", "value": {"amount": 5}}
   {"key_words": [7], "value_words": [1, 7, 500]}
   {"value_base64": "AAEC"}
-An object with none of those fields, such as {"amount": 5}, is itself the value, and has no key."#)]
+  {"key": "alice", "value": null, "headers": [{"name": "why", "value": "closed"}], "timestamp_ms": 1893456000000}
+A null value is a tombstone. The timestamp is the time of sending, unless the line gives one.
+An object with neither a key nor a value, such as {"amount": 5}, is itself the value, and has no key."#)]
 pub struct Options {
     /// The stream to append to
     stream: String,
@@ -95,7 +97,7 @@ fn read_line(input: &mut impl BufRead, raw: bool, number: usize, parcel: &mut Ve
     ensure!(line.len() <= LINE_BYTES_MAX, "line {number} is over the limit of {} MiB", LINE_BYTES_MAX >> 20);
     let line = line.strip_suffix(b"\n").unwrap_or(&line);
     if raw || lines::is_bare(line) {
-        packed::append(parcel, Message::new(None, line));
+        packed::append(parcel, Message { timestamp_ms: Some(lines::now_ms()), ..Message::new(None, line) });
     } else {
         lines::parse(line, number, parcel)
             .map_err(|reason| anyhow!("{reason}, or use --raw to send lines as they are"))?;

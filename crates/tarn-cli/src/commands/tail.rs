@@ -23,6 +23,9 @@ pub struct Options {
     /// Show keys and values as lists of little-endian 64-bit words
     #[arg(long)]
     words: bool,
+    /// Show timestamps too
+    #[arg(long)]
+    timestamps: bool,
 }
 
 fn place(text: &str) -> Result<String, String> {
@@ -30,9 +33,10 @@ fn place(text: &str) -> Result<String, String> {
 }
 
 pub async fn run(options: Options) -> Result<()> {
-    let Options { stream, target, partition, from, no_follow, words } = options;
+    let Options { stream, target, partition, from, no_follow, words, timestamps } = options;
     let partition = partition.map(|partition| format!("&partition={partition}")).unwrap_or_default();
-    let url = format!("{}?from={from}&follow={}&words={words}{partition}", messages_url(&target, &stream), !no_follow);
+    let shown = format!("words={words}&timestamps={timestamps}");
+    let url = format!("{}?from={from}&follow={}&{shown}{partition}", messages_url(&target, &stream), !no_follow);
     let mut chunks = target.client()?.get(&url).await?.into_data_stream();
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.map_err(|_| anyhow!("{} broke off; `tarn run` has stopped, or says why", target.url))?;

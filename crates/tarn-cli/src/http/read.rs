@@ -12,8 +12,8 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::Deserialize;
 use std::str::FromStr;
 use std::sync::Arc;
-use tarn_connectors::Error;
 use tarn_connectors::local::{Run, Stream, packed};
+use tarn_connectors::{Error, Message};
 
 /// The offset of the first message, when one partition is read. The packed layout has no offsets of its own.
 const OFFSET_HEADER: &str = "tarn-offset";
@@ -25,6 +25,7 @@ pub struct Parameters {
     from: Option<String>,
     follow: bool,
     words: bool,
+    timestamps: bool,
 }
 
 /// Where a read begins.
@@ -64,9 +65,7 @@ pub async fn messages(
     }
     let runs = stream::select_all(cursors.into_iter().map(|cursor| stream::try_unfold(cursor, Cursor::next).boxed()));
     let chunks = runs
-        .map_ok(
-            move |(partition, run)| if is_packed { run.packed } else { lines_of(partition, &run, parameters.words) },
-        )
+        .map_ok(move |(partition, run)| if is_packed { run.packed } else { lines_of(partition, &run, &parameters) })
         // The status has gone already, so all that the client can be told is that the body is incomplete.
         .inspect_err(|error| tracing::error!("{error}"));
 
@@ -132,10 +131,11 @@ impl Cursor {
     }
 }
 
-fn lines_of(partition: u32, run: &Run, words: bool) -> Bytes {
+fn lines_of(partition: u32, run: &Run, shown: &Parameters) -> Bytes {
     let mut text = Vec::with_capacity(2 * run.packed.len());
     for (offset, message) in (run.first..).zip(packed::messages(&run.packed)) {
-        lines::write(&mut text, partition, offset, message, words);
+        let timestamp_ms = message.timestamp_ms.filter(|_| shown.timestamps);
+        lines::write(&mut text, partition, offset, Message { timestamp_ms, ..message }, shown.words);
     }
     text.into()
 }

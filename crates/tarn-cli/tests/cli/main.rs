@@ -10,6 +10,7 @@ mod joining;
 mod launcher;
 mod limits;
 mod measure;
+mod messages;
 mod operations;
 mod people;
 mod resuming;
@@ -18,6 +19,8 @@ mod security;
 mod servers;
 mod sinks;
 mod tables;
+#[path = "../../../tarn-connectors/tests/servers/tokens.rs"]
+mod tokens;
 mod transport;
 
 use rustix::process::{Pid, Signal, kill_process};

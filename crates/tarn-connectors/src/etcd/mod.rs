@@ -82,6 +82,11 @@ impl ControlStore for Etcd {
         Ok(swapped)
     }
 
+    fn subrecord(&self, name: &str) -> Box<dyn ControlStore> {
+        let prefix = format!("{}{name}/", self.prefix);
+        Box::new(Etcd { gateway: self.gateway.clone(), prefix, assignment: Mutex::default() })
+    }
+
     async fn announce(&self, name: &str, notice: Bytes) -> Result<()> {
         let request = json!({ "key": self.key(&format!("coordinators/{name}")), "value": wire::encode(notice) });
         self.gateway.call("kv/put", &request, Repeat::Freely).await.map(drop)

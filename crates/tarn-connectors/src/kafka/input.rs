@@ -3,8 +3,9 @@
 use super::Kafka;
 use super::client::Topic;
 use super::reader::KafkaReader;
-use crate::{Error, Extent, Input, Reader, Result};
+use crate::{Error, Extent, Input, Reader, Result, StartingOffsets};
 use async_trait::async_trait;
+use futures::future::try_join_all;
 
 #[async_trait]
 impl Input for Kafka {
@@ -16,6 +17,30 @@ impl Input for Kafka {
 
     async fn first_offset(&self, stream: &str, partition: u32) -> Result<u64> {
         self.client.first_offset(&Topic::named(stream).partition(partition)).await
+    }
+
+    async fn starting_offsets(&self, stream: &str, start: &StartingOffsets) -> Result<Vec<Option<u64>>> {
+        let topic = Topic::named(stream);
+        let partitions = Vec::from_iter((0..self.partitions(stream).await?).map(|index| topic.partition(index)));
+        let offsets = match start {
+            StartingOffsets::Earliest => try_join_all(partitions.iter().map(|it| self.client.first_offset(it))).await?,
+            StartingOffsets::Latest => self.client.stable_offsets(&partitions).await?,
+            StartingOffsets::Timestamp(time_ms) => self.client.offsets_at(&partitions, *time_ms).await?,
+            StartingOffsets::Group { group, .. } => {
+                let offsets = self.client.committed_offsets(group, &topic, partitions.len() as u32).await?;
+                for (partition, offset) in partitions.iter().zip(&offsets) {
+                    let end = self.client.end_offset(partition).await?;
+                    if let Some(offset) = offset.filter(|offset| *offset > end) {
+                        return Err(Error::Fatal(format!(
+                            "group {group:?} is at offset {offset} of {partition}, which ends at {end}; its offsets \
+                             are those of another topic, so reset them or start the source elsewhere"
+                        )));
+                    }
+                }
+                return Ok(offsets);
+            }
+        };
+        Ok(offsets.into_iter().map(Some).collect())
     }
 
     async fn extent(&self, stream: &str) -> Result<Extent> {

@@ -31,6 +31,7 @@ mod tally;
 pub mod usage;
 
 pub use append::POSITION_HEADER;
+pub use client::{OAuthToken, TokenProvider};
 pub use options::Options;
 pub use renewal::Renewal;
 

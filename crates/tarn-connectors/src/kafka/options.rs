@@ -1,10 +1,12 @@
 //! The `kafka` and `kafka-option` settings. Options have the names that librdkafka gives them.
 
-use super::client::{Credentials, Mechanism, Tls};
+use super::client::{Credentials, Login, Mechanism, OidcClient, Tls, TokenProvider, TokenSource, Tokens};
 use super::ledger::Writes;
 use super::records::Compression;
 use crate::{Error, Result};
 use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 const KNOWN: &[&str] = &[
@@ -17,6 +19,15 @@ const KNOWN: &[&str] = &[
     "sasl.mechanism",
     "sasl.username",
     "sasl.password",
+    "sasl.oauthbearer.method",
+    "sasl.oauthbearer.token.endpoint.url",
+    "sasl.oauthbearer.client.id",
+    "sasl.oauthbearer.client.secret",
+    "sasl.oauthbearer.scope",
+    "sasl.oauthbearer.extensions",
+    "sasl.oauthbearer.token.file",
+    "sasl.oauthbearer.token.command",
+    "https.ca.location",
     "client.id",
     "group.id",
     "ledger.writes",
@@ -33,7 +44,7 @@ pub struct Options {
     pub(super) compression: Compression,
     pub(super) bootstrap: Vec<String>,
     pub(super) tls: Option<Tls>,
-    pub(super) credentials: Option<Credentials>,
+    pub(super) login: Option<Login>,
     pub(super) client_id: String,
     pub(super) group_id: Option<String>,
     pub(super) ledger_writes: Writes,
@@ -46,6 +57,15 @@ impl Options {
     /// Checks a list of brokers, `HOST:PORT` with commas between, and the options that `docs/kafka.md` lists.
     /// It reads the certificates that they name, but makes no connection.
     pub fn new<'a>(brokers: &str, options: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Options> {
+        Options::with_token_provider(brokers, options, None)
+    }
+
+    /// Like [`new`](Self::new). With OAUTHBEARER, `provider` makes the tokens unless the options say what does.
+    pub fn with_token_provider<'a>(
+        brokers: &str,
+        options: impl IntoIterator<Item = (&'a str, &'a str)>,
+        provider: Option<TokenProvider>,
+    ) -> Result<Options> {
         let given = Given::new(options)?;
         let (tls, sasl) = match given.get("security.protocol").unwrap_or("plaintext").to_lowercase().as_str() {
             "plaintext" => (false, false),
@@ -67,7 +87,7 @@ impl Options {
             compression: Compression::named(given.get("compression.type").unwrap_or("none")).ok_or_else(codecs)?,
             bootstrap: brokers.split(',').map(broker_address).collect::<Result<_>>()?,
             tls: tls.then(|| given.tls()).transpose()?,
-            credentials: sasl.then(|| given.credentials()).transpose()?,
+            login: sasl.then(|| given.login(provider)).transpose()?,
             client_id: given.get("client.id").unwrap_or("tarn").to_owned(),
             group_id: given.get("group.id").map(str::to_owned),
             ledger_writes: match given.get("ledger.writes").unwrap_or("hedged") {
@@ -140,9 +160,58 @@ impl<'a> Given<'a> {
         Tls::new(self.get("ssl.ca.location"), identity)
     }
 
+    fn login(&self, provider: Option<TokenProvider>) -> Result<Login> {
+        if !self.require("sasl.mechanism", "SASL")?.eq_ignore_ascii_case("OAUTHBEARER") {
+            return self.credentials().map(Login::Password);
+        }
+        let name = "sasl.oauthbearer.extensions";
+        let extension = |pair: &str| match pair.trim().split_once('=') {
+            Some((key, value)) if !key.is_empty() && !pair.contains(char::is_control) => Ok(format!("{key}={value}")),
+            _ => Err(self.invalid(name, "KEY=VALUE pairs with commas between")),
+        };
+        let extensions = self.get(name).into_iter().flat_map(|all| all.split(',')).map(extension);
+        Ok(Login::Token(Arc::new(Tokens::new(self.token_source(provider)?, extensions.collect::<Result<_>>()?))))
+    }
+
+    fn token_source(&self, provider: Option<TokenProvider>) -> Result<TokenSource> {
+        let is_oidc = match self.get("sasl.oauthbearer.method").unwrap_or("default").to_lowercase().as_str() {
+            "default" => false,
+            "oidc" => true,
+            _ => return Err(self.invalid("sasl.oauthbearer.method", "default or oidc")),
+        };
+        let (file, command) = (self.get("sasl.oauthbearer.token.file"), self.get("sasl.oauthbearer.token.command"));
+        match (is_oidc, file, command, provider) {
+            (true, None, None, _) => self.oidc(),
+            (false, Some(path), None, _) => Ok(TokenSource::file(path)),
+            (false, None, Some(line), _) => Ok(TokenSource::command(line)),
+            (false, None, None, Some(provider)) => Ok(TokenSource::job(provider)),
+            _ => Err(Error::Fatal(
+                "OAUTHBEARER needs one source of tokens: kafka-option sasl.oauthbearer.method=oidc, \
+                 sasl.oauthbearer.token.file or sasl.oauthbearer.token.command, or else Job::kafka_oauth_tokens"
+                    .into(),
+            )),
+        }
+    }
+
+    fn oidc(&self) -> Result<TokenSource> {
+        let (url, because) = ("sasl.oauthbearer.token.endpoint.url", "sasl.oauthbearer.method=oidc");
+        let parsed = reqwest::Url::parse(self.require(url, because)?).ok();
+        let parsed = parsed.filter(|url| matches!(url.scheme(), "http" | "https"));
+        TokenSource::oidc(OidcClient {
+            url: parsed.ok_or_else(|| self.invalid(url, "an HTTPS or HTTP URL"))?,
+            id: self.require("sasl.oauthbearer.client.id", because)?,
+            secret: self.require("sasl.oauthbearer.client.secret", because)?,
+            scope: self.get("sasl.oauthbearer.scope"),
+            authorities: self.get("https.ca.location").map(Path::new),
+        })
+    }
+
     fn credentials(&self) -> Result<Credentials> {
+        if let Some(name) = self.0.keys().find(|name| name.starts_with("sasl.oauthbearer.")) {
+            return Err(Error::Fatal(format!("kafka-option {name} needs sasl.mechanism to be OAUTHBEARER")));
+        }
         let mechanism = Mechanism::named(self.require("sasl.mechanism", "SASL")?)
-            .ok_or_else(|| self.invalid("sasl.mechanism", "PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512"))?;
+            .ok_or_else(|| self.invalid("sasl.mechanism", "PLAIN, SCRAM-SHA-256, SCRAM-SHA-512 or OAUTHBEARER"))?;
         let username = self.require("sasl.username", "SASL")?.to_owned();
         Ok(Credentials { mechanism, username, password: self.require("sasl.password", "SASL")?.to_owned() })
     }
@@ -155,7 +224,14 @@ mod tests {
     #[test]
     fn a_wrong_setting_is_refused_by_name_and_without_the_password() {
         let secret = ("sasl.password", "hunter2");
-        let cases: [(_, &[_], _); 7] = [
+        let (sasl, oauth) = (("security.protocol", "sasl_plaintext"), ("sasl.mechanism", "OAUTHBEARER"));
+        let (oidc, client_secret) =
+            (("sasl.oauthbearer.method", "OIDC"), ("sasl.oauthbearer.client.secret", "hunter2"));
+        let cases: [(_, &[_], _); 11] = [
+            ("a:1", &[sasl, oauth, client_secret], "one source of tokens"),
+            ("a:1", &[sasl, oauth, oidc, ("sasl.oauthbearer.token.file", "/token")], "one source of tokens"),
+            ("a:1", &[sasl, oauth, oidc, client_secret], "token.endpoint.url is missing"),
+            ("a:1", &[sasl, ("sasl.mechanism", "PLAIN"), client_secret], "to be OAUTHBEARER"),
             ("localhost", &[], "HOST:PORT"),
             ("a:1", &[("sasl.pasword", "hunter2")], "\"sasl.pasword\" is unknown"),
             ("a:1", &[secret], "needs security.protocol"),

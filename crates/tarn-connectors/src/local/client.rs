@@ -8,7 +8,7 @@ use crate::transport::Transport;
 use crate::{
     Batch, ClaimStore, ControlStore, Error, Input, JobIdentity, Ledger, LedgerMark, Output, Position, StoredClaim,
 };
-use crate::{Reader, Result, Stored, Writer};
+use crate::{Reader, Result, StartingOffsets, Stored, Writer};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -57,6 +57,29 @@ impl Client {
     pub async fn has_job(&self) -> Result<bool> {
         call!(self.output, Request::HasJob { instance: self.job.instance }, Reply::HasJob(found) => found)
     }
+
+    /// The first offset with a timestamp of `time_ms` or later, or else `end`. The store has no index of times.
+    async fn find_time(&self, stream: &str, partition: u32, time_ms: u64, end: u64) -> Result<u64> {
+        let mut next = self.first_offset(stream, partition).await?;
+        let mut reader = Input::read(self, stream, partition, next);
+        while next < end {
+            let batch = reader.next().await?;
+            for index in 0..batch.len() {
+                let offset = batch.offset(index);
+                let untimed = || {
+                    Error::Fatal(format!(
+                        "offset {offset} of partition {partition} of stream {stream:?} has no timestamp, so a source \
+                         cannot start there at a time; start it at the earliest or the latest offsets"
+                    ))
+                };
+                if batch.message(index).timestamp_ms.ok_or_else(untimed)? >= time_ms {
+                    return Ok(offset);
+                }
+            }
+            next = batch.end();
+        }
+        Ok(next)
+    }
 }
 
 #[async_trait]
@@ -67,6 +90,20 @@ impl Input for Client {
 
     async fn first_offset(&self, stream: &str, partition: u32) -> Result<u64> {
         call!(self.input, Request::FirstOffset { stream: stream.into(), partition }, Reply::Offset(offset) => offset)
+    }
+
+    async fn starting_offsets(&self, stream: &str, start: &StartingOffsets) -> Result<Vec<Option<u64>>> {
+        let ends = call!(self.input, Request::EndOffsets { stream: stream.into() }, Reply::Offsets(ends) => ends)?;
+        let mut offsets = Vec::new();
+        for (partition, end) in (0..).zip(ends) {
+            offsets.push(match start {
+                StartingOffsets::Earliest => Some(self.first_offset(stream, partition).await?),
+                StartingOffsets::Latest => Some(end),
+                StartingOffsets::Timestamp(time_ms) => Some(self.find_time(stream, partition, *time_ms, end).await?),
+                StartingOffsets::Group { .. } => None,
+            });
+        }
+        Ok(offsets)
     }
 
     fn read(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader> {
@@ -217,13 +254,13 @@ impl Ledger for Client {
 /// A job's control store. It has a connection of its own, and in the launcher a database of its own.
 pub struct ControlClient {
     job: String,
-    connection: Connection,
+    connection: Arc<Connection>,
 }
 
 impl ControlClient {
     /// A client of the store at `address`. It connects when it is first used.
     pub fn new(address: SocketAddr, transport: Transport, job_name: &str) -> ControlClient {
-        ControlClient { job: job_name.into(), connection: Connection::new(address, transport) }
+        ControlClient { job: job_name.into(), connection: Arc::new(Connection::new(address, transport)) }
     }
 }
 
@@ -236,6 +273,10 @@ impl ControlStore for ControlClient {
     async fn swap(&self, version: u64, assignment: Option<Bytes>, progress: Bytes) -> Result<bool> {
         let request = Request::ControlSwap { job: self.job.clone(), version, assignment, progress };
         call!(self.connection, request, Reply::Swapped(swapped) => swapped)
+    }
+
+    fn subrecord(&self, name: &str) -> Box<dyn ControlStore> {
+        Box::new(ControlClient { job: format!("{}/{name}", self.job), connection: self.connection.clone() })
     }
 
     async fn announce(&self, name: &str, notice: Bytes) -> Result<()> {

@@ -6,7 +6,7 @@ use crate::servers::{assert_fatal, eventually};
 use crate::{Job, read};
 use std::time::Duration;
 use tarn_connectors::kafka::Kafka;
-use tarn_connectors::{Error, Input, Output};
+use tarn_connectors::{Error, Input, Output, StartingOffsets};
 
 /// A job, and an input of one partition.
 async fn start(configs: &[(&'static str, &'static str)]) -> (Job, Kafka, String) {
@@ -36,11 +36,42 @@ async fn every_codec_is_read_whether_the_producer_or_the_broker_compressed() {
 }
 
 #[tokio::test]
-async fn a_null_key_stays_null_a_null_value_is_empty_and_a_huge_message_fits() {
+async fn a_null_key_stays_null_and_a_huge_message_fits() {
     let (job, kafka, topic) = start(&[("max.message.bytes", "9000000")]).await;
     let huge = format!("huge:{}", "x".repeat(5_000_000));
     job.outsider.produce(&topic, &[":value", "key:", &huge], &["-X", "message.max.bytes=9000000"]);
     assert!(read(&mut kafka.read(&topic, 0, 0), 3).await == ["NULL:value", "key:", &huge]);
+}
+
+#[tokio::test]
+async fn timestamps_are_the_producers_or_the_brokers_as_the_topic_says() {
+    for kind in ["CreateTime", "LogAppendTime"] {
+        let (job, kafka, topic) = start(&[("message.timestamp.type", kind)]).await;
+        job.outsider.produce(&topic, &Vec::from_iter((0..20_000).map(|index| format!("{index}:"))), &["-z", "lz4"]);
+        let (mut reader, mut found) = (kafka.read(&topic, 0, 0), Vec::new());
+        while found.len() < 20_000 {
+            let batch = reader.next().await.unwrap();
+            let messages = (0..batch.len()).map(|index| batch.message(index)).filter(|message| message.is_tombstone);
+            found.extend(messages.map(|message| message.timestamp_ms.unwrap().to_string()));
+        }
+        assert!(found == job.outsider.consume(&topic, "%T"), "{kind}");
+    }
+}
+
+#[tokio::test]
+async fn a_source_never_starts_in_the_middle_of_an_open_transaction() {
+    let job = Job::new().await;
+    job.outsider.create_topic(job.output(0), 1, &[]);
+    let kafka = job.claim().await;
+    job.outsider.produce(job.output(0), &["before:it"], &[]);
+    leave_transaction_open(&kafka, role(0, 1)).await;
+    for start in [StartingOffsets::Latest, StartingOffsets::Timestamp(u64::MAX)] {
+        assert_eq!(kafka.starting_offsets(job.output(0), &start).await, Ok(vec![Some(1)]));
+    }
+    assert_eq!(kafka.starting_offsets(job.output(0), &StartingOffsets::group("nobody")).await, Ok(vec![None]));
+    kafka.publish_offsets(job.output(0), &[(0, 1000)]).await.unwrap();
+    let beyond = kafka.starting_offsets(job.output(0), &StartingOffsets::group(&job.identity.name)).await;
+    assert_fatal(beyond, "is at offset 1000");
 }
 
 #[tokio::test]

@@ -4,6 +4,8 @@
 mod conformance;
 #[path = "../servers/mod.rs"]
 mod servers;
+#[path = "../servers/tokens.rs"]
+mod tokens;
 
 mod append;
 mod faults;
@@ -26,7 +28,10 @@ use tarn_connectors::{JobIdentity, Output, Reader};
 /// One broker for all the tests that do it no harm.
 static SHARED: LazyLock<Servers> = LazyLock::new(|| {
     let settings = ["--set", "log.cleaner.backoff.ms=100", "--set", "connections.max.reauth.ms=1000"];
-    Servers::start("kafka", &[&["--secure", "--set", "num.partitions=3"], &settings[..]].concat())
+    Servers::start(
+        "kafka",
+        &[&["--secure", "--set", "num.partitions=3"], &settings[..], &tokens::BROKER_OPTIONS].concat(),
+    )
 });
 
 /// A job that has never run, and the cluster that it is to run on.

@@ -2,10 +2,11 @@
 
 use crate::conformance::streams::{commit, role};
 use crate::servers::{PORT, assert_fatal, eventually};
+use crate::tokens::{Issuer, TOKEN_LIFE};
 use crate::{Job, SHARED, read};
 use std::time::Duration;
 use tarn_connectors::kafka::{Kafka, Options};
-use tarn_connectors::{Input, Output};
+use tarn_connectors::{Error, Input, Output};
 use tarn_protocol::TaskId;
 
 fn connect(job: &Job, mechanism: &str, username: &str, password: &str, authority: &str) -> Kafka {
@@ -34,6 +35,56 @@ async fn every_mechanism_logs_in_over_tls_and_again_when_the_login_expires() {
     };
     tokio::join!(run(0, "PLAIN"), run(1, "SCRAM-SHA-256"), run(2, "SCRAM-SHA-512"));
     assert_eq!(job.outsider.consume(job.output(0), "%s").len(), 6);
+}
+
+fn connect_with_tokens(job: &Job, source: &[(&str, &str)]) -> Kafka {
+    let authority = SHARED.dir.join("kafka-tls/ca.pem");
+    let options = [
+        ("security.protocol", "SASL_SSL"),
+        ("ssl.ca.location", authority.to_str().unwrap()),
+        ("sasl.mechanism", "OAUTHBEARER"),
+    ];
+    let options = Options::new(&format!("{}:{}", SHARED.address, PORT + 6), [&options, source].concat());
+    Kafka::new(options.unwrap(), job.identity.clone()).unwrap()
+}
+
+#[tokio::test]
+async fn tokens_from_a_file_or_a_command_are_renewed_before_they_expire() {
+    let (job, issuer) = (Job::new().await, Issuer::start());
+    job.claim().await;
+    let run = async |task: u32, source: (&str, &str)| {
+        let kafka = connect_with_tokens(&job, &[source]);
+        let (mut writer, _) = kafka.open(role(task, 1)).await.unwrap();
+        for count in 1..=4 {
+            tokio::time::sleep(TOKEN_LIFE / 2).await;
+            commit(&mut writer, source.0, count).await.unwrap();
+        }
+    };
+    let (file, command) = (issuer.file.to_str().unwrap(), format!("cat {}", issuer.file.display()));
+    tokio::join!(run(0, ("sasl.oauthbearer.token.file", file)), run(1, ("sasl.oauthbearer.token.command", &command)));
+    assert_eq!(job.outsider.consume(job.output(0), "%s").len(), 8);
+}
+
+#[tokio::test]
+async fn a_missing_or_refused_token_is_explained_without_any_secret_and_is_not_fatal() {
+    let (job, issuer) = (Job::new().await, Issuer::start());
+    let refused = async |source: &[(&str, &str)], words: &str| match connect_with_tokens(&job, source).claim(true).await
+    {
+        Err(Error::Unavailable(text)) => assert!(text.contains(words) && !text.contains("hunter"), "{text}"),
+        other => panic!("expected to wait, with {words:?}, but got {other:?}"),
+    };
+    let wrong_secret = [
+        ("sasl.oauthbearer.method", "oidc"),
+        ("sasl.oauthbearer.token.endpoint.url", &issuer.url),
+        ("sasl.oauthbearer.client.id", "tarn"),
+        ("sasl.oauthbearer.client.secret", "hunter3"),
+    ];
+    tokio::join!(
+        refused(&wrong_secret, "invalid_client"),
+        refused(&[("sasl.oauthbearer.token.file", "/no/such/token")], "/no/such/token"),
+        refused(&[("sasl.oauthbearer.token.command", "exit 3 # hunter2")], "exit status: 3"),
+        refused(&[("sasl.oauthbearer.token.command", "echo hunter2")], "Kafka refuses the token"),
+    );
 }
 
 #[tokio::test]

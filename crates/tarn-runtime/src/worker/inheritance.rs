@@ -8,6 +8,7 @@ use super::errands::load;
 use super::holding::state_dir;
 use super::inbox::Note;
 use super::running::{Memo, setting_of, stop_job};
+use super::starting::Began;
 use crate::job::Instance;
 use crate::program::{Legacy, Plan};
 use crate::status::Work;
@@ -91,13 +92,15 @@ impl Heir {
         let setting = setting_of(&process, &instance, role);
         let (index, parallelism) = (setting.index, setting.plan.vertices[setting.vertex.0].shape.parallelism);
         let (mut stages, mut memo) = (process.job.program.instantiate(setting), Memo::default());
+        memo.began = Began::In(instance.generation);
         let mut state = State::create(&process.pool, state_dir(&process, role));
         stages.restore(&[], &mut state).map_err(stop_job)?;
         while let Some((forebear, mut left, its_memo)) = forebears.blocking_recv() {
-            let Memo { positions, clock_us, stages: its_memo, .. } =
+            let Memo { positions, began, clock_us, stages: its_memo, .. } =
                 postcard::from_bytes(&its_memo).map_err(|error| format!("the stopping point is damaged: {error}"))?;
             let is_own = |(partition, _): &(u32, u64)| forebear.has_positions && partition % parallelism == index;
             memo.positions.extend(positions.into_iter().filter(is_own));
+            memo.began = if forebear.has_positions { began } else { memo.began };
             memo.clock_us = memo.clock_us.max(clock_us);
             let legacy = Legacy { version: former.version, heirs: &heirs, memo: &its_memo, state: &mut left };
             stages.inherit(legacy, &mut state).map_err(stop_job)?;

@@ -29,6 +29,7 @@ mod sampling;
 mod seeding;
 mod sink;
 mod source;
+mod starting;
 mod steward;
 mod unapplied;
 mod upkeep;

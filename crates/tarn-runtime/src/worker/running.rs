@@ -4,6 +4,7 @@ use super::Process;
 use super::connection::PACKET_BYTES_MAX;
 use super::sampling::Sampling;
 use super::source::{Positions, Read, Source};
+use super::starting::{Began, Starting};
 use crate::job::Instance;
 use crate::program::{
     EventTime, Failure, PlannedVertex, Share, StageMarker, Stages, StepInput, StepOutput, TaskSetting,
@@ -61,6 +62,7 @@ struct Timing {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Memo {
     pub positions: Positions,
+    pub began: Began,
     pub clock_us: u64,
     pub seed: u64,
     pub stages: Bytes,
@@ -71,6 +73,7 @@ pub(super) struct Running {
     vertex: VertexId,
     stages: Box<dyn Stages>,
     source: Option<Source>,
+    began: Began,
     output: StepOutput,
     budget_bytes: usize,
     /// Those of the last step.
@@ -105,12 +108,15 @@ impl Running {
         let planned = &job.plan.vertices[vertex.0];
         if planned.source.as_ref().is_some_and(|stream| repairs.replaced_inputs.contains(stream)) {
             memo.positions.clear();
+            memo.began = Began::Replaced;
         }
         let seeks = repairs.seeks.iter().filter(|(task, ..)| *task == role.task);
         memo.positions.extend(seeks.map(|(_, partition, offset)| (*partition, *offset)));
         let (input, share) = (instance.stores.input.clone(), (index, planned.shape.parallelism));
-        let source =
-            planned.source.as_ref().map(|name| Source::open(process, input, name, role, share, memo.positions));
+        let source = planned.source.as_ref().map(|name| {
+            let starting = Starting::new(process, instance, vertex, memo.began);
+            Source::open(process, input, name, role, share, memo.positions, starting)
+        });
         let mut stages = job.program.instantiate(setting_of(process, instance, role));
         stages.restore(&memo.stages, state).map_err(stop_job)?;
         state.end_step();
@@ -121,6 +127,7 @@ impl Running {
             timing: stages.event_time().map(|event_time| (event_time, Timing::default())),
             stages,
             source,
+            began: memo.began,
             output: StepOutput { channels, ..StepOutput::default() },
             budget_bytes: 16 << 10,
             clock_us: memo.clock_us,
@@ -322,7 +329,13 @@ impl Running {
         let stages = self.stages.cut(state).map_err(stop_job)?.into();
         state.end_step();
         let positions = self.source.as_ref().map(Source::positions).unwrap_or_default();
-        let memo = postcard::to_stdvec(&Memo { positions, clock_us: self.clock_us, seed: self.seed, stages });
+        let memo = postcard::to_stdvec(&Memo {
+            positions,
+            began: self.began,
+            clock_us: self.clock_us,
+            seed: self.seed,
+            stages,
+        });
         Ok(Changed { chunks: state.cut(wanted), memo: memo.expect("a memo can always be encoded").into() })
     }
 

@@ -2,6 +2,7 @@
 
 use super::Process;
 use super::inbox::Note;
+use super::starting::Starting;
 use crate::program::{Fetched, Share};
 use crate::retry::{Backoff, persist};
 use crate::threads::Errand;
@@ -83,12 +84,13 @@ impl Source {
         role: Role,
         (index, parallelism): (u32, u32),
         positions: Positions,
+        starting: Starting,
     ) -> Source {
         let origin = Origin { process: process.clone(), input, stream: stream.to_owned(), role };
         // The last primary may have died before it published these, and a full backlog admits no message to move them.
         let published = Arc::new(Mutex::new(positions.clone()));
         let (finder, found) = mpsc::channel(64);
-        let watching = origin.clone().watch(index, parallelism, finder, Arc::clone(&published));
+        let watching = origin.clone().watch(index, parallelism, starting, finder, Arc::clone(&published));
         Source {
             partitions: positions
                 .into_iter()
@@ -276,19 +278,22 @@ impl Origin {
         self,
         index: u32,
         parallelism: u32,
+        starting: Starting,
         found: mpsc::Sender<Vec<(u32, u64)>>,
         read: Arc<Mutex<Positions>>,
     ) {
         let (input, stream, mut next) = (&self.input, &self.stream, index);
+        // A takeover asks nothing about the partitions in which the task has a place.
+        let known = read.lock().clone();
         let work = async {
             loop {
                 let count = persist("find an input's partitions", || input.partitions(stream)).await?;
                 let mut new = Vec::new();
                 while next < count {
-                    let first = persist("find where an input starts", || input.first_offset(stream, next)).await?;
-                    new.push((next, first));
+                    new.extend((!known.contains_key(&next)).then_some(next));
                     next += parallelism;
                 }
+                let new = persist("find where an input starts", || starting.offsets(&**input, stream, &new)).await?;
                 // All go together, or the first could move the watermark before the rest were known.
                 let _ = found.send(new).await;
                 self.process.inbox.wake();

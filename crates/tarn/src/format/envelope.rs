@@ -40,6 +40,7 @@ pub struct Envelope<T> {
     /// Its headers.
     pub headers: Vec<Header>,
     /// Its timestamp, in milliseconds since 1970. It is the envelope's [event time](Timed), for which none counts as 0.
+    /// Only a [`timed_sink`](crate::Stream::timed_sink) writes it.
     pub timestamp_ms: Option<u64>,
     /// The partition that it was read from. A sink goes by the key instead.
     pub partition: u32,

@@ -7,7 +7,7 @@ use crate::format::{Draft, Encode, RawMessage};
 use crate::pipe::Reader;
 use crate::step::Step;
 use std::sync::Arc;
-use tarn_connectors::{StreamId, Written};
+use tarn_connectors::{Message, StreamId, Written};
 
 pub(crate) struct Sink<T, F> {
     pub input: Reader<T>,
@@ -15,6 +15,8 @@ pub(crate) struct Sink<T, F> {
     pub id: StreamId,
     pub stream: String,
     pub format: Arc<F>,
+    /// For a timed sink: a record's event time, in microseconds.
+    pub time_of: Option<fn(&T) -> u64>,
     pub draft: Draft,
 }
 
@@ -36,7 +38,9 @@ impl<T: Data, F: Encode<T>> Operator for Sink<T, F> {
             self.format.encode(record, &mut self.draft).map_err(|error| {
                 Fault::of_record(format!("one of its records cannot be written to stream \"{}\": {error}", self.stream))
             })?;
-            Written { stream: self.id, message: self.draft.stored() }.append(&mut step.output.sink);
+            let timestamp_ms = self.time_of.map(|time_of| time_of(record) / 1000);
+            Written { stream: self.id, message: Message { timestamp_ms, ..self.draft.stored() } }
+                .append(&mut step.output.sink);
             Ok(())
         })
     }

@@ -6,6 +6,7 @@ mod event_time;
 mod graphs;
 mod http;
 mod lookups;
+mod messages;
 mod mistakes;
 mod restarts;
 mod state;

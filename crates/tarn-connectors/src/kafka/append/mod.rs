@@ -24,4 +24,4 @@ mod writer;
 pub(super) use lease::Expiries;
 
 /// The name of the header that holds a sink's position.
-pub const POSITION_HEADER: &str = "tarn";
+pub const POSITION_HEADER: &str = crate::RESERVED_HEADER;

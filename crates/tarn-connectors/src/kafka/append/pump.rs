@@ -146,6 +146,10 @@ impl Pump {
         let (mut at, batch_bytes_max) = (Cursor { frame: number, message: 0 }, self.to.client.batch_bytes_max());
         while !frame.is_empty() {
             let Written { stream, message } = Written::take(&mut frame).ok_or_else(malformed)?;
+            // A partition forgets a producer by its batches' timestamps. A job that sets them is refused at the start.
+            if message.timestamp_ms.is_some() {
+                return Err(Error::Fatal("output with timestamps needs --kafka-option sink=transactional".into()));
+            }
             let (topic, count) = self.to.outputs.get(usize::from(stream)).ok_or_else(malformed)?;
             let index = message.key.map_or(self.to.task.0 % count, |key| partition_of(key, *count));
             let lane = self.lanes.entry((stream, index)).or_insert_with(|| Lane::new(topic.partition(index)));

@@ -1,4 +1,4 @@
-//! Creating and deleting topics, deleting old records, and recording a consumer group's offsets.
+//! Creating and deleting topics, deleting old records, and recording and reading a consumer group's offsets.
 
 use super::failure::{Failure, check, only};
 use super::metadata::{Coordinated, Layout};
@@ -11,8 +11,9 @@ use kafka_protocol::messages::create_topics_request::{
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
 use kafka_protocol::messages::delete_topics_request::DeleteTopicState;
 use kafka_protocol::messages::offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::{
-    CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest, GroupId, OffsetCommitRequest,
+    CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest, GroupId, OffsetCommitRequest, OffsetFetchRequest,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -166,6 +167,28 @@ impl Client {
                 }
                 _ => check(code, format_args!("delete old records from {partition}")),
             }
+        })
+        .await
+    }
+
+    /// A group's next offset in each of a topic's first `count` partitions. It waits out a transaction that would move them.
+    pub async fn committed_offsets(&self, group: &str, topic: &Topic, count: u32) -> Result<Vec<Option<u64>>> {
+        let wanted = OffsetFetchRequestTopic::default().with_name(topic.name.clone());
+        let request = OffsetFetchRequest::default()
+            .with_group_id(GroupId(group.to_owned().into()))
+            .with_topics(Some(vec![wanted.with_partition_indexes((0..count as i32).collect())]))
+            .with_require_stable(true);
+        let what = format!("tell the offsets of group {group:?} in {topic}");
+        self.retry(|| async {
+            let coordinator = self.coordinator(Coordinated::Group, &request.group_id).await?;
+            let response = self.send(&coordinator, &request).await?;
+            check(response.error_code, &what)?;
+            let results = only(response.topics)?.partitions;
+            let offset = |index| {
+                let result = only(results.iter().filter(|result| result.partition_index == index))?;
+                check(result.error_code, &what).map(|()| result.committed_offset.try_into().ok())
+            };
+            (0..count as i32).map(offset).collect()
         })
         .await
     }

@@ -66,6 +66,7 @@ spoken! {
     ListOffsetsRequest: 6..=9,
     MetadataRequest: 10..=12,
     OffsetCommitRequest: 8..=9,
+    OffsetFetchRequest: 7..=7,
     ProduceRequest: 9..=12,
 }
 
@@ -130,8 +131,8 @@ impl Connection {
             muted_until: None,
         };
         connection.learn_versions().await?;
-        if let Some(credentials) = &options.credentials {
-            let lifetime = credentials.log_in(&mut connection).await?;
+        if let Some(login) = &options.login {
+            let lifetime = login.log_in(&mut connection).await?;
             connection.expires_at = lifetime.and_then(|lifetime| Instant::now().checked_add(lifetime / 2));
         }
         Ok(connection)

@@ -11,6 +11,7 @@ mod fuzz;
 mod idempotent;
 mod latency;
 mod metadata;
+mod oauth;
 mod offsets;
 mod placement;
 mod pool;
@@ -25,8 +26,9 @@ mod watch;
 pub use admin::TopicSettings;
 pub use fetch::{Fetched, Place, ScanEnd, Scanned, Search};
 pub use metadata::{Partition, Topic};
+pub use oauth::{OAuthToken, OidcClient, TokenProvider, TokenSource, Tokens};
 pub use produce::{Appended, Outbox};
-pub use sasl::{Credentials, Mechanism};
+pub use sasl::{Credentials, Login, Mechanism};
 pub use tls::Tls;
 pub use transaction::Producer;
 

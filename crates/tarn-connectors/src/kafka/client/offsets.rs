@@ -9,11 +9,29 @@ use kafka_protocol::messages::ListOffsetsRequest;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use std::collections::BTreeMap;
 
-/// The two ends of a partition, as the timestamps that stand for them.
+/// A place in a partition.
 #[derive(Clone, Copy)]
 pub(super) enum End {
-    Earliest = -2,
-    Latest = -1,
+    Earliest,
+    Latest,
+    /// Where the oldest open transaction begins, or else `Latest`.
+    Stable,
+    /// The first message before `Stable` with this timestamp or a later one. If there is none, the answer is `u64::MAX`.
+    Time(u64),
+}
+
+impl End {
+    fn timestamp(self) -> i64 {
+        match self {
+            End::Earliest => -2,
+            End::Latest | End::Stable => -1,
+            End::Time(time_ms) => time_ms.try_into().unwrap_or(i64::MAX),
+        }
+    }
+
+    fn isolation_level(self) -> i8 {
+        matches!(self, End::Stable | End::Time(_)).into()
+    }
 }
 
 /// A partition, and the epoch of its leader.
@@ -32,6 +50,26 @@ impl Client {
     /// [`Client::end_offset`] for many, with one request to each leader. Those of one topic must be next to each other.
     pub async fn end_offsets<'a>(&self, partitions: &[&'a Partition]) -> Result<Vec<(&'a Partition, u64)>> {
         self.retry(|| self.list_offsets(partitions, End::Latest)).await
+    }
+
+    /// Where a consumer of committed messages would find the end of each of a topic's partitions.
+    pub async fn stable_offsets(&self, partitions: &[Partition]) -> Result<Vec<u64>> {
+        self.list_in_order(partitions, End::Stable).await
+    }
+
+    /// In each of a topic's partitions, the first offset with this timestamp or a later one, or else the stable end.
+    pub async fn offsets_at(&self, partitions: &[Partition], time_ms: u64) -> Result<Vec<u64>> {
+        // The ends come first, or a message that arrived between the two questions would be skipped.
+        let ends = self.stable_offsets(partitions).await?;
+        let found = self.list_in_order(partitions, End::Time(time_ms)).await?;
+        Ok(found.into_iter().zip(ends).map(|(found, end)| if found == u64::MAX { end } else { found }).collect())
+    }
+
+    async fn list_in_order(&self, partitions: &[Partition], end: End) -> Result<Vec<u64>> {
+        let partitions = Vec::from_iter(partitions);
+        let mut offsets = self.retry(|| self.list_offsets(&partitions, end)).await?;
+        offsets.sort_by_key(|(partition, _)| partition.index);
+        Ok(offsets.into_iter().map(|(_, offset)| offset).collect())
     }
 
     pub(super) async fn list_offset(&self, partition: &Partition, end: End) -> Attempt<u64> {
@@ -60,7 +98,7 @@ impl Client {
     ) -> Attempt<Vec<(&'a Partition, u64)>> {
         let wanted = |(partition, leader_epoch): &Question<'_>| {
             let wanted = ListOffsetsPartition::default().with_partition_index(partition.index);
-            wanted.with_current_leader_epoch(*leader_epoch).with_timestamp(end as i64)
+            wanted.with_current_leader_epoch(*leader_epoch).with_timestamp(end.timestamp())
         };
         let topic = |questions: &[Question<'_>]| {
             let topic = ListOffsetsTopic::default().with_name(questions[0].0.topic.name.clone());
@@ -68,13 +106,15 @@ impl Client {
         };
         let topics = questions.chunk_by(|a, b| a.0.topic == b.0.topic).map(topic).collect();
         let request = ListOffsetsRequest::default().with_replica_id((-1).into()).with_topics(topics);
+        let request = request.with_isolation_level(end.isolation_level());
         let response = self.send(broker, &request).await?;
 
         let answer = |&(partition, _): &Question<'a>| {
             let topic = only(response.topics.iter().filter(|topic| topic.name == partition.topic.name))?;
             let result = only(topic.partitions.iter().filter(|result| result.partition_index == partition.index))?;
             check(result.error_code, format_args!("tell the offsets of {partition}"))?;
-            Ok((partition, only(u64::try_from(result.offset))?))
+            let none = matches!(end, End::Time(_)).then_some(u64::MAX);
+            Ok((partition, only(u64::try_from(result.offset).ok().or(none))?))
         };
         questions.iter().map(answer).collect()
     }

@@ -32,6 +32,8 @@ pub struct Outbox<'a> {
 
 impl Outbox<'_> {
     pub fn push(&mut self, topic: usize, partition: u32, message: Message<'_>) {
+        // Messages with and without timestamps of their own may share a batch.
+        let message = Message { timestamp_ms: message.timestamp_ms.or(Some(self.now_ms as u64)), ..message };
         let batches = self.batches.entry((topic, partition)).or_default();
         match batches.last_mut() {
             Some(batch) if batch.has_room(message, self.batch_bytes_max) => batch.push(message),

@@ -1,17 +1,60 @@
-//! Logging in to a broker, by PLAIN (RFC 4616) or SCRAM (RFC 5802).
+//! Logging in to a broker, by PLAIN (RFC 4616), SCRAM (RFC 5802) or OAUTHBEARER (RFC 7628).
 
 use super::connection::Connection;
 use super::failure::{Attempt, Failure};
+use super::oauth::Tokens;
 use aws_lc_rs::{digest, hmac, pbkdf2};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use kafka_protocol::messages::{SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest};
 use std::fmt::Display;
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// What Kafka allows. Fewer would help an impostor to guess the password, and more would stall this process.
 const SCRAM_ITERATIONS: std::ops::RangeInclusive<u32> = 4096..=16384;
+
+#[derive(Clone)]
+pub enum Login {
+    Password(Credentials),
+    Token(Arc<Tokens>),
+}
+
+impl Login {
+    /// Tells how long the login lasts, if the broker sets a limit.
+    pub(super) async fn log_in(&self, connection: &mut Connection) -> Attempt<Option<Duration>> {
+        let mechanism = match self {
+            Login::Password(credentials) => credentials.mechanism.name,
+            Login::Token(_) => "OAUTHBEARER",
+        };
+        let response = connection.send(&SaslHandshakeRequest::default().with_mechanism(mechanism.into())).await?;
+        if response.error_code != 0 {
+            return Err(Failure::Suspect(format!(
+                "cannot log in to Kafka by {mechanism}: this listener offers the mechanisms {:?}; check sasl.mechanism",
+                response.mechanisms
+            )));
+        }
+        let last = match self {
+            Login::Password(credentials) => credentials.prove(connection).await?,
+            Login::Token(tokens) => present_token(tokens, connection).await?,
+        };
+        Ok((last.session_lifetime_ms > 0).then(|| Duration::from_millis(last.session_lifetime_ms as u64)))
+    }
+}
+
+async fn present_token(tokens: &Tokens, connection: &mut Connection) -> Attempt<SaslAuthenticateResponse> {
+    let request = SaslAuthenticateRequest::default().with_auth_bytes(tokens.initial_response().await?.into());
+    let response = connection.send(&request).await?;
+    if response.error_code != 0 {
+        return Err(tokens.refusal(&response.error_message.unwrap_or_default()));
+    }
+    // The usual refusal has no error code. It is a challenge, which holds the reason.
+    if !response.auth_bytes.is_empty() {
+        return Err(tokens.refusal(&String::from_utf8_lossy(&response.auth_bytes)));
+    }
+    Ok(response)
+}
 
 #[derive(Clone, Copy)]
 pub struct Mechanism {
@@ -38,18 +81,11 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    /// Tells how long the login lasts, if the broker sets a limit.
-    pub(super) async fn log_in(&self, connection: &mut Connection) -> Attempt<Option<Duration>> {
-        let request = SaslHandshakeRequest::default().with_mechanism(self.mechanism.name.into());
-        let response = connection.send(&request).await?;
-        if response.error_code != 0 {
-            return Err(self.refused(format_args!("this listener offers the mechanisms {:?}", response.mechanisms)));
+    async fn prove(&self, connection: &mut Connection) -> Attempt<SaslAuthenticateResponse> {
+        match self.mechanism.scram {
+            Some((mac, derivation)) => self.scram(connection, mac, derivation).await,
+            None => self.exchange(connection, format!("\0{}\0{}", self.username, self.password)).await,
         }
-        let last = match self.mechanism.scram {
-            Some((mac, derivation)) => self.scram(connection, mac, derivation).await?,
-            None => self.exchange(connection, format!("\0{}\0{}", self.username, self.password)).await?,
-        };
-        Ok((last.session_lifetime_ms > 0).then(|| Duration::from_millis(last.session_lifetime_ms as u64)))
     }
 
     async fn scram(

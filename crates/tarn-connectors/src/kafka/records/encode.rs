@@ -1,11 +1,11 @@
 //! Writing a record batch.
 
 use super::{CHECKED_FROM, COUNTED_FROM, Compression, FORMAT, HEADER_BYTES, TRANSACTIONAL_BIT};
-use crate::Message;
+use crate::{Headers, Message};
 use bytes::{BufMut, Bytes};
 
-/// The most that a record takes beyond its key and value.
-const RECORD_OVERHEAD_BYTES_MAX: usize = 23;
+/// The most that a record takes beyond its key, value and headers.
+const RECORD_OVERHEAD_BYTES_MAX: usize = 36;
 
 /// Lets the broker recognise a batch that is sent twice, and refuse one from a writer that has been fenced.
 #[derive(Clone, Copy, Debug)]
@@ -20,14 +20,30 @@ pub struct Stamp {
 pub struct BatchBuilder {
     bytes: Vec<u8>,
     count: i32,
-    /// Where its last record begins, and where the part after that record's length does.
-    last: (usize, usize),
+    last: LastRecord,
+    /// The first and the highest, if its messages have timestamps. They must all have one, or none.
+    timestamps_ms: Option<(i64, i64)>,
     compression: Compression,
+}
+
+/// Where the parts of a batch's last record begin.
+#[derive(Clone, Copy, Default)]
+struct LastRecord {
+    length_at: usize,
+    fields_at: usize,
+    header_count_at: usize,
+    header_count: i64,
 }
 
 impl BatchBuilder {
     pub fn new() -> BatchBuilder {
-        BatchBuilder { bytes: vec![0; HEADER_BYTES], count: 0, last: (0, 0), compression: Compression::None }
+        BatchBuilder {
+            bytes: vec![0; HEADER_BYTES],
+            count: 0,
+            last: LastRecord::default(),
+            timestamps_ms: None,
+            compression: Compression::None,
+        }
     }
 
     /// How many messages it has.
@@ -37,42 +53,55 @@ impl BatchBuilder {
 
     /// Whether it would still be within `size_bytes_max` with `message` added.
     pub fn has_room(&self, message: Message<'_>, size_bytes_max: usize) -> bool {
-        let size_bytes = message.key.map_or(0, <[u8]>::len) + message.value.len() + RECORD_OVERHEAD_BYTES_MAX;
-        self.bytes.len() + size_bytes <= size_bytes_max
+        let size_bytes = message.key.map_or(0, <[u8]>::len) + message.value.len() + message.headers.encoded().len();
+        self.bytes.len() + size_bytes + RECORD_OVERHEAD_BYTES_MAX <= size_bytes_max
     }
 
-    pub fn push(&mut self, Message { key, value, .. }: Message<'_>) {
-        let key_length = key.map_or(-1, |key| key.len() as i64);
-        let key = key.unwrap_or_default();
-        let (offset_delta, value_length) = (i64::from(self.count), value.len() as i64);
-        let varints_bytes = varint_bytes(offset_delta) + varint_bytes(key_length) + varint_bytes(value_length);
-        // The attributes, the timestamp delta and the number of headers are a zero byte each.
-        let length = 3 + varints_bytes + key.len() + value.len();
+    pub fn push(&mut self, message: Message<'_>) {
+        let length_of = |field: Option<&[u8]>| field.map_or(-1, |bytes| bytes.len() as i64);
+        let (key_length, value_length) = (length_of(message.key), length_of(message.nullable_value()));
+        let (key, value) = (message.key.unwrap_or_default(), message.nullable_value().unwrap_or_default());
+        let (offset_delta, headers) = (i64::from(self.count), message.headers.encoded());
+        let header_count = if headers.is_empty() { 0 } else { message.headers.all().count() as i64 };
+        let timestamp_delta = message.timestamp_ms.map_or(0, |time_ms| self.note_timestamp(time_ms as i64));
+        let varints = [timestamp_delta, offset_delta, key_length, value_length, header_count];
+        // The attributes are one zero byte.
+        let length = 1 + varints.map(varint_bytes).iter().sum::<usize>() + key.len() + value.len() + headers.len();
 
         let bytes = &mut self.bytes;
-        let start = bytes.len();
+        let length_at = bytes.len();
         put_varint(bytes, length as i64);
-        self.last = (start, bytes.len());
-        bytes.extend_from_slice(&[0, 0]);
+        let fields_at = bytes.len();
+        bytes.push(0);
+        put_varint(bytes, timestamp_delta);
         put_varint(bytes, offset_delta);
         put_varint(bytes, key_length);
         bytes.extend_from_slice(key);
         put_varint(bytes, value_length);
         bytes.extend_from_slice(value);
-        bytes.push(0);
+        self.last = LastRecord { length_at, fields_at, header_count_at: bytes.len(), header_count };
+        put_varint(bytes, header_count);
+        if header_count > 0 {
+            bytes.extend_from_slice(headers);
+        }
         self.count += 1;
     }
 
-    /// Gives the last message, which has no header yet, this one.
+    /// Gives its difference from the first.
+    fn note_timestamp(&mut self, time_ms: i64) -> i64 {
+        let (first_ms, highest_ms) = self.timestamps_ms.get_or_insert((time_ms, time_ms));
+        *highest_ms = time_ms.max(*highest_ms);
+        time_ms - *first_ms
+    }
+
+    /// Gives the last message this header, after its own. Call it once at most.
     pub fn add_header_to_last(&mut self, name: &str, value: &[u8]) {
-        let mut record = self.bytes.split_off(self.last.1);
-        record.pop();
-        put_varint(&mut record, 1);
-        for field in [name.as_bytes(), value] {
-            put_varint(&mut record, field.len() as i64);
-            record.extend_from_slice(field);
-        }
-        self.bytes.truncate(self.last.0);
+        let LastRecord { length_at, fields_at, header_count_at, header_count } = self.last;
+        let mut record = self.bytes[fields_at..header_count_at].to_vec();
+        put_varint(&mut record, header_count + 1);
+        record.extend_from_slice(&self.bytes[header_count_at + varint_bytes(header_count)..]);
+        Headers::append(&mut record, name, Some(value));
+        self.bytes.truncate(length_at);
         put_varint(&mut self.bytes, record.len() as i64);
         self.bytes.extend_from_slice(&record);
     }
@@ -82,7 +111,7 @@ impl BatchBuilder {
         BatchBuilder { compression, ..self }
     }
 
-    /// Fills in the header. A batch without a stamp may be appended twice.
+    /// Fills in the header. A batch without a stamp may be appended twice. `now_ms` is for messages without timestamps.
     pub fn finish(mut self, stamp: Option<Stamp>, now_ms: i64) -> Bytes {
         let unstamped = Stamp { producer_id: -1, producer_epoch: -1, first_sequence: -1, is_transactional: false };
         let stamp = stamp.unwrap_or(unstamped);
@@ -99,8 +128,9 @@ impl BatchBuilder {
         let mut checked = &mut self.bytes[CHECKED_FROM..HEADER_BYTES];
         checked.put_u16(attributes);
         checked.put_i32(self.count - 1);
-        checked.put_i64(now_ms);
-        checked.put_i64(now_ms);
+        let (first_ms, highest_ms) = self.timestamps_ms.unwrap_or((now_ms, now_ms));
+        checked.put_i64(first_ms);
+        checked.put_i64(highest_ms);
         checked.put_i64(stamp.producer_id);
         checked.put_i16(stamp.producer_epoch);
         checked.put_i32(stamp.first_sequence);

@@ -2,7 +2,7 @@
 
 use super::decompress::{PLAIN_BYTES_MAX, decompress};
 use super::{BatchBuilder, CHECKED_FROM, COUNTED_FROM, HEADER_BYTES, LargeBatch, RecordBatch};
-use crate::Message;
+use crate::{Headers, Message};
 use std::io::Write;
 use tarn_fuzz::Fuzz;
 
@@ -13,6 +13,7 @@ fn batch() -> Vec<u8> {
     let mut builder = BatchBuilder::new();
     builder.push(Message::new(Some(&[0, 0, 0, 1]), &[7; 30]));
     builder.push(Message::new(None, b"second"));
+    builder.add_header_to_last("name", b"value");
     builder.finish(None, 0).to_vec()
 }
 
@@ -23,6 +24,7 @@ fn read(buffer: &[u8]) -> Option<usize> {
         let body = batch.decompress(buffer, &mut plain).ok()?;
         for record in batch.records(&plain, body) {
             let record = record.ok()?;
+            size_bytes += Headers::from_encoded(&plain[record.headers]).iter().count();
             size_bytes += plain[record.key.unwrap_or_default()].len() + plain[record.value].len();
         }
     }

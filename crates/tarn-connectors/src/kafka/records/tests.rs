@@ -1,5 +1,5 @@
 use super::*;
-use crate::Message;
+use crate::{Batch, Headers, Message};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -30,6 +30,33 @@ fn decode(buffer: &[u8]) -> Result<Vec<Owned>, Malformed> {
 }
 
 proptest! {
+    #[test]
+    fn all_of_a_message_reads_back_and_the_sinks_header_comes_last(
+        parts in vec((any::<bool>(), 0..1u64 << 50, vec(proptest::option::of(vec(any::<u8>(), 0..70)), 0..70)), 1..5),
+    ) {
+        let encode = |values: &[Option<Vec<u8>>]| {
+            let mut encoded = Vec::new();
+            values.iter().for_each(|value| Headers::append(&mut encoded, "name", value.as_deref()));
+            encoded
+        };
+        let mut builder = BatchBuilder::new();
+        for (is_tombstone, time_ms, values) in &parts {
+            let (is_tombstone, timestamp_ms, encoded) = (*is_tombstone, Some(*time_ms), encode(values));
+            builder.push(Message { is_tombstone, timestamp_ms, headers: Headers::from_encoded(&encoded), ..Message::new(None, b"") });
+        }
+        builder.add_header_to_last("tarn", b"position");
+        let buffer = builder.finish(None, 0);
+        let (batch, mut read) = (RecordBatch::split(&buffer).unwrap().remove(0), Batch::new(buffer.clone()));
+        prop_assert_eq!(batch.last_header(&buffer, "tarn").unwrap().unwrap(), b"position");
+        prop_assert_eq!(Some(batch.timestamp_ms as u64), parts.iter().map(|part| part.1).max());
+        batch.records(&buffer, batch.body.clone()).for_each(|record| read.push(record.unwrap().entry(false)));
+        let parts_of = |message: Message<'_>| {
+            let values = message.headers.iter().map(|(_, value)| value.map(<[u8]>::to_vec));
+            (message.is_tombstone, message.timestamp_ms.unwrap(), values.collect::<Vec<_>>())
+        };
+        prop_assert_eq!(Vec::from_iter((0..read.len()).map(|index| parts_of(read.message(index)))), parts);
+    }
+
     #[test]
     fn whole_batches_read_back_and_one_cut_short_is_left_out(messages in messages(), cut: prop::sample::Index) {
         let mut buffer = encode(&messages);

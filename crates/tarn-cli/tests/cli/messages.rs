@@ -1,0 +1,332 @@
+//! Whole messages, starting offsets and OAuth, each through a takeover and a rollback.
+
+use crate::servers::{PORT, Servers, run, script};
+use crate::tokens::{Issuer, TOKEN_LIFE};
+use crate::*;
+use serde_json::json;
+use std::fs;
+use std::io::Seek;
+use std::sync::LazyLock;
+use std::time::UNIX_EPOCH;
+
+/// So that every rollback goes back to the job's very start.
+const NO_CHECKPOINTS: &str = "--workers 3 --parallelism 3 --checkpoint-interval 1h";
+
+/// It closes a connection when its token expires.
+static KAFKA: LazyLock<Servers> = LazyLock::new(|| {
+    script(&["install", "kcat"]);
+    let options = ["--heap", "512m", "--secure", "--set", "connections.max.reauth.ms=3600000"];
+    Servers::start("kafka", &[&options[..], &["--set", "num.partitions=1"], &tokens::BROKER_OPTIONS].concat())
+});
+
+/// The job `envelopes`, with its folder and its topics.
+struct Copier {
+    name: &'static str,
+    dir: TempDir,
+    /// Its `kafka-option`s, or `None` on the launcher's own log.
+    options: Option<Vec<String>>,
+}
+
+impl Copier {
+    fn on_kafka(name: &'static str, partitions: u32) -> Copier {
+        tool("TopicCommand", &format!("--create --topic {name}-in --partitions {partitions}"));
+        Copier { name, dir: TempDir::new().unwrap(), options: Some(Vec::new()) }
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let arguments = format!("--prefix {} {arguments}", self.name);
+        let mut command = tarn_run_job(self.dir.path(), NO_CHECKPOINTS, &example("envelopes"), &arguments);
+        match self.options.as_deref() {
+            None => command.env("TARN_PARTITIONS", "1"),
+            Some([]) => command.env("TARN_KAFKA", &KAFKA.endpoints),
+            Some(options) => {
+                let is_secure = options.iter().any(|option| option.starts_with("security."));
+                let brokers = format!("{}:{}", KAFKA.address, if is_secure { PORT + 6 } else { PORT });
+                command.env("TARN_KAFKA", brokers).env("TARN_KAFKA_OPTION", options.join("\n"))
+            }
+        };
+        command
+    }
+
+    fn start(&self, arguments: &str) -> Launcher {
+        Launcher::start_as(&self.dir, &mut self.command(arguments))
+    }
+
+    /// Writes `KEY:VALUE` words.
+    fn produce(&self, partition: u32, words: &str, flags: &str) {
+        let mut lines = tempfile::tempfile().unwrap();
+        words.split(' ').for_each(|word| writeln!(lines, "{word}").unwrap());
+        lines.rewind().unwrap();
+        run(kcat(&format!("-P -t {}-in -p {partition} -K: -Xmax.in.flight=1 {flags}", self.name)).stdin(lines));
+    }
+
+    /// The committed messages of one of its topics, each in kcat's `format`.
+    fn consume(&self, topic: &str, format: &str) -> Vec<String> {
+        let mut kcat = kcat(&format!("-C -eqZ -t {}-{topic} -Xisolation.level=read_committed -f", self.name));
+        // The output may not exist yet.
+        outcome(kcat.arg(format!("{format}\n")), "").unwrap_or_default().lines().map(str::to_owned).collect()
+    }
+
+    /// The output has these values, each once, and no other.
+    #[track_caller]
+    fn assert_copied(&self, values: &str) {
+        let mut expected = Vec::from_iter(values.split(' '));
+        let has_all = |found: &Vec<String>| expected.iter().all(|value| found.iter().any(|it| it == value));
+        let mut found = eventually(&format!("{values} are out"), || Some(self.consume("out", "%s")).filter(has_all));
+        found.sort();
+        expected.sort_unstable();
+        assert_eq!(found, expected);
+    }
+
+    fn logs(&self) -> String {
+        let logs = fs::read_dir(self.dir.path()).unwrap().map(|entry| entry.unwrap().path());
+        logs.filter(|path| path.extension().is_some_and(|it| it == "log"))
+            .filter_map(|log| fs::read_to_string(log).ok())
+            .collect()
+    }
+
+    #[track_caller]
+    fn await_log(&self, words: &str) {
+        eventually(&format!("a log says {words:?}"), || self.logs().contains(words).then_some(()));
+    }
+
+    fn with_oauth(self, options: &[&str]) -> Copier {
+        let authority = format!("ssl.ca.location={}", KAFKA.dir.join("kafka-tls/ca.pem").display());
+        let common = ["security.protocol=SASL_SSL", "sasl.mechanism=OAUTHBEARER", &authority];
+        Copier { options: Some(common.iter().chain(options).map(|option| option.to_string()).collect()), ..self }
+    }
+}
+
+fn kcat(words: &str) -> Command {
+    let mut kcat = Command::new("kcat");
+    kcat.args(["-b", &KAFKA.endpoints]).args(words.split_whitespace());
+    kcat
+}
+
+fn tool(class: &str, words: &str) {
+    script(&Vec::from_iter(format!("tool {class} --bootstrap-server {} {words}", KAFKA.endpoints).split(' ')));
+}
+
+/// Kills a worker, once a standby can take over from it.
+fn force_takeover(launcher: &Launcher) {
+    let status = eventually("it is protected", || Some(launcher.status()).filter(|it| it["protected"] == true));
+    signal(status["workers"][0]["pid"].as_u64().unwrap() as u32, Signal::KILL);
+    eventually("a standby takes over", || (launcher.status()["takeovers"] != status["takeovers"]).then_some(()));
+}
+
+/// A time after every message so far, and before any later one.
+fn mark_time() -> String {
+    std::thread::sleep(Duration::from_millis(5));
+    let now = UNIX_EPOCH + UNIX_EPOCH.elapsed().unwrap();
+    std::thread::sleep(Duration::from_millis(5));
+    humantime::format_rfc3339_millis(now).to_string()
+}
+
+/// Null and empty keys and values, and headers that repeat, are null, are empty or have Tarn's own name.
+fn assert_copies_whole_messages(copier: &Copier, arguments: &str) {
+    let produce = || {
+        copier.produce(0, "key:value key: :value", "-Z -Ha=1 -Ha=2 -Hnull -Hempty= -Htarn=forged");
+        copier.produce(0, ":value key:", "-zzstd");
+    };
+    let await_count = |count| eventually("all is out", || (copier.consume("out", "").len() >= count).then_some(()));
+    let launcher = copier.start(arguments);
+    produce();
+    await_count(5);
+    force_takeover(&launcher);
+    produce();
+    await_count(10);
+    produce();
+    drop(launcher);
+    let _rolled_back = copier.start(arguments);
+    produce();
+    await_count(20);
+
+    let is_own = |header: &&str| header.is_empty() || header.starts_with("tarn=");
+    let without_own = |line: &String| Vec::from_iter(line.split(',').filter(|it| !is_own(it))).join(",");
+    let seen = |(count, line): (u32, String)| without_own(&format!("{line}/{count}"));
+    let expected = Vec::from_iter((1..).zip(copier.consume("in", "%K:%k:%S:%s,%h,seen=%p/%o/%T")).map(seen));
+    assert!(expected[1].starts_with("3:key:-1:NULL,a=1,a=2,null=NULL,empty=,seen=0/1/"), "{expected:?}");
+    assert!(expected[2].starts_with("-1:") && expected[3].starts_with("0:") && expected[4].starts_with("3:key:0:"));
+    // The value of Tarn's own header may be any bytes, so it is left out before lines are told apart.
+    let found = run(&mut kcat(&format!("-C -eqJ -t {}-out -Xisolation.level=read_committed", copier.name)));
+    assert!(!found.contains("forged"));
+    assert_eq!(Vec::from_iter(found.lines().map(line_of)), expected);
+}
+
+fn line_of(json: &str) -> String {
+    let message: Value = serde_json::from_str(json).unwrap();
+    let sized = |field: &Value| match field.as_str() {
+        None => "-1:NULL".to_owned(),
+        Some("") => "0:NULL".to_owned(),
+        Some(text) => format!("{}:{text}", text.len()),
+    };
+    let headers = message["headers"].as_array().unwrap().chunks(2).filter(|header| header[0] != "tarn");
+    let headers = headers.map(|it| format!(",{}={}", it[0].as_str().unwrap(), it[1].as_str().unwrap_or("NULL")));
+    format!("{}:{}{}", sized(&message["key"]), sized(&message["payload"]), String::from_iter(headers))
+}
+
+#[test]
+fn whole_messages_are_copied_once() {
+    assert_copies_whole_messages(&Copier::on_kafka("whole", 1), "");
+}
+
+#[test]
+fn timestamps_are_copied_too_by_the_transactional_sink_and_refused_by_the_other() {
+    let copier = Copier::on_kafka("timed", 1);
+    assert_refused(&mut copier.command("--timed"), "--kafka-option sink=transactional");
+    let copier = Copier { options: Some(vec!["sink=transactional".into()]), ..copier };
+    assert_copies_whole_messages(&copier, "--timed");
+    assert_eq!(copier.consume("out", "%T"), copier.consume("in", "%T"));
+}
+
+#[test]
+fn the_launchers_own_log_keeps_whole_messages_and_starts_a_source_at_a_time() {
+    let copier = Copier { name: "own", dir: TempDir::new().unwrap(), options: None };
+    let headers = json!([{"name": "a", "value": "1"}, {"name": "a", "value": null}]);
+    let lines = [
+        json!({"key": "", "value": null, "headers": headers, "timestamp_ms": 1000}),
+        json!({"value": "", "timestamp_ms": 2000}),
+        json!({"key": "key", "value": "value", "timestamp_ms": 3000}),
+    ];
+    let send =
+        |launcher: &Launcher, line: &Value| outcome(&mut launcher.tarn("send own-in"), &line.to_string()).unwrap();
+    let assert_copied = |launcher: &Launcher, offsets: &[usize]| {
+        let found = eventually("all is out", || {
+            let printed = outcome(&mut launcher.tarn("tail own-out --no-follow --timestamps"), "").unwrap();
+            let found = Vec::from_iter(printed.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+            (found.len() >= offsets.len()).then_some(found)
+        });
+        let copy = |(place, offset): (usize, &usize)| {
+            let mut line = lines[*offset].clone();
+            let seen = json!({"name": "seen", "value": format!("0/{offset}/{}/{}", line["timestamp_ms"], place + 1)});
+            line["headers"] = line["headers"].as_array().into_iter().flatten().cloned().chain([seen]).collect();
+            (line["partition"], line["offset"]) = (0.into(), place.into());
+            line
+        };
+        assert_eq!(found, Vec::from_iter(offsets.iter().enumerate().map(copy)));
+    };
+    let launcher = copier.start("--timed --start latest");
+    copier.await_log("starts at latest");
+    send(&launcher, &lines[0]);
+    force_takeover(&launcher);
+    send(&launcher, &lines[1]);
+    drop(launcher);
+    let launcher = copier.start("--timed --start latest");
+    send(&launcher, &lines[2]);
+    assert_copied(&launcher, &[0, 1, 2]);
+    launcher.end("stop");
+    assert_copied(&copier.start("--timed --start-again --start 1970-01-01T00:00:01.5Z"), &[0, 1, 2, 1, 2]);
+}
+
+#[test]
+fn the_latest_offsets_are_looked_up_once_and_later_partitions_are_read_whole() {
+    let copier = Copier::on_kafka("latest", 2);
+    (0..2).for_each(|partition| copier.produce(partition, ":old :old", ""));
+    // Nothing has been committed, so the rollback replays no step, and the sources are as new as they ever were.
+    let launcher = copier.start("--start latest");
+    copier.await_log("starts at latest: offsets [2, 2]");
+    drop(launcher);
+    tool("TopicCommand", "--alter --topic latest-in --partitions 3");
+    [":a", ":b", ":c"].iter().zip(0..).for_each(|(word, partition)| copier.produce(partition, word, ""));
+    let launcher = copier.start("--start latest");
+    copier.assert_copied("a b c");
+
+    force_takeover(&launcher);
+    let time = mark_time();
+    copier.produce(0, ":d", "");
+    copier.assert_copied("a b c d");
+    drop(launcher);
+    let launcher = copier.start("--start earliest");
+    copier.produce(1, ":e", "");
+    copier.assert_copied("a b c d e");
+
+    // Only a source that discards its place is new again. Partition 2 has nothing as late as that time.
+    launcher.end("stop");
+    copier.produce(0, ":f", "");
+    let _upgraded = copier.start(&format!("--start-again --start {time}"));
+    copier.await_log("offsets [3, 3, 1]");
+    copier.assert_copied("a b c d e d e f");
+}
+
+#[test]
+fn a_restart_with_the_latest_offsets_skips_nothing_of_a_partition_added_meanwhile() {
+    let copier = Copier::on_kafka("grown", 1);
+    copier.produce(0, ":a", "");
+    let launcher = copier.start("");
+    copier.assert_copied("a");
+    launcher.end("stop");
+    tool("TopicCommand", "--alter --topic grown-in --partitions 2");
+    copier.produce(0, ":b", "");
+    copier.produce(1, ":c", "");
+    let _restarted = copier.start("--start latest");
+    copier.assert_copied("a b c");
+}
+
+#[test]
+fn a_job_takes_over_from_a_consumer_group_even_one_of_its_own_name() {
+    let copier = Copier::on_kafka("heir", 2);
+    copier.produce(0, ":old :old :a", "");
+    copier.produce(1, ":b", "");
+    run(&mut kcat("-C -q -t heir-in -p 0 -o stored -c 2 -Xgroup.id=heir -Xauto.offset.reset=earliest"));
+    let launcher = copier.start("--start group:heir");
+    let error = launcher.await_state("failed")["error"].take();
+    assert!(error.as_str().unwrap().contains("has no offset for partition 1"), "{error}");
+    drop(launcher);
+
+    let launcher = copier.start("--start group:heir,earliest");
+    copier.assert_copied("a b");
+    force_takeover(&launcher);
+    copier.produce(0, ":c", "");
+    drop(launcher);
+    let _rolled_back = copier.start("--start group:heir,earliest");
+    copier.produce(1, ":d", "");
+    copier.assert_copied("a b c d");
+}
+
+fn assert_outlives_its_tokens(copier: &Copier, issuer: &Issuer, arguments: &str) {
+    let launcher = copier.start(arguments);
+    copier.produce(0, ":a", "");
+    copier.assert_copied("a");
+    std::thread::sleep(TOKEN_LIFE);
+    force_takeover(&launcher);
+    copier.produce(1, ":b", "");
+    copier.assert_copied("a b");
+
+    // For longer than a wrong password would take to fail the job.
+    issuer.set_away(true);
+    std::thread::sleep(TOKEN_LIFE + Duration::from_secs(1));
+    copier.produce(0, ":c", "");
+    std::thread::sleep(TOKEN_LIFE);
+    copier.assert_copied("a b");
+    issuer.set_away(false);
+    copier.assert_copied("a b c");
+
+    drop(launcher);
+    let _rolled_back = copier.start(arguments);
+    copier.produce(1, ":d", "");
+    copier.assert_copied("a b c d");
+    // Every token begins with those letters.
+    assert!(!copier.logs().contains("hunter2") && !copier.logs().contains("eyJ"));
+}
+
+#[test]
+fn tokens_from_an_identity_provider_are_renewed_and_its_outage_only_delays_the_job() {
+    let issuer = Issuer::start();
+    let copier = Copier::on_kafka("oidc", 2).with_oauth(&[
+        "sasl.oauthbearer.method=oidc",
+        &format!("sasl.oauthbearer.token.endpoint.url={}", issuer.url),
+        "sasl.oauthbearer.client.id=tarn",
+        "sasl.oauthbearer.client.secret=hunter2",
+        "sasl.oauthbearer.scope=kafka write",
+        "sasl.oauthbearer.extensions=logicalCluster=one,identityPoolId=two",
+    ]);
+    assert_outlives_its_tokens(&copier, &issuer, "");
+    copier.await_log("temporarily_unavailable");
+}
+
+#[test]
+fn so_are_tokens_from_the_jobs_own_code() {
+    let (issuer, copier) = (Issuer::start(), Copier::on_kafka("hook", 2).with_oauth(&[]));
+    assert_refused(&mut copier.command(""), "one source of tokens");
+    assert_outlives_its_tokens(&copier, &issuer, &format!("--tokens {}", issuer.file.display()));
+}
