@@ -11,7 +11,7 @@ fn a_whole_message_comes_through_crashes_and_rollbacks() {
         .key_by(|message: &Envelope<Vec<u8>>| message.partition)
         .timed_sink("out", WithMetadata(Raw));
     let mut run = TestRun::with_faults(job, 2, 0).unwrap();
-    let headers = vec![Header::new("a", [7; 300]), Header::new("a", ""), Header { name: "".into(), value: None }];
+    let headers = [Header::new("a", [7; 300]), Header::new("a", ""), Header { name: "".into(), value: None }];
     for number in 0..32 {
         let message = RawMessage {
             key: (number & 1 == 0).then(Vec::new),
