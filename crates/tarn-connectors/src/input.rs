@@ -29,6 +29,9 @@ pub trait Input: Send + Sync {
         Ok(Extent { offsets, is_replaced: false })
     }
 
+    /// The offset after the last message that a partition has now. A reader gets there once open transactions end.
+    async fn end_offset(&self, stream: &str, partition: u32) -> Result<u64>;
+
     /// Starts reading a partition at `offset`.
     fn read(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader>;
 

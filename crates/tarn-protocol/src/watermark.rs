@@ -12,21 +12,26 @@ pub struct Watermark {
     pub time_us: u64,
     /// The stream has gone quiet, and other streams should not wait for it.
     pub is_idle: bool,
+    /// Where sources take turns to be loaded: the stream has passed on all that those of lower turns held at first.
+    pub loaded: u8,
 }
 
 impl Watermark {
     /// That of a stream which nothing ever waits for.
-    pub const ABSENT: Watermark = Watermark { time_us: 0, is_idle: true };
+    pub const ABSENT: Watermark = Watermark { time_us: 0, is_idle: true, loaded: Watermark::ALL_LOADED };
+
+    /// Higher than any source's turn.
+    pub const ALL_LOADED: u8 = u8::MAX;
 
     /// That of a stream which is not idle.
     pub fn at(time_us: u64) -> Watermark {
-        Watermark { time_us, is_idle: false }
+        Watermark { time_us, is_idle: false, loaded: 0 }
     }
 
     /// That of two streams together. If both are idle, neither waits for the other.
     pub fn beside(self, other: Watermark) -> Watermark {
         let rank = |one: &Watermark| (one.is_idle, if one.is_idle { !one.time_us } else { one.time_us });
-        std::cmp::min_by_key(self, other, rank)
+        Watermark { loaded: self.loaded.min(other.loaded), ..std::cmp::min_by_key(self, other, rank) }
     }
 }
 
@@ -59,18 +64,28 @@ impl Watermarks {
             Ok(index) if new.is_source => self.0[index].watermark = self.0[index].watermark.beside(new.watermark),
             // These tasks all follow the same inputs. One that is idle further back has only not caught up yet.
             Ok(index) => {
-                let Watermark { time_us, is_idle } = &mut self.0[index].watermark;
+                let Watermark { time_us, is_idle, loaded } = &mut self.0[index].watermark;
                 (*time_us, *is_idle) = (new.watermark.time_us.min(*time_us), new.watermark.is_idle && *is_idle);
+                *loaded = new.watermark.loaded.min(*loaded);
             }
         }
     }
 
     /// The watermark of all that is sent to `task`, if these are all tasks' and each of its upstreams has one.
     pub fn before(&self, topology: &Topology, task: TaskId) -> Option<Watermark> {
-        let mut upstreams = topology.vertices()[topology.locate(task).0.0].upstreams.iter();
+        let upstreams = &topology.vertices()[topology.locate(task).0.0].upstreams;
+        if upstreams.is_empty() { None } else { self.of(upstreams) }
+    }
+
+    /// The watermark of these vertices' output together, if each has one.
+    pub fn of(&self, vertices: &[VertexId]) -> Option<Watermark> {
         let of = |vertex: &VertexId| Some(self.0.iter().find(|entry| entry.vertex == *vertex)?.watermark);
-        let first = of(upstreams.next()?)?;
-        upstreams.try_fold(first, |all, vertex| Some(all.beside(of(vertex)?)))
+        vertices.iter().try_fold(Watermark::ABSENT, |all, vertex| Some(all.beside(of(vertex)?)))
+    }
+
+    /// The lowest [`Watermark::loaded`] of any vertex.
+    pub fn loaded(&self) -> Option<u8> {
+        self.0.iter().map(|entry| entry.watermark.loaded).min()
     }
 }
 
@@ -88,7 +103,7 @@ mod tests {
         };
         let (topology, mut all) = (Topology::new((0..3).map(vertex).collect()), Watermarks::default());
         for first_task in [0, 2] {
-            all.add(&topology, TaskId(first_task), Watermark { time_us: 10, is_idle: true });
+            all.add(&topology, TaskId(first_task), Watermark { is_idle: true, ..Watermark::at(10) });
             all.add(&topology, TaskId(first_task + 1), Watermark::at(20));
         }
         let before = [0, 2, 4].map(|task| all.before(&topology, TaskId(task)));

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tarn_connectors::kafka::TokenProvider;
 use tarn_connectors::postgres::Table;
 use tarn_connectors::{Message, StartingOffsets, StreamId};
-use tarn_protocol::{Topology, Vertex, VertexId, Watermark};
+use tarn_protocol::{Topology, Vertex, VertexId, Watermark, Watermarks};
 use tarn_state::State;
 
 /// A job, ready to run.
@@ -184,6 +184,10 @@ pub trait Stages {
     /// Whether it can take more records. False while too many wait for lookups, which pushes back.
     fn has_room(&self) -> bool;
 
+    /// For a source that [goes by event time](Stages::event_time): what it may read, given every vertex's watermark. The
+    /// answer only guides decisions, so a replay does not ask.
+    fn pace(&mut self, all: &Watermarks) -> Pace;
+
     /// The memory that its timers take, beside their rows in state.
     fn timer_bytes(&self) -> usize;
 
@@ -225,6 +229,33 @@ pub struct Legacy<'a> {
 pub struct EventTime {
     /// For a source, how long a partition must have had nothing to read in order to be idle, if it ever is.
     pub idle_after: Option<Duration>,
+    /// For a source, whether others wait until it has been read to its end.
+    pub is_loaded_first: bool,
+}
+
+/// What a source may read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Pace {
+    /// Nothing, since its turn has not come. With this is the [`StepInput::watermark`] for its next step, if it is known.
+    Waiting(Option<Watermark>),
+    /// All its partitions but some.
+    Reading {
+        /// Those that are too far ahead in event time.
+        paused: Vec<u32>,
+    },
+}
+
+impl Default for Pace {
+    fn default() -> Pace {
+        Pace::Reading { paused: Vec::new() }
+    }
+}
+
+impl Pace {
+    /// Whether the partition may be read.
+    pub fn allows(&self, partition: u32) -> bool {
+        matches!(self, Pace::Reading { paused } if !paused.contains(&partition))
+    }
 }
 
 /// One of a source task's partitions.
@@ -234,6 +265,8 @@ pub struct Share {
     pub partition: u32,
     /// See [`EventTime::idle_after`].
     pub is_idle: bool,
+    /// For a source that is loaded first, whether this step reads it as far as it went when the task started.
+    pub is_at_end: bool,
 }
 
 /// All that a step may depend on, beside state.
@@ -253,6 +286,7 @@ pub struct StepInput<'a> {
     /// For a source that goes by event time: all its partitions, when they are first known and whenever they change.
     pub shares: Option<&'a [Share]>,
     /// For any other task that does: the watermark of its inputs, after `frames`. It may be lower than the last.
+    /// For a source, see [`Pace::Waiting`].
     pub watermark: Watermark,
     /// Whether to check a few of its records for stages that are not repeatable. That must change nothing it makes.
     pub is_sampled: bool,

@@ -55,12 +55,31 @@ impl<K: Data> Context<'_, K> {
 pub struct StateContext<'a, K> {
     pub(crate) context: Context<'a, K>,
     pub(crate) store: Store<'a>,
+    pub(crate) watermark_us: u64,
+}
+
+impl<K> StateContext<'_, K> {
+    /// The stage's watermark, in microseconds since 1970: a record with an earlier event time is late. It never goes
+    /// back, and stays 0 unless a [timed source](crate::Job::timed_source) leads here.
+    pub fn watermark_us(&self) -> u64 {
+        self.watermark_us
+    }
+}
+
+/// When a timer is due, in microseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Timer {
+    /// By the worker's clock.
+    ProcessingTime(u64),
+    /// By the watermark.
+    EventTime(u64),
 }
 
 /// A [`StateContext`] that can also set timers, for [`process_with_timers`](crate::Stream::process_with_timers).
 pub struct TimerContext<'a, K> {
     pub(crate) context: StateContext<'a, K>,
-    pub(crate) new_timers: &'a mut Vec<u64>,
+    pub(crate) new_timers: &'a mut Vec<Timer>,
+    pub(crate) fired: Option<Timer>,
 }
 
 impl<K> TimerContext<'_, K> {
@@ -76,7 +95,56 @@ impl<K> TimerContext<'_, K> {
     /// Like [`set_timer`](Self::set_timer), for a time in microseconds since 1970.
     #[inline]
     pub fn set_timer_at_us(&mut self, due_us: u64) {
-        self.new_timers.push(due_us);
+        self.new_timers.push(Timer::ProcessingTime(due_us));
+    }
+
+    /// Has the stage's timer function called for this key, once, when the watermark reaches `due_us`. Every record with
+    /// an earlier time has then come, unless it is late. Records with later times may have come too.
+    ///
+    /// What the timer gives is on time for later stages if its event time is `due_us - 1` or more.
+    ///
+    /// ```
+    /// # use std::time::Duration;
+    /// # use tarn::{Job, Timed, Timer, Watermarks, format::Json, testing::TestRun};
+    /// #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    /// struct Ping(String, u64);
+    ///
+    /// impl Timed for Ping {
+    ///     fn event_time_us(&self) -> u64 {
+    ///         self.1
+    ///     }
+    /// }
+    ///
+    /// let job = Job::new("silences");
+    /// job.timed_source::<Ping>("read", "pings", Json, Watermarks::lagging(Duration::ZERO))
+    ///     .key_by(|ping| ping.0.clone())
+    ///     .process_with_timers(
+    ///         "watch",
+    ///         |ping, due_us: &mut u64, cx| {
+    ///             *due_us = (ping.1 + 100).max(*due_us);
+    ///             cx.set_event_timer_at_us(ping.1 + 100);
+    ///             None
+    ///         },
+    ///         |due_us, cx| (cx.timer() == Some(Timer::EventTime(*due_us))).then(|| (cx.key(), std::mem::take(due_us))),
+    ///     )
+    ///     .sink("silent", Json);
+    ///
+    /// let mut run = TestRun::new(job, 1)?;
+    /// for ping in [r#"["a",10]"#, r#"["b",20]"#, r#"["a",90]"#, r#"["a",150]"#] {
+    ///     run.send("pings", None, ping.as_bytes());
+    ///     run.step()?;
+    /// }
+    /// assert_eq!(run.take_text("silent"), [r#"["b",120]"#]);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn set_event_timer_at_us(&mut self, due_us: u64) {
+        // A timer that is due at the very end of time would be overdue for ever.
+        self.new_timers.push(Timer::EventTime(due_us.min(u64::MAX - 1)));
+    }
+
+    /// In the timer function, the timer that has fired.
+    pub fn timer(&self) -> Option<Timer> {
+        self.fired
     }
 }
 

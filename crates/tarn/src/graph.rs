@@ -1,6 +1,7 @@
 //! A job as its description leaves it: vertices, each with the recipes for its tasks' operators.
 
 use crate::encoding::Data;
+use crate::loading::{LoadOrder, Turn};
 use crate::operators::Operator;
 use crate::operators::shuffle::Inlet;
 use crate::pipe::{AnyPipe, Pipe, Reader};
@@ -27,6 +28,7 @@ pub(crate) struct Graph {
     pub outputs: Vec<String>,
     pub succession: Succession,
     pub dead_letters: Option<String>,
+    pub load_order: LoadOrder,
     /// What was wrong with the description. Kept for later, so that describing a job needs no `?` after each stage.
     pub mistakes: Vec<String>,
     /// The job's arguments in which its processes may differ.
@@ -53,6 +55,10 @@ pub(crate) struct Vertex {
     pub watermarks: Option<Watermarks>,
     /// Whether it has a stage that goes by event time.
     pub reads_watermark: bool,
+    /// Whether it has one that holds each record until the watermark passes it.
+    pub sorts: bool,
+    /// For a source, once the job is built.
+    pub turn: Turn,
     pub edges_in: Vec<Edge>,
     /// Each after those that feed it.
     pub nodes: Vec<Node>,
@@ -127,9 +133,27 @@ impl Graph {
 
     /// Whether a watermark reaches `vertex`.
     pub fn has_timed_source(&self, vertex: VertexId) -> bool {
-        let mut sources = (0..=vertex.0).filter(|index| self.vertices[*index].watermarks.is_some());
-        sources
-            .any(|source| self.onward_from(VertexId(source)).any(|later| std::ptr::eq(later, &self.vertices[vertex.0])))
+        self.timed_sources().any(|source| self.reaches(source, vertex))
+    }
+
+    /// The timed sources whose records meet those of `source`, if that is timed, in a vertex that is `wanted`.
+    pub fn timed_sources_met(&self, source: VertexId, wanted: impl Fn(&Vertex) -> bool) -> Vec<VertexId> {
+        let is_place = |vertex: &VertexId| wanted(&self.vertices[vertex.0]) && self.reaches(source, *vertex);
+        let places = Vec::from_iter((0..self.vertices.len()).map(VertexId).filter(is_place));
+        let meets = |other: &VertexId| places.iter().any(|place| self.reaches(*other, *place));
+        self.timed_sources().filter(|other| self.vertices[source.0].watermarks.is_some() && meets(other)).collect()
+    }
+
+    pub fn sources(&self) -> impl Iterator<Item = VertexId> {
+        (0..self.vertices.len()).filter(|index| self.vertices[*index].source.is_some()).map(VertexId)
+    }
+
+    fn timed_sources(&self) -> impl Iterator<Item = VertexId> {
+        self.sources().filter(|source| self.vertices[source.0].watermarks.is_some())
+    }
+
+    pub fn reaches(&self, from: VertexId, to: VertexId) -> bool {
+        self.onward_from(from).any(|later| std::ptr::eq(later, &self.vertices[to.0]))
     }
 
     /// `vertex`, and then each vertex that its records may reach.
@@ -218,7 +242,7 @@ impl Program for Graph {
     }
 
     fn has_watermarks(&self, vertex: VertexId) -> bool {
-        self.onward_from(vertex).skip(1).any(|later| later.reads_watermark)
+        !self.load_order.is_empty() || self.onward_from(vertex).skip(1).any(|later| later.reads_watermark)
     }
 
     fn starting_offsets(&self, stage: &str) -> StartingOffsets {
@@ -256,9 +280,10 @@ impl Wiring<'_> {
         self.graph.leads_to_lookup(self.setting.vertex)
     }
 
-    /// Whether this task's stages, or any after them, go by event time.
+    /// Whether this task's stages, or any after them, go by event time, or else sources wait to hear how far it has loaded.
     pub fn follows_event_time(&self) -> bool {
-        self.graph.onward_from(self.setting.vertex).any(|vertex| vertex.reads_watermark)
+        !self.graph.load_order.is_empty()
+            || self.graph.onward_from(self.setting.vertex).any(|vertex| vertex.reads_watermark)
     }
 
     pub fn writer<T: Data>(&mut self, port: Port<T>) -> Rc<Pipe<T>> {

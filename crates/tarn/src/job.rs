@@ -4,6 +4,7 @@ use crate::encoding::Data;
 use crate::flow::Feed;
 use crate::format::{Decode, Rejected};
 use crate::graph::{Graph, Label, Port, Vertex};
+use crate::operators::pacing::Pacing;
 use crate::operators::shuffle::Route;
 use crate::operators::source::{Source, WatermarkOf};
 use crate::stream::Stream;
@@ -131,6 +132,7 @@ impl Job {
             keeps_rejects,
             watermark_of: watermark_of.clone(),
             partitions: None,
+            pacing: Pacing::new(wiring),
         });
         (self.stream_at(records, name), self.stream_at(rejects, name))
     }
@@ -148,6 +150,7 @@ impl Job {
         }
         let mut mistakes = std::mem::take(&mut graph.mistakes);
         mistakes.extend(graph.succession.mistakes());
+        mistakes.extend(graph.take_turns());
         check_stages(&graph, &mut mistakes);
         check_streams(&graph, &mut mistakes);
         if mistakes.is_empty() { Ok(Arc::new(graph)) } else { Err(PlanError { job: graph.name, mistakes }) }

@@ -49,7 +49,7 @@ impl<T: Data, K: Data> Stream<T, K> {
 
     /// Like [`process`](Self::process), but may set timers, for which `on_timer` is called with the key's state.
     ///
-    /// Timers go by the worker's clock. They fire in the order in which they are due, and never early.
+    /// Timers go by the worker's clock, or by [the watermark](TimerContext::set_event_timer_at_us). They fire in the order in which they are due, and never early.
     ///
     /// ```
     /// # use std::time::Duration;
@@ -100,10 +100,15 @@ impl<T: Data, K: Data> Stream<T, K> {
         on_record: impl Fn(T, &mut S, &mut TimerContext<K>) -> Result<I> + Send + Sync + 'static,
         on_timer: impl Fn(&mut S, &mut TimerContext<K>) -> J + Send + Sync + 'static,
     ) -> Stream<U, K> {
-        self.graph.borrow_mut().note_state(name, KEYED_VALUES);
+        let mut graph = self.graph.borrow_mut();
+        graph.note_state(name, KEYED_VALUES);
+        let vertex = self.flow.place(&mut graph).port.vertex;
+        let is_timed = graph.has_timed_source(vertex);
+        graph.vertices[vertex.0].reads_watermark |= is_timed;
+        drop(graph);
         let functions = Arc::new((on_record, on_timer));
         self.add_stage(name, move |input, output, wiring| {
-            Stateful::new(input, output, functions.clone(), wiring.keeps_lineage())
+            Stateful::new(input, output, functions.clone(), wiring.keeps_lineage(), is_timed)
         })
     }
 

@@ -42,6 +42,7 @@
 //! relied on, whatever its hasher, so use a `BTreeMap` in records and state. A running job tries a sample of its
 //! records again, and warns of a stage that breaks the rule. A replay whose output differs stops the job.
 
+mod changelog;
 pub mod collections;
 mod context;
 mod dead_letter;
@@ -58,10 +59,12 @@ mod kafka;
 mod keyed;
 mod launch;
 mod lineage;
+mod loading;
 mod operators;
 mod pipe;
 mod rows;
 mod service;
+mod sorted;
 mod spot_check;
 mod step;
 mod stream;
@@ -72,13 +75,15 @@ pub mod testing;
 mod time;
 mod windowed;
 
-pub use context::{Context, StateContext, TimerContext};
+pub use changelog::Broadcast;
+pub use context::{Context, StateContext, Timer, TimerContext};
 pub use dead_letter::DeadLetter;
 pub use either::Either;
 pub use encoding::Data;
 pub use job::{Job, PlanError};
 pub use launch::{NoArguments, main};
 pub use service::{CallId, Lookup, Outcome, Service};
+pub use sorted::{Accumulator, Rolling, Totals};
 pub use stream::{Stream, Unkeyed};
 pub use table::Table;
 pub use tarn_connectors::StartingOffsets;

@@ -175,7 +175,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
             .add_timed_stage(name, None, move |pipes| IntervalJoin::new(pipes, micros(before), micros(after)))
     }
 
-    fn add_timed_stage<U: Data, O: Operator + 'static>(
+    pub(crate) fn add_timed_stage<U: Data, O: Operator + 'static>(
         self,
         name: &str,
         mistake: Option<String>,

@@ -60,6 +60,10 @@ impl Input for Kafka {
         Box::new(KafkaReader::new(self.client.clone(), self.pins.clone(), stream.to_owned(), partition, offset))
     }
 
+    async fn end_offset(&self, stream: &str, partition: u32) -> Result<u64> {
+        self.client.end_offset(&Topic::named(stream).partition(partition)).await
+    }
+
     async fn publish_offsets(&self, stream: &str, offsets: &[(u32, u64)]) -> Result<()> {
         // The job does not depend on it, so not even a missing ACL is fatal.
         let outcome = self.lag.publish(stream, offsets).await;

@@ -111,6 +111,11 @@ impl Input for Client {
         Box::new(PartitionReader { connection, stream: stream.into(), partition, offset, poll: None })
     }
 
+    async fn end_offset(&self, stream: &str, partition: u32) -> Result<u64> {
+        let ends = call!(self.input, Request::EndOffsets { stream: stream.into() }, Reply::Offsets(ends) => ends)?;
+        ends.get(partition as usize).copied().ok_or_else(wrong_reply)
+    }
+
     async fn publish_offsets(&self, stream: &str, offsets: &[(u32, u64)]) -> Result<()> {
         call!(self.input, Request::PublishOffsets { stream: stream.into(), offsets: offsets.to_vec() })
     }

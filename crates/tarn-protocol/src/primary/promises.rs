@@ -63,7 +63,7 @@ mod tests {
     #[test]
     fn a_task_that_has_woken_is_waited_for_before_its_step_is_final() {
         let mut promises = Promises::default();
-        promises.push(1, Watermark { time_us: 10, is_idle: true });
+        promises.push(1, Watermark { is_idle: true, ..Watermark::at(10) });
         promises.settle(1, || 1);
         assert!(promises.reported.is_idle);
         promises.push(2, Watermark::at(20));

@@ -33,8 +33,9 @@ impl Primary {
         if self.standstill.holds_in(cx.assignment().epoch) {
             return Ok(false);
         }
-        let watermark = cx.shared.watermarks.before(&cx.shared.topology, self.role.task);
-        let offer = Offer { has_frames: !inputs.is_empty(), watermark, is_stopping: course == Course::Stopping };
+        let (watermarks, is_stopping) = (&cx.shared.watermarks, course == Course::Stopping);
+        let watermark = watermarks.before(&cx.shared.topology, self.role.task);
+        let offer = Offer { has_frames: !inputs.is_empty(), watermark, watermarks, is_stopping };
         let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
         self.standstill.clear();
         let mut made = cx.driver.run(self.role, &choices, &self.inlets.take(&inputs))?;

@@ -18,7 +18,7 @@ pub enum Activity {
     Live(Option<Pushback>),
 }
 
-/// What a live task is waiting for when it may take no step. Only its driver knows of the last three.
+/// What a live task is waiting for when it may take no step. Only its driver knows of the last five.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Pushback {
@@ -36,4 +36,8 @@ pub enum Pushback {
     Disk,
     /// A cut, to clear the changes that have piled up on its worker.
     Cuts,
+    /// The sources that come before this one, to be loaded.
+    Loading,
+    /// The watermark, to catch up with all that this source has read.
+    Alignment,
 }

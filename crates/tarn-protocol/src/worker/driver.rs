@@ -4,7 +4,7 @@
 //! succeeds or its role is retired, and calls [`Worker::halt`](super::Worker::halt) if it never can.
 
 use crate::message::Message;
-use crate::{Mark, Record, Role, TaskId, Tick, Waiver, Watermark, WorkerId};
+use crate::{Mark, Record, Role, TaskId, Tick, Waiver, Watermark, Watermarks, WorkerId};
 use bytes::Bytes;
 use std::time::Duration;
 
@@ -156,11 +156,13 @@ pub trait Driver {
 
 /// What a live step is chosen from, beside what the driver knows.
 #[derive(Clone, Copy, Debug)]
-pub struct Offer {
+pub struct Offer<'a> {
     /// Whether it will be given frames.
     pub has_frames: bool,
     /// The task has consumed every frame that came before this. To act on it is a decision like any other.
     pub watermark: Option<Watermark>,
+    /// Those of every vertex, or none. By these a source knows when to read.
+    pub watermarks: &'a Watermarks,
     /// If so it may read no input, and only frames and answers are a reason for it. Timers and watermarks are not.
     pub is_stopping: bool,
 }

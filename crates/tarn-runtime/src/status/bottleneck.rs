@@ -52,7 +52,9 @@ impl Bottleneck {
 
 impl Primary<'_> {
     fn nearness_to_cause(&self) -> impl Ord + use<> {
-        (self.load.pushed_back_by != Some(Pushback::Consumers), self.task.vertex, self.load.pushed_back_percent)
+        // A source that waits for the watermark may only be waiting for another that is pushed back.
+        let is_not = |cause| self.load.pushed_back_by != Some(cause);
+        (is_not(Pushback::Alignment), is_not(Pushback::Consumers), self.task.vertex, self.load.pushed_back_percent)
     }
 
     fn name(&self) -> String {
@@ -70,6 +72,12 @@ impl Primary<'_> {
             Pushback::Ledger => ("the ledger", "Look at the store that keeps it"),
             Pushback::Standbys => ("its standbys", "Look at their workers, and at the network"),
             Pushback::Lookups => ("answers to its lookups", "Speed up the service, or raise the lookup's concurrency"),
+            Pushback::Loading => {
+                ("the sources that are loaded first", "It starts when they have been read to their end")
+            }
+            Pushback::Alignment => {
+                ("the watermark", "Look at the partition that is behind, and if it is quiet set idle_after")
+            }
             Pushback::Cuts => ("a cut", "Look at the control store, or shorten cut-interval"),
             Pushback::Disk => ("the disk", "Give the worker more memory, a faster disk or a larger sent-log-quota"),
         };

@@ -109,7 +109,8 @@ impl Holding {
         if self.state.as_ref()?.is_congested() {
             return Some(Pushback::Disk);
         }
-        (self.running.as_ref()?.room_bytes() == 0).then_some(Pushback::Lookups)
+        let running = self.running.as_ref()?;
+        (running.room_bytes() == 0).then_some(Pushback::Lookups).or_else(|| running.pushback())
     }
 
     /// A slice of the state's upkeep. Returns whether there is more to do at once.

@@ -7,7 +7,7 @@ use super::source::{Positions, Read, Source};
 use super::starting::{Began, Starting};
 use crate::job::Instance;
 use crate::program::{
-    EventTime, Failure, PlannedVertex, Share, StageMarker, Stages, StepInput, StepOutput, TaskSetting,
+    EventTime, Failure, Pace, PlannedVertex, Share, StageMarker, Stages, StepInput, StepOutput, TaskSetting,
 };
 use crate::threads::die;
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::Written;
-use tarn_protocol::worker::{Changed, Made, Offer};
+use tarn_protocol::worker::{Changed, Made, Offer, Pushback};
 use tarn_protocol::{Repairs, Role, TaskId, VertexId, Watermark};
 use tarn_state::State;
 use xxhash_rust::xxh3::xxh3_64;
@@ -113,11 +113,14 @@ impl Running {
         let seeks = repairs.seeks.iter().filter(|(task, ..)| *task == role.task);
         memo.positions.extend(seeks.map(|(_, partition, offset)| (*partition, *offset)));
         let (input, share) = (instance.stores.input.clone(), (index, planned.shape.parallelism));
-        let source = planned.source.as_ref().map(|name| {
+        let mut source = planned.source.as_ref().map(|name| {
             let starting = Starting::new(process, instance, vertex, memo.began);
             Source::open(process, input, name, role, share, memo.positions, starting)
         });
         let mut stages = job.program.instantiate(setting_of(process, instance, role));
+        if stages.event_time().is_some_and(|event_time| event_time.is_loaded_first) {
+            source.iter_mut().for_each(Source::find_ends);
+        }
         stages.restore(&memo.stages, state).map_err(stop_job)?;
         state.end_step();
         let channels = vec![Vec::new(); job.topology.consumers(role.task).len()];
@@ -173,13 +176,22 @@ impl Running {
         self.source.as_ref().is_some_and(Source::is_behind)
     }
 
+    /// What keeps a source from reading any of its partitions.
+    pub fn pushback(&self) -> Option<Pushback> {
+        self.source.as_ref()?.pushback()
+    }
+
     pub fn awaits_answers(&self) -> bool {
         self.stages.awaits_answers()
     }
 
-    pub fn choose(&mut self, Offer { has_frames, watermark, is_stopping }: Offer) -> Option<Bytes> {
+    pub fn choose(&mut self, Offer { has_frames, mut watermark, watermarks, is_stopping }: Offer) -> Option<Bytes> {
         if is_stopping && !has_frames && !self.stages.has_answers() {
             return None;
+        }
+        if let Some(source) = self.source.as_mut().filter(|_| self.timing.is_some()) {
+            source.pace = self.stages.pace(watermarks);
+            watermark = if let Pace::Waiting(news) = source.pace { news } else { None };
         }
         let room_bytes = if is_stopping { 0 } else { self.room_bytes() };
         let reads =

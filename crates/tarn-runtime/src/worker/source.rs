@@ -3,17 +3,18 @@
 use super::Process;
 use super::inbox::Note;
 use super::starting::Starting;
-use crate::program::{Fetched, Share};
+use crate::program::{Fetched, Pace, Share};
 use crate::retry::{Backoff, persist};
 use crate::threads::Errand;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 use tarn_connectors::{Batch, Error, Input, Message};
 use tarn_protocol::Role;
+use tarn_protocol::worker::Pushback;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
@@ -51,6 +52,9 @@ pub(super) struct Source {
     turn: u32,
     published: Arc<Mutex<Positions>>,
     _watching: Errand,
+    pub pace: Pace,
+    /// Whether each partition is to be told where it ends.
+    finds_ends: bool,
 }
 
 #[derive(Clone)]
@@ -70,6 +74,9 @@ struct Partition {
     fetched: mpsc::Receiver<Batch>,
     waiting_since: WaitingSince,
     _fetching: Errand,
+    /// Where it ended when this primary first looked.
+    end: Arc<OnceLock<u64>>,
+    finding_end: Option<Errand>,
 }
 
 /// When a partition's reader began to wait for its next batch, if it is waiting.
@@ -102,7 +109,15 @@ impl Source {
             has_found: false,
             turn: 0,
             published,
+            pace: Pace::default(),
+            finds_ends: false,
         }
+    }
+
+    /// Finds where each partition ends, so that its [`Share`] can say when it has been read that far.
+    pub fn find_ends(&mut self) {
+        self.finds_ends = true;
+        self.partitions.iter_mut().for_each(|(number, partition)| partition.find_end(&self.origin, *number));
     }
 
     pub fn positions(&self) -> Positions {
@@ -111,7 +126,18 @@ impl Source {
 
     pub fn is_behind(&self) -> bool {
         let unread_bytes = |partition: &Partition| partition.batches.iter().map(Batch::size_bytes).sum::<usize>();
-        self.partitions.values().any(|it| it.fetched.capacity() == 0 || unread_bytes(it) >= AHEAD_BYTES)
+        let mut allowed = self.partitions.iter().filter(|(number, _)| self.pace.allows(**number));
+        allowed.any(|(_, it)| it.fetched.capacity() == 0 || unread_bytes(it) >= AHEAD_BYTES)
+    }
+
+    pub fn pushback(&self) -> Option<Pushback> {
+        match &self.pace {
+            Pace::Waiting(_) => Some(Pushback::Loading),
+            Pace::Reading { paused } => {
+                let has_work = |(number, it): (&u32, &Partition)| !paused.contains(number) && it.has_unread();
+                (!paused.is_empty() && !self.partitions.iter().any(has_work)).then_some(Pushback::Alignment)
+            }
+        }
     }
 
     /// Decides what a live step reads: about `budget_bytes`, if that much has arrived.
@@ -124,7 +150,8 @@ impl Source {
             self.has_found = true;
         }
         let (later, earlier) = (self.partitions.range(self.turn..), self.partitions.range(..self.turn));
-        for number in later.chain(earlier).map(|(number, _)| *number).collect::<Vec<_>>() {
+        let numbers = later.chain(earlier).map(|(number, _)| *number);
+        for number in numbers.filter(|number| self.pace.allows(*number)).collect::<Vec<_>>() {
             let partition = self.partitions.get_mut(&number).expect("it was just listed");
             let (start, end) = (partition.position, partition.offer(&mut budget_bytes));
             reads.extend((end > start).then(|| Read { partition: number, start, length: end - start }));
@@ -143,10 +170,15 @@ impl Source {
         let known = self.partitions.iter().map(|(number, partition)| Share {
             partition: *number,
             is_idle: idle_after.is_some_and(|time| partition.has_waited(time)),
+            is_at_end: partition.end.get().is_some_and(|end| {
+                let read = reads.iter().find(|read| read.partition == *number);
+                partition.position + read.map_or(0, |read| read.length) >= *end
+            }),
         });
         let new = reads.iter().filter(|read| !self.partitions.contains_key(&read.partition));
-        (self.has_found || !self.partitions.is_empty())
-            .then(|| known.chain(new.map(|read| Share { partition: read.partition, is_idle: false })).collect())
+        let new = new.map(|read| Share { partition: read.partition, is_idle: false, is_at_end: false });
+        // It is not loaded while it may have partitions that it has not found.
+        (self.has_found || !self.partitions.is_empty() && !self.finds_ends).then(|| known.chain(new).collect())
     }
 
     /// Whether all that a step reads has been fetched.
@@ -155,6 +187,9 @@ impl Source {
         for read in reads {
             let open = || Partition::open(&self.origin, read.partition, read.start);
             let partition = self.partitions.entry(read.partition).or_insert_with(open);
+            if self.finds_ends {
+                partition.find_end(&self.origin, read.partition);
+            }
             assert_eq!(partition.position, read.start, "a step starts reading where the last one stopped");
             while partition.fetched_end < read.start + read.length && partition.receive() {}
             has_all &= partition.fetched_end >= read.start + read.length;
@@ -203,12 +238,23 @@ impl Partition {
             fetched,
             waiting_since,
             _fetching: fetching,
+            end: Arc::default(),
+            finding_end: None,
         }
+    }
+
+    fn find_end(&mut self, origin: &Origin, number: u32) {
+        let find = || Errand::start(&origin.process.stores, origin.clone().find_end(number, self.end.clone()));
+        self.finding_end.get_or_insert_with(find);
+    }
+
+    fn has_unread(&self) -> bool {
+        !self.batches.is_empty() || !self.fetched.is_empty()
     }
 
     fn has_waited(&self, time: Duration) -> bool {
         let has_waited = self.waiting_since.lock().is_some_and(|since| since.elapsed() >= time);
-        has_waited && self.batches.is_empty() && self.fetched.is_empty()
+        has_waited && !self.has_unread()
     }
 
     fn receive(&mut self) -> bool {
@@ -270,6 +316,16 @@ impl Origin {
                 Err(Error::Fatal(reason)) => return self.process.inbox.post(Note::Halt(self.role, reason)),
                 Err(error) => backoff.wait(error).await,
             }
+        }
+    }
+
+    async fn find_end(self, partition: u32, end: Arc<OnceLock<u64>>) {
+        match persist("find where an input ends", || self.input.end_offset(&self.stream, partition)).await {
+            Ok(offset) => {
+                end.get_or_init(|| offset);
+                self.process.inbox.wake();
+            }
+            Err(reason) => self.process.inbox.post(Note::Halt(self.role, reason)),
         }
     }
 

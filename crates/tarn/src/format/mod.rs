@@ -28,9 +28,11 @@ use serde::{Deserialize, Serialize};
 pub use tarn_connectors::Headers;
 use tarn_connectors::RESERVED_HEADER;
 
+mod changelog;
 mod envelope;
 mod message;
 
+pub use changelog::Changelog;
 pub use envelope::{Envelope, WithMetadata};
 pub use message::{Header, Message, RawMessage};
 

@@ -32,6 +32,7 @@ fn job() -> Job {
         "collect",
         |moment, (): &mut (), cx| {
             cx.set_timer(SPAN);
+            cx.set_event_timer_at_us(moment.0);
             cx.list(LIST).push(&1);
             cx.map(MAP).insert(&(moment.0 as u8), &2);
             None
@@ -42,6 +43,7 @@ fn job() -> Job {
     moments.clone().window("window", Windows::tumbling(SPAN), count).0.sink("windows", Json);
     moments.clone().session_window("session", SPAN, count, |_, _| ()).0.sink("sessions", Json);
     moments.clone().interval_join("join", moments.clone(), SPAN, SPAN).0.sink("pairs", Json);
+    moments.clone().sort_by_time("sort", |_| ()).0.sink("sorted", Json);
     moments.reorder("reorder", 19, |moment| moment.0).sink("in-order", Json);
     job
 }
@@ -112,7 +114,7 @@ fn rows() {
 fn legacies() {
     let bench = Bench::of(job());
     let (sound, heirs) =
-        (Sound::new(&bench), ["collect", "window", "session", "join", "reorder"].map(String::from).into());
+        (Sound::new(&bench), ["collect", "window", "session", "join", "sort", "reorder"].map(String::from).into());
     bench.run(Fuzz::new("the same, inherited from a stopped job").examples(sound.examples()), |input, left| {
         let (memo, mut state) = (sound.forge(input, left), bench.state());
         left.end_step();

@@ -31,10 +31,20 @@ impl Deadlines {
         let mut due = Vec::new();
         let watermark_us = self.follow(step);
         self.timers.fire(watermark_us, STEP_TIMERS_MAX + set_count, |key| due.push(key.to_vec()));
-        if let Some(overdue_us) = self.overdue_us() {
-            step.watermark = Watermark::at(step.watermark.time_us.min(overdue_us - 1));
-        }
+        self.hold_back(step);
         due
+    }
+
+    /// Keeps the step's watermark behind the timers that are overdue.
+    pub fn hold_back(&self, step: &mut Step<'_>) {
+        if self.overdue_us().is_some() {
+            step.watermark = Watermark::at(step.watermark.time_us.min(self.passed_us()));
+        }
+    }
+
+    /// The time through which all its timers have fired.
+    pub fn passed_us(&self) -> u64 {
+        self.overdue_us().map_or(self.watermark_us, |overdue_us| overdue_us.saturating_sub(1))
     }
 
     /// Asks for a step at once while timers are overdue.
@@ -42,7 +52,7 @@ impl Deadlines {
         self.overdue_us().map(|_| 0)
     }
 
-    fn overdue_us(&self) -> Option<u64> {
+    pub fn overdue_us(&self) -> Option<u64> {
         self.timers.next_us().filter(|due_us| *due_us <= self.watermark_us)
     }
 
@@ -52,17 +62,20 @@ impl Deadlines {
         Ok((Deadlines::load(slot, from.memo, from.state)?, slot))
     }
 
-    fn load(slot: u8, memo: &[u8], state: &mut State) -> Result<Deadlines> {
+    pub fn load(slot: u8, memo: &[u8], state: &mut State) -> Result<Deadlines> {
         let (watermark_us, memo) = if memo.is_empty() { (0, memo) } else { postcard::take_from_bytes(memo)? };
-        Ok(Deadlines { watermark_us, timers: Timers::restore(slot, Purpose::Stage, memo, state)? })
+        Ok(Deadlines { watermark_us, timers: Timers::restore(slot, Purpose::EventTime, memo, state)? })
+    }
+
+    pub fn inherit(&mut self, from: Bequest<'_>, adopt: impl Fn(&[u8]) -> Option<Vec<u8>>) -> Result<()> {
+        self.absorb(Deadlines::load(from.former_slot, from.memo, from.state)?, |_, key| adopt(key));
+        Ok(())
     }
 
     /// Takes the highest of its forebears' watermarks. With any lower, a window that one had closed could open again.
-    pub fn inherit(&mut self, from: Bequest<'_>, adopt: impl Fn(&[u8]) -> Option<Vec<u8>>) -> Result<()> {
-        let former = Deadlines::load(from.former_slot, from.memo, from.state)?;
+    pub fn absorb(&mut self, former: Deadlines, adopt: impl FnMut(u64, &[u8]) -> Option<Vec<u8>>) {
         self.watermark_us = self.watermark_us.max(former.watermark_us);
-        self.timers.inherit(former.timers, |_, key| adopt(key));
-        Ok(())
+        self.timers.inherit(former.timers, adopt);
     }
 
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {

@@ -9,25 +9,27 @@ use tarn_protocol::Watermark;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Hold {
-    passed_us: u64,
+    passed: Watermark,
     /// Each watermark that waits, after the number of the first call that it need not wait for.
-    waiting: VecDeque<(u64, u64)>,
+    waiting: VecDeque<(u64, Watermark)>,
 }
 
 impl Hold {
     /// The watermark after the stage, given the one before it at the end of a step.
     pub fn pass(&mut self, watermark: Watermark, oldest_unanswered: Option<u64>, next_call: u64) -> Watermark {
+        // While records wait here, the stream is not idle.
+        let awake = Watermark { is_idle: false, ..watermark };
         let Some(oldest_unanswered) = oldest_unanswered else {
-            *self = Hold { passed_us: watermark.time_us, waiting: VecDeque::new() };
+            *self = Hold { passed: awake, waiting: VecDeque::new() };
             return watermark;
         };
-        if self.waiting.back().map_or(self.passed_us, |(_, time_us)| *time_us) != watermark.time_us {
+        if self.waiting.back().map_or(self.passed, |(_, last)| *last) != awake {
             self.waiting.pop_back_if(|(call, _)| *call == next_call);
-            self.waiting.push_back((next_call, watermark.time_us));
+            self.waiting.push_back((next_call, awake));
         }
-        while let Some((_, time_us)) = self.waiting.pop_front_if(|(call, _)| *call <= oldest_unanswered) {
-            self.passed_us = time_us;
+        while let Some((_, passed)) = self.waiting.pop_front_if(|(call, _)| *call <= oldest_unanswered) {
+            self.passed = passed;
         }
-        Watermark::at(self.passed_us)
+        self.passed
     }
 }

@@ -3,16 +3,20 @@
 //! Given the same state and the same step, an operator must do the same thing, whether it was restored a moment ago or
 //! has run for hours. So nothing here may depend on when cuts were taken, or on the order of a hash map.
 
+pub(crate) mod broadcast;
 mod caller;
 mod deadlines;
 mod hold;
 pub(crate) mod join;
 pub(crate) mod lookup;
 pub(crate) mod merge;
+pub(crate) mod pacing;
 pub(crate) mod reorder;
+pub(crate) mod rolling;
 pub(crate) mod sessions;
 pub(crate) mod shuffle;
 pub(crate) mod sink;
+pub(crate) mod sort;
 pub(crate) mod source;
 pub(crate) mod stateful;
 pub(crate) mod stateless;
@@ -27,7 +31,8 @@ use crate::step::Step;
 use crate::task::Slots;
 use std::rc::Rc;
 use tarn_connectors::partition_of;
-use tarn_protocol::VertexId;
+use tarn_protocol::{VertexId, Watermarks};
+use tarn_runtime::program::Pace;
 use tarn_state::State;
 
 /// The slot for the engine's own rows. No stage is given it, so their keys may equal a job's without harm.
@@ -78,6 +83,10 @@ pub(crate) trait Operator {
 
     fn has_room(&self) -> bool {
         true
+    }
+
+    fn pace(&mut self, _all: &Watermarks) -> Pace {
+        Pace::default()
     }
 
     fn timer_bytes(&self) -> usize {

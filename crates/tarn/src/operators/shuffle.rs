@@ -18,6 +18,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::partition_of;
 use tarn_protocol::VertexId;
+use tarn_runtime::program::StepOutput;
 
 /// Replaces a buffer's contents with a record's encoded key.
 type KeyOf<T> = Arc<dyn Fn(&T, &mut Vec<u8>) -> Result<()> + Send + Sync>;
@@ -31,15 +32,17 @@ pub(crate) enum Route<T> {
     SameKey,
     /// That of a new key.
     NewKey(KeyOf<T>),
+    /// Every task.
+    Broadcast,
 }
 
 impl<T> Route<T> {
     pub fn may_stay(&self) -> bool {
-        !matches!(self, Route::NewKey(_))
+        matches!(self, Route::Forward | Route::SameKey)
     }
 
     pub fn is_keyed(&self) -> bool {
-        !matches!(self, Route::Forward)
+        matches!(self, Route::SameKey | Route::NewKey(_))
     }
 
     /// The route of the records that come of this one's.
@@ -51,13 +54,42 @@ impl<T> Route<T> {
 pub(crate) struct Exit<T> {
     input: Reader<T>,
     route: Route<T>,
-    /// Its number among the edges to the same vertex, if there are several.
-    edge: Option<u64>,
-    sends_lineage: bool,
-    first_channel: usize,
+    channels: Channels,
     consumers: u32,
     own_index: u32,
     key: Vec<u8>,
+}
+
+/// The channels of one edge, and how records are laid out in them.
+struct Channels {
+    /// Its number among the edges to the same vertex, if there are several.
+    edge: Option<u64>,
+    sends_lineage: bool,
+    first: usize,
+}
+
+impl Channels {
+    #[inline(always)]
+    fn put<T: Data>(&self, output: &mut StepOutput, consumer: u32, key: &[u8], tag: Tag, record: &T) -> Result<()> {
+        let size_bytes = measure(record)?;
+        let frame = output.channel(self.first + consumer as usize);
+        if let Some(edge) = self.edge {
+            put_number(edge, frame);
+            put_number(tag.rank.0, frame);
+        }
+        put_field(key, frame);
+        put_number(size_bytes as u64, frame);
+        encode_measured(record, size_bytes, frame)?;
+        if self.sends_lineage {
+            frame.extend_from_slice(&tag.lineage.0.to_le_bytes());
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn put_in_all<T: Data>(&self, output: &mut StepOutput, consumers: u32, tag: Tag, record: &T) -> Result<()> {
+        (0..consumers).try_for_each(|consumer| self.put(output, consumer, &[], tag, record))
+    }
 }
 
 impl<T> Exit<T> {
@@ -68,9 +100,11 @@ impl<T> Exit<T> {
         Exit {
             input,
             route,
-            edge: (edges > 1).then_some(edge as u64),
-            sends_lineage: wiring.graph.leads_to_lookup(to),
-            first_channel: earlier.map(|vertex| vertex.shape.parallelism as usize).sum(),
+            channels: Channels {
+                edge: (edges > 1).then_some(edge as u64),
+                sends_lineage: wiring.graph.leads_to_lookup(to),
+                first: earlier.map(|vertex| vertex.shape.parallelism as usize).sum(),
+            },
             consumers: planned[to.0].shape.parallelism,
             own_index: wiring.setting.index,
             key: Vec::new(),
@@ -98,24 +132,11 @@ impl<T: Data> Operator for Exit<T> {
                     key_of(record, &mut self.key)?;
                     &self.key
                 }
+                Route::Broadcast => return self.channels.put_in_all(step.output, self.consumers, tag, record),
             };
-            let consumer = match self.route {
-                Route::Forward => self.own_index % self.consumers,
-                Route::SameKey | Route::NewKey(_) => partition_of(key, self.consumers),
-            };
-            let size_bytes = measure(record)?;
-            let frame = step.output.channel(self.first_channel + consumer as usize);
-            if let Some(edge) = self.edge {
-                put_number(edge, frame);
-                put_number(tag.rank.0, frame);
-            }
-            put_field(key, frame);
-            put_number(size_bytes as u64, frame);
-            encode_measured(record, size_bytes, frame)?;
-            if self.sends_lineage {
-                frame.extend_from_slice(&tag.lineage.0.to_le_bytes());
-            }
-            Ok(())
+            let consumer =
+                if self.route.is_keyed() { partition_of(key, self.consumers) } else { self.own_index % self.consumers };
+            self.channels.put(step.output, consumer, key, tag, record)
         })
     }
 }

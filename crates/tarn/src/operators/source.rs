@@ -1,5 +1,6 @@
 //! Decodes a source task's messages, and makes its watermark.
 
+use super::pacing::Pacing;
 use super::{Bequest, Operator, Restore};
 use crate::dead_letter::SHOWN_BYTES_MAX;
 use crate::encoding::Data;
@@ -14,8 +15,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::MESSAGE_BYTES_MAX;
 use tarn_connectors::local::packed;
-use tarn_protocol::Watermark;
-use tarn_runtime::program::{Fetched, Share};
+use tarn_protocol::{Watermark, Watermarks};
+use tarn_runtime::program::{Fetched, Pace, Share};
 use tarn_state::State;
 
 /// How much of a bad message an error shows.
@@ -31,14 +32,20 @@ pub(crate) struct Source<T, F> {
     pub watermark_of: Option<WatermarkOf<T>>,
     /// Each partition's watermark, once it is known which partitions the task has.
     pub partitions: Option<BTreeMap<u32, Watermark>>,
+    pub pacing: Pacing,
 }
+
+/// Its partitions, and whether its turn has come.
+type Memo = (Option<BTreeMap<u32, Watermark>>, bool);
 
 pub(crate) type WatermarkOf<T> = Arc<dyn Fn(&T) -> u64 + Send + Sync>;
 
 impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        if let Some(shares) = step.input.shares.filter(|_| self.watermark_of.is_some()) {
-            self.follow(shares);
+        let shares = step.input.shares.filter(|_| self.watermark_of.is_some() || self.pacing.turn.is_awaited);
+        shares.into_iter().for_each(|shares| self.follow(shares));
+        if !self.pacing.has_started {
+            self.await_turn(step.input.watermark);
         }
         let (mut records, mut rejects) = (self.records.write(), self.rejects.write());
         let (key, messages) = (step.keys.add(&[]), step.input.messages);
@@ -62,7 +69,11 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                 Ok(record) => {
                     if let (Some(watermark_of), Some(partitions)) = (&self.watermark_of, &mut self.partitions) {
                         let watermark = partitions.entry(fetched.partition).or_default();
-                        watermark.time_us = watermark.time_us.max(watermark_of(&record));
+                        if !(self.pacing.hands_over && watermark.loaded == Watermark::ALL_LOADED) {
+                            let time_us = watermark_of(&record);
+                            watermark.time_us = watermark.time_us.max(time_us);
+                            self.pacing.count(fetched.partition, time_us);
+                        }
                     }
                     records.push(tag, record);
                 }
@@ -74,19 +85,27 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
             Ok(())
         })?;
         step.output.records = messages.len() as u64;
+        drop((records, rejects));
+        shares.into_iter().for_each(|shares| self.note_loaded(shares));
         step.watermark = self.watermark();
         Ok(())
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        self.partitions = (!from.memo.is_empty()).then(|| postcard::from_bytes(from.memo)).transpose()?;
+        let (partitions, has_started) =
+            if from.memo.is_empty() { Memo::default() } else { postcard::from_bytes(from.memo)? };
+        self.partitions = partitions;
+        self.pacing.has_started |= has_started;
         Ok(())
     }
 
+    /// It waits for its turn again, since the new job may have more to load.
     fn inherit(&mut self, Bequest { memo, portion, .. }: Bequest<'_>) -> Result<()> {
-        let former: BTreeMap<u32, Watermark> = postcard::from_bytes(memo)?;
-        for (partition, watermark) in former {
-            if self.watermark_of.is_some() && partition % portion.parallelism == portion.index {
+        let (former, _): Memo = postcard::from_bytes(memo)?;
+        for (partition, watermark) in former.into_iter().flatten() {
+            if (self.watermark_of.is_some() || self.pacing.turn.is_awaited)
+                && partition % portion.parallelism == portion.index
+            {
                 self.partitions.get_or_insert_default().insert(partition, watermark);
             }
         }
@@ -94,25 +113,52 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 
     fn cut(&mut self, _: &mut State) -> Result<Vec<u8>> {
-        Ok(self.partitions.as_ref().map(postcard::to_stdvec).transpose()?.unwrap_or_default())
+        let has_memo = self.partitions.is_some() || self.pacing.turn.number > 0;
+        Ok(if has_memo { postcard::to_stdvec(&(&self.partitions, self.pacing.has_started))? } else { Vec::new() })
+    }
+
+    fn pace(&mut self, all: &Watermarks) -> Pace {
+        self.pacing.pace(all, self.partitions.as_ref().unwrap_or(&BTreeMap::new()))
     }
 }
 
 impl<T, F> Source<T, F> {
     fn follow(&mut self, shares: &[Share]) {
         let old = self.partitions.take().unwrap_or_default();
-        let watermark = |&Share { partition, is_idle }| {
+        let watermark = |&Share { partition, is_idle, .. }| {
             (partition, Watermark { is_idle, ..old.get(&partition).copied().unwrap_or_default() })
         };
         self.partitions = Some(shares.iter().map(watermark).collect());
     }
 
-    fn watermark(&self) -> Watermark {
-        match (&self.watermark_of, &self.partitions) {
-            (None, _) => Watermark::ABSENT,
-            (Some(_), None) => Watermark::at(0),
-            (Some(_), Some(partitions)) => partitions.values().copied().fold(Watermark::ABSENT, Watermark::beside),
+    /// While it waits, its watermark follows that of the sources before it. So it holds up none of their records, and
+    /// is waited for from the moment that they end.
+    fn await_turn(&mut self, before: Watermark) {
+        for watermark in self.partitions.iter_mut().flat_map(BTreeMap::values_mut) {
+            watermark.time_us = watermark.time_us.max(before.time_us);
         }
+        self.pacing.has_started = before.loaded >= self.pacing.turn.number;
+    }
+
+    /// A partition stays loaded, though a later primary is told of a later end.
+    fn note_loaded(&mut self, shares: &[Share]) {
+        let partitions = self.partitions.get_or_insert_default();
+        for share in shares {
+            let watermark = partitions.entry(share.partition).or_default();
+            if share.is_at_end {
+                watermark.loaded = Watermark::ALL_LOADED;
+            }
+            watermark.is_idle |= self.pacing.hands_over && watermark.loaded == Watermark::ALL_LOADED;
+        }
+    }
+
+    fn watermark(&self) -> Watermark {
+        let of_partitions = self.partitions.as_ref().map_or(Watermark::at(0), |partitions| {
+            partitions.values().copied().fold(Watermark::ABSENT, Watermark::beside)
+        });
+        let is_loaded = self.pacing.turn.is_awaited && of_partitions.loaded == Watermark::ALL_LOADED;
+        let loaded = if is_loaded { Watermark::ALL_LOADED } else { self.pacing.turn.number };
+        Watermark { loaded, ..if self.watermark_of.is_some() { of_partitions } else { Watermark::ABSENT } }
     }
 }
 

@@ -1,19 +1,22 @@
 //! A stage with a value for each key, and collections and timers.
 
+use super::deadlines::Deadlines;
 use super::timers::{Purpose, STEP_TIMERS_MAX, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Restore};
 use crate::collections::{Purges, Store};
-use crate::context::{Context, StateContext, TimerContext};
+use crate::context::{Context, StateContext, Timer, TimerContext};
 use crate::encoding::{Data, decode};
-use crate::fault::Result;
+use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
-use crate::pipe::{Pipe, Rank, Reader, Tag};
+use crate::pipe::{Pipe, Rank, Reader, Tag, Writer};
 use crate::step::Step;
 use std::marker::PhantomData;
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn_state::State;
+
+const UNTIMED: &str = "it has an event-time timer, but no watermark arrives; read its input with timed_source";
 
 pub(crate) struct Stateful<T, U, K, S, F, G> {
     input: Reader<T>,
@@ -21,26 +24,41 @@ pub(crate) struct Stateful<T, U, K, S, F, G> {
     /// For a record, and for a timer.
     functions: Arc<(F, G)>,
     memory: Memory<K, S>,
-    due: Vec<(Tag, ())>,
+    due: Due,
 }
+
+/// Timers that are about to fire. They have no record for a dead letter to show.
+type Due = Vec<((Tag, Timer), ())>;
+
+/// Its timers by the clock, its purges, and its watermark and timers by that.
+type Memo<'a> = (&'a [u8], &'a [u8], &'a [u8]);
 
 /// All that the stage keeps.
 struct Memory<K, S> {
     slot: u8,
     values: Values<S>,
     timers: Timers,
+    /// If a timed source leads here.
+    deadlines: Option<Deadlines>,
     /// Whether each of those has its lineage in front of its key.
     keeps_lineage: bool,
     /// When the timers that the call at hand has asked for are due. They are set only if it succeeds.
-    new_timers: Vec<u64>,
+    new_timers: Vec<Timer>,
     purges: Purges,
     key: PhantomData<K>,
 }
 
 impl<T, U, K, S: Data + Default, F, G> Stateful<T, U, K, S, F, G> {
-    pub fn new(input: Reader<T>, output: Rc<Pipe<U>>, functions: Arc<(F, G)>, keeps_lineage: bool) -> Self {
+    pub fn new(
+        input: Reader<T>,
+        output: Rc<Pipe<U>>,
+        functions: Arc<(F, G)>,
+        keeps_lineage: bool,
+        is_timed: bool,
+    ) -> Self {
         let (slot, values, timers, new_timers, purges, key) = Default::default();
-        let memory = Memory { slot, values, timers, keeps_lineage, new_timers, purges, key };
+        let deadlines = is_timed.then(Deadlines::default);
+        let memory = Memory { slot, values, timers, deadlines, keeps_lineage, new_timers, purges, key };
         Stateful { input, output, functions, memory, due: Vec::new() }
     }
 }
@@ -48,23 +66,40 @@ impl<T, U, K, S: Data + Default, F, G> Stateful<T, U, K, S, F, G> {
 impl<K, S: Data + Default> Memory<K, S> {
     /// All that is kept for the key in `tag`, for one call of the job's code.
     #[inline(always)]
-    fn open<'a>(&'a mut self, step: &'a mut Step<'_>, tag: Tag) -> Result<(&'a mut S, TimerContext<'a, K>)> {
+    fn open<'a>(
+        &'a mut self,
+        step: &'a mut Step<'_>,
+        tag: Tag,
+        fired: Option<Timer>,
+    ) -> Result<(&'a mut S, TimerContext<'a, K>)> {
+        let watermark_us = self.watermark_us();
         let value = self.values.open(&step.rows, step.keys.resolved(tag.key))?;
         let context = Context::new(step.input.clock_us, &mut step.random, step.keys.bytes(tag.key));
         let store = Store { rows: step.rows.reborrow(), slot: self.slot, purges: &mut self.purges };
         self.new_timers.clear();
-        Ok((value, TimerContext { context: StateContext { context, store }, new_timers: &mut self.new_timers }))
+        let context = StateContext { context, store, watermark_us };
+        Ok((value, TimerContext { context, new_timers: &mut self.new_timers, fired }))
+    }
+
+    #[inline(always)]
+    fn watermark_us(&self) -> u64 {
+        self.deadlines.as_ref().map_or(0, |deadlines| deadlines.watermark_us)
     }
 
     /// Keeps what a call that succeeded has done.
     #[inline(always)]
     fn close(&mut self, step: &mut Step<'_>, tag: Tag) -> Result<()> {
         self.values.close(&mut step.rows, step.keys.resolved(tag.key))?;
-        for (index, &due_us) in (0..).zip(&self.new_timers) {
+        for (index, timer) in (0..).zip(&self.new_timers) {
+            let (timers, due_us) = match (*timer, &mut self.deadlines) {
+                (Timer::ProcessingTime(due_us), _) => (&mut self.timers, due_us),
+                (Timer::EventTime(due_us), Some(deadlines)) => (&mut deadlines.timers, due_us),
+                (Timer::EventTime(_), None) => return Err(Fault::new(UNTIMED)),
+            };
             let key = step.keys.bytes(tag.key);
             match self.keeps_lineage {
-                true => self.timers.set(due_us, &[&tag.lineage.timer(index).0.to_le_bytes(), key].concat()),
-                false => self.timers.set(due_us, key),
+                true => timers.set(due_us, &[&tag.lineage.timer(index).0.to_le_bytes(), key].concat()),
+                false => timers.set(due_us, key),
             }
         }
         Ok(())
@@ -76,27 +111,65 @@ impl<K, S: Data + Default> Memory<K, S> {
         &mut self,
         step: &mut Step<'_>,
         tag: Tag,
+        fired: Option<Timer>,
         call: impl Fn(&mut S, &mut TimerContext<K>) -> Result<I> + 'static,
     ) -> Result<()> {
         let (slot, stored) = (self.slot, self.values.encoded(&step.rows, step.keys.resolved(tag.key))?);
+        let watermark_us = self.watermark_us();
         step.spot_check(tag.key, move |sandbox| {
             let (mut value, mut purges, mut new_timers) = (decode(&stored)?, Purges::default(), Vec::new());
             let (context, rows) = sandbox.context_and_rows();
-            let context = StateContext { context, store: Store { rows, slot, purges: &mut purges } };
-            let records = call(&mut value, &mut TimerContext { context, new_timers: &mut new_timers })?;
+            let context = StateContext { context, store: Store { rows, slot, purges: &mut purges }, watermark_us };
+            let records = call(&mut value, &mut TimerContext { context, new_timers: &mut new_timers, fired })?;
             sandbox.emit(records);
             sandbox.store(&(value, new_timers));
             Ok(())
         })
     }
 
-    fn take_due(&mut self, step: &mut Step<'_>, limit: usize, due: &mut Vec<(Tag, ())>) {
-        self.timers.fire(step.input.clock_us, limit, |timer| {
-            let split = timer.split_first_chunk().filter(|_| self.keeps_lineage);
-            let (lineage, key) = split.map_or((0, timer), |(lineage, key)| (u64::from_le_bytes(*lineage), key));
-            due.push((Tag { rank: Rank::FIRST, key: step.keys.add(key), lineage: Lineage(lineage) }, ()));
+    fn take_due(&mut self, step: &mut Step<'_>, limit: usize, due: &mut Due) {
+        self.timers.fire_with_times(step.input.clock_us, limit, |due_us, timer| {
+            due.push(((tag_of(step, timer, self.keeps_lineage), Timer::ProcessingTime(due_us)), ()));
         });
     }
+
+    /// Takes the event-time timers of one time only, since they may set others that are due before the rest.
+    fn take_overdue(&mut self, step: &mut Step<'_>, limit: usize, due: &mut Due) {
+        if let Some(deadlines) = &mut self.deadlines
+            && let Some(due_us) = deadlines.overdue_us()
+        {
+            deadlines.timers.fire(due_us, limit, |timer| {
+                due.push(((tag_of(step, timer, self.keeps_lineage), Timer::EventTime(due_us)), ()));
+            });
+        }
+    }
+
+    /// Calls the job's code for each of the timers.
+    fn fire<U: Data, F: 'static, G: Fn(&mut S, &mut TimerContext<K>) -> J + 'static, J: IntoIterator<Item = U>>(
+        &mut self,
+        step: &mut Step<'_>,
+        due: &mut Due,
+        functions: &Arc<(F, G)>,
+        output: &mut Writer<'_, U>,
+    ) -> Result<()> {
+        self.values.begin_step(step)?;
+        step.attempt_each(due.drain(..), output, |step, output, (tag, timer), ()| {
+            if step.wants_spot_check() {
+                let functions = functions.clone();
+                self.spot_check(step, tag, Some(timer), move |value, cx| Ok((functions.1)(value, cx)))?;
+            }
+            let (value, mut cx) = self.open(step, tag, Some(timer))?;
+            output.extend(tag, (functions.1)(value, &mut cx));
+            self.close(step, tag)
+        })
+    }
+}
+
+#[inline]
+fn tag_of(step: &mut Step<'_>, timer: &[u8], has_lineage: bool) -> Tag {
+    let split = timer.split_first_chunk().filter(|_| has_lineage);
+    let (lineage, key) = split.map_or((0, timer), |(lineage, key)| (u64::from_le_bytes(*lineage), key));
+    Tag { rank: Rank::FIRST, key: step.keys.add(key), lineage: Lineage(lineage) }
 }
 
 impl<T: Data, U: Data, K, S: Data + Default, F, G, I, J> Operator for Stateful<T, U, K, S, F, G>
@@ -107,53 +180,64 @@ where
     J: IntoIterator<Item = U>,
 {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let ((on_record, on_timer), memory) = (&*self.functions, &mut self.memory);
+        let ((on_record, _), memory) = (&*self.functions, &mut self.memory);
         let (records, mut output) = (self.input.read(), self.output.write());
-        memory.take_due(step, STEP_TIMERS_MAX + records.len(), &mut self.due);
-        memory.values.begin_step(step)?;
-        step.attempt_each(self.due.drain(..), &mut output, |step, output, tag, ()| {
-            if step.wants_spot_check() {
-                let functions = self.functions.clone();
-                memory.spot_check(step, tag, move |value, cx| Ok((functions.1)(value, cx)))?;
-            }
-            let (value, mut cx) = memory.open(step, tag)?;
-            output.extend(tag, on_timer(value, &mut cx));
-            memory.close(step, tag)
-        })?;
+        let mut limit = STEP_TIMERS_MAX + records.len();
+        memory.take_due(step, limit, &mut self.due);
+        memory.fire(step, &mut self.due, &self.functions, &mut output)?;
         step.attempt_each(records, &mut output, |step, output, tag, record| {
             if step.wants_spot_check() {
                 let (functions, record) = (self.functions.clone(), record.clone());
-                memory.spot_check(step, tag, move |value, cx| (functions.0)(record.clone(), value, cx))?;
+                memory.spot_check(step, tag, None, move |value, cx| (functions.0)(record.clone(), value, cx))?;
             }
-            let (value, mut cx) = memory.open(step, tag)?;
+            let (value, mut cx) = memory.open(step, tag, None)?;
             output.extend(tag, on_record(record, value, &mut cx)?);
             memory.close(step, tag)
         })?;
+        // The step's watermark comes after its records.
+        memory.deadlines.iter_mut().for_each(|deadlines| _ = deadlines.follow(step));
+        memory.take_overdue(step, limit, &mut self.due);
+        while !self.due.is_empty() {
+            limit -= self.due.len();
+            memory.fire(step, &mut self.due, &self.functions, &mut output)?;
+            memory.take_overdue(step, limit, &mut self.due);
+        }
+        memory.deadlines.iter().for_each(|deadlines| deadlines.hold_back(step));
         memory.values.end_step(&mut step.rows)?;
         memory.purges.end_step(&mut step.rows, step.input.clock_us)
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let (slot, memory) = (from.slots.claim(from.stage)?, &mut self.memory);
-        let (timers, purges): (&[u8], &[u8]) =
+        let (timers, purges, deadlines): Memo =
             if from.memo.is_empty() { Default::default() } else { postcard::from_bytes(from.memo)? };
         (memory.slot, memory.values) = (slot, Values::new(slot)?);
         memory.timers = Timers::restore(slot, Purpose::Stage, timers, from.state)?;
         memory.purges.timers = Timers::restore(slot, Purpose::Purges, purges, from.state)?;
+        if let Some(own) = &mut memory.deadlines {
+            *own = Deadlines::load(slot, deadlines, from.state)?;
+        }
         Ok(())
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
         let Bequest { memo, state, former_slot, slot, had_lineage, portion } = from;
-        let ((timers, purges), memory, mut count) = (postcard::from_bytes(memo)?, &mut self.memory, 0);
-        memory.timers.inherit(Timers::restore(former_slot, Purpose::Stage, timers, state)?, |due_us, timer| {
+        let ((timers, purges, deadlines), memory, mut count) = (postcard::from_bytes(memo)?, &mut self.memory, 0);
+        let mut adopt = |due_us, timer: &[u8]| {
             count += 1;
             let split = timer.split_first_chunk().filter(|_| had_lineage).map(|(lineage, key)| (*lineage, key));
             let (lineage, key) =
                 split.unwrap_or_else(|| (Lineage::of_window(timer, due_us).timer(count).0.to_le_bytes(), timer));
             let lineage = if memory.keeps_lineage { &lineage[..] } else { &[] };
             portion.has_key(key).then(|| [lineage, key].concat())
-        });
+        };
+        memory.timers.inherit(Timers::restore(former_slot, Purpose::Stage, timers, state)?, &mut adopt);
+        let former = Deadlines::load(former_slot, deadlines, state)?;
+        match &mut memory.deadlines {
+            Some(own) => own.absorb(former, adopt),
+            None if former.timers.next_us().is_some() => return Err(Fault::new(UNTIMED)),
+            None => {}
+        }
         let purges = Timers::restore(former_slot, Purpose::Purges, purges, state)?;
         memory.purges.timers.inherit(purges, |_, name| portion.chain(name, slot));
         Ok(())
@@ -164,15 +248,18 @@ where
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        let parts = (self.memory.timers.cut(state)?, self.memory.purges.timers.cut(state)?);
+        let deadlines = self.memory.deadlines.as_mut().map_or(Ok(Vec::new()), |deadlines| deadlines.cut(state))?;
+        let parts = (self.memory.timers.cut(state)?, self.memory.purges.timers.cut(state)?, deadlines);
         Ok(if parts == Default::default() { Vec::new() } else { postcard::to_stdvec(&parts)? })
     }
 
     fn timer_bytes(&self) -> usize {
-        self.memory.timers.size_bytes() + self.memory.purges.timers.size_bytes()
+        let by_watermark = self.memory.deadlines.as_ref().map_or(0, |deadlines| deadlines.timers.size_bytes());
+        self.memory.timers.size_bytes() + self.memory.purges.timers.size_bytes() + by_watermark
     }
 
     fn next_timer_us(&self) -> Option<u64> {
-        self.memory.timers.next_us().into_iter().chain(self.memory.purges.timers.next_us()).min()
+        let overdue = self.memory.deadlines.as_ref().and_then(Deadlines::next_timer_us);
+        [self.memory.timers.next_us(), self.memory.purges.timers.next_us(), overdue].into_iter().flatten().min()
     }
 }

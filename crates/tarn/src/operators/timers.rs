@@ -34,6 +34,8 @@ pub(crate) enum Purpose {
     Stage,
     /// Those that remove what has expired from its collections.
     Purges,
+    /// Those that go by the watermark.
+    EventTime,
 }
 
 /// The stage's slot and a purpose.
@@ -110,14 +112,19 @@ impl Timers {
     }
 
     /// Removes the timers that are due by `now_us`, up to `limit` of them, and gives `fired` their keys in order.
-    pub fn fire(&mut self, now_us: u64, mut limit: usize, mut fired: impl FnMut(&[u8])) {
+    pub fn fire(&mut self, now_us: u64, limit: usize, mut fired: impl FnMut(&[u8])) {
+        self.fire_with_times(now_us, limit, |_, key| fired(key));
+    }
+
+    /// Like [`fire`](Self::fire), and also gives when each was due.
+    pub fn fire_with_times(&mut self, now_us: u64, mut limit: usize, mut fired: impl FnMut(u64, &[u8])) {
         let end = Turn { due_us: now_us, serial: u64::MAX };
         while limit > 0 {
             let [open, stray, closed] = self.next_turns().map(|turn| turn.map_or(end, |turn| turn.min(end)));
             if open < stray.min(closed) {
                 self.open.fire_through(stray.min(closed), &mut limit, &mut fired);
             } else if stray < closed {
-                self.strays.pop().inspect(|Reverse((_, key))| fired(key));
+                self.strays.pop().inspect(|Reverse((turn, key))| fired(turn.due_us, key));
                 limit -= 1;
             } else if let Some(mut run) = (closed < end).then(|| self.closed.remove(&closed)).flatten() {
                 let next_closed = self.closed.keys().next().map_or(end, |turn| *turn);
@@ -227,9 +234,9 @@ impl Run {
         Some((turn, take_field(&mut rest)?, rest))
     }
 
-    fn fire_through(&mut self, end: Turn, limit: &mut usize, fired: &mut impl FnMut(&[u8])) {
-        while let Some((_, key, rest)) = self.peek().filter(|(turn, ..)| *turn <= end && *limit > 0) {
-            fired(key);
+    fn fire_through(&mut self, end: Turn, limit: &mut usize, fired: &mut impl FnMut(u64, &[u8])) {
+        while let Some((turn, key, rest)) = self.peek().filter(|(turn, ..)| *turn <= end && *limit > 0) {
+            fired(turn.due_us, key);
             self.fired_bytes = self.bytes.len() - rest.len();
             *limit -= 1;
         }

@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use tarn_connectors::StreamId;
-use tarn_protocol::{VertexId, Watermark};
-use tarn_runtime::program::{EventTime, Failure, Legacy, Program, StageMarker, Stages, StepInput, StepOutput};
+use tarn_protocol::{VertexId, Watermark, Watermarks};
+use tarn_runtime::program::{EventTime, Failure, Legacy, Pace, Program, StageMarker, Stages, StepInput, StepOutput};
 use tarn_state::State;
 
 pub(crate) struct Task {
@@ -116,7 +116,9 @@ impl Task {
             succession: graph.succession.clone(),
             keeps_lineage: wiring.keeps_lineage(),
             dead_letters: graph.dead_letter_id(),
-            event_time: wiring.follows_event_time().then_some(EventTime { idle_after }),
+            event_time: wiring
+                .follows_event_time()
+                .then_some(EventTime { idle_after, is_loaded_first: vertex.turn.is_awaited }),
             watermark: is_awaited.then(Watermark::default),
             watch: Watch::new(graph.is_scrutinized),
             checks: SpotChecks::default(),
@@ -182,6 +184,10 @@ impl Stages for Task {
 
     fn has_room(&self) -> bool {
         self.operators().all(Operator::has_room)
+    }
+
+    fn pace(&mut self, all: &Watermarks) -> Pace {
+        self.members[0].operator.pace(all)
     }
 
     fn timer_bytes(&self) -> usize {

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use tarn_connectors::local::packed;
 use tarn_connectors::{Written, partition_of};
 use tarn_protocol::{TaskId, Topology, Watermark, Watermarks};
-use tarn_runtime::program::{Plan, Program, Share, TaskSetting};
+use tarn_runtime::program::{Pace, Plan, Program, Share, TaskSetting};
 use tarn_state::Pool;
 
 /// The start of 2030.
@@ -37,6 +37,8 @@ pub struct TestRun {
     inboxes: Vec<Inbox>,
     /// For each task. Only a source's is used.
     partitions: Vec<Partition>,
+    /// As the last step left them. Sources go by these.
+    watermarks: Watermarks,
     input_has_ended: bool,
     has_faults: bool,
     outputs: BTreeMap<String, Vec<RawMessage>>,
@@ -80,6 +82,7 @@ impl TestRun {
                 .map(|stream| (stream.clone(), Vec::new()))
                 .collect(),
             partitions: vec![Partition { next_offset: 0, written_at_us: CLOCK_START_US }; tasks.len()],
+            watermarks: Watermarks::default(),
             input_has_ended: false,
             has_faults: false,
             clock_us: CLOCK_START_US,
@@ -167,8 +170,24 @@ impl TestRun {
     }
 
     /// Has each task that has work take one step, from the sources on. So whatever has been sent goes all the way
-    /// through, unless it waits for something.
+    /// through, unless it waits for something. While sources are being loaded, it takes as many steps as that needs.
     pub fn step(&mut self) -> Result<(), Error> {
+        loop {
+            let before = (self.waiting_count(), self.watermarks.clone());
+            self.step_once()?;
+            if before.0 == 0 || before == (self.waiting_count(), self.watermarks.clone()) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// How many source tasks wait for their turn.
+    fn waiting_count(&mut self) -> usize {
+        let paces = self.tasks.iter_mut().map(|task| task.pace(&self.watermarks));
+        paces.filter(|pace| matches!(pace, Pace::Waiting(_))).count()
+    }
+
+    fn step_once(&mut self) -> Result<(), Error> {
         if self.injects_fault() {
             self.roll_back()?;
         }
@@ -199,31 +218,41 @@ impl TestRun {
     /// Gives what the sinks wrote.
     fn step_all(&mut self) -> Result<Vec<u8>, Error> {
         let (mut written, mut watermarks) = (Vec::new(), Watermarks::default());
+        let input_has_ended = self.input_has_ended && self.waiting_count() == 0;
         for id in self.topology.tasks() {
-            self.tell_time(id, &watermarks);
+            let held = self.tell_time(id, &watermarks);
             let task = &mut self.tasks[id.index()];
             let made = task.step(&mut self.inboxes[id.index()], self.clock_us, self.seeds.next_u64())?;
+            self.inboxes[id.index()].messages.extend(held);
             let (frames, sink) = made.unwrap_or_default();
             for (consumer, frame) in frames {
                 self.inboxes[consumer.index()].frames.push((self.topology.locate(id).0, frame));
             }
             written.extend(sink);
             let has_ended =
-                self.input_has_ended && self.topology.input_count(id) == 0 && !self.inboxes[id.index()].has_records();
+                input_has_ended && self.topology.input_count(id) == 0 && !self.inboxes[id.index()].has_records();
             if let Some(watermark) = task.stages().watermark() {
-                watermarks.add(&self.topology, id, if has_ended { Watermark::at(u64::MAX) } else { watermark });
+                let ended = Watermark { time_us: u64::MAX, is_idle: false, ..watermark };
+                watermarks.add(&self.topology, id, if has_ended { ended } else { watermark });
             }
         }
+        self.watermarks = watermarks;
         Ok(written)
     }
 
-    fn tell_time(&mut self, id: TaskId, watermarks: &Watermarks) {
-        let Some(event_time) = self.tasks[id.index()].stages().event_time() else { return };
+    /// Also takes out of its inbox the messages that it may not read yet.
+    fn tell_time(&mut self, id: TaskId, watermarks: &Watermarks) -> Vec<(u64, Vec<u8>)> {
+        let Some(event_time) = self.tasks[id.index()].stages().event_time() else { return Vec::new() };
         let inbox = &mut self.inboxes[id.index()];
         let is_idle = !inbox.has_records() && self.partitions[id.index()].is_idle(self.clock_us, event_time.idle_after);
         let partition = self.topology.locate(id).1;
-        inbox.share = (self.topology.input_count(id) == 0).then_some(Share { partition, is_idle });
-        inbox.watermark = watermarks.before(&self.topology, id).unwrap_or_default();
+        let pace = self.tasks[id.index()].pace(&self.watermarks);
+        let held = if pace.allows(partition) { Vec::new() } else { std::mem::take(&mut inbox.messages) };
+        let is_at_end = event_time.is_loaded_first && held.is_empty();
+        inbox.share = (self.topology.input_count(id) == 0).then_some(Share { partition, is_idle, is_at_end });
+        let news = if let Pace::Waiting(news) = pace { news } else { watermarks.before(&self.topology, id) };
+        inbox.watermark = news.unwrap_or_default();
+        held
     }
 
     /// Takes steps until `done`, waiting for lookups in between. Gives up after a minute.
@@ -267,8 +296,9 @@ impl TestRun {
     pub fn roll_back(&mut self) -> Result<(), Error> {
         let (inboxes, log_lens): (_, Vec<_>) =
             (self.inboxes.clone(), self.tasks.iter().map(Replicated::log_len).collect());
+        let watermarks = self.watermarks.clone();
         self.step_all()?;
-        self.inboxes = inboxes;
+        (self.inboxes, self.watermarks) = (inboxes, watermarks);
         self.tasks.iter_mut().zip(log_lens).try_for_each(|(task, log_len)| task.roll_back(log_len))
     }
 

@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::local::packed;
-use tarn_protocol::{TaskId, Watermark};
-use tarn_runtime::program::{Fetched, Legacy, Program, Share, Stages, StepInput, StepOutput, TaskSetting};
+use tarn_protocol::{TaskId, Watermark, Watermarks};
+use tarn_runtime::program::{Fetched, Legacy, Pace, Program, Share, Stages, StepInput, StepOutput, TaskSetting};
 use tarn_state::{Pool, State};
 
 /// What a step made: frames for consumers, and messages for sinks.
@@ -109,6 +109,10 @@ impl Replicated {
 
     pub fn stages(&self) -> &dyn Stages {
         &*self.primary.stages
+    }
+
+    pub fn pace(&mut self, all: &Watermarks) -> Pace {
+        self.primary.stages.pace(all)
     }
 
     pub fn rows(&self) -> u64 {

@@ -9,7 +9,9 @@ mod lookups;
 mod messages;
 mod mistakes;
 mod restarts;
+mod sorted;
 mod state;
+mod tables;
 mod timers;
 
 use serde::Serialize;

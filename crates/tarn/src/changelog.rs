@@ -1,0 +1,136 @@
+//! The stages that look records up in a *changelog*: a stream of new values and deletions, such as a compacted topic.
+//!
+//! A table's entries are spread over the tasks by key. Broadcast state is whole in every task.
+
+use crate::context::StateContext;
+use crate::encoding::Data;
+use crate::flow::{Feed, Flow};
+use crate::graph::Vertex;
+use crate::operators::broadcast::{BroadcastState, WithBroadcast};
+use crate::operators::shuffle::Route;
+use crate::stream::Stream;
+use either::Either;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+/// A map that every task of a stage has a whole copy of. See [`Stream::process_with_broadcast`].
+#[must_use = "broadcast state goes nowhere until a stage is given it"]
+pub struct Broadcast<B, V> {
+    name: String,
+    changes: Stream<(B, Option<V>)>,
+}
+
+impl<B: Data + Ord, V: Data, K: 'static> Stream<(B, Option<V>), K> {
+    /// Makes broadcast state, under a stage's name of its own, of a changelog: each record sets a key's value, or with
+    /// `None` deletes it.
+    ///
+    /// All copies end up the same if each key's changes come from one partition. They are kept in memory.
+    pub fn broadcast(self, name: &str) -> Broadcast<B, V> {
+        let feeds = self.flow.feeds().into_iter().map(|feed| Feed { route: Route::Broadcast, ..feed });
+        Broadcast { name: name.to_owned(), changes: Stream::new(&self.graph, feeds.collect()) }
+    }
+}
+
+impl<T: Data, K: Data> Stream<T, K> {
+    /// Has `join` combine each record with the value that `table` has for its key, if it has one. Each record of `table`
+    /// sets a key's value, or with `None` deletes it. [`Changelog`](crate::format::Changelog) reads a compacted topic so.
+    ///
+    /// The table's sources are [loaded](Self::load_first) before this stream's start, unless they are timed or feed this
+    /// stream too. After that a change counts from when it arrives, and makes no output itself.
+    ///
+    /// ```
+    /// # use tarn::{Job, format::Json, testing::TestRun};
+    /// let job = Job::new("prices");
+    /// let prices = job.source::<(String, Option<u32>)>("read-prices", "prices", Json);
+    /// job.source::<String>("read-orders", "orders", Json)
+    ///     .key_by(|item| item.clone())
+    ///     .join_table("price", prices, |_, price| price.copied())
+    ///     .sink("charges", Json);
+    ///
+    /// let mut run = TestRun::new(job, 3)?;
+    /// run.send("orders", None, br#""tea""#);
+    /// run.send("prices", None, br#"["tea", 4]"#);
+    /// run.step()?;
+    /// run.send("prices", None, br#"["tea", null]"#);
+    /// run.step()?;
+    /// run.send("orders", None, br#""tea""#);
+    /// run.step()?;
+    /// assert_eq!(run.take_text("charges"), ["4", "null"]);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    ///
+    /// # Panics
+    /// If the streams belong to different jobs.
+    pub fn join_table<V: Data, U: Data, J: 'static>(
+        self,
+        name: &str,
+        table: Stream<(K, Option<V>), J>,
+        join: impl Fn(T, Option<&V>) -> U + Send + Sync + 'static,
+    ) -> Stream<U, K> {
+        let table = table.key_by(|(key, _)| key.clone());
+        let both = self.meet(table);
+        both.process(name, move |arrival, value: &mut Option<V>, _| match arrival {
+            Either::Left(record) => Some(join(record, value.as_ref())),
+            Either::Right((_, new)) => {
+                *value = new;
+                None
+            }
+        })
+    }
+
+    /// Like [`process`](Self::process), and also shows `on_record` the broadcast state.
+    ///
+    /// The state's sources are [loaded](Self::load_first) before this stream's start, unless they are timed or feed this
+    /// stream too. After that each task sees a change from when it arrives there. For a change that must count from the
+    /// same record in every run, give it an event time from which it holds, and send it ahead of that time.
+    ///
+    /// ```
+    /// # use tarn::{Job, format::Json, testing::TestRun};
+    /// let job = Job::new("limits");
+    /// let limits = job.source::<(String, Option<u32>)>("read-limits", "limits", Json).broadcast("limits");
+    /// job.source::<(u32, u32)>("read", "payments", Json)
+    ///     .key_by(|(card, _)| *card)
+    ///     .process_with_broadcast("check", limits, |(_, cents), spent: &mut u32, limits, _| {
+    ///         *spent += cents;
+    ///         Vec::from_iter(limits.iter().filter(|(_, limit)| **limit < *spent).map(|(name, _)| name.clone()))
+    ///     })
+    ///     .sink("alerts", Json);
+    ///
+    /// let mut run = TestRun::new(job, 3)?;
+    /// run.send("limits", None, br#"["low", 100]"#);
+    /// run.send("limits", None, br#"["high", 900]"#);
+    /// run.send("payments", None, b"[7, 250]");
+    /// run.step()?;
+    /// assert_eq!(run.take_text("alerts"), [r#""low""#]);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    ///
+    /// # Panics
+    /// If the streams belong to different jobs.
+    pub fn process_with_broadcast<B: Data + Ord, V: Data, S: Data + Default, I: IntoIterator<Item: Data>>(
+        self,
+        name: &str,
+        broadcast: Broadcast<B, V>,
+        on_record: impl Fn(T, &mut S, &BTreeMap<B, V>, &mut StateContext<K>) -> I + Send + Sync + 'static,
+    ) -> Stream<I::Item, K> {
+        self.graph.borrow_mut().note_state(&broadcast.name, "broadcast state");
+        self.meet(broadcast.changes)
+            .add_stage(&broadcast.name, |input, output, _| BroadcastState::new(input, output))
+            .process(name, move |WithBroadcast { record, map }, state, cx| on_record(record, state, &map, cx))
+    }
+
+    /// Like [`merge`](Self::merge), but `changes` are loaded first, and come to where this stream is if they can.
+    fn meet<C: Data, J: 'static>(self, changes: Stream<C, J>) -> Stream<Either<T, C>, K> {
+        assert!(Rc::ptr_eq(&self.graph, &changes.graph), "a join needs two streams of the same job");
+        changes.load_before(&self);
+        let (graph, feeds) = (&mut *self.graph.borrow_mut(), changes.flow.feeds());
+        let mut records = self.flow.place(graph);
+        // A vertex must come after all that send to it.
+        if feeds.iter().any(|feed| feed.port.vertex >= records.port.vertex) {
+            let vertex = graph.add_vertex(Vertex::default());
+            records = Flow::new(vec![records]).place_in(graph, vertex);
+        }
+        let changes = Flow::new(feeds).place_in(graph, records.port.vertex);
+        Stream::new(&self.graph, vec![records.merge(graph, changes, Either::Left, Either::Right)])
+    }
+}

@@ -1,0 +1,42 @@
+//! A compacted topic, as new values and deletions.
+
+use super::{Decode, Message, Raw};
+use crate::Error;
+
+/// Reads each message as its key and its value, or `None` for a tombstone. It has a format for the keys, and then one
+/// for the values.
+///
+/// That is what [`join_table`](crate::Stream::join_table) and [`broadcast`](crate::Stream::broadcast) take.
+///
+/// ```
+/// use tarn::format::{Changelog, Json, Raw, RawMessage};
+/// # use tarn::{Job, testing::TestRun};
+///
+/// let job = Job::new("limits");
+/// job.source::<(String, Option<u32>)>("read", "in", Changelog(Raw, Json)).sink("out", Json);
+///
+/// let mut run = TestRun::new(job, 1)?;
+/// run.send("in", Some(b"ann"), b"50");
+/// run.send_message("in", &RawMessage { key: Some(b"ann".into()), is_tombstone: true, ..RawMessage::default() });
+/// run.step()?;
+/// assert_eq!(run.take_text("out"), [r#"["ann",50]"#, r#"["ann",null]"#]);
+/// # Ok::<(), tarn::Error>(())
+/// ```
+#[derive(Clone, Copy, Debug)]
+pub struct Changelog<KeyFormat, ValueFormat>(pub KeyFormat, pub ValueFormat);
+
+impl<K, V, KeyFormat: Decode<K>, ValueFormat: Decode<V>> Decode<(K, Option<V>)> for Changelog<KeyFormat, ValueFormat> {
+    fn decode(&self, message: Message<'_>) -> Result<(K, Option<V>), Error> {
+        let key = message.key.ok_or("its key is null, but each message of a changelog needs one")?;
+        let key = self.0.decode(Message { value: key, is_tombstone: false, ..message });
+        let value = if message.is_tombstone { None } else { Some(self.1.decode(message)?) };
+        Ok((key.map_err(|error| format!("in its key: {error}"))?, value))
+    }
+}
+
+/// The value as UTF-8, with no quotes around it. Most topics' keys are like that.
+impl Decode<String> for Raw {
+    fn decode(&self, message: Message<'_>) -> Result<String, Error> {
+        Ok(str::from_utf8(message.payload()?)?.to_owned())
+    }
+}

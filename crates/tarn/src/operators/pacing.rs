@@ -1,0 +1,91 @@
+//! When a source task reads: not before its turn, and not too far ahead of the others in event time.
+
+use crate::graph::Wiring;
+use crate::loading::Turn;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use tarn_protocol::{VertexId, Watermark, Watermarks};
+use tarn_runtime::program::Pace;
+
+/// How many records an aligned task may have read beyond the watermark, shared equally among its partitions. Each costs
+/// a timer in memory. A bound in event time would suit only one rate of records, and so would need a setting.
+const AHEAD_RECORDS_MAX: usize = 1 << 17;
+
+pub(crate) struct Pacing {
+    pub turn: Turn,
+    pub has_started: bool,
+    /// Whether a later source carries event time on from it.
+    pub hands_over: bool,
+    /// The timed sources of earlier turns that it carries event time on from.
+    predecessors: Vec<VertexId>,
+    /// The sources whose records are sorted together with its own, itself among them. If none, it is not aligned.
+    group: Vec<VertexId>,
+    group_us: u64,
+    /// By partition. It is lost with the primary, and a new one may read as much again.
+    leads: BTreeMap<u32, Lead>,
+}
+
+/// What has been read from a partition, and the watermark has not yet reached.
+#[derive(Default)]
+struct Lead {
+    /// For each step, the lowest watermark that any of its records would make, and their number. Going by the lowest,
+    /// one record from the far future does not stop its partition.
+    steps: BinaryHeap<Reverse<(u64, usize)>>,
+    /// The same for the steps since the last look, together.
+    latest: Option<(u64, usize)>,
+    count: usize,
+}
+
+impl Pacing {
+    pub fn new(wiring: &Wiring<'_>) -> Pacing {
+        let (graph, own) = (wiring.graph, wiring.setting.vertex);
+        let (turn, turn_of) = (graph.vertices[own.0].turn, |source: &VertexId| graph.vertices[source.0].turn.number);
+        let (met, mut group) = (graph.timed_sources_met(own, |_| true), graph.timed_sources_met(own, |it| it.sorts));
+        let hands_over = met.iter().any(|source| turn_of(source) > turn.number);
+        // Unless it hands over, a partition that has been loaded and is quiet would keep the rest from their end.
+        group.retain(|source| turn_of(source) == turn.number && hands_over == turn.is_awaited);
+        let predecessors = met.into_iter().filter(|source| turn_of(source) < turn.number).collect();
+        let has_started = turn.number == 0;
+        Pacing { turn, has_started, hands_over, predecessors, group, group_us: 0, leads: BTreeMap::new() }
+    }
+
+    /// A record has been read that would give its partition this watermark.
+    pub fn count(&mut self, partition: u32, watermark_us: u64) {
+        if !self.group.is_empty() {
+            let (lowest_us, count) = self.leads.entry(partition).or_default().latest.get_or_insert((watermark_us, 0));
+            (*lowest_us, *count) = (watermark_us.min(*lowest_us), *count + 1);
+        }
+    }
+
+    pub fn pace(&mut self, all: &Watermarks, partitions: &BTreeMap<u32, Watermark>) -> Pace {
+        if !self.has_started {
+            let news = all.of(&self.predecessors).zip(all.loaded());
+            return Pace::Waiting(news.map(|(watermark, loaded)| Watermark { loaded, ..watermark }));
+        }
+        self.group_us = all.of(&self.group).map_or(self.group_us, |watermark| watermark.time_us);
+        let mut paused = Vec::new();
+        for (partition, lead) in &mut self.leads {
+            // The watermark does not wait for an idle partition, and so might never catch up with it.
+            if partitions.get(partition).is_none_or(|watermark| watermark.is_idle) {
+                *lead = Lead::default();
+            } else if lead.beyond(self.group_us) * partitions.len() >= AHEAD_RECORDS_MAX {
+                paused.push(*partition);
+            }
+        }
+        Pace::Reading { paused }
+    }
+}
+
+impl Lead {
+    fn beyond(&mut self, watermark_us: u64) -> usize {
+        if let Some(latest @ (_, count)) = self.latest.take() {
+            self.steps.push(Reverse(latest));
+            self.count += count;
+        }
+        while let Some(&Reverse((_, count))) = self.steps.peek().filter(|step| step.0.0 <= watermark_us) {
+            self.steps.pop();
+            self.count -= count;
+        }
+        self.count
+    }
+}

@@ -1,0 +1,220 @@
+//! Rolling aggregates: a sort by event time, and then a queue of values for each key.
+//!
+//! Each value has a row, under the key and its number. The key's head row has an accumulator for each range, and says
+//! where in the queue that range starts. So a value is added once and retracted once for each range, and nothing is
+//! ever scanned.
+
+use super::sort::{Peers, Sorter, Suffix, damaged, key_of_row, row_of};
+use super::timers::{Purpose, Timers};
+use super::{Bequest, Operator, Pipes, Restore};
+use crate::collections::allowance::Allowance;
+use crate::encoding::{Data, decode, encode};
+use crate::fault::Result;
+use crate::sorted::{Accumulator, Rolling};
+use crate::step::Step;
+use crate::time::Timed;
+use serde::{Deserialize, Serialize};
+use std::marker::PhantomData;
+use std::sync::Arc;
+use tarn_state::{Row, State};
+
+/// No record has this time, so the head and the values share the stage's slot with the records that wait.
+const HEAD: Suffix = (u64::MAX, 0);
+
+/// Nor has any record so many peers.
+fn value_suffix(number: u64) -> Suffix {
+    (number, u32::MAX)
+}
+
+pub(crate) struct RollingAggregates<T, V, A, F> {
+    pipes: Pipes<T, Rolling<T, A>, T>,
+    value_of: Arc<F>,
+    sorter: Sorter<T, V>,
+    queues: Queues<V, A>,
+}
+
+struct Queues<V, A> {
+    slot: u8,
+    ranges_us: Vec<u64>,
+    /// One timer for each key that has a head, so that its rows go even if it never comes again.
+    purges: Timers,
+    types: PhantomData<(V, A)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Head<A> {
+    /// The numbers of the first value that still has a row, and of the next to come.
+    first: u64,
+    next: u64,
+    newest_us: u64,
+    /// One for each range.
+    frames: Vec<Frame<A>>,
+}
+
+/// The values from `start` to the end of the queue.
+#[derive(Serialize, Deserialize)]
+struct Frame<A> {
+    start: u64,
+    /// None of them is earlier. Until this is out of range, no row need be read.
+    oldest_us: u64,
+    accumulator: A,
+}
+
+impl<A: Default> Frame<A> {
+    fn empty(start: u64) -> Self {
+        Frame { start, oldest_us: 0, accumulator: A::default() }
+    }
+}
+
+impl<T: Data + Timed, V: Data, A, F> RollingAggregates<T, V, A, F> {
+    pub fn new(pipes: Pipes<T, Rolling<T, A>, T>, ranges_us: Vec<u64>, value_of: Arc<F>) -> Self {
+        let queues = Queues { slot: 0, ranges_us, purges: Timers::default(), types: PhantomData };
+        RollingAggregates { pipes, value_of, sorter: Sorter::new(), queues }
+    }
+}
+
+impl<V: Data, A: Accumulator<V>> Queues<V, A> {
+    /// When a key whose newest value has this time has nothing left in any range.
+    fn expiry_us(&self, newest_us: u64) -> u64 {
+        newest_us.saturating_add(self.ranges_us.iter().max().unwrap_or(&0) + 1)
+    }
+
+    /// Adds the peers' values, and gives the aggregates as of their time.
+    fn add<T>(&mut self, step: &mut Step<'_>, Peers { key, time_us, records }: &Peers<T, V>) -> Result<Vec<A>> {
+        let (row, head) = self.open(step, key)?;
+        let mut head = head.unwrap_or_else(|| {
+            self.purges.set(self.expiry_us(*time_us), key);
+            Head { first: 0, next: 0, newest_us: 0, frames: self.ranges_us.iter().map(|_| Frame::empty(0)).collect() }
+        });
+        self.retract(step, key, &mut head, *time_us)?;
+        for (.., value) in records {
+            head.frames.iter_mut().for_each(|frame| frame.accumulator.add(value));
+            let value_row = row_of(step, key, value_suffix(head.next))?;
+            self.write(step, value_row, &(time_us, value))?;
+            head.next = head.next.checked_add(1).ok_or_else(damaged)?;
+        }
+        head.newest_us = *time_us;
+        // Twice as many go as come, so removing keeps up, and no record pays for a burst that came long before it.
+        let mut removals = 0..2 * records.len();
+        self.remove_spent(step, key, &mut head, || removals.next().is_some())?;
+        self.write(step, row, &head)?;
+        Ok(head.frames.into_iter().map(|frame| frame.accumulator).collect())
+    }
+
+    /// Takes out of each frame what is out of its range at `now_us`.
+    fn retract(&self, step: &mut Step<'_>, key: &[u8], head: &mut Head<A>, now_us: u64) -> Result<()> {
+        for (frame, range_us) in head.frames.iter_mut().zip(&self.ranges_us) {
+            let from_us = now_us.saturating_sub(*range_us);
+            if head.newest_us < from_us {
+                // Starting afresh gives the same result whether or not a purge came first, even with rounding errors.
+                *frame = Frame::empty(head.next);
+            }
+            while frame.start < head.next && frame.oldest_us < from_us {
+                let row = row_of(step, key, value_suffix(frame.start))?;
+                let (time_us, value): (u64, V) = decode(step.rows.get(row, self.slot).ok_or_else(damaged)?)?;
+                frame.oldest_us = time_us;
+                if time_us < from_us {
+                    frame.accumulator.retract(&value);
+                    frame.start += 1;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the rows of values that are in no frame, while it `may`. Gives whether any such are left.
+    fn remove_spent(
+        &self,
+        step: &mut Step<'_>,
+        key: &[u8],
+        head: &mut Head<A>,
+        mut may: impl FnMut() -> bool,
+    ) -> Result<bool> {
+        let end = head.frames.iter().map(|frame| frame.start).fold(head.next, u64::min);
+        while head.first < end && may() {
+            let row = row_of(step, key, value_suffix(head.first))?;
+            step.rows.put(row, self.slot, None);
+            head.first += 1;
+        }
+        Ok(head.first < end)
+    }
+
+    /// Does this step's share of freeing rows. No record before `now_us` is still to come.
+    fn purge(&mut self, step: &mut Step<'_>, now_us: u64, mut allowance: Allowance) -> Result<()> {
+        while let Some(key) = allowance.next_due(&mut self.purges, now_us) {
+            let (row, head) = self.open(step, &key)?;
+            let mut head = head.ok_or_else(damaged)?;
+            let expiry_us = self.expiry_us(head.newest_us);
+            if expiry_us <= now_us {
+                head.frames.fill_with(|| Frame::empty(head.next));
+            }
+            let is_unfinished = self.remove_spent(step, &key, &mut head, || allowance.take(1))?;
+            if head.first >= head.next {
+                step.rows.put(row, self.slot, None);
+            } else {
+                self.write(step, row, &head)?;
+                self.purges.set(if is_unfinished { now_us } else { expiry_us }, &key);
+            }
+        }
+        Ok(())
+    }
+
+    fn open(&self, step: &mut Step<'_>, key: &[u8]) -> Result<(Row, Option<Head<A>>)> {
+        let row = row_of(step, key, HEAD)?;
+        Ok((row, step.rows.get(row, self.slot).map(decode).transpose()?))
+    }
+
+    fn write(&self, step: &mut Step<'_>, row: Row, value: &impl Serialize) -> Result<()> {
+        let mut bytes = Vec::new();
+        encode(value, &mut bytes)?;
+        step.rows.put(row, self.slot, Some(&bytes));
+        Ok(())
+    }
+}
+
+impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Operator for RollingAggregates<T, V, A, F> {
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
+        let count = self.sorter.admit(step, &mut self.pipes.input, &self.pipes.side, &self.value_of)?;
+        let mut output = self.pipes.output.write();
+        self.sorter.release(step, count, |step, peers| {
+            let aggregates = self.queues.add(step, &peers)?;
+            for (tag, record, _) in peers.records {
+                output.push(tag, Rolling { record, aggregates: aggregates.clone() });
+            }
+            Ok(())
+        })?;
+        let allowance = Allowance::after_writing(output.batch.len());
+        self.queues.purge(step, self.sorter.deadlines.passed_us(), allowance)
+    }
+
+    fn restore(&mut self, from: Restore<'_>) -> Result<()> {
+        let (memo, purges) = if from.memo.is_empty() { Default::default() } else { postcard::from_bytes(from.memo)? };
+        self.queues.slot = from.slots.claim(from.stage)?;
+        self.queues.purges = Timers::restore(self.queues.slot, Purpose::Purges, purges, from.state)?;
+        self.sorter.restore(Restore { memo, ..from })
+    }
+
+    fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
+        let (memo, purges) = postcard::from_bytes(from.memo)?;
+        let purges = Timers::restore(from.former_slot, Purpose::Purges, purges, from.state)?;
+        self.queues.purges.inherit(purges, |_, key| from.portion.key(key));
+        self.sorter.inherit(Bequest { memo, ..from })
+    }
+
+    fn key_of_row<'a>(&self, row_key: &'a [u8]) -> &'a [u8] {
+        key_of_row(row_key)
+    }
+
+    fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
+        Ok(postcard::to_stdvec(&(self.sorter.deadlines.cut(state)?, self.queues.purges.cut(state)?))?)
+    }
+
+    fn timer_bytes(&self) -> usize {
+        self.sorter.deadlines.timers.size_bytes() + self.queues.purges.size_bytes()
+    }
+
+    fn next_timer_us(&self) -> Option<u64> {
+        let owes_purge = self.queues.purges.next_us().is_some_and(|due_us| due_us <= self.sorter.deadlines.passed_us());
+        self.sorter.deadlines.next_timer_us().or(owes_purge.then_some(0))
+    }
+}

@@ -1,0 +1,197 @@
+//! Sorting by event time.
+//!
+//! A key's records of one time are *peers*. They wait in rows of state, under the key, the time and a number, so a great
+//! many can go to disk. One timer releases them together, once the watermark has passed their time.
+
+use super::deadlines::Deadlines;
+use super::{Bequest, Operator, Pipes, Restore};
+use crate::encoding::{Data, decode, encode};
+use crate::fault::{Fault, Result};
+use crate::lineage::Lineage;
+use crate::pipe::{Pipe, Rank, Reader, Tag};
+use crate::step::Step;
+use crate::time::{Timed, time_of};
+use std::marker::PhantomData;
+use std::sync::Arc;
+use tarn_state::{Row, State};
+
+/// What follows the key in the key of a row: a time or another number, and then a smaller number.
+pub(super) type Suffix = (u64, u32);
+
+const SUFFIX_BYTES: usize = size_of::<u64>() + size_of::<u32>();
+
+pub(super) fn row_of(step: &mut Step<'_>, key: &[u8], (major, minor): Suffix) -> Result<Row> {
+    step.rows.resolve(&[key, &major.to_be_bytes(), &minor.to_be_bytes()].concat())
+}
+
+pub(super) fn key_of_row(row_key: &[u8]) -> &[u8] {
+    &row_key[..row_key.len().saturating_sub(SUFFIX_BYTES)]
+}
+
+pub(super) fn damaged() -> Fault {
+    Fault::new("its stored records are damaged")
+}
+
+/// Records that wait for the watermark, each with an `E` that the job's code made of it when it came.
+pub(super) struct Sorter<T, E> {
+    pub slot: u8,
+    pub deadlines: Deadlines,
+    types: PhantomData<(T, E)>,
+}
+
+/// One key's records of one time, in the order of their encodings, which does not depend on how they came.
+pub(super) struct Peers<T, E> {
+    pub key: Vec<u8>,
+    pub time_us: u64,
+    pub records: Vec<(Tag, T, E)>,
+}
+
+/// The start of a waiting record's row. Only the first of the peers keeps their count up to date.
+type Header = (u32, Lineage);
+
+impl<T: Data + Timed, E: Data> Sorter<T, E> {
+    pub fn new() -> Self {
+        Sorter { slot: 0, deadlines: Deadlines::default(), types: PhantomData }
+    }
+
+    /// Stores the step's records, and gives how many there were.
+    pub fn admit(
+        &mut self,
+        step: &mut Step<'_>,
+        input: &mut Reader<T>,
+        late: &Pipe<T>,
+        extract: &Arc<impl Fn(&T) -> E + 'static>,
+    ) -> Result<usize> {
+        let records = input.read();
+        let count = records.len();
+        step.attempt_each(records, &mut late.write(), |step, late, tag, record| {
+            let time_us = time_of(&record);
+            if time_us < self.deadlines.watermark_us {
+                late.push(tag, record);
+                return Ok(());
+            }
+            if step.wants_spot_check() {
+                let (extract, record) = (extract.clone(), record.clone());
+                step.spot_check(tag.key, move |sandbox| {
+                    sandbox.emit([extract(&record)]);
+                    Ok(())
+                })?;
+            }
+            let mut value = postcard::to_stdvec::<Header>(&(1, tag.lineage))?;
+            encode(&(&record, extract(&record)), &mut value)?;
+            self.store(step, tag, time_us, &value)
+        })?;
+        Ok(count)
+    }
+
+    fn store(&mut self, step: &mut Step<'_>, tag: Tag, time_us: u64, value: &[u8]) -> Result<()> {
+        let key = step.keys.bytes(tag.key).to_vec();
+        let mut row = row_of(step, &key, (time_us, 0))?;
+        match step.rows.get(row, self.slot).map(postcard::take_from_bytes::<Header>).transpose()? {
+            None => self.deadlines.timers.set(time_us + 1, &[&key[..], &time_us.to_be_bytes()].concat()),
+            Some(((count, lineage), record)) => {
+                let header = postcard::to_stdvec::<Header>(&(count.checked_add(1).ok_or_else(damaged)?, lineage))?;
+                let first = [&header[..], record].concat();
+                step.rows.put(row, self.slot, Some(&first));
+                row = row_of(step, &key, (time_us, count))?;
+            }
+        }
+        step.rows.put(row, self.slot, Some(value));
+        Ok(())
+    }
+
+    /// Follows the watermark, and gives `released` the peers that it has passed, earliest first.
+    pub fn release(
+        &mut self,
+        step: &mut Step<'_>,
+        admitted_count: usize,
+        mut released: impl FnMut(&mut Step<'_>, Peers<T, E>) -> Result<()>,
+    ) -> Result<()> {
+        for timer in self.deadlines.advance(step, admitted_count) {
+            let (key, time) = timer.split_last_chunk().ok_or_else(damaged)?;
+            let peers = self.take(step, key, u64::from_be_bytes(*time))?;
+            released(step, peers)?;
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, step: &mut Step<'_>, key: &[u8], time_us: u64) -> Result<Peers<T, E>> {
+        let (mut stored, mut count) = (Vec::new(), 1);
+        while stored.len() < count as usize {
+            let row = row_of(step, key, (time_us, stored.len() as u32))?;
+            let value = step.rows.get(row, self.slot).ok_or_else(damaged)?;
+            let ((noted_count, lineage), record) = postcard::take_from_bytes::<Header>(value)?;
+            count = count.max(noted_count);
+            stored.push((record.to_vec(), lineage.0));
+            step.rows.put(row, self.slot, None);
+        }
+        stored.sort_unstable();
+        let key_id = step.keys.add(key);
+        let records = stored.into_iter().map(|(bytes, lineage)| {
+            let (record, extracted) = decode(&bytes)?;
+            Ok((Tag { rank: Rank::FIRST, key: key_id, lineage: Lineage(lineage) }, record, extracted))
+        });
+        Ok(Peers { key: key.to_vec(), time_us, records: records.collect::<Result<_>>()? })
+    }
+
+    pub fn restore(&mut self, from: Restore<'_>) -> Result<()> {
+        (self.deadlines, self.slot) = Deadlines::restore(from)?;
+        Ok(())
+    }
+
+    pub fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
+        let portion = from.portion;
+        self.deadlines.inherit(from, |timer| {
+            let (key, _) = timer.split_last_chunk::<{ size_of::<u64>() }>()?;
+            portion.has_key(key).then(|| timer.to_vec())
+        })
+    }
+}
+
+pub(crate) struct Sort<T, O, F> {
+    pipes: Pipes<T, T, T>,
+    tie_break: Arc<F>,
+    sorter: Sorter<T, O>,
+}
+
+impl<T: Data + Timed, O: Data, F> Sort<T, O, F> {
+    pub fn new(pipes: Pipes<T, T, T>, tie_break: Arc<F>) -> Self {
+        Sort { pipes, tie_break, sorter: Sorter::new() }
+    }
+}
+
+impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort<T, O, F> {
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
+        let count = self.sorter.admit(step, &mut self.pipes.input, &self.pipes.side, &self.tie_break)?;
+        let mut output = self.pipes.output.write();
+        self.sorter.release(step, count, |_, mut peers| {
+            peers.records.sort_by(|(.., one), (.., other)| one.cmp(other));
+            peers.records.into_iter().for_each(|(tag, record, _)| output.push(tag, record));
+            Ok(())
+        })
+    }
+
+    fn restore(&mut self, from: Restore<'_>) -> Result<()> {
+        self.sorter.restore(from)
+    }
+
+    fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
+        self.sorter.inherit(from)
+    }
+
+    fn key_of_row<'a>(&self, row_key: &'a [u8]) -> &'a [u8] {
+        key_of_row(row_key)
+    }
+
+    fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
+        self.sorter.deadlines.cut(state)
+    }
+
+    fn timer_bytes(&self) -> usize {
+        self.sorter.deadlines.timers.size_bytes()
+    }
+
+    fn next_timer_us(&self) -> Option<u64> {
+        self.sorter.deadlines.next_timer_us()
+    }
+}

@@ -1,0 +1,299 @@
+//! Event-time timers, sorts and rolling aggregates against batch computations, under injected faults and restarts.
+
+use crate::{Outcome, send, take};
+use proptest::prelude::*;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tarn::format::Json;
+use tarn::testing::TestRun;
+use tarn::{DeadLetter, Job, Rolling, Stream, Timed, Timer, Totals, Watermarks, Windows};
+use tarn_connectors::partition_of;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Payment {
+    pub at: u64,
+    pub cents: i64,
+    pub card: u8,
+    pub shop: u8,
+}
+
+impl Timed for Payment {
+    fn event_time_us(&self) -> u64 {
+        self.at
+    }
+}
+
+pub const fn us(count: u64) -> Duration {
+    Duration::from_micros(count)
+}
+
+const LAG: u64 = 12;
+const RANGES: [u64; 3] = [0, 9, 40];
+
+pub fn at(at: u64) -> Payment {
+    Payment { at, cents: 1, card: 0, shop: 0 }
+}
+
+fn read(job: &Job, partitions: u32) -> Stream<Payment> {
+    job.timed_source("read", "in", Json, Watermarks::lagging(us(LAG))).parallelism(partitions)
+}
+
+fn send_to(run: &mut TestRun, (partition, partitions): (u32, u32), payments: impl IntoIterator<Item = Payment>) {
+    let key = (0..u8::MAX).find(|key| partition_of(&[*key], partitions) == partition).unwrap();
+    payments.into_iter().for_each(|payment| run.send("in", Some(&[key]), &serde_json::to_vec(&payment).unwrap()));
+}
+
+/// Batches that drift forwards, with many ties, and are out of order by up to `disorder`.
+fn batches(disorder: u64) -> impl Strategy<Value = Vec<Vec<Payment>>> {
+    let payment = (0..disorder, -300..300i64, 0..3u8, 0..2u8);
+    prop::collection::vec(prop::collection::vec(payment, 0..7), 0..14).prop_map(|batches| {
+        let drift = |(batch, index): (Vec<_>, u64)| {
+            batch.into_iter().map(|(at, cents, card, shop)| Payment { at: index * 5 + at, cents, card, shop }).collect()
+        };
+        batches.into_iter().zip(0..).map(drift).collect()
+    })
+}
+
+/// Sends `batches` to one partition, with a restart halfway. Gives the run, and the payments on time and late.
+fn feed(job: fn() -> Job, seed: u64, batches: &[Vec<Payment>]) -> Result<(TestRun, [Vec<Payment>; 2]), tarn::Error> {
+    let (mut run, mut fates, mut watermark) = (TestRun::with_faults(job(), 2, seed)?, [Vec::new(), Vec::new()], 0);
+    for (index, batch) in batches.iter().enumerate() {
+        if index == batches.len() / 2 {
+            run = run.restart_as(job(), 3)?;
+        }
+        send(&mut run, "in", batch);
+        run.step()?;
+        batch.iter().for_each(|payment| fates[usize::from(payment.at < watermark)].push(*payment));
+        watermark = batch.iter().map(|payment| payment.at.saturating_sub(LAG)).fold(watermark, u64::max);
+    }
+    run.end_input();
+    run.step()?;
+    Ok((run, fates))
+}
+
+fn check_sort(seed: u64, batches: &[Vec<Payment>]) -> Outcome {
+    let job = || {
+        let job = Job::new("test");
+        let (sorted, late) = read(&job, 1).key_by(|it| it.card).sort_by_time("sort", |it| (it.cents, it.shop));
+        sorted.sink("out", Json);
+        late.sink("late", Json);
+        job
+    };
+    let (mut run, [mut timely, mut late]) = feed(job, seed, batches)?;
+    let (mut out, mut set_aside) = (take::<Payment>(&mut run, "out"), take::<Payment>(&mut run, "late"));
+    out.sort_by_key(|payment| payment.card);
+    timely.sort_by_key(|payment| (payment.card, *payment));
+    set_aside.sort();
+    late.sort();
+    assert_eq!((out, set_aside, run.rows()?), (timely, late, 0));
+    Ok(())
+}
+
+fn check_timers(seed: u64, batches: &[Vec<Payment>]) -> Outcome {
+    let job = || {
+        let job = Job::new("test");
+        let echoes = read(&job, 1).key_by(|payment| payment.card).process_with_timers(
+            "echo",
+            |payment, (): &mut (), cx| {
+                if payment.at >= cx.watermark_us() {
+                    cx.set_event_timer_at_us(2 * payment.at + 2);
+                }
+                None
+            },
+            |(), cx| {
+                let Some(Timer::EventTime(due_us)) = cx.timer() else { panic!("no other timer is set") };
+                assert!(due_us <= cx.watermark_us());
+                // It must fire before the later timers that are due already.
+                if due_us % 2 == 0 {
+                    cx.set_event_timer_at_us(due_us + 1);
+                }
+                Some((cx.key(), due_us))
+            },
+        );
+        echoes.sink("out", Json);
+        job
+    };
+    let (mut run, [timely, _]) = feed(job, seed, batches)?;
+    let mut expected = Vec::from_iter(timely.iter().flat_map(|it| [2, 3].map(|more| (it.card, 2 * it.at + more))));
+    let mut out = take::<(u8, u64)>(&mut run, "out");
+    out.sort_by_key(|(card, _)| *card);
+    expected.sort();
+    assert_eq!((out, run.rows()?), (expected, 0));
+    Ok(())
+}
+
+pub type Features = Rolling<Rolling<Payment>>;
+
+pub fn roll_twice<K: 'static>(payments: Stream<Payment, K>) {
+    let (by_card, late) = payments.key_by(|it| it.card).rolling("by-card", RANGES.map(us), |it| it.cents);
+    late.sink("late", Json);
+    let (by_shop, late) = by_card.key_by(|it| it.record.shop).rolling("by-shop", RANGES.map(us), |it| it.record.cents);
+    late.sink("late", Json);
+    by_shop.sink("out", Json);
+}
+
+/// What SQL's `RANGE BETWEEN ... PRECEDING AND CURRENT ROW` gives.
+#[track_caller]
+pub fn assert_rolled(run: &mut TestRun, mut payments: Vec<Payment>) {
+    payments.sort();
+    let totals = |own: &Payment, key: fn(&Payment) -> u8| {
+        let over = |range| {
+            let within = payments.iter().filter(|it| key(it) == key(own) && it.at <= own.at && own.at - it.at <= range);
+            Totals { count: within.clone().count() as u64, sum: within.map(|it| i128::from(it.cents)).sum() }
+        };
+        RANGES.map(over).to_vec()
+    };
+    let expected = payments.iter().map(|own| Rolling {
+        record: Rolling { record: *own, aggregates: totals(own, |it| it.card) },
+        aggregates: totals(own, |it| it.shop),
+    });
+    let mut out = take::<Features>(run, "out");
+    out.sort_by_key(|features| features.record.record);
+    assert_eq!((out, run.written("late")), (expected.collect(), 0));
+}
+
+fn check_rolling(seed: u64, partitions: &[Vec<Vec<Payment>>; 2], is_backlog: bool) -> Outcome {
+    let job = || {
+        let job = Job::new("test");
+        roll_twice(read(&job, 2));
+        job
+    };
+    let mut arrivals = Vec::from_iter((0..2).flat_map(|it| (0..).zip(&partitions[it]).map(move |batch| (it, batch))));
+    // From a backlog, one partition is read to its end before the other.
+    arrivals.sort_by_key(|(partition, (index, _))| if is_backlog { *partition } else { *index });
+    let mut run = TestRun::with_faults(job(), 2, seed)?;
+    for (place, (partition, (_, batch))) in arrivals.iter().enumerate() {
+        if place == arrivals.len() * 3 / 4 {
+            run = run.restart_as(job(), 3)?;
+        }
+        send_to(&mut run, (*partition as u32, 2), batch.iter().copied());
+        run.step()?;
+    }
+    run.end_input();
+    run.step()?;
+    assert_rolled(&mut run, partitions.concat().concat());
+    assert_eq!(run.rows()?, 0);
+    Ok(())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn a_sort_gives_each_key_its_records_in_order_and_sets_the_late_aside(seed: u64, batches in batches(30)) {
+        check_sort(seed, &batches).unwrap();
+    }
+
+    #[test]
+    fn event_time_timers_fire_once_in_order_and_never_early(seed: u64, batches in batches(30)) {
+        check_timers(seed, &batches).unwrap();
+    }
+
+    #[test]
+    fn rolling_aggregates_on_two_keys_are_exact_live_and_from_a_backlog(
+        seed: u64,
+        partitions in [batches(LAG), batches(LAG)],
+    ) {
+        [false, true].into_iter().try_for_each(|is_backlog| check_rolling(seed, &partitions, is_backlog)).unwrap();
+    }
+}
+
+#[test]
+fn an_event_time_timer_without_a_watermark_stops_the_job() -> Outcome {
+    let job = Job::new("test");
+    let set = |_: u8, (): &mut (), cx: &mut tarn::TimerContext<u8>| {
+        cx.set_event_timer_at_us(1);
+        None::<u8>
+    };
+    job.source("read", "in", Json)
+        .key_by(|key: &u8| *key)
+        .process_with_timers("set", set, |_, _| None)
+        .sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    send(&mut run, "in", [1]);
+    assert!(run.step().unwrap_err().to_string().contains("timed_source"));
+    Ok(())
+}
+
+#[test]
+fn what_takes_many_steps_to_release_is_not_late_after_it() -> Outcome {
+    const COUNT: u64 = 40_000;
+    let job = Job::new("test");
+    let (sorted, _) = read(&job, 1).key_by(|it| it.at % 7).sort_by_time("sort", |_| ());
+    let set = |payment: Payment, (): &mut (), cx: &mut tarn::TimerContext<u64>| {
+        [1, 1].into_iter().for_each(|more| cx.set_event_timer_at_us(payment.at + more));
+        None
+    };
+    let echoes = sorted.process_with_timers("echo", set, |(), cx| match cx.timer() {
+        Some(Timer::EventTime(due_us)) => Some(at(due_us - 1)),
+        _ => None,
+    });
+    let (counts, late) =
+        echoes.key_by(|_| ()).window("count", Windows::tumbling(us(100)), |count: &mut u64, _| *count += 1);
+    counts.map("value", |window, _| window.value).sink("out", Json);
+    late.sink("late", Json);
+    let mut run = TestRun::new(job, 1)?;
+    send(&mut run, "in", (0..COUNT).map(at));
+    run.end_input();
+    (0..6).try_for_each(|_| run.step().and_then(|()| run.crash()))?;
+    assert_eq!((take::<u64>(&mut run, "out"), run.written("late")), (vec![200; COUNT as usize / 100], 0));
+    Ok(())
+}
+
+fn rolling_job(partitions: u32) -> Job {
+    let job = Job::new("test");
+    let payments = read(&job, partitions);
+    payments.clone().map("seen", |payment, _| payment.at).sink("seen", Json);
+    let (rolled, _) = payments.key_by(|it| it.card).rolling("roll", [us(10_000)], |it| 1 / it.cents);
+    rolled.map("count", |it, _| it.aggregates[0].count).sink("out", Json);
+    job
+}
+
+#[test]
+fn a_record_changes_few_rows_however_many_its_range_holds_and_all_go_in_the_end() -> Outcome {
+    let mut run = TestRun::new(rolling_job(1), 1)?;
+    for thousand in 0..30 {
+        send(&mut run, "in", (0..1000).map(|more| at(1000 * thousand + more)));
+        run.step()?;
+    }
+    assert!((10_000..10_100).contains(&run.rows()?));
+    send(&mut run, "in", [at(30_000)]);
+    run.step()?;
+    assert_eq!(take::<u64>(&mut run, "out").last(), Some(&10_001));
+    assert!(run.cut()? < 1000);
+
+    // The key never comes again, and its rows go a share in each step.
+    send(&mut run, "in", [Payment { card: 1, ..at(50_000) }]);
+    run.step()?;
+    assert!(run.rows()? > 5000);
+    (0..12).try_for_each(|_| run.step().and_then(|()| run.crash()))?;
+    assert!(run.rows()? < 10);
+    Ok(())
+}
+
+#[test]
+fn a_record_whose_value_cannot_be_had_is_a_dead_letter_and_counts_nowhere() -> Outcome {
+    let job = rolling_job(1);
+    job.dead_letters("dead");
+    let mut run = TestRun::with_faults(job, 2, 0)?;
+    send(&mut run, "in", [Payment { cents: 0, ..at(1) }, at(1), Payment { cents: 0, ..at(2) }, at(3)]);
+    run.end_input();
+    run.step()?;
+    assert_eq!((take::<u64>(&mut run, "out"), take::<DeadLetter>(&mut run, "dead").len()), (vec![1, 2], 2));
+    Ok(())
+}
+
+#[test]
+fn a_partition_that_races_ahead_waits_for_the_other_but_not_for_one_record_from_the_future() -> Outcome {
+    const BATCH: u64 = 50_000;
+    let mut run = TestRun::new(rolling_job(2), 1)?;
+    send_to(&mut run, (0, 2), [at(u64::MAX)]);
+    for batch in 0..5 {
+        send_to(&mut run, (0, 2), (0..BATCH).map(|more| at(100 + batch * BATCH + more)));
+        run.step()?;
+    }
+    assert_eq!(run.take("seen").len() as u64, 1 + 3 * BATCH);
+
+    send_to(&mut run, (1, 2), [at(6 * BATCH)]);
+    run.step_until(|run| run.written("out") as u64 == 5 * BATCH)
+}
