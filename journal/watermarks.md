@@ -46,5 +46,5 @@ until three small functions on that path were made to inline.
 **Checked end to end** by `examples/nexmark`: 434,400 events through 37 takeovers and 10 rollbacks gave exactly the rows
 that SQLite gives, and no late record.
 
-**Limits.** Nothing slows a partition that runs ahead in event time, so in a backlog open windows pile up in state. And a
-task has one watermark, so a waiting lookup also delays the windows on its other branches.
+**Limits.** Unless it feeds [a sort](loading-and-sorting.md), nothing slows a partition that runs ahead in event time, so
+in a backlog open windows pile up in state. And a task has one watermark, so a waiting lookup also delays the windows on its other branches.

@@ -44,6 +44,7 @@ fn job() -> Job {
     moments.clone().session_window("session", SPAN, count, |_, _| ()).0.sink("sessions", Json);
     moments.clone().interval_join("join", moments.clone(), SPAN, SPAN).0.sink("pairs", Json);
     moments.clone().sort_by_time("sort", |_| ()).0.sink("sorted", Json);
+    moments.clone().rolling("roll", [SPAN], |_| 1).0.sink("rolled", Json);
     moments.reorder("reorder", 19, |moment| moment.0).sink("in-order", Json);
     job
 }
@@ -113,8 +114,10 @@ fn rows() {
 #[test]
 fn legacies() {
     let bench = Bench::of(job());
-    let (sound, heirs) =
-        (Sound::new(&bench), ["collect", "window", "session", "join", "sort", "reorder"].map(String::from).into());
+    let (sound, heirs) = (
+        Sound::new(&bench),
+        ["collect", "window", "session", "join", "sort", "roll", "reorder"].map(String::from).into(),
+    );
     bench.run(Fuzz::new("the same, inherited from a stopped job").examples(sound.examples()), |input, left| {
         let (memo, mut state) = (sound.forge(input, left), bench.state());
         left.end_step();

@@ -283,17 +283,31 @@ fn a_record_whose_value_cannot_be_had_is_a_dead_letter_and_counts_nowhere() -> O
     Ok(())
 }
 
-#[test]
-fn a_partition_that_races_ahead_waits_for_the_other_but_not_for_one_record_from_the_future() -> Outcome {
-    const BATCH: u64 = 50_000;
+const BATCH: u64 = 50_000;
+
+/// Sends five batches to the first of two partitions, of which it may read only three until the other catches up.
+fn race(first: Payment) -> Result<TestRun, tarn::Error> {
     let mut run = TestRun::new(rolling_job(2), 1)?;
-    send_to(&mut run, (0, 2), [at(u64::MAX)]);
+    send_to(&mut run, (0, 2), [first]);
     for batch in 0..5 {
         send_to(&mut run, (0, 2), (0..BATCH).map(|more| at(100 + batch * BATCH + more)));
         run.step()?;
     }
-    assert_eq!(run.take("seen").len() as u64, 1 + 3 * BATCH);
+    assert_eq!(run.written("seen") as u64, 1 + 3 * BATCH);
+    Ok(run)
+}
 
+#[test]
+fn a_partition_that_races_ahead_waits_for_the_other() -> Outcome {
+    let mut run = race(at(0))?;
     send_to(&mut run, (1, 2), [at(6 * BATCH)]);
-    run.step_until(|run| run.written("out") as u64 == 5 * BATCH)
+    run.end_input();
+    run.step_until(|run| run.written("out") as u64 == 2 + 5 * BATCH)
+}
+
+#[test]
+fn one_record_from_the_far_future_does_not_stop_its_partition_for_good() -> Outcome {
+    let mut run = race(at(u64::MAX))?;
+    send_to(&mut run, (1, 2), [at(2 * BATCH)]);
+    run.step_until(|run| run.written("seen") as u64 == 2 + 5 * BATCH)
 }
