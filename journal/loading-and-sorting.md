@@ -28,8 +28,9 @@ history's. It holds nothing up, and it is already waited for when the history en
 Records wait in rows, which can go to disk, and only a timer for each key and time stays in memory. That still grows
 without limit when one partition races ahead, so sources that feed a sort are aligned. Flink bounds the lead in event time,
 with a setting. No default would do: each round of the watermark lets the job advance by that much, so an hour is too
-slow for a month's sparse backlog and too much for a dense one. Tarn bounds the lead in records. It counts each step at its
-*earliest* record, or one record from the far future would stop its partition for good.
+slow for a month's sparse backlog and too much for a dense one. Tarn bounds the lead in records. It counts each batch at its
+*median* record. By the partition's watermark, one record from the far future would stop it for good. The first version
+went by the earliest record, and a test showed that one old record then let 50,000 others through uncounted.
 
 Alignment is not applied to windows. There a quiet partition delays only the windows today, and would stop every branch.
 

@@ -10,6 +10,7 @@ use tarn_runtime::program::Pace;
 /// How many records an aligned task may have read beyond the watermark, shared equally among its partitions. Each costs
 /// a timer in memory. A bound in event time would suit only one rate of records, and so would need a setting.
 const AHEAD_RECORDS_MAX: usize = 1 << 17;
+const BATCH_RECORDS_MAX: usize = 1024;
 
 pub(crate) struct Pacing {
     pub turn: Turn,
@@ -28,11 +29,11 @@ pub(crate) struct Pacing {
 /// What has been read from a partition, and the watermark has not yet reached.
 #[derive(Default)]
 struct Lead {
-    /// For each step, the lowest watermark that any of its records would make, and their number. Going by the lowest,
-    /// one record from the far future does not stop its partition.
-    steps: BinaryHeap<Reverse<(u64, usize)>>,
-    /// The same for the steps since the last look, together.
-    latest: Option<(u64, usize)>,
+    /// For each batch, the median of the watermarks that its records would make, and their number. By the median, a few
+    /// records from the far future do not stop a partition, and a few from long ago do not let it race.
+    batches: BinaryHeap<Reverse<(u64, usize)>>,
+    /// The watermarks of the records that are in no batch yet.
+    latest: Vec<u64>,
     count: usize,
 }
 
@@ -52,8 +53,11 @@ impl Pacing {
     /// A record has been read that would give its partition this watermark.
     pub fn count(&mut self, partition: u32, watermark_us: u64) {
         if !self.group.is_empty() {
-            let (lowest_us, count) = self.leads.entry(partition).or_default().latest.get_or_insert((watermark_us, 0));
-            (*lowest_us, *count) = (watermark_us.min(*lowest_us), *count + 1);
+            let lead = self.leads.entry(partition).or_default();
+            lead.latest.push(watermark_us);
+            if lead.latest.len() == BATCH_RECORDS_MAX {
+                lead.close_batch();
+            }
         }
     }
 
@@ -77,13 +81,19 @@ impl Pacing {
 }
 
 impl Lead {
-    fn beyond(&mut self, watermark_us: u64) -> usize {
-        if let Some(latest @ (_, count)) = self.latest.take() {
-            self.steps.push(Reverse(latest));
+    fn close_batch(&mut self) {
+        let count = self.latest.len();
+        if count > 0 {
+            self.batches.push(Reverse((*self.latest.select_nth_unstable(count / 2).1, count)));
             self.count += count;
+            self.latest.clear();
         }
-        while let Some(&Reverse((_, count))) = self.steps.peek().filter(|step| step.0.0 <= watermark_us) {
-            self.steps.pop();
+    }
+
+    fn beyond(&mut self, watermark_us: u64) -> usize {
+        self.close_batch();
+        while let Some(&Reverse((_, count))) = self.batches.peek().filter(|batch| batch.0.0 <= watermark_us) {
+            self.batches.pop();
             self.count -= count;
         }
         self.count
