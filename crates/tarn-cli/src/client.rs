@@ -2,7 +2,7 @@
 
 use crate::http::Problem;
 use anyhow::ensure;
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderValue, Method, Request, StatusCode, Uri};
 use hyper_rustls::HttpsConnector;
@@ -151,7 +151,18 @@ impl Client {
 
     /// The leader's answer at `path`. The server at `base` is asked first, and if it is a spare, whom it names.
     pub async fn ask_leader<T: DeserializeOwned>(&self, method: Method, base: &str, path: &str) -> Result<T, Failure> {
-        let body = match self.call(method.clone(), &format!("{base}{path}")).await {
+        self.tell_leader(method, base, path, Bytes::new()).await
+    }
+
+    /// The same for a request that has a body.
+    pub async fn tell_leader<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        base: &str,
+        path: &str,
+        body: Bytes,
+    ) -> Result<T, Failure> {
+        let body = match self.call_with(method.clone(), &format!("{base}{path}"), body.clone()).await {
             Err(Failure::Spare(Problem { leader: Some(leader), .. })) if base.starts_with("https:") => {
                 Err(Failure::Insecure(format!(
                     "{base} is a spare coordinator, and the leader's own address, {leader}, has no TLS; give the \
@@ -159,7 +170,7 @@ impl Client {
                 )))
             }
             Err(Failure::Spare(Problem { leader: Some(leader), .. })) => {
-                self.call(method, &format!("http://{leader}{path}")).await
+                self.call_with(method, &format!("http://{leader}{path}"), body).await
             }
             answer => answer,
         };
@@ -168,7 +179,12 @@ impl Client {
 
     /// The body of the answer to a request that has none.
     pub async fn call(&self, method: Method, url: &str) -> Result<Body, Failure> {
-        let request = Request::builder().method(method).uri(url).body(Body::empty());
+        self.call_with(method, url, Bytes::new()).await
+    }
+
+    /// The body of the answer to a request.
+    pub async fn call_with(&self, method: Method, url: &str, body: Bytes) -> Result<Body, Failure> {
+        let request = Request::builder().method(method).uri(url).body(Body::from(body));
         self.send(request.map_err(|error| Failure::Unanswered(format!("cannot ask for {url}: {error}")))?).await
     }
 }

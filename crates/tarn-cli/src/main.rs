@@ -26,6 +26,8 @@ enum Command {
     Run(run::Options),
     /// Show a running job's state, workers and recoveries
     Status(commands::status::Options),
+    /// Print what a stage keeps for a key, as of the last complete cut, as JSON
+    State(commands::state::Options),
     /// Append JSON lines from standard input to a stream
     Send(commands::send::Options),
     /// Print a stream's committed messages as JSON lines
@@ -53,6 +55,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
             Command::Admin(command) => commands::admin::run(command).await,
             Command::Run(options) => run::run(options).await,
             Command::Status(options) => commands::status::run(options).await,
+            Command::State(options) => commands::state::run(options).await,
             Command::Send(options) => commands::send::run(options).await,
             Command::Tail(options) => commands::tail::run(options).await,
             Command::Certs(options) => commands::certs::run(options),

@@ -26,6 +26,9 @@ pub trait Input: Send + Sync {
     /// The oldest offset that a partition still holds. A job that has never read the partition starts there.
     async fn first_offset(&self, stream: &str, partition: u32) -> Result<u64>;
 
+    /// The offset after each partition's newest message, from which the job's lag is known.
+    async fn end_offsets(&self, stream: &str) -> Result<Vec<u64>>;
+
     /// What the stream holds now, for a job that may have lost its place in it.
     async fn extent(&self, stream: &str) -> Result<Extent> {
         let mut offsets = Vec::new();

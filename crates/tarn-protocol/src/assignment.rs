@@ -118,6 +118,9 @@ pub struct Progress {
     pub checkpoints: u64,
     /// The tick through which the last rollback replays the ledger. `None` until it has fenced every sink.
     pub target: Option<Tick>,
+    /// The last cut that was complete before the last rollback. State may have been shown as of that cut, so the target
+    /// is no lower. It is 0 if the job had failed or has other code, since a remedy must be free to choose afresh.
+    pub least_target: Tick,
     /// Whether any rollback has had a target, so that the job may have written something.
     pub started: bool,
     /// An epoch that the output's claim is known to have reached (rule 13).

@@ -40,6 +40,11 @@ pub enum Course {
 }
 
 impl Course {
+    /// Whether the job's tasks are running on from state that this same job made.
+    pub fn has_own_state(self) -> bool {
+        matches!(self, Course::Running | Course::Stopping | Course::AtRest(_))
+    }
+
     /// Whether a job with another description may go on from here.
     pub fn is_at_stopping_point(self) -> bool {
         matches!(self, Course::Stopped | Course::Reshaping)

@@ -89,6 +89,10 @@ impl Standby {
         Some((self.applied.filter(|cut| cut.tick == named)?, self.log))
     }
 
+    pub fn applied(&self) -> Option<&Cut> {
+        self.applied.as_ref()
+    }
+
     pub fn backlog(&self) -> Backlog {
         let held_bytes: usize = self.feed.held.iter().map(|(size_bytes, _)| size_bytes).sum();
         Backlog { steps: self.log.len(), cut_bytes: held_bytes + self.feed.change_bytes, ..Backlog::default() }

@@ -49,7 +49,7 @@ pub(crate) enum Refusal {
     Host,
     #[error("this needs a valid token; give --token, set TARN_TOKEN, or send `Authorization: Bearer TOKEN`")]
     Token,
-    #[error("the read token cannot change anything; use the admin token")]
+    #[error("the read token can neither change anything nor see state; use the admin token")]
     ReadOnly,
 }
 

@@ -15,6 +15,7 @@ mod logs;
 pub mod monitor;
 mod net;
 pub mod program;
+pub mod query;
 mod retry;
 pub mod settings;
 pub mod status;

@@ -4,7 +4,7 @@ use crate::admission::{Identity, Store};
 use crate::amendment::Amendment;
 use crate::clock::Reading;
 use crate::job::{Job, outline};
-use crate::status::{Delays, Excerpt, Load, Progress};
+use crate::status::{Delays, Excerpt, Load, Progress, TaskPosition};
 use anyhow::{Context, Result, anyhow, bail};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
@@ -43,6 +43,8 @@ pub(crate) enum Purpose {
     Ping { to: u64 },
     /// A process that does not find the job in a store asks whether a coordinator does.
     StoreCheck { to: CoordinatorId, store: Store },
+    /// The leader asks for a key's state.
+    Query { to: WorkerId },
 }
 
 /// How to reach a coordinator, as posted in the control store.
@@ -113,6 +115,8 @@ pub(crate) struct Readings {
     pub busy_percent: u8,
     /// Each primary's count of records, and its load.
     pub tasks: BTreeMap<TaskId, (u64, Load)>,
+    /// Those of its live primaries that read input or go by event time.
+    pub positions: BTreeMap<TaskId, TaskPosition>,
     pub progress: Vec<Progress>,
     pub commit_delays: Delays,
     /// The size of each part that it has uploaded, and its checkpoint.

@@ -3,6 +3,8 @@
 //! A task advances in steps. Everything that a step may depend on is in its [`StepInput`] or its [`State`], so the
 //! same call serves a live step and its replay, and the stages cannot tell which it is.
 
+use crate::query::{LocateError, Located, Query, RowReader, Shown};
+use crate::status::Outline;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +32,15 @@ pub trait Program: Send + Sync {
 
     /// Whether any later vertex waits for the watermarks of this one.
     fn has_watermarks(&self, vertex: VertexId) -> bool;
+
+    /// What the status says of a vertex beyond its plan.
+    fn outline(&self, vertex: VertexId) -> Outline;
+
+    /// Finds a stage that has keyed state, and reads one of its keys from JSON.
+    fn locate(&self, stage: &str, key: &serde_json::value::RawValue) -> Result<Located, LocateError>;
+
+    /// Shows what a stage keeps for a key. `memo` is what [`Stages::cut`] gave when the rows were as they are.
+    fn show(&self, query: &Query, memo: &[u8], rows: &mut dyn RowReader) -> Result<Shown, Failure>;
 
     /// Called once when a worker starts, inside the Tokio runtime, so that service clients can connect early.
     fn warm_up(&self);
@@ -168,6 +179,9 @@ pub trait Stages {
     /// The watermark of its output as of its last step, or `None` if no later task ever waits for one.
     fn watermark(&self) -> Option<Watermark>;
 
+    /// How far its stages have come in event time, for the status. It is empty if they do not go by event time.
+    fn event_progress(&self) -> EventProgress;
+
     /// Replay is over: start the lookups that are still unanswered. Until now no service may be called.
     fn go_live(&mut self);
 
@@ -215,6 +229,15 @@ pub struct Legacy<'a> {
 pub struct EventTime {
     /// For a source, how long a partition must have had nothing to read in order to be idle, if it ever is.
     pub idle_after: Option<Duration>,
+}
+
+/// How far a task has come in event time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EventProgress {
+    /// For each stage, in the plan's order: the watermark of its output, and how many records it has found late.
+    pub stages: Vec<(Watermark, u64)>,
+    /// For a timed source, each partition's watermark.
+    pub partitions: BTreeMap<u32, Watermark>,
 }
 
 /// One of a source task's partitions.
@@ -277,6 +300,8 @@ pub struct StepOutput {
     pub witnesses: Vec<u8>,
     /// How many records came in, for the metrics.
     pub records: u64,
+    /// How many records the running stage has found late. The stages empty it as each one ends.
+    pub late_records: u64,
     /// What the checks of a [sampled](StepInput::is_sampled) step found.
     pub unrepeatable: Vec<Unrepeatable>,
     /// How long they took.

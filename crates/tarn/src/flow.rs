@@ -61,12 +61,13 @@ pub(crate) fn meeting_place(graph: &mut Graph, homes: Vec<Option<VertexId>>) -> 
 
 impl<T: Data> Feed<T> {
     fn move_to(self, graph: &mut Graph, vertex: VertexId) -> Feed<T> {
-        let Feed { port: departure, route, stage } = self;
-        let from = departure.vertex;
+        let from = self.port.vertex;
         if from == vertex {
-            return Feed { port: departure, route, stage };
+            return self;
         }
-        let arrival = Feed { port: graph.add_port(vertex), route: route.onward(), stage: stage.clone() };
+        let arrival = Feed { port: graph.add_port(vertex), route: self.route.onward(), stage: self.stage.clone() };
+        graph.links.pass(&self, arrival.port);
+        let Feed { port: departure, route, stage } = self;
         let (port, edges) = (arrival.port, &mut graph.vertices[vertex.0].edges_in);
         let edge = edges.iter().filter(|edge| edge.from == from).count();
         edges.push(Edge { from, inlet: Box::new(move |wiring| Box::new(wiring.writer(port))) });
@@ -84,7 +85,10 @@ impl<T: Data> Feed<T> {
         from_left: impl Fn(T) -> U + Copy + Send + Sync + 'static,
         from_right: impl Fn(R) -> U + Copy + Send + Sync + 'static,
     ) -> Feed<U> {
-        let (left, right, port) = (self.port, right.port, graph.add_port(self.port.vertex));
+        let port = graph.add_port(self.port.vertex);
+        graph.links.pass(&self, port);
+        graph.links.pass(&right, port);
+        let (left, right) = (self.port, right.port);
         graph.add_node(port.vertex, Label::After(self.stage.clone()), move |wiring| Merge {
             left: wiring.reader(left),
             right: wiring.reader(right),

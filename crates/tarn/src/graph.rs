@@ -3,7 +3,9 @@
 use crate::encoding::Data;
 use crate::operators::Operator;
 use crate::operators::shuffle::Inlet;
+use crate::outline::StageLinks;
 use crate::pipe::{AnyPipe, Pipe, Reader};
+use crate::queryable::View;
 use crate::succession::Succession;
 use crate::task::Task;
 use crate::time::Watermarks;
@@ -13,7 +15,9 @@ use std::marker::PhantomData;
 use std::rc::Rc;
 use tarn_connectors::{StreamId, postgres};
 use tarn_protocol::VertexId;
-use tarn_runtime::program::{Plan, PlannedVertex, Program, Stages, TaskSetting};
+use tarn_runtime::program::{Failure, Plan, PlannedVertex, Program, Stages, TaskSetting};
+use tarn_runtime::query::{LocateError, Located, Query, RowReader, Shown};
+use tarn_runtime::status::Outline;
 
 /// Makes one task's copy of something.
 pub(crate) type Recipe<T> = Box<dyn Fn(&mut Wiring) -> Box<T> + Send + Sync>;
@@ -33,6 +37,9 @@ pub(crate) struct Graph {
     pub warm_ups: Vec<Box<dyn Fn() + Send + Sync>>,
     /// Makes witnesses cover every record and every write to state, at a cost that only a test can bear.
     pub is_scrutinized: bool,
+    /// For each stage whose state can be asked for, how it is shown.
+    pub views: BTreeMap<String, View>,
+    pub links: StageLinks,
     port_count: usize,
 }
 
@@ -81,7 +88,7 @@ impl Label {
 /// Where a stream's records can be read: in each task of `vertex`, a pipe.
 pub(crate) struct Port<T> {
     pub vertex: VertexId,
-    number: usize,
+    pub number: usize,
     record_type: PhantomData<fn() -> T>,
 }
 
@@ -213,6 +220,18 @@ impl Program for Graph {
 
     fn has_watermarks(&self, vertex: VertexId) -> bool {
         self.onward_from(vertex).skip(1).any(|later| later.reads_watermark)
+    }
+
+    fn outline(&self, vertex: VertexId) -> Outline {
+        self.outline_of(vertex)
+    }
+
+    fn locate(&self, stage: &str, key: &serde_json::value::RawValue) -> Result<Located, LocateError> {
+        self.locate_key(stage, key)
+    }
+
+    fn show(&self, query: &Query, memo: &[u8], rows: &mut dyn RowReader) -> Result<Shown, Failure> {
+        self.show_key(query, memo, rows)
     }
 
     fn warm_up(&self) {

@@ -4,8 +4,8 @@ use crate::context::{Context, StateContext, TimerContext};
 use crate::encoding::Data;
 use crate::fault::{Fault, Result};
 use crate::operators::lookup::LookupStage;
-use crate::operators::reorder::Reorder;
-use crate::operators::stateful::Stateful;
+use crate::operators::reorder::{self, Reorder};
+use crate::operators::stateful::{self, Stateful};
 use crate::service::{Lookup, Outcome, Service};
 use crate::stream::Stream;
 use crate::succession::KEYED_VALUES;
@@ -101,6 +101,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         on_timer: impl Fn(&mut S, &mut TimerContext<K>) -> J + Send + Sync + 'static,
     ) -> Stream<U, K> {
         self.graph.borrow_mut().note_state(name, KEYED_VALUES);
+        self.show_state(name, stateful::show::<S>);
         let functions = Arc::new((on_record, on_timer));
         self.add_stage(name, move |input, output, wiring| {
             Stateful::new(input, output, functions.clone(), wiring.keeps_lineage())
@@ -179,6 +180,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     /// ```
     pub fn reorder(self, name: &str, first: u64, number_of: impl Fn(&T) -> u64 + Send + Sync + 'static) -> Self {
         self.graph.borrow_mut().note_state(name, "records that wait their turn");
+        self.show_state(name, move |it| reorder::show::<T>(it, first));
         let number_of = Arc::new(number_of);
         self.add_stage(name, move |input, output, _| Reorder::new(input, output, first, number_of.clone()))
     }

@@ -41,6 +41,11 @@ impl Step<'_> {
         self.keys.resolve(&mut self.rows, self.dead_letters.is_none())
     }
 
+    /// Counts a record that came too late for the running stage, for the status and the metrics.
+    pub fn count_late(&mut self) {
+        self.output.late_records += 1;
+    }
+
     #[inline]
     pub fn context<K>(&mut self, key: KeyId) -> Context<'_, K> {
         Context::new(self.input.clock_us, &mut self.random, self.keys.bytes(key))

@@ -184,7 +184,9 @@ impl<T: Data, K: 'static> Stream<T, K> {
     /// Writes each record to `stream`, exactly once. Its message has the record's key, unless `format` sets another.
     pub fn sink(self, stream: &str, format: impl Encode<T>) {
         let graph = &mut *self.graph.borrow_mut();
-        let Feed { port, route, stage } = self.flow.place(graph);
+        let feed = self.flow.place(graph);
+        graph.links.feed_sink(&feed, stream);
+        let Feed { port, route, stage } = feed;
         let (id, stream, format) = (graph.output_id(stream), stream.to_owned(), Arc::new(format));
         graph.vertices[port.vertex.0].sink = true;
         graph.add_node(port.vertex, Label::After(stage), move |wiring| Sink {
@@ -209,6 +211,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
     ) -> Stream<U, K> {
         let graph = &mut *self.graph.borrow_mut();
         let feed = self.flow.place(graph);
+        graph.links.feed_stage(&feed, name);
         let (input, output) = (feed.port, graph.add_port(feed.port.vertex));
         graph.add_node(input.vertex, Label::Stage(name.to_owned()), move |wiring| {
             recipe(wiring.reader(input), wiring.writer(output), wiring)
@@ -224,6 +227,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
     ) -> (Stream<U, K>, Stream<V, K>) {
         let graph = &mut *self.graph.borrow_mut();
         let feed = self.flow.place(graph);
+        graph.links.feed_stage(&feed, name);
         let (input, output, side) = (feed.port, graph.add_port(feed.port.vertex), graph.add_port(feed.port.vertex));
         graph.add_node(input.vertex, Label::Stage(name.to_owned()), move |wiring| {
             recipe(Pipes { input: wiring.reader(input), output: wiring.writer(output), side: wiring.writer(side) })

@@ -3,9 +3,9 @@
 //! Each gives two streams: its results, and the records that came too late to count in them.
 
 use crate::encoding::Data;
-use crate::operators::join::IntervalJoin;
-use crate::operators::sessions::Sessions;
-use crate::operators::windows::FixedWindows;
+use crate::operators::join::{self, IntervalJoin};
+use crate::operators::sessions::{self, Sessions};
+use crate::operators::windows::{self, FixedWindows};
 use crate::operators::{Operator, Pipes};
 use crate::stream::Stream;
 use crate::time::{Timed, micros};
@@ -132,6 +132,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
     ) -> WithLate<Window<K, A>, T, K> {
         let Windows { length_us, step_us } = windows;
         self.graph.borrow_mut().note_state(name, format!("windows of {length_us} us, every {step_us} us"));
+        self.show_state(name, move |it| windows::show::<A>(it, windows));
         let fold = Arc::new(fold);
         self.add_timed_stage(name, windows.mistake(), move |pipes| FixedWindows::new(pipes, windows, fold.clone()))
     }
@@ -149,6 +150,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         merge: impl Fn(&mut A, A) + Send + Sync + 'static,
     ) -> WithLate<Window<K, A>, T, K> {
         self.graph.borrow_mut().note_state(name, "sessions");
+        self.show_state(name, sessions::show::<A>);
         let (gap_us, functions) = (micros(gap), Arc::new((fold, merge)));
         let mistake = (gap_us == 0).then(|| "the sessions' gap is 0, so raise it".to_owned());
         self.add_timed_stage(name, mistake, move |pipes| Sessions::new(pipes, gap_us, functions.clone()))
@@ -171,6 +173,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
     ) -> WithLate<Joined<T, R>, Either<T, R>, K> {
         let kept = format!("records to join, from {} us before to {} us after", micros(before), micros(after));
         self.graph.borrow_mut().note_state(name, kept);
+        self.show_state(name, move |it| join::show::<T, R>(it, micros(before), micros(after)));
         self.merge(other)
             .add_timed_stage(name, None, move |pipes| IntervalJoin::new(pipes, micros(before), micros(after)))
     }

@@ -4,6 +4,7 @@ pub mod admin;
 pub mod certs;
 pub mod new;
 pub mod send;
+pub mod state;
 pub mod status;
 pub mod tail;
 

@@ -6,7 +6,9 @@ use anyhow::{Context, Result};
 use axum::http::Method;
 use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
-use tarn_runtime::status::{Recovery, Status, TaskRole, WaiverStatus, WorkerStatus};
+use tarn_runtime::status::{
+    PartitionName, Recovery, StageTime, Status, TaskRole, VertexStatus, WaiverStatus, WorkerStatus,
+};
 
 const RECOVERIES_SHOWN: usize = 5;
 
@@ -42,6 +44,11 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
     let (takeovers, rollbacks) = (counted(status.takeovers, "takeover"), counted(status.rollbacks, "rollback"));
     writeln!(out, "{takeovers}, {rollbacks}, {}, epoch {}\n", counted(status.checkpoints, "checkpoint"), status.epoch)?;
 
+    if !status.vertices.is_empty() {
+        status.vertices.iter().try_for_each(|vertex| print_vertex(out, vertex))?;
+        writeln!(out)?;
+    }
+
     let names = status.workers.iter().map(|it| &it.name).chain(status.coordinators.iter().map(|it| &it.name));
     let width = names.map(String::len).max().unwrap_or(0);
     for coordinator in &status.coordinators {
@@ -68,6 +75,29 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
         print_recovery(out, recovery)?;
     }
     Ok(())
+}
+
+fn print_vertex(out: &mut impl Write, vertex: &VertexStatus) -> io::Result<()> {
+    write!(out, "{}: {} records/s", vertex.stages.join(", "), vertex.load.records_per_second)?;
+    if let Some(stream) = &vertex.source {
+        write!(out, " from {stream}, lag {}", vertex.lag.map_or("unknown".into(), |lag| lag.to_string()))?;
+        if let Some((lag @ 1.., partition)) =
+            vertex.partitions.iter().filter_map(|it| Some((it.lag?, it.partition))).max()
+        {
+            write!(out, " ({lag} in partition {partition})")?;
+        }
+    }
+    writeln!(out)?;
+    for StageTime { stage, watermark_us, idle, late_records } in &vertex.event_time {
+        let watermark = watermark_us.map_or("no watermark".into(), |us| format!("watermark {}", timestamp(us / 1000)));
+        let late =
+            if *late_records > 0 { format!(", {}", counted(*late_records, "late record")) } else { String::new() };
+        writeln!(out, "  {stage}: {watermark}{}{late}", if *idle { ", idle" } else { "" })?;
+    }
+    match vertex.held_back_by.as_ref().filter(|_| vertex.outline.awaits_watermark) {
+        Some(PartitionName { stream, partition }) => writeln!(out, "  held back by partition {partition} of {stream}"),
+        None => Ok(()),
+    }
 }
 
 fn timestamp(unix_ms: u64) -> humantime::Rfc3339Timestamp {

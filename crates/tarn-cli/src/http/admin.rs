@@ -1,7 +1,6 @@
 //! Every route that changes the job. The launcher decides how many workers there are, and passes on the rest.
 
 use super::{Api, Problem};
-use crate::client::Failure;
 use crate::commands::counted;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{OriginalUri, Path, State};
@@ -28,11 +27,7 @@ pub fn routes() -> Router<Arc<Api>> {
 }
 
 async fn pass_on(State(api): State<Arc<Api>>, OriginalUri(uri): OriginalUri) -> Outcome {
-    match api.leader.administer(uri.path_and_query().map_or("", |path| path.as_str())).await {
-        Ok(answer) => respond(answer),
-        Err(Failure::Refused(status, error)) => Err(Problem::new(status, error)),
-        Err(failure) => Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, failure)),
-    }
+    respond(api.leader.post(uri.path_and_query().map_or("", |path| path.as_str()), Default::default()).await?)
 }
 
 async fn drain(State(api): State<Arc<Api>>, name: Result<Path<String>, PathRejection>, uri: OriginalUri) -> Outcome {

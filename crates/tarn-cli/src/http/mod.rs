@@ -8,6 +8,7 @@ mod watch;
 pub use append::{CLIENT_HEADER, SEQUENCE_HEADER};
 pub use read::Place;
 
+use crate::client::Failure;
 use crate::run::Leader;
 use axum::extract::State;
 use axum::extract::rejection::{PathRejection, QueryRejection};
@@ -25,7 +26,7 @@ use tarn_runtime::settings::Security;
 use tarn_runtime::status::Status;
 use tokio::net::TcpListener;
 
-const ROUTES: &str = "there are the console at /, GET /status, /metrics and /streams, GET and POST /streams/NAME/messages, and POST /admin/...";
+const ROUTES: &str = "there are the console at /, GET /status, /metrics and /streams, GET and POST /streams/NAME/messages, and POST /state and /admin/...";
 
 /// What the API serves.
 pub struct Api {
@@ -152,6 +153,15 @@ impl From<Error> for Problem {
         match error {
             Error::Unavailable(_) => Problem::new(StatusCode::SERVICE_UNAVAILABLE, error),
             Error::Fenced | Error::Fatal(_) => Problem::new(StatusCode::INTERNAL_SERVER_ERROR, error),
+        }
+    }
+}
+
+impl From<Failure> for Problem {
+    fn from(failure: Failure) -> Problem {
+        match failure {
+            Failure::Refused(status, error) => Problem::new(status, error),
+            failure => Problem::new(StatusCode::SERVICE_UNAVAILABLE, failure),
         }
     }
 }

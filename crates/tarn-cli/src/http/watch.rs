@@ -1,13 +1,15 @@
 //! What a coordinator serves for those who watch a job, at an address that outlives any one of them.
 
 use super::{Api, Problem};
-use axum::Router;
+use axum::body::Bytes;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use axum::{Json, Router};
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::value::RawValue;
 use std::sync::Arc;
 use tarn_runtime::monitor::{self, console, metrics};
 use tarn_runtime::status::JobState;
@@ -15,6 +17,7 @@ use tarn_runtime::status::JobState;
 pub fn routes(kill_button: bool) -> Router<Arc<Api>> {
     let routes = console::routes()
         .route("/history", get(history))
+        .route("/state", post(state))
         .route("/metrics", get(job_metrics))
         .route("/healthz", get(async || monitor::probe(true, "")))
         .route("/readyz", get(readyz));
@@ -25,6 +28,10 @@ async fn history(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
     let leaderless = || Problem::new(StatusCode::SERVICE_UNAVAILABLE, "no coordinator leads; try again in a moment");
     let body = api.leader.history().await.ok_or_else(leaderless)?;
     Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+async fn state(State(api): State<Arc<Api>>, body: Bytes) -> Result<Json<Box<RawValue>>, Problem> {
+    Ok(Json(api.leader.post("/state", body).await?))
 }
 
 async fn job_metrics(State(api): State<Arc<Api>>) -> Response {

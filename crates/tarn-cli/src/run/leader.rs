@@ -2,13 +2,14 @@
 
 use super::supervisor::{Kind, Member, Roster};
 use crate::client::{Client, Failure, document};
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::http::Method;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
+use serde::de::DeserializeOwned;
 use std::time::Duration;
-use tarn_runtime::status::{Answer, CoordinatorStatus, JobState, Status, WorkerStatus};
+use tarn_runtime::status::{CoordinatorStatus, JobState, Status, WorkerStatus};
 
 /// How long a silent coordinator is waited for while no other answers as the leader.
 const PATIENCE: Duration = Duration::from_millis(750);
@@ -76,11 +77,11 @@ impl Leader {
     }
 
     /// Posts to `path` at the leader.
-    pub async fn administer(&self, path: &str) -> Result<Answer, Failure> {
+    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: Bytes) -> Result<T, Failure> {
         let leader = tokio::time::timeout(PATIENCE, self.ask_all()).await.ok().flatten().map(|(pid, _)| pid);
         let address = self.members(Kind::Coordinator).iter().find(|it| Some(it.pid) == leader).and_then(|it| it.http);
         let address = address.ok_or_else(|| Failure::Unanswered("no coordinator leads".into()))?;
-        document(self.client.call(Method::POST, &format!("http://{address}{path}")).await?).await
+        document(self.client.call_with(Method::POST, &format!("http://{address}{path}"), body).await?).await
     }
 
     /// The leader's process id and its answer, or nothing once every coordinator has declined.

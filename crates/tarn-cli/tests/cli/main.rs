@@ -6,6 +6,7 @@ mod certificates;
 mod floods;
 mod histories;
 mod http;
+mod inside;
 mod joining;
 mod launcher;
 mod limits;

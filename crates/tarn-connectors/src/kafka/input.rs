@@ -18,6 +18,14 @@ impl Input for Kafka {
         self.client.first_offset(&Topic::named(stream).partition(partition)).await
     }
 
+    async fn end_offsets(&self, stream: &str) -> Result<Vec<u64>> {
+        let topic = Topic::named(stream);
+        let partitions = Vec::from_iter((0..self.partitions(stream).await?).map(|index| topic.partition(index)));
+        let mut ends = self.client.end_offsets(&Vec::from_iter(&partitions)).await?;
+        ends.sort_by_key(|(partition, _)| partition.index);
+        Ok(ends.into_iter().map(|(_, end)| end).collect())
+    }
+
     async fn extent(&self, stream: &str) -> Result<Extent> {
         let mut offsets = Vec::new();
         for index in 0..self.partitions(stream).await? {

@@ -68,6 +68,10 @@ impl Input for Client {
         call!(self.input, Request::FirstOffset { stream: stream.into(), partition }, Reply::Offset(offset) => offset)
     }
 
+    async fn end_offsets(&self, stream: &str) -> Result<Vec<u64>> {
+        call!(self.input, Request::EndOffsets { stream: stream.into() }, Reply::Offsets(ends) => ends)
+    }
+
     fn read(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader> {
         let connection = self.input.clone();
         Box::new(PartitionReader { connection, stream: stream.into(), partition, offset, poll: None })

@@ -98,6 +98,7 @@ async fn answer(store: &Store, request: Request) -> Result<Reply> {
         Request::PublishOffsets { stream, offsets } => store.stream(&stream).await?.note_read(&offsets).map(done),
         Request::FirstOffset { stream, partition } => store.stream(&stream).await?.start(partition).map(Reply::Offset),
         Request::Release { stream, offsets } => store.stream(&stream).await?.release(&offsets).map(done),
+        Request::EndOffsets { stream } => Ok(Reply::Offsets(store.stream(&stream).await?.ends())),
         Request::Claim { job, new } => store.claim(job, new).await.map(done),
         Request::VetNew { job } => store.vet_new(job).await.map(done),
         Request::HasJob { instance } => store.has_job(instance).await.map(Reply::HasJob),

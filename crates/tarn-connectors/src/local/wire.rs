@@ -45,6 +45,7 @@ pub enum Request {
     Release { stream: String, offsets: Vec<(u32, u64)> },
     Withdraw { job: String, name: String },
     HasJob { instance: u64 },
+    EndOffsets { stream: String },
 }
 
 /// The answer to a call that succeeded.
@@ -61,6 +62,7 @@ pub enum Reply {
     Notices(Vec<Bytes>),
     Offset(u64),
     HasJob(bool),
+    Offsets(Vec<u64>),
 }
 
 /// Makes a frame, unless the payload is too long for one.

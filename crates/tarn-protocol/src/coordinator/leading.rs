@@ -43,7 +43,9 @@ impl Coordinator {
         }
         if progress.target.is_none() && !progress.has_ended() && !self.record.assignment.tasks.is_empty() {
             let is_waived = self.record.pending_waiver().is_some();
-            progress.target = self.fence_sinks().map(|highest| if is_waived { progress.checkpoint } else { highest });
+            let target =
+                |highest: Tick| if is_waived { progress.checkpoint } else { highest.max(progress.least_target) };
+            progress.target = self.fence_sinks().map(target);
             progress.started |= progress.target.is_some();
         }
         // The sinks are fenced only once the output has been claimed.
@@ -65,7 +67,7 @@ impl Coordinator {
         changed.then_some(Change { assignment: assignment.map(Arc::new), progress, cause: None })
     }
 
-    /// Rule 9: the target is the highest frontier that any sink committed, read once none of them can commit again.
+    /// Rule 9: the highest frontier that any sink committed, read once none of them can commit again.
     fn fence_sinks(&mut self) -> Option<Tick> {
         let rollback = self.record.assignment.rollback;
         if self.fencing.is_none_or(|(asked, _)| asked != rollback) {

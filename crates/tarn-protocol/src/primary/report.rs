@@ -22,6 +22,10 @@ impl Primary {
         self.log.end() > self.log.first()
     }
 
+    pub fn uncut_steps(&self) -> Option<std::ops::Range<u64>> {
+        matches!(self.phase, Phase::Live).then(|| self.log.first()..self.log.end())
+    }
+
     pub fn log_bytes(&self) -> usize {
         self.log.memory_bytes()
     }

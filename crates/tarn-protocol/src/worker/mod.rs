@@ -96,6 +96,19 @@ impl Worker {
         })
     }
 
+    /// If this standby has told its driver to apply the last complete cut and nothing later, that cut's memo.
+    pub fn complete_memo(&self, standby: Role) -> Option<&bytes::Bytes> {
+        let Duty::Standby(held) = self.roles.0.get(&standby.task)? else { return None };
+        let cut = held.applied().filter(|cut| held.role == standby && cut.tick == self.record().progress.cut)?;
+        Some(&cut.memo)
+    }
+
+    /// If this primary is live, the offsets of its steps since the last complete cut.
+    pub fn uncut_steps(&self, primary: Role) -> Option<std::ops::Range<u64>> {
+        let Duty::Primary(held) = self.roles.0.get(&primary.task)? else { return None };
+        held.uncut_steps().filter(|_| held.role == primary)
+    }
+
     /// Whether the last [`poll`](Worker::poll) left frames waiting for a standby's word (rule 2).
     pub fn awaits_standbys(&self) -> bool {
         self.roles.0.values().any(|duty| matches!(duty, Duty::Primary(primary) if primary.awaits_standbys()))

@@ -89,7 +89,7 @@ async fn attend(process: &Process, number: u64, tcp: TcpStream, ticket: Ticket) 
     let is_for_me = |purpose: &Purpose| match purpose {
         Purpose::Control { to, .. } | Purpose::StoreCheck { to, .. } => *to == process.me.id,
         Purpose::Ping { to } => *to == process.me.id.0,
-        Purpose::Link { .. } | Purpose::Snapshot { .. } => false,
+        Purpose::Link { .. } | Purpose::Snapshot { .. } | Purpose::Query { .. } => false,
     };
     let (stream, member) = match net::welcome(&process.job, tcp, is_for_me).await? {
         (stream, Purpose::Control { from, .. }) => (stream, from),

@@ -2,11 +2,12 @@
 
 use super::admin::{Outcome, Request};
 use super::recover::{self, Case};
-use super::{Note, Process, Reply};
+use super::{Note, Process, Reply, query};
 use crate::monitor::{self, console, metrics};
 use crate::retry;
 use crate::settings::Settings;
 use crate::status::{History, Status};
+use axum::body::Bytes;
 use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -37,6 +38,7 @@ pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
     let routes = Router::new()
         .route("/status", get(status))
         .route("/history", get(history))
+        .route("/state", post(state))
         .route("/metrics", get(job_metrics))
         .route("/healthz", get(healthz))
         .route("/readyz", get(readyz))
@@ -75,6 +77,15 @@ async fn status(State(process): State<Arc<Process>>) -> Result<Json<Status>, Spa
 
 async fn history(State(process): State<Arc<Process>>) -> Result<Json<History>, Spare> {
     Ok(Json(ask(&process, Note::History).await?))
+}
+
+/// A POST, so that it needs the admin token, and so that keys stay out of URLs and the logs of proxies.
+async fn state(State(process): State<Arc<Process>>, body: Bytes) -> Result<Response, Spare> {
+    ask(&process, Note::Leads).await?;
+    let malformed =
+        |error| (StatusCode::BAD_REQUEST, format!(r#"the body is not {{"stage": NAME, "key": KEY}}: {error}"#));
+    let answer = async { query::answer(&process, serde_json::from_slice(&body).map_err(malformed)?).await };
+    Ok(answer.await.map_or_else(|(code, error)| problem(code, error), |answer| Json(answer).into_response()))
 }
 
 async fn job_metrics(State(process): State<Arc<Process>>) -> Response {

@@ -8,7 +8,9 @@ mod chronicle;
 mod claiming;
 mod culprits;
 mod http;
+mod input_ends;
 mod losses;
+mod query;
 mod recover;
 mod release;
 mod resuming;
@@ -54,6 +56,8 @@ struct Process {
     notices: watch::Sender<Vec<Notice>>,
     /// The latest record, while this coordinator leads.
     led: watch::Sender<Option<Record>>,
+    /// For each input stream, where its partitions ended a moment ago.
+    input_ends: parking_lot::Mutex<BTreeMap<String, Vec<u64>>>,
 }
 
 /// Something that has happened in another task.
@@ -72,6 +76,7 @@ enum Note {
     /// The output's claim has reached this epoch.
     Claimed(Epoch),
     LedgerMarked(Vec<u64>),
+    Leads(Reply<()>),
     View(Reply<View>),
     History(Reply<History>),
     Admin(admin::Request, Reply<admin::Outcome>),
@@ -98,6 +103,7 @@ struct Desk {
     store_call: Option<Errand>,
     fencing: Option<Errand>,
     claiming: Option<Errand>,
+    following_input: Option<Errand>,
     marking: Option<Errand>,
     tidying: Option<Errand>,
     /// Why the output can never be claimed or its sinks fenced, until that is stored.
@@ -141,8 +147,8 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let (job, (notes, mut inbox)) = (Job::new(settings, program)?, mpsc::channel(NOTES_MAX));
     let mut coordinator = Coordinator::new(me.id, job.description.clone(), job.config(), job.topology.clone())
         .with_identity(job.identity.to_stored());
-    let (notices, led) = Default::default();
-    let process = Arc::new(Process { job, me, clock: Clock::start(), notes, notices, led });
+    let (notices, led, input_ends) = Default::default();
+    let process = Arc::new(Process { job, me, clock: Clock::start(), notes, notices, led, input_ends });
     let here = Handle::current();
     let _attending = Errand::start(&here, attendance::serve(process.clone(), listener));
     let _serving = web.map(|web| Errand::start(&answering, http::serve(process.clone(), web)));
@@ -180,6 +186,7 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         store_call: None,
         fencing: None,
         claiming: None,
+        following_input: None,
         marking: None,
         tidying: None,
         halt: None,
@@ -280,6 +287,7 @@ impl Desk {
             Note::SinksFenced(rollback, Err(reason)) => self.halt = Some((rollback, reason)),
             Note::Claimed(epoch) => self.coordinator.on_claimed(epoch),
             Note::LedgerMarked(mark) => self.coordinator.on_ledger_marked(mark),
+            Note::Leads(reply) => drop(reply.send(self.as_leader(|| ()))),
             Note::View(reply) => drop(reply.send(self.as_leader(|| self.view()))),
             Note::History(reply) => drop(reply.send(self.as_leader(|| self.chronicle.history(&self.process.clock)))),
             Note::Recover(consent, reply) => drop(reply.send(self.as_leader(|| self.case_for_recovery(consent)))),
@@ -335,8 +343,10 @@ impl Desk {
             Some(instance) => {
                 let renew = || claiming::keep_renewing(self.process.clone(), instance.clone());
                 self.claiming.get_or_insert_with(|| Errand::start(&Handle::current(), renew()));
+                let follow = || input_ends::follow(self.process.clone(), instance.clone());
+                self.following_input.get_or_insert_with(|| Errand::start(&Handle::current(), follow()));
             }
-            None => self.claiming = None,
+            None => (self.claiming, self.following_input) = (None, None),
         }
     }
 

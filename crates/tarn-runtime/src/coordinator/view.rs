@@ -6,12 +6,12 @@ use super::{Desk, Process};
 use crate::program::PlannedVertex;
 use crate::retry;
 use crate::status::{
-    Bottleneck, CoordinatorStatus, JobState, Load, Progress, Status, TaskRole, TaskStatus, VertexStatus, WaiverStatus,
-    WorkerStatus,
+    Bottleneck, CoordinatorStatus, JobState, Progress, Status, TaskRole, TaskStatus, VertexStatus, WaiverStatus,
+    WorkerStatus, find_slowest_partitions, stalled_watermarks,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_connectors::certificates;
-use tarn_protocol::{Course, Epoch, Member, Record, TaskId, WorkerId};
+use tarn_protocol::{Course, Epoch, Member, Record, TaskId, VertexId, WorkerId};
 
 const WARNINGS_MAX: usize = 16;
 
@@ -87,19 +87,37 @@ impl View {
         self.measures.retain(|worker, _| self.record.assignment.member(*worker).is_some());
         let (workers, tolerate) = (self.workers(process), process.job.settings.tolerate);
         let is_running = self.outline.state == JobState::Running;
+        let mut vertices = vertices(process, &workers);
+        self.add_positions(process, &mut vertices);
+        self.outline.warnings.extend(stalled_watermarks(&vertices));
         let status = Status {
             job: process.job.plan.name.clone(),
             logic: process.job.identity.logic_id(),
             protected: is_running && self.record.is_protected(tolerate as usize),
             tolerate,
             certificate_expiry_unix_seconds: first_certificate_expiry(&workers),
-            vertices: vertices(process, &workers),
+            vertices,
             progress: Progress::sum(self.measures.values().flat_map(|it| it.readings.progress.iter().copied())),
             workers,
             coordinators: coordinators(process),
             ..self.outline
         };
         Status { bottleneck: Bottleneck::of(&status).filter(|_| is_running), ..status }
+    }
+
+    fn add_positions(&self, process: &Process, vertices: &mut [VertexStatus]) {
+        let mut positions = vec![Vec::new(); vertices.len()];
+        for (task, placement) in self.record.assignment.placements() {
+            let position = self.measures.get(&placement.primary).and_then(|it| it.readings.positions.get(&task));
+            let (vertex, index) = process.job.topology.locate(task);
+            positions[vertex.0].extend(position.map(|position| (index, position)));
+        }
+        let ends = process.input_ends.lock().clone();
+        for (vertex, positions) in vertices.iter_mut().zip(positions) {
+            let ends = vertex.source.as_ref().and_then(|stream| ends.get(stream));
+            vertex.add_positions(&positions, ends.map_or(&[], Vec::as_slice));
+        }
+        find_slowest_partitions(vertices);
     }
 
     fn workers(&self, process: &Process) -> Vec<WorkerStatus> {
@@ -159,15 +177,16 @@ fn coordinators(Process { me, notices, .. }: &Process) -> Vec<CoordinatorStatus>
 }
 
 fn vertices(process: &Process, workers: &[WorkerStatus]) -> Vec<VertexStatus> {
-    let describe = |PlannedVertex { stages, source, shape, .. }: &PlannedVertex| VertexStatus {
+    let describe = |(id, PlannedVertex { stages, source, shape, .. }): (usize, &PlannedVertex)| VertexStatus {
         stages: stages.clone(),
         parallelism: shape.parallelism,
         upstreams: shape.upstreams.iter().map(|upstream| upstream.0).collect(),
         source: source.clone(),
         sink: shape.sink,
-        load: Load::default(),
+        outline: process.job.program.outline(VertexId(id)),
+        ..VertexStatus::default()
     };
-    let mut vertices: Vec<_> = process.job.plan.vertices.iter().map(describe).collect();
+    let mut vertices: Vec<_> = process.job.plan.vertices.iter().enumerate().map(describe).collect();
     for task in workers.iter().flat_map(|worker| &worker.tasks) {
         vertices[task.vertex].load.include(task.load.unwrap_or_default());
     }

@@ -1,6 +1,6 @@
 //! `GET /metrics`: the status again, in Prometheus's text format.
 
-use crate::status::{Delays, JobState, Status, TaskRole, TaskStatus};
+use crate::status::{Delays, JobState, PartitionName, PartitionStatus, Status, TaskRole, TaskStatus};
 use crate::worker::counters::{GAUGES, TOTALS};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
@@ -22,6 +22,8 @@ pub fn of_job(status: &Status) -> Response {
     page.checkpoints(status);
     page.commit_delays(&status.commit_delays);
     page.tasks(status);
+    page.input(status);
+    page.event_time(status);
     page.workers(status);
     page.into_response()
 }
@@ -127,10 +129,64 @@ impl Page {
         primaries
             .iter()
             .for_each(|(task, index, load)| self.sample(&labels(task, index), ratio(load.pushed_back_percent)));
+        self.begin("vertex_records_per_second", "gauge", "The records that the vertex's tasks take in.");
+        for vertex in &status.vertices {
+            self.sample(
+                &[("vertex", vertex.stages.first().map_or("", String::as_str))],
+                vertex.load.records_per_second,
+            );
+        }
         self.begin("bottleneck", "gauge", "1 for the vertex that limits the job, if any does.");
         for (id, vertex) in status.vertices.iter().enumerate() {
             let limits = status.bottleneck.as_ref().is_some_and(|bottleneck| bottleneck.vertex == id);
             self.sample(&[("vertex", vertex.stages.first().map_or("", String::as_str))], u8::from(limits));
+        }
+    }
+
+    fn input(&mut self, status: &Status) {
+        let sources = || status.vertices.iter().filter_map(|it| Some((it, it.stages.first()?, it.source.as_ref()?)));
+        self.begin(
+            "source_lag_records",
+            "gauge",
+            "The offsets that the source has yet to read, in all its partitions.",
+        );
+        for (vertex, source, stream) in sources() {
+            vertex.lag.iter().for_each(|lag| self.sample(&[("source", source), ("stream", stream)], lag));
+        }
+        let mut by_partition = |name, help, value_of: fn(&PartitionStatus) -> Option<f64>| {
+            self.begin(name, "gauge", help);
+            for (vertex, source, stream) in sources() {
+                for (it, value) in vertex.partitions.iter().filter_map(|it| Some((it, value_of(it)?))) {
+                    self.sample(
+                        &[("source", source), ("stream", stream), ("partition", &it.partition.to_string())],
+                        value,
+                    );
+                }
+            }
+        };
+        by_partition("partition_lag_records", "The offsets that the source has yet to read.", |it| {
+            Some(it.lag? as f64)
+        });
+        by_partition("partition_watermark_timestamp_seconds", "Its watermark, or 0 until it has had a record.", |it| {
+            it.watermark_us.map(seconds)
+        });
+    }
+
+    fn event_time(&mut self, status: &Status) {
+        let stages = || status.vertices.iter().flat_map(|vertex| &vertex.event_time);
+        self.begin(
+            "watermark_timestamp_seconds",
+            "gauge",
+            "The watermark of the stage's output, or 0 until it has one.",
+        );
+        stages().for_each(|it| self.sample(&[("stage", &it.stage)], seconds(it.watermark_us.unwrap_or(0))));
+        self.begin("late_records_total", "counter", "Records that came too late for the stage.");
+        stages().for_each(|it| self.sample(&[("stage", &it.stage)], it.late_records));
+        self.begin("watermark_held_back", "gauge", "1 for the partition that holds back the vertex's watermark.");
+        for vertex in &status.vertices {
+            let Some((name, held_back_by)) = vertex.stages.first().zip(vertex.held_back_by.as_ref()) else { continue };
+            let PartitionName { stream, partition } = held_back_by;
+            self.sample(&[("vertex", name), ("stream", stream), ("partition", &partition.to_string())], 1);
         }
     }
 
@@ -189,6 +245,10 @@ impl IntoResponse for Page {
     fn into_response(self) -> Response {
         ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], self.text).into_response()
     }
+}
+
+fn seconds(micros: u64) -> f64 {
+    micros as f64 / 1e6
 }
 
 fn ratio(percent: u8) -> f64 {

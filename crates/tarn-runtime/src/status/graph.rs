@@ -1,6 +1,8 @@
 //! The job's graph, and how hard each part of it is working.
 
+use super::{PartitionName, PartitionStatus, StageTime};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use tarn_protocol::worker::Pushback;
 
 /// A run of fused stages.
@@ -19,6 +21,44 @@ pub struct VertexStatus {
     pub sink: bool,
     /// The sum of its tasks' rates, and the highest of their percentages.
     pub load: Load,
+    /// How its stages are joined, and what they write.
+    #[serde(flatten)]
+    pub outline: Outline,
+    /// For a source, how many offsets it has yet to read, if that is known of every partition.
+    pub lag: Option<u64>,
+    /// For a source, the partitions that its live tasks read, in order.
+    pub partitions: Vec<PartitionStatus>,
+    /// Each stage, if the vertex or a later one goes by event time and all its tasks are live.
+    pub event_time: Vec<StageTime>,
+    /// Of the partitions that feed it and are not idle, the one with the lowest watermark.
+    pub held_back_by: Option<PartitionName>,
+}
+
+/// What a job's description says of a vertex beyond its plan.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Outline {
+    /// For each stage but a source, the stages that feed it, in this vertex or in earlier ones.
+    pub stage_inputs: BTreeMap<String, Vec<String>>,
+    /// The streams and the table that it writes, dead letters aside.
+    pub outputs: Vec<Output>,
+    /// The stages whose state `POST /state` can show.
+    pub queryable: Vec<String>,
+    /// Whether it has a stage that waits for the watermark, such as a window.
+    pub awaits_watermark: bool,
+    /// Whether it is a source that stops waiting for a partition which has gone quiet.
+    pub has_idle_timeout: bool,
+}
+
+/// A stream or a table that a vertex writes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Output {
+    /// Its name.
+    pub name: String,
+    /// Whether it is a table.
+    pub table: bool,
+    /// The stages whose records go there. For a table, the vertex's upstreams say that.
+    pub stages: Vec<String>,
 }
 
 /// How a primary has spent the last second or so.

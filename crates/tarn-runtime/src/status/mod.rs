@@ -4,12 +4,15 @@ mod bottleneck;
 mod delays;
 mod graph;
 mod history;
+mod positions;
 mod progress;
 
 pub use bottleneck::Bottleneck;
 pub use delays::Delays;
-pub use graph::{Load, VertexStatus};
+pub use graph::{Load, Outline, Output, VertexStatus};
 pub use history::{Checkpoint, CommitDelay, Excerpt, History, LoggedError};
+pub use positions::{PartitionName, PartitionStatus, StageTime};
+pub(crate) use positions::{PartitionPosition, QUIET_AFTER, TaskPosition, find_slowest_partitions, stalled_watermarks};
 pub use progress::{Progress, Work};
 
 use serde::{Deserialize, Serialize};
@@ -31,7 +34,8 @@ pub struct Status {
     pub error: Option<String>,
     /// The latest times that an operator had it go on with `tarn recover`, and so not exactly once, oldest first.
     pub waivers: Vec<WaiverStatus>,
-    /// What its processes have been retrying for a while, such as a store that is away, and certificates to renew.
+    /// What its processes have been retrying for a while, such as a store that is away; certificates to renew; and
+    /// quiet partitions that hold back a watermark.
     pub warnings: Vec<String>,
     /// When the first certificate of the leader or a worker expires, if they have any.
     pub certificate_expiry_unix_seconds: Option<u64>,

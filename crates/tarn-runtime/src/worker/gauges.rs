@@ -125,6 +125,7 @@ impl Gauges {
             Activity::Replaying { done, total } => Some(Progress { work: Work::Replay, tasks: 1, done, total }),
             Activity::Waiting | Activity::Live(_) => None,
         });
+        let position = |(role, it): (&Role, &Holding)| Some((role.task, it.running.as_ref()?.position()?));
         let mut tray = process.tray.lock();
         let (transfers, uploads) = (tray.progress(), std::mem::take(&mut tray.uploads));
         let committed = std::mem::take(&mut tray.committed);
@@ -132,6 +133,7 @@ impl Gauges {
         Readings {
             busy_percent: percent(self.busy),
             tasks: tasks.collect(),
+            positions: holdings.iter().filter_map(position).collect(),
             progress: replays.chain(transfers).collect(),
             commit_delays: std::mem::take(&mut self.commit_delays),
             uploads,

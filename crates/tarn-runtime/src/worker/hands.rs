@@ -153,6 +153,7 @@ impl Driver for Hands {
 
     fn retire(&mut self, role: Role) {
         if let Some(mut holding) = self.holdings.remove(&role) {
+            holding.end_loan();
             self.process.snapshots.release(role.task, None);
             self.archive.request(Request::Retire(role));
             holding.state.take().into_iter().for_each(|state| self.process.leftovers.keep(role.task, state));
@@ -173,11 +174,13 @@ impl Driver for Hands {
     }
 
     fn promote(&mut self, standby: Role, primary: Role) {
-        let holding = self.holdings.remove(&standby).expect("a promotable standby has its state");
+        let mut holding = self.holdings.remove(&standby).expect("a promotable standby has its state");
+        holding.end_loan();
         self.holdings.insert(primary, holding);
     }
 
     fn demote(&mut self, primary: Role, standby: Role) {
+        self.holding(primary).end_loan();
         let mut state = self.holding(primary).state.take();
         // The frames that it has read ahead for are now its successor's.
         state.iter_mut().for_each(|state| state.pass(usize::MAX));
@@ -259,7 +262,7 @@ impl Driver for Hands {
     }
 
     fn watermark(&mut self, primary: Role) -> Watermark {
-        self.at_work(primary).and_then(|(running, _)| running.watermark()).unwrap_or_default()
+        self.holding(primary).running.as_ref().and_then(Running::watermark).unwrap_or_default()
     }
 
     fn relied_us(&mut self, _: Role, choices: &[u8]) -> u64 {
@@ -271,6 +274,7 @@ impl Driver for Hands {
     }
 
     fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String> {
+        self.holding(primary).end_loan();
         let (running, state) = self.at_work(primary).ok_or(NOT_STARTED)?;
         running.cut(state, wanted)
     }

@@ -1,6 +1,7 @@
 //! All that a worker holds for one role. Dropping it frees the lot and ends its errands.
 
 use super::Process;
+use super::queries::Loan;
 use super::running::Running;
 use super::sink::Sink;
 use super::unapplied::Unapplied;
@@ -22,8 +23,9 @@ const OVERDUE_BYTES_MAX: u64 = 16 << 20;
 const JOINING_OVERDUE_BYTES_MAX: u64 = 4 << 30;
 
 pub(super) struct Holding {
-    /// `None` while it is being restored or copied.
+    /// `None` while it is being restored or copied, or is on loan to a query.
     pub state: Option<State>,
+    pub loan: Option<Loan>,
     pub unapplied: Unapplied,
     /// What a primary will start from, once every change has been applied.
     pub memo: Option<Bytes>,
@@ -53,6 +55,7 @@ impl Holding {
             (process.job.usable_memory_bytes() / UNAPPLIED_MEMORY_DIVISOR).min(UNAPPLIED_MEMORY_BYTES_MAX);
         Holding {
             state: None,
+            loan: None,
             unapplied: Unapplied::new(state_dir(process, role), memory_bytes as usize),
             memo: None,
             repairs: Repairs::default(),
@@ -67,6 +70,13 @@ impl Holding {
     /// The code and the state of a primary that has started.
     pub fn at_work(&mut self) -> Option<(&mut Running, &mut State)> {
         self.running.as_mut().zip(self.state.as_mut())
+    }
+
+    /// Takes its state back from the queries that are reading it, if any are.
+    pub fn end_loan(&mut self) {
+        if let Some(loan) = self.loan.take() {
+            self.state = loan.end();
+        }
     }
 
     pub fn is_behind(&self) -> bool {

@@ -26,6 +26,8 @@ pub(super) enum Note {
     },
     /// A role's state has been restored or copied.
     Loaded(Role, Box<State>),
+    /// A query wants to read a task's state.
+    Borrow(super::queries::Borrower),
     Done(Event),
     /// This primary cannot go on, and no other could.
     Halt(Role, String),

@@ -1,6 +1,6 @@
-//! A worker's one port, on which other workers open links and fetch snapshots.
+//! A worker's one port, on which other workers open links and fetch snapshots, and the leader asks for state.
 
-use super::{Process, links, seeding};
+use super::{Process, links, queries, seeding};
 use crate::net::{self, Purpose};
 use anyhow::Result;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
 
 async fn receive(process: Arc<Process>, tcp: TcpStream, ticket: Ticket) -> Result<()> {
     let is_for_me = |purpose: &Purpose| match purpose {
-        Purpose::Link { to, .. } | Purpose::Snapshot { to, .. } => *to == process.me.id,
+        Purpose::Link { to, .. } | Purpose::Snapshot { to, .. } | Purpose::Query { to } => *to == process.me.id,
         Purpose::Ping { to } => *to == process.me.id.0,
         Purpose::Control { .. } | Purpose::StoreCheck { .. } => false,
     };
@@ -24,6 +24,7 @@ async fn receive(process: Arc<Process>, tcp: TcpStream, ticket: Ticket) -> Resul
         Purpose::Snapshot { task, cut, has_leftover, .. } => {
             seeding::serve(process, stream, task, cut, has_leftover).await
         }
+        Purpose::Query { .. } => queries::serve(process, stream).await,
         Purpose::Control { .. } | Purpose::Ping { .. } | Purpose::StoreCheck { .. } => Ok(()),
     }
 }

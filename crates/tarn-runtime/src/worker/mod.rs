@@ -23,6 +23,7 @@ mod leftovers;
 mod liaison;
 mod links;
 mod listener;
+mod queries;
 mod rounds;
 mod running;
 mod sampling;

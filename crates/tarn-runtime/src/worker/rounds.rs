@@ -15,6 +15,7 @@ use super::holding::Holding;
 use super::inbox::{Note, WAKER};
 use super::liaison::Liaison;
 use super::links::Links;
+use super::queries::Queries;
 use super::running::Running;
 use super::upkeep::Upkeep;
 use crate::net::FromWorker;
@@ -44,6 +45,7 @@ struct Rounds {
     cadence: Cadence,
     upkeep: Upkeep,
     headroom: Headroom,
+    queries: Queries,
     is_exiting: bool,
 }
 
@@ -66,7 +68,8 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
     let (meter, cadence) = (Meter::start(), Cadence::new(Instant::now()));
     let (upkeep, headroom) = (Upkeep::default(), Headroom::new(process.job.settings.memory_bytes));
-    let mut rounds = Rounds { process, worker, hands, meter, cadence, upkeep, headroom, is_exiting: false };
+    let queries = Queries::default();
+    let mut rounds = Rounds { process, worker, hands, meter, cadence, upkeep, headroom, queries, is_exiting: false };
     rounds.review_leftovers();
     let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
     loop {
@@ -108,6 +111,7 @@ impl Rounds {
                     holding.state = Some(*state);
                 }
             }
+            Note::Borrow(borrower) => self.queries.waiting.push(borrower),
             Note::Done(event) => worker.on_event(now, hands, event),
             Note::Halt(role, reason) => worker.halt(role, reason),
             Note::Leave { then_exit } => {
@@ -202,7 +206,7 @@ impl Rounds {
             self.take_readings();
             self.review_leftovers();
         }
-        has_more
+        has_more | self.queries.tend(&self.worker, &mut self.hands.holdings)
     }
 
     /// They may be needed until this worker is a member of a job that has all its standbys.

@@ -8,6 +8,7 @@ use crate::job::Instance;
 use crate::program::{
     EventTime, Failure, PlannedVertex, Share, StageMarker, Stages, StepInput, StepOutput, TaskSetting,
 };
+use crate::status::TaskPosition;
 use crate::threads::die;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -159,6 +160,14 @@ impl Running {
 
     pub fn watermark(&self) -> Option<Watermark> {
         self.stages.watermark()
+    }
+
+    /// How far it has come in its input and in event time, if it is live and has either.
+    pub fn position(&self) -> Option<TaskPosition> {
+        (self.is_live && (self.source.is_some() || self.timing.is_some())).then(|| TaskPosition {
+            partitions: self.source.as_ref().map(Source::partition_positions).unwrap_or_default(),
+            event_time: self.stages.event_progress(),
+        })
     }
 
     /// Whether it is a source that has stopped reading ahead, for want of room.
@@ -319,11 +328,17 @@ impl Running {
     }
 
     pub fn cut(&mut self, state: &mut State, wanted: bool) -> Result<Changed, String> {
+        let memo = self.memo(state)?;
+        Ok(Changed { chunks: state.cut(wanted), memo })
+    }
+
+    /// Has the stages put into `state` all that belongs there, and gives the rest as an encoded [`Memo`].
+    pub fn memo(&mut self, state: &mut State) -> Result<Bytes, String> {
         let stages = self.stages.cut(state).map_err(stop_job)?.into();
         state.end_step();
         let positions = self.source.as_ref().map(Source::positions).unwrap_or_default();
         let memo = postcard::to_stdvec(&Memo { positions, clock_us: self.clock_us, seed: self.seed, stages });
-        Ok(Changed { chunks: state.cut(wanted), memo: memo.expect("a memo can always be encoded").into() })
+        Ok(memo.expect("a memo can always be encoded").into())
     }
 
     /// Rule 12.

@@ -4,6 +4,7 @@ use super::Process;
 use super::inbox::Note;
 use crate::program::{Fetched, Share};
 use crate::retry::{Backoff, persist};
+use crate::status::{PartitionPosition, QUIET_AFTER};
 use crate::threads::Errand;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -105,6 +106,11 @@ impl Source {
 
     pub fn positions(&self) -> Positions {
         self.partitions.iter().map(|(number, partition)| (*number, partition.position)).collect()
+    }
+
+    pub fn partition_positions(&self) -> BTreeMap<u32, PartitionPosition> {
+        let of = |it: &Partition| PartitionPosition { offset: it.position, is_quiet: it.has_waited(QUIET_AFTER) };
+        self.partitions.iter().map(|(number, partition)| (*number, of(partition))).collect()
     }
 
     pub fn is_behind(&self) -> bool {

@@ -4,10 +4,13 @@ mod ahead;
 #[cfg(test)]
 mod fuzz;
 mod open;
+mod peek;
 mod scan;
 mod standby;
 mod step;
 mod upkeep;
+
+pub use peek::Peek;
 
 use crate::cache::{Address, Area, Cache};
 use crate::changes::{Changes, Row};

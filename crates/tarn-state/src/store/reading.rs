@@ -54,6 +54,11 @@ impl Reading {
     /// The body of one of its keys, if that has a row. Blocks, and helps with the reading meanwhile.
     pub(super) fn body(&self, store: &Shared, place: usize) -> Result<Option<&[u8]>> {
         while !self.has(place) && self.read_next(store) {}
+        self.wait_for(place)
+    }
+
+    /// The same without helping, for a reading that was started ahead.
+    pub fn wait_for(&self, place: usize) -> Result<Option<&[u8]>> {
         self.bodies[place].wait().as_ref().map(Option::as_deref).map_err(Clone::clone)
     }
 

@@ -10,6 +10,7 @@ use crate::operators::ENGINE_SLOT;
 use crate::rows::Rows;
 use crate::step::KeyBytes;
 use serde::{Deserialize, Serialize};
+use tarn_runtime::query::RowReader;
 use tarn_state::Row;
 
 /// As a time of expiry.
@@ -70,6 +71,28 @@ pub(crate) fn owner_of(name: &[u8]) -> Option<(u8, &[u8])> {
 /// The same name or key, for a stage that now has `slot`.
 pub(crate) fn renamed(name: &[u8], slot: u8) -> Vec<u8> {
     [&[MARKER, slot], &name[2..]].concat()
+}
+
+/// A chain's length, and what `read` makes of the ids and values of its first `limit` entries. Nothing is written.
+pub(crate) fn read<E>(
+    rows: &mut dyn RowReader,
+    name: &[u8],
+    limit: usize,
+    read: impl Fn(&[u8], &[u8]) -> Result<E>,
+) -> Result<(u64, Vec<E>)> {
+    let head: Head = rows.get(name, ENGINE_SLOT)?.as_deref().map(postcard::from_bytes).transpose()?.unwrap_or_default();
+    let (mut next, mut entries) = (head.first, Vec::new());
+    while let Some(id) = next.filter(|_| entries.len() < limit) {
+        let row = rows.get(&entry_key(name, &id), ENGINE_SLOT)?.ok_or_else(damaged)?;
+        let (links, value): (Links, _) = postcard::take_from_bytes(&row)?;
+        entries.push(read(&id, value)?);
+        next = links.next;
+    }
+    Ok((head.len, entries))
+}
+
+fn entry_key(name: &[u8], id: &[u8]) -> Vec<u8> {
+    [name, b".", id].concat()
 }
 
 fn damaged() -> Fault {
@@ -239,6 +262,6 @@ impl<'a> Chain<'a> {
     }
 
     fn row(&mut self, id: &[u8]) -> Result<Row> {
-        self.rows.resolve(&[&self.name[..], b".", id].concat())
+        self.rows.resolve(&entry_key(&self.name, id))
     }
 }

@@ -35,10 +35,12 @@ pub(crate) mod allowance;
 pub(crate) mod chain;
 mod handles;
 mod purges;
+mod queryable;
 
 pub(crate) use handles::Store;
 pub use handles::{List, Map, Value};
 pub(crate) use purges::Purges;
+pub use queryable::Collection;
 
 use std::marker::PhantomData;
 use std::time::Duration;

@@ -5,7 +5,10 @@
 use super::timers::{Purpose, STEP_TIMERS_MAX, Timers};
 use super::{Bequest, Restore};
 use crate::fault::Result;
+use crate::queryable::Inspection;
 use crate::step::Step;
+use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
 use tarn_protocol::Watermark;
 use tarn_state::State;
 
@@ -14,6 +17,20 @@ pub(super) struct Deadlines {
     /// It never goes back, though the task's may when an idle input wakes.
     pub watermark_us: u64,
     pub timers: Timers,
+}
+
+/// What the stage's memo holds in front of its timers' part.
+#[derive(Default, Serialize, Deserialize)]
+struct Times {
+    watermark_us: u64,
+    /// All its timers are due within this. It tells a query where to look for windows.
+    due: Option<RangeInclusive<u64>>,
+}
+
+impl Times {
+    fn take(memo: &[u8]) -> Result<(Times, &[u8])> {
+        Ok(if memo.is_empty() { (Times::default(), memo) } else { postcard::take_from_bytes(memo)? })
+    }
 }
 
 impl Deadlines {
@@ -53,8 +70,17 @@ impl Deadlines {
     }
 
     fn load(slot: u8, memo: &[u8], state: &mut State) -> Result<Deadlines> {
-        let (watermark_us, memo) = if memo.is_empty() { (0, memo) } else { postcard::take_from_bytes(memo)? };
-        Ok(Deadlines { watermark_us, timers: Timers::restore(slot, Purpose::Stage, memo, state)? })
+        let (Times { watermark_us, due }, memo) = Times::take(memo)?;
+        let mut timers = Timers::restore(slot, Purpose::Stage, memo, state)?;
+        timers.latest_us = due.map_or(0, |due| *due.end());
+        Ok(Deadlines { watermark_us, timers })
+    }
+
+    /// Shows the stage's watermark, and gives the times between which its timers are due, if it has any.
+    pub fn show(it: &mut Inspection<'_>) -> Result<Option<RangeInclusive<u64>>> {
+        let (Times { watermark_us, due }, _) = Times::take(it.memo)?;
+        it.add("watermark_us", &Some(watermark_us).filter(|time_us| *time_us > 0));
+        Ok(due)
     }
 
     /// Takes the highest of its forebears' watermarks. With any lower, a window that one had closed could open again.
@@ -66,6 +92,7 @@ impl Deadlines {
     }
 
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        Ok([postcard::to_stdvec(&self.watermark_us)?, self.timers.cut(state)?].concat())
+        let due = self.timers.next_us().map(|next_us| next_us..=self.timers.latest_us);
+        Ok([postcard::to_stdvec(&Times { watermark_us: self.watermark_us, due })?, self.timers.cut(state)?].concat())
     }
 }

@@ -11,6 +11,7 @@ use crate::encoding::{Data, decode, encode};
 use crate::fault::Result;
 use crate::lineage::Lineage;
 use crate::pipe::Tag;
+use crate::queryable::{Inspection, json};
 use crate::step::Step;
 use crate::time::{Timed, time_of};
 use crate::windowed::Joined;
@@ -120,7 +121,10 @@ impl<L: Data + Timed, R: Data + Timed> Operator for IntervalJoin<L, R> {
                 output.push(Tag { lineage: left_lineage.child(right_lineage.0), ..tag }, Joined { left, right });
             };
             match &record {
-                _ if time_of(&record) < buckets.deadlines.watermark_us => late.push(tag, record),
+                _ if time_of(&record) < buckets.deadlines.watermark_us => {
+                    step.count_late();
+                    late.push(tag, record)
+                }
                 Either::Left(left) => buckets.meet(step, (LEFT, tag, left), |lineage, right| {
                     pair((tag.lineage, left.clone()), (lineage, right));
                 })?,
@@ -164,4 +168,25 @@ impl<L: Data + Timed, R: Data + Timed> Operator for IntervalJoin<L, R> {
     fn next_timer_us(&self) -> Option<u64> {
         self.buckets.deadlines.next_timer_us()
     }
+}
+
+/// Shows the records that the key keeps on each side.
+pub(crate) fn show<L: Data, R: Data>(it: &mut Inspection<'_>, before_us: u64, after_us: u64) -> Result<()> {
+    let buckets =
+        Buckets { slot: it.slot, reach_us: [after_us, before_us], deadlines: Deadlines::default(), last_us: None };
+    // A bucket's timer is due in one of the two stretches after its own.
+    let stretches = Deadlines::show(it)?.map(|due| buckets.covering(&due));
+    let probes = it.probes(stretches.into_iter().flat_map(|them| them.start().saturating_sub(2)..=*them.end()));
+    for (side, field) in [(LEFT, "left"), (RIGHT, "right")] {
+        let read = |_: &[u8], entry: &[u8]| {
+            let (_, record) = postcard::take_from_bytes::<(u64, Lineage)>(entry)?;
+            Ok(if side == LEFT { json(&decode::<L>(record)?) } else { json(&decode::<R>(record)?) })
+        };
+        let mut records = Vec::new();
+        for bucket in &probes {
+            records.extend(it.chain(&buckets.name(it.key, side, *bucket), it.limit - records.len(), read)?.1);
+        }
+        it.add(field, &records);
+    }
+    Ok(())
 }

@@ -25,9 +25,10 @@ use crate::fault::Result;
 use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
 use crate::task::Slots;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use tarn_connectors::partition_of;
-use tarn_protocol::VertexId;
+use tarn_protocol::{VertexId, Watermark};
 use tarn_state::State;
 
 /// The slot for the engine's own rows. No stage is given it, so their keys may equal a job's without harm.
@@ -68,6 +69,11 @@ pub(crate) trait Operator {
     /// Fails if it could not read this value in its slot.
     fn check_value(&self, _value: &[u8]) -> Result<()> {
         Ok(())
+    }
+
+    /// For a timed source, each partition's watermark.
+    fn partition_watermarks(&self) -> Option<&BTreeMap<u32, Watermark>> {
+        None
     }
 
     fn awaits_answers(&self) -> bool {

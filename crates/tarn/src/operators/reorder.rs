@@ -11,6 +11,7 @@ use crate::encoding::{Data, as_stored, decode, encode};
 use crate::fault::{Result, catch};
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Reader, Tag};
+use crate::queryable::Inspection;
 use crate::rows::{Rows, Watch};
 use crate::step::{KeyBytes, Resolved, Step};
 use foldhash::HashMap;
@@ -181,6 +182,15 @@ impl Shelves {
         state.clear(row, ENGINE_SLOT);
         Ok(records)
     }
+}
+
+/// Shows whose turn it is, and the records at the front of the line with their numbers.
+pub(crate) fn show<T: Data>(it: &mut Inspection<'_>, first: u64) -> Result<()> {
+    let line: Line<T> = it.value(it.key)?.unwrap_or_default();
+    it.add("next", &line.next.max(first));
+    it.add_list("waiting", line.waiting.iter().map(|(number, _, record)| (number, record)));
+    it.is_truncated |= line.shelved > 0;
+    Ok(())
 }
 
 fn records_in<T: Data>(state: &State, shelf: Row) -> Result<Vec<(Lineage, T)>> {

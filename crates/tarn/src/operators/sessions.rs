@@ -2,11 +2,13 @@
 
 use super::deadlines::Deadlines;
 use super::values::Values;
+use super::windows::OpenWindow;
 use super::{Bequest, Operator, Pipes, Restore};
 use crate::encoding::{Data, decode, decode_key};
 use crate::fault::Result;
 use crate::lineage::Lineage;
 use crate::pipe::{Rank, Tag};
+use crate::queryable::Inspection;
 use crate::step::Step;
 use crate::time::{Timed, time_of};
 use crate::windowed::Window;
@@ -53,6 +55,7 @@ where
         step.attempt_each(records, &mut self.pipes.side.write(), |step, late, tag, record| {
             let start_us = time_of(&record);
             if start_us < self.deadlines.watermark_us {
+                step.count_late();
                 late.push(tag, record);
                 return Ok(());
             }
@@ -135,6 +138,15 @@ where
     fn next_timer_us(&self) -> Option<u64> {
         self.deadlines.next_timer_us()
     }
+}
+
+/// Shows the key's open sessions.
+pub(crate) fn show<A: Data>(it: &mut Inspection<'_>) -> Result<()> {
+    Deadlines::show(it)?;
+    let open: Vec<Session<A>> = it.value(it.key)?.unwrap_or_default();
+    let describe = |Session { start_us, end_us, value, .. }| OpenWindow { start_us, end_us, value };
+    it.add_list("windows", open.into_iter().map(describe));
+    Ok(())
 }
 
 /// Folds a record into the session that its time and the gap after it touch, or into a new one.

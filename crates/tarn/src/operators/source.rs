@@ -88,6 +88,10 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
         Ok(())
     }
 
+    fn partition_watermarks(&self) -> Option<&BTreeMap<u32, Watermark>> {
+        self.partitions.as_ref()
+    }
+
     fn cut(&mut self, _: &mut State) -> Result<Vec<u8>> {
         Ok(self.partitions.as_ref().map(postcard::to_stdvec).transpose()?.unwrap_or_default())
     }

@@ -9,6 +9,7 @@ use crate::encoding::{Data, decode};
 use crate::fault::Result;
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Reader, Tag};
+use crate::queryable::Inspection;
 use crate::step::Step;
 use std::marker::PhantomData;
 use std::rc::Rc;
@@ -175,4 +176,11 @@ where
     fn next_timer_us(&self) -> Option<u64> {
         self.memory.timers.next_us().into_iter().chain(self.memory.purges.timers.next_us()).min()
     }
+}
+
+/// Shows the key's value, which is null while it is the default.
+pub(crate) fn show<S: Data>(it: &mut Inspection<'_>) -> Result<()> {
+    let value = it.value::<S>(it.key)?;
+    it.add("value", &value);
+    Ok(())
 }

@@ -51,6 +51,8 @@ pub(crate) struct Timers {
     /// Tells its rows from those of other sets of timers.
     owner: Owner,
     counts: Counts,
+    /// No timer that has been set since the restore is due later.
+    pub latest_us: u64,
     /// Takes each new timer that is due no sooner than its last.
     open: Run,
     open_until_us: u64,
@@ -92,6 +94,7 @@ impl Timers {
     pub fn set(&mut self, due_us: u64, key: &[u8]) {
         let turn = Turn { due_us, serial: self.counts.next_serial };
         self.counts.next_serial += 1;
+        self.latest_us = self.latest_us.max(due_us);
         if due_us >= self.open_until_us {
             self.append(turn, key)
         } else {

@@ -7,9 +7,11 @@ use crate::encoding::{Data, decode, decode_key};
 use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
 use crate::pipe::{Rank, Tag};
+use crate::queryable::Inspection;
 use crate::step::Step;
 use crate::time::{Timed, time_of};
 use crate::windowed::{Window, Windows};
+use serde::Serialize;
 use std::sync::Arc;
 use tarn_state::State;
 
@@ -38,6 +40,7 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> F
             let time_us = time_of(&record);
             let (mut ends, first_place) = (self.windows.ends_around(time_us).peekable(), places.len());
             if ends.peek().is_some_and(|end_us| *end_us <= self.deadlines.watermark_us) {
+                step.count_late();
                 late.push(tag, record);
                 return Ok(());
             }
@@ -141,6 +144,28 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> O
     fn next_timer_us(&self) -> Option<u64> {
         self.deadlines.next_timer_us()
     }
+}
+
+/// A window or a session that has yet to close, as it is shown.
+#[derive(Serialize)]
+pub(super) struct OpenWindow<A> {
+    pub start_us: u64,
+    pub end_us: u64,
+    pub value: A,
+}
+
+/// Shows the key's open windows. Each has a timer at its end, so it looks for those that end among the stage's timers.
+pub(crate) fn show<A: Data>(it: &mut Inspection<'_>, Windows { length_us, step_us }: Windows) -> Result<()> {
+    let (due, mut open) = (Deadlines::show(it)?, Vec::new());
+    for end_us in it.probes(due.into_iter().flat_map(|due| due.step_by(step_us as usize))) {
+        let value = it.value::<Option<A>>(&[it.key, &end_us.to_be_bytes()].concat())?.flatten();
+        open.extend(value.map(|value| OpenWindow { start_us: end_us.saturating_sub(length_us), end_us, value }));
+        if open.len() > it.limit {
+            break;
+        }
+    }
+    it.add_list("windows", open);
+    Ok(())
 }
 
 fn key_of_row(row_key: &[u8]) -> &[u8] {

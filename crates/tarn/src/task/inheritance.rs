@@ -21,7 +21,7 @@ struct Heir<'a> {
 impl Task {
     pub(super) fn take_share(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
         let Legacy { version, heirs: names, memo, state: left } = legacy;
-        let Memo { slots, parts, keeps_lineage } = blame(self.first_stage(), || Ok(postcard::from_bytes(memo)?))?;
+        let Memo { slots, parts, keeps_lineage, .. } = blame(self.first_stage(), || Ok(postcard::from_bytes(memo)?))?;
         let (portion, mut heirs) = (self.portion, BTreeMap::new());
         for (stage, operator) in Member::stages(&mut self.members).filter(|(stage, _)| names.contains(*stage)) {
             let both = slots.find(stage).zip(self.slots.find(stage));

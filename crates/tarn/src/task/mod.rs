@@ -22,7 +22,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use tarn_connectors::StreamId;
 use tarn_protocol::{VertexId, Watermark};
-use tarn_runtime::program::{EventTime, Failure, Legacy, Program, StageMarker, Stages, StepInput, StepOutput};
+use tarn_runtime::program::{
+    EventProgress, EventTime, Failure, Legacy, Program, StageMarker, Stages, StepInput, StepOutput,
+};
 use tarn_state::State;
 
 pub(crate) struct Task {
@@ -50,6 +52,9 @@ struct Member {
     marker: StageMarker,
     operator: Box<dyn Operator>,
     outputs: Vec<Rc<dyn AnyPipe>>,
+    /// That of its output after the last step.
+    watermark: Watermark,
+    late_records: u64,
 }
 
 /// What a cut holds beside state. Everything in it goes by a stage's name.
@@ -59,6 +64,15 @@ struct Memo {
     parts: BTreeMap<String, bytes::Bytes>,
     /// Whether its timers have lineages, which depends on the stages after it.
     keeps_lineage: bool,
+    /// For each stage that has had any. They are kept here so that a replay counts none twice.
+    late_records: BTreeMap<String, u64>,
+}
+
+/// A stage's slot, and its part of a task's memo.
+pub(crate) fn part_of_memo(memo: &[u8], stage: &str) -> Result<(u8, bytes::Bytes)> {
+    let Memo { slots, mut parts, .. } = postcard::from_bytes(memo)?;
+    let slot = slots.find(stage).ok_or_else(|| Fault::new("it has no slot in its task's state"))?;
+    Ok((slot, parts.remove(stage).unwrap_or_default()))
 }
 
 /// The stages that have a slot in this task's rows, in the order of their slots. A slot is never given out twice.
@@ -88,17 +102,11 @@ impl Task {
         if !vertex.edges_in.is_empty() {
             let operator = Box::new(Entry::new(&mut wiring));
             let label = Label::After(stages.first().cloned().unwrap_or_default());
-            members.push(Member {
-                marker: StageMarker::of(label.stage()),
-                label,
-                operator,
-                outputs: std::mem::take(&mut wiring.written),
-            });
+            members.push(Member::new(label, operator, &mut wiring));
         }
         for node in &vertex.nodes {
             let operator = (node.operator)(&mut wiring);
-            let (label, marker) = (node.label.clone(), StageMarker::of(node.label.stage()));
-            members.push(Member { label, marker, operator, outputs: std::mem::take(&mut wiring.written) });
+            members.push(Member::new(node.label.clone(), operator, &mut wiring));
         }
         let salt = (wiring.setting.vertex.0 as u64) << 48 | u64::from(wiring.setting.index) << 32;
         let is_awaited = wiring.graph.has_watermarks(wiring.setting.vertex);
@@ -135,6 +143,15 @@ impl Task {
 }
 
 impl Member {
+    fn new(label: Label, operator: Box<dyn Operator>, wiring: &mut Wiring<'_>) -> Member {
+        let (marker, outputs) = (StageMarker::of(label.stage()), std::mem::take(&mut wiring.written));
+        Member { label, marker, operator, outputs, watermark: Watermark::default(), late_records: 0 }
+    }
+
+    fn is_stage(&self) -> bool {
+        matches!(self.label, Label::Stage(_))
+    }
+
     /// The stages of a task, leaving out its plumbing.
     fn stages(members: &mut [Member]) -> impl Iterator<Item = (&str, &mut Box<dyn Operator>)> {
         members.iter_mut().filter_map(|member| match &member.label {
@@ -146,7 +163,7 @@ impl Member {
 
 impl Stages for Task {
     fn restore(&mut self, memo: &[u8], state: &mut State) -> Result<(), Failure> {
-        let Memo { mut slots, mut parts, .. } = match memo {
+        let Memo { mut slots, mut parts, late_records, .. } = match memo {
             [] => Memo::default(),
             _ => blame(self.first_stage(), || Ok(postcard::from_bytes(memo)?))?,
         };
@@ -155,6 +172,9 @@ impl Stages for Task {
             blame(stage, || operator.restore(Restore { stage, memo: &memo, slots: &mut slots, state }))?;
         }
         self.slots = slots;
+        for member in self.members.iter_mut().filter(|member| member.is_stage()) {
+            member.late_records = late_records.get(member.label.stage()).copied().unwrap_or(0);
+        }
         let Some((stage, _)) = parts.pop_first() else { return Ok(()) };
         let reason = "it has timers or lookups outstanding, but is no longer in the job; put it back".to_owned();
         Err(Failure::Stage { stage, reason })
@@ -174,6 +194,14 @@ impl Stages for Task {
 
     fn watermark(&self) -> Option<Watermark> {
         self.watermark
+    }
+
+    fn event_progress(&self) -> EventProgress {
+        let stages = self.members.iter().filter(|member| member.is_stage() && self.event_time.is_some());
+        EventProgress {
+            stages: stages.map(|member| (member.watermark, member.late_records)).collect(),
+            partitions: self.operators().find_map(Operator::partition_watermarks).cloned().unwrap_or_default(),
+        }
     }
 
     fn go_live(&mut self) {
@@ -221,7 +249,7 @@ impl Stages for Task {
         if input.is_sampled {
             blame(self.members[0].label.stage(), || step.finish_trials(|stage| StageMarker::of(stage).enter()))?;
         }
-        for Member { label, marker, operator, outputs } in &mut self.members {
+        for Member { label, marker, operator, outputs, watermark, late_records } in &mut self.members {
             marker.enter();
             step.stage = label.stage();
             blame(label.stage(), || {
@@ -231,6 +259,8 @@ impl Stages for Task {
                 }
                 Ok(())
             })?;
+            *watermark = step.watermark;
+            *late_records += std::mem::take(&mut step.output.late_records);
         }
         self.watermark = self.watermark.and(Some(step.watermark));
         output.witnesses.resize(output.witnesses.len().max(self.stage_count), 0);
@@ -238,7 +268,9 @@ impl Stages for Task {
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>, Failure> {
-        let mut memo = Memo { slots: self.slots.clone(), parts: BTreeMap::new(), keeps_lineage: self.keeps_lineage };
+        let mut memo = Memo { slots: self.slots.clone(), keeps_lineage: self.keeps_lineage, ..Memo::default() };
+        let with_late = self.members.iter().filter(|member| member.late_records > 0);
+        memo.late_records.extend(with_late.map(|member| (member.label.stage().to_owned(), member.late_records)));
         for (stage, operator) in Member::stages(&mut self.members) {
             let part = blame(stage, || operator.cut(state))?;
             if !part.is_empty() {
