@@ -4,7 +4,7 @@ import { byId } from "./dom.js";
 
 // The page's address, less any name and password in it, which `fetch` would refuse.
 const BASE = location.origin + location.pathname;
-const PATIENCE_MS = 10_000;
+const PATIENCE_MS = 15_000;
 const TOKEN_KEY = "tarn-token";
 
 /** An answer other than 200. A spare coordinator's says where the leader is. */
@@ -16,14 +16,14 @@ export class Refusal extends Error {
 }
 
 export const get = async (path) => (await request("GET", path)).json();
-export const post = (path) => request("POST", path);
+export const post = (path, body) => request("POST", path, body);
 
-async function request(method, path) {
+async function request(method, path, body) {
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_KEY);
     // With a token of our own, the browser must not answer a refusal by asking for a password.
     const proof = token ? { headers: { Authorization: `Bearer ${token}` }, credentials: "omit" } : {};
-    const response = await fetch(new URL(path, BASE), { method, ...proof, signal: AbortSignal.timeout(PATIENCE_MS) });
+    const response = await fetch(new URL(path, BASE), { method, body, ...proof, signal: AbortSignal.timeout(PATIENCE_MS) });
     if (response.ok) return response;
     const refusal = new Refusal(response.status, await response.json().catch(() => ({})));
     if (![401, 403].includes(response.status) || !(await askForToken(refusal.message))) throw refusal;

@@ -7,6 +7,8 @@ export const whole = (number) => number.toLocaleString("en");
 export const short = (number) => SHORT.format(number).replace("K", "k");
 export const counted = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const timeOfDay = (unixMs) => new Date(unixMs).toLocaleTimeString("en-GB");
+/** In UTC, since the records of a job may be from anywhere. No date is later than the year 9999. */
+export const eventTime = (us) => new Date(Math.min(us / 1000, 253_402_300_799_000)).toISOString().slice(0, 19).replace("T", " ");
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
 
 export function bytes(count) {

@@ -1,18 +1,32 @@
-// The job graph, with a box for each vertex however many tasks it has, and the tasks of the chosen one.
+// The job graph, from its input streams to its output: a box for each vertex however many tasks it has, with its stages
+// as they branch. Below it, the tasks of the chosen vertex.
 
-import { aside, byId, html, meter, show, svg, table } from "./dom.js";
-import { counted, short, whole } from "./format.js";
+import { aside, byId, html, meter, show, table } from "./dom.js";
+import { counted, eventTime, short, sum, whole } from "./format.js";
+import { arrange, arrow, drawLayers } from "./layout.js";
 
 const TASKS_SHOWN = 12;
 /** Less pushback than this is not worth a colour. */
 const NOTABLE_PERCENT = 10;
+/** The least widths, gaps included. A graph that would not fit across the page runs down it. */
+const [VERTEX_PIXELS, STREAMS_PIXELS] = [192, 180];
 
 export function showGraph({ status, chosen }) {
-  const columns = columnsOf(status.vertices);
-  const boxes = status.vertices.map((vertex, id) => box(vertex, id, status.bottleneck, chosen));
-  const stack = (column) => html("div", boxes.filter((_, id) => columns[id] === column));
-  show(byId("vertices"), Array.from({ length: Math.max(-1, ...columns) + 1 }, (_, column) => stack(column)));
-  show(byId("edges"), edges(status.vertices, columns));
+  const { layers, paths } = arrange(nodesOf(status.vertices));
+  const isDown = (layers.length - 2) * VERTEX_PIXELS + STREAMS_PIXELS > byId("graph").parentElement.clientWidth;
+  const branches = status.vertices.map((vertex, id) => arrange(chainsOf(vertex, id)));
+  const draw = (node) => (node.vertex ? box(node, branches[node.index], status.bottleneck, chosen) : stream(node));
+  byId("vertices").className = isDown ? "down" : "across";
+  show(byId("vertices"), drawLayers(layers, draw));
+
+  const frame = byId("graph").getBoundingClientRect();
+  const isHeld = ([{ vertex }, ...rest]) =>
+    vertex?.load.pushed_back_percent >= NOTABLE_PERCENT && vertex.load.pushed_back_by === (rest.at(-1).vertex ? "consumers" : "commits");
+  show(
+    byId("edges"),
+    paths.map((path) => arrow(path, frame, isDown, isHeld(path) && "held")),
+    branches.map(({ paths }) => paths.map((path) => arrow(path, frame, true, "branch"))),
+  );
   show(byId("tasks"), chosen.vertex && tasks(status, Number(chosen.vertex)));
 
   byId("bottleneck").className = status.bottleneck ? "notice warn" : "aside";
@@ -24,55 +38,61 @@ function verdict({ bottleneck, state }) {
   return state === "running" ? "No bottleneck: nothing is held up, and every worker has time to spare." : "Not every task is live.";
 }
 
-/** Each vertex goes after all its upstreams, and a source just before its first consumer. */
-function columnsOf(vertices) {
-  const columns = [];
-  for (const { upstreams } of vertices) columns.push(Math.max(-1, ...upstreams.map((id) => columns[id])) + 1);
-  return columns.map((column, id) => {
-    const consumers = columns.filter((_, other) => vertices[other].upstreams.includes(id));
-    return column === 0 && consumers.length > 0 ? Math.min(...consumers) - 1 : column;
-  });
+/** Input streams, vertices, and then outputs. A stream that several vertices read or write is drawn once. */
+function nodesOf(vertices) {
+  const [sources, boxes, outputs] = [new Map(), [], new Map()];
+  const find = (streams, key, fields) => streams.get(key) ?? streams.set(key, { ...fields, inputs: [], notes: [] }).get(key);
+  for (const [index, vertex] of vertices.entries()) {
+    const node = { id: `vertex-${index}`, index, vertex, inputs: vertex.upstreams.map((upstream) => boxes[upstream]) };
+    boxes.push(node);
+    if (vertex.source) {
+      const input = find(sources, vertex.source, { id: `input-${sources.size}`, name: vertex.source });
+      input.notes = vertex.lag !== null ? [counted(vertex.partitions.length, "partition")] : [];
+      node.inputs.push(input);
+    }
+    for (const { name, table, stages } of vertex.outputs) {
+      const output = find(outputs, `${table} ${name}`, { id: `output-${outputs.size}`, name, isLast: true });
+      output.notes.push(...(table ? ["table"] : stages.map((stage) => `from ${stage}`)));
+      output.inputs.push(node);
+    }
+  }
+  return [...sources.values(), ...boxes, ...outputs.values()];
 }
 
-function box({ stages, parallelism, source, sink, load }, id, bottleneck, chosen) {
-  const isHeld = load.pushed_back_percent >= NOTABLE_PERCENT;
-  const facts = [counted(parallelism, "task"), source && `reads ${source}`, sink && "sink"].filter(Boolean).join(" · ");
+const stream = ({ id, name, notes }) => html("span.stream", { id }, html("b", name), notes.map((note) => html("small", note)));
+
+/** A vertex's stages, gathered into chains: runs in which nothing branches off or joins in. */
+function chainsOf({ stages, stage_inputs }, vertex) {
+  const inputsOf = (stage) => (Object.hasOwn(stage_inputs, stage) ? stage_inputs[stage] : []).filter((it) => stages.includes(it));
+  const feedsOne = (stage) => stages.filter((later) => inputsOf(later).includes(stage)).length === 1;
+  const chains = [];
+  const chainOf = (stage) => chains.find((chain) => chain.stages.includes(stage));
+  for (const stage of stages) {
+    const inputs = inputsOf(stage);
+    if (inputs.length === 1 && feedsOne(inputs[0])) chainOf(inputs[0]).stages.push(stage);
+    else chains.push({ id: `chain-${vertex}-${chains.length}`, stages: [stage], inputs: inputs.map(chainOf) });
+  }
+  return chains;
+}
+
+function box({ id, index, vertex }, { layers }, bottleneck, chosen) {
+  const { parallelism, load, lag, event_time, awaits_watermark } = vertex;
+  const chain = ({ id, stages }) => html("span.stages", { id }, stages.map((stage) => html("span", stage)));
+  const fact = (name, value, kind) => html("span.gauge", name, html("span.fact", { is: kind }, value));
+  const late = sum(event_time, (stage) => stage.late_records);
+  const watermarkUs = Math.min(...event_time.map((stage) => stage.watermark_us ?? 0));
   return html(
     "button.vertex",
-    { "data-vertex": id, "aria-pressed": chosen.vertex === String(id), is: bottleneck?.vertex === id && "limiting" },
-    html("span.stages", stages.map((stage) => html("span", stage))),
-    html("small.facts", { title: facts }, facts),
-    html("b", short(load.records_per_second), html("small", " records/s")),
+    { id, "data-vertex": index, "aria-pressed": chosen.vertex === String(index), is: bottleneck?.vertex === index && "limiting" },
+    html("span", { is: layers.flat().length > 1 && "branches" }, drawLayers(layers, chain)),
+    html("b", short(load.records_per_second), html("small", ` records/s · ${counted(parallelism, "task")}`)),
     html("span.gauge", "busy", meter(load.busy_percent)),
     html("span.gauge", "pushed back", meter(load.pushed_back_percent, "warn")),
-    isHeld && html("small.cause", `waits for ${load.pushed_back_by}`),
+    vertex.source && fact("lag", lag === null ? "–" : whole(lag)),
+    awaits_watermark && event_time.length > 0 && fact("watermark", watermarkUs ? eventTime(watermarkUs).slice(-8) : "none yet"),
+    late > 0 && fact("late records", whole(late), "cause"),
+    load.pushed_back_percent >= NOTABLE_PERCENT && html("small.cause", `waits for ${load.pushed_back_by}`),
   );
-}
-
-/** Drawn once the boxes have been laid out. An edge that skips a column goes round underneath. */
-function edges(vertices, columns) {
-  const frame = byId("graph").getBoundingClientRect();
-  const place = (id) => {
-    const { left, right, top, height } = document.querySelector(`[data-vertex="${id}"]`).getBoundingClientRect();
-    return { left: left - frame.left, right: right - frame.left, y: top - frame.top + height / 2 };
-  };
-  const bend = (x1, y1, x2, y2) => `C${(x1 + x2) / 2},${y1} ${(x1 + x2) / 2},${y2} ${x2},${y2}`;
-  const gap = parseFloat(getComputedStyle(byId("vertices")).columnGap);
-  const edge = (producer, consumer) => {
-    const [from, to, lane] = [place(producer), place(consumer), frame.height - 3];
-    const way =
-      columns[consumer] === columns[producer] + 1
-        ? bend(from.right, from.y, to.left - 6, to.y)
-        : `${bend(from.right, from.y, from.right + gap, lane)} H${to.left - gap} ${bend(to.left - gap, lane, to.left - 6, to.y)}`;
-    const { pushed_back_by, pushed_back_percent } = vertices[producer].load;
-    return svg(
-      "g",
-      { is: pushed_back_by === "consumers" && pushed_back_percent >= NOTABLE_PERCENT && "held" },
-      svg("path.way", { d: `M${from.right},${from.y} ${way}` }),
-      svg("path.head", { d: `M${to.left},${to.y} l-7,-4 v8 z` }),
-    );
-  };
-  return vertices.map(({ upstreams }, consumer) => upstreams.map((producer) => edge(producer, consumer)));
 }
 
 function tasks({ workers }, vertex) {

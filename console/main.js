@@ -4,8 +4,10 @@ import { get, post } from "./api.js";
 import { showChart } from "./chart.js";
 import { byId } from "./dom.js";
 import { showGraph } from "./graph.js";
+import { showInput } from "./input.js";
 import { showLogs } from "./logs.js";
 import { showRecoveries } from "./recoveries.js";
+import { askForState, showStateForm } from "./state.js";
 import { showNotices, showSummary } from "./summary.js";
 import { showWorkers } from "./workers.js";
 
@@ -13,8 +15,9 @@ const INTERVAL_MS = 1000;
 /** A large job's status is a megabyte or more, and is asked for less often. */
 const INTERVAL_MS_PER_WORKER = 4;
 const THEME_KEY = "tarn-theme";
+const PARTS = [showSummary, showGraph, showInput, showStateForm, showChart, showRecoveries, showWorkers, showLogs];
 
-/** All that the page is drawn from. `chosen` has the vertex, the worker and the recovery that were clicked. */
+/** All that the page is drawn from. `chosen` has the vertex, the worker, the recovery and the waivers that were clicked. */
 const view = {
   status: null,
   history: { now_unix_ms: Date.now(), commit_delays: [], checkpoints: [], errors: [], output: [] },
@@ -28,7 +31,7 @@ function draw() {
   document.body.classList.toggle("stale", view.trouble !== null);
   if (!view.status) return;
   document.querySelector("main").hidden = false;
-  for (const showPart of [showSummary, showGraph, showChart, showRecoveries, showWorkers, showLogs]) showPart(view);
+  for (const showPart of PARTS) showPart(view);
 }
 
 async function refresh() {
@@ -58,7 +61,7 @@ async function kill() {
 }
 
 function choose(event) {
-  const target = event.target.closest("[data-vertex], [data-worker], [data-recovery]");
+  const target = event.target.closest("[data-vertex], [data-worker], [data-recovery], [data-waivers]");
   if (!target) return;
   const [[kind, value]] = Object.entries(target.dataset);
   view.chosen[kind] = view.chosen[kind] === value ? undefined : value;
@@ -75,6 +78,7 @@ function switchTheme() {
 document.documentElement.dataset.theme = localStorage.getItem(THEME_KEY) ?? "";
 byId("theme").addEventListener("click", switchTheme);
 byId("kill").addEventListener("click", kill);
+byId("query").addEventListener("submit", askForState);
 addEventListener("click", choose);
 addEventListener("resize", draw);
 

@@ -1,4 +1,4 @@
-// The top of the page: the job's condition, whatever needs attention, and five figures.
+// The top of the page: the job's condition, whatever needs attention, and six figures.
 
 import { Refusal } from "./api.js";
 import { bar, byId, html, show } from "./dom.js";
@@ -13,7 +13,7 @@ export function showSummary({ status, history, chosen }) {
   document.title = `${status.job || "Tarn"}: ${state}`;
   const pill = html("span.pill", { is: TONES[status.state] ?? "warn" }, state);
   show(byId("condition"), html("h1", html("span", "Tarn"), status.job), pill, protection(status));
-  show(byId("figures"), input(status), delay(history), workers(status), checkpoint(status, history), recoveries(status));
+  show(byId("figures"), input(status), lag(status), delay(history), workers(status), checkpoint(status, history), recoveries(status));
 
   const textContent = `Kill ${chosen.worker ?? "a worker"}`;
   Object.assign(byId("kill"), { hidden: !status.kill_button, disabled: !status.protected, textContent });
@@ -30,6 +30,13 @@ const figure = (name, value, note) => html("div.figure", html("h2", name), html(
 function input({ vertices }) {
   const rate = sum(vertices.filter((vertex) => vertex.source), (vertex) => vertex.load.records_per_second);
   return figure("Input", `${short(rate)}/s`, `records, into ${counted(sum(vertices, (it) => it.parallelism), "task")}`);
+}
+
+function lag({ vertices }) {
+  const sources = vertices.filter((vertex) => vertex.source);
+  if (sources.length === 0 || sources.some((source) => source.lag === null)) return figure("Input lag", "–", "not known just now");
+  const total = sum(sources, (source) => source.lag);
+  return figure("Input lag", short(total), total === 0 ? "all input has been read" : "offsets yet to be read");
 }
 
 function delay({ commit_delays, now_unix_ms }) {
@@ -54,23 +61,33 @@ function recoveries({ takeovers, rollbacks, handovers }) {
   return figure("Takeovers", whole(takeovers), `${counted(rollbacks, "rollback")}, ${counted(handovers, "handover")}`);
 }
 
-export function showNotices({ status, trouble, killTrouble }) {
+export function showNotices({ status, chosen, trouble, killTrouble }) {
   show(
     byId("notices"),
     trouble && html("p.notice.warn", explain(trouble)),
     killTrouble && html("p.notice.warn", killTrouble),
     status?.error && html("p.notice.bad", html("b", "The job has stopped: "), status.error),
-    status?.waivers.map(waiver),
-    status?.warnings.map((warning) => html("p.notice.warn", warning)),
+    status?.warnings.map((warning) => html("p.notice.warn", html("b", "Warning: "), warning)),
     status?.progress.map(progress),
+    status?.waivers.length > 0 && waivers(status.waivers, chosen.waivers),
   );
 }
 
-function waiver({ at_unix_ms, error, checkpoint, losses }) {
-  const when = new Date(at_unix_ms).toLocaleString();
-  const headline = `${when}: an operator had the job go on from checkpoint ${checkpoint} without replay`;
-  const lines = [`It had failed: ${error}`, ...losses].map((line) => html("li", line));
-  return html("div.notice.calm", html("b", headline), html("ul", lines));
+/** They stay in the status for good, so they take one line until they are asked for. */
+function waivers(all, isOpen) {
+  const when = ({ at_unix_ms }) => new Date(at_unix_ms).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+  const times = all.length === 1 ? "on" : `${all.length} times, last on`;
+  const details = (waiver) => [
+    html("p", html("b", when(waiver)), waiver.checkpoint === "0.0.0" ? ", from its first start" : `, from checkpoint ${waiver.checkpoint}`),
+    html("ul", [`It had failed: ${waiver.error}`, ...waiver.losses].map((line) => html("li", line))),
+  ];
+  return html(
+    "div.notice.waivers",
+    html("b", "Not exactly once: "),
+    `an operator had the job go on without replay ${times} ${when(all.at(-1))}. `,
+    html("button.plain", { "data-waivers": "open", "aria-expanded": Boolean(isOpen) }, isOpen ? "Hide" : "Show what was given up"),
+    isOpen && all.toReversed().map(details),
+  );
 }
 
 function explain(error) {

@@ -63,6 +63,13 @@ groups:
         annotations:
           summary: "{{ $labels.vertex }} limits {{ $labels.job }}. The console says why."
 
+      - alert: TarnFallingBehind
+        expr: min_over_time(tarn_source_lag_records[10m]) > 0 and deriv(tarn_source_lag_records[10m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.job }} is {{ $value | humanize }} offsets behind in {{ $labels.stream }}, and that is growing."
+
       - alert: TarnCertificateExpiring
         expr: tarn_certificate_expiry_timestamp_seconds - time() < 7 * 86400
         for: 5m

@@ -4,6 +4,7 @@ use crate::browser::Browser;
 use crate::{ONE_AT_A_TIME, agent, binaries, with_job};
 use anyhow::{Result, ensure};
 use std::fs;
+use std::io::Write;
 use std::process::{Command, Stdio};
 use tarn_bench::patience::wait_for;
 use tarn_bench::rig::Group;
@@ -34,7 +35,8 @@ fn it_shows_a_running_job_and_the_recovery_that_its_button_causes() {
         browser.await_text("#figures", "k/s")?;
         browser.await_text("#output", "verdicts")?;
         browser.await_text("#checkpoints", "iB")?;
-        ensure!(browser.count("#workers tbody tr")? == 4 && browser.count("#edges g")? == 5);
+        ensure!(browser.count("#workers tbody tr")? == 4 && browser.count("#edges g:not(.branch)")? == 10);
+        ensure!(browser.count(".stream")? == 4, "the two inputs and the two outputs are not all drawn");
         ensure!(browser.count("#chart .p99")? > 0, "the chart has no line");
 
         run.hold(run.options.engine.checkpoint_interval * 2)?;
@@ -136,5 +138,76 @@ fn a_reader_sees_a_locked_job_and_is_asked_for_the_admin_token_to_kill_a_worker(
     browser.await_text("#token", "needs a valid token")?;
     browser.type_in("#token input", &format!("{admin}\n"))?;
     browser.await_text("#recoveries", "died")?;
+    ensure_sound(&browser)
+}
+
+#[test]
+fn it_draws_branches_names_an_empty_partition_and_shows_state_and_waivers() -> Result<()> {
+    let (_turn, dir) = (ONE_AT_A_TIME.lock(), tempfile::tempdir()?);
+    let mut command = Command::new(binaries().join("tarn"));
+    command
+        .args(["run", "--workers=3", "--parallelism=2", "--silence=2s", "--http=127.0.0.1:0", "--dir"])
+        .arg(dir.path());
+    let marker = dir.path().join("broken");
+    command.arg("--").arg(binaries().join("examples/visits")).arg("--fail-while").arg(&marker);
+    let _launcher = Group::spawn(command.stdout(Stdio::null()))?;
+    let url = wait_for("its address", || Ok(fs::read_to_string(dir.path().join("url")).ok()))?;
+    let tarn = |words: &[&str], input: String| {
+        let mut command = Command::new(binaries().join("tarn"));
+        let mut child = command.args(words).env("TARN_URL", url.trim()).stdin(Stdio::piped()).spawn()?;
+        child.stdin.take().expect("it is piped").write_all(input.as_bytes())?;
+        ensure!(child.wait()?.success(), "tarn {words:?} failed");
+        Ok(())
+    };
+    let visit = |keys: std::ops::Range<u64>, user: u64, second: u64| {
+        let value = serde_json::json!({ "user": user, "page": "home", "second": 1_800_000_000 + second });
+        tarn(&["send", "visits"], keys.map(|key| format!("{{\"key\": {key}, \"value\": {value}}}\n")).collect())
+    };
+
+    let browser = Browser::start()?;
+    browser.open(url.trim())?;
+    visit(0..1, u64::MAX, 0)?;
+    browser.await_text("#notices", "Watermarks::idle_after")?;
+    browser.await_text("#partitions", "quiet")?;
+    let top = |id: &str| browser.evaluate(&format!("document.getElementById('{id}').getBoundingClientRect().top"));
+    ensure!(
+        browser.text("#chain-1-1")? == "profile" && top("chain-1-1")? == top("chain-1-2")?,
+        "they are not side by side"
+    );
+    ensure!(browser.count(".stream")? == 5 && browser.count("#edges .branch")? == 2);
+    browser.photograph("stalled")?;
+
+    visit(0..32, 1, 600)?;
+    browser.await_text("#stages", "2027-01-15 08:10:00")?;
+    visit(0..3, 1, 0)?;
+    browser.await_text("#vertex-1", "late records")?;
+    browser.type_in("#query input", "nobody\n")?;
+    browser.await_text("#answer", "is keyed by u64")?;
+    browser.evaluate("document.querySelector('#query input').value = ''")?;
+    browser.type_in("#query input", &format!("{}\n", u64::MAX))?;
+    browser.await_text("#answer", "from the standby")?;
+    let asked = Command::new(binaries().join("tarn"))
+        .args(["state", "profile", &u64::MAX.to_string(), "--url", url.trim()])
+        .output()?;
+    let draw = serde_json::from_slice::<serde_json::Value>(&asked.stdout)?["state"]["value"]["draw"].to_string();
+    ensure!(browser.text("#answer")?.contains(&draw), "{draw} has been rounded");
+    browser.photograph("branches")?;
+    browser.resize(420, 900)?;
+    wait_for("the graph to run downwards", || Ok((browser.count("#vertices.down")? == 1).then_some(())))?;
+    browser.photograph("branches-narrow")?;
+    ensure_sound(&browser)?;
+    browser.resize(1360, 900)?;
+
+    fs::write(&marker, "")?;
+    visit(0..1, 1, 600)?;
+    browser.await_text("#notices", "The job has stopped")?;
+    browser.photograph("failed")?;
+    fs::remove_file(&marker)?;
+    tarn(&["recover", "--yes"], String::new())?;
+    browser.await_text(".waivers", "Not exactly once")?;
+    browser.await_text("#condition", "protected against")?;
+    browser.click(".waivers button")?;
+    browser.await_text(".waivers", "the marker is there")?;
+    browser.photograph("waivers")?;
     ensure_sound(&browser)
 }

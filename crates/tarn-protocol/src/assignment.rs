@@ -119,7 +119,8 @@ pub struct Progress {
     /// The tick through which the last rollback replays the ledger. `None` until it has fenced every sink.
     pub target: Option<Tick>,
     /// The last cut that was complete before the last rollback. State may have been shown as of that cut, so the target
-    /// is no lower. It is 0 if the job had failed or has other code, since a remedy must be free to choose afresh.
+    /// is no lower. It is 0 if the checkpoint covers that cut, and also if the job had failed or has other code, since a
+    /// remedy must be free to choose afresh whatever is not committed.
     pub least_target: Tick,
     /// Whether any rollback has had a target, so that the job may have written something.
     pub started: bool,

@@ -199,11 +199,11 @@ fn partitions(status: &Value) -> &[Value] {
 fn follows_input_and_event_time(site: Site) {
     site.await_status("it has no lag", |status| status["vertices"][0]["lag"] == 0);
     site.send((0..6000).map(|_| (1, 1, "slow", 5)));
-    let behind = site.await_status("it lags", |status| status["vertices"][0]["lag"].as_u64() > Some(0));
-    let [written] = &Vec::from_iter(partitions(&behind).iter().filter(|it| it["lag"] != 0))[..] else {
-        panic!("{behind}")
-    };
-    assert_eq!(written["offset"].as_u64().unwrap() + written["lag"].as_u64().unwrap(), 6000, "{behind}");
+    let written = eventually("one partition lags", || {
+        let is_behind = |it: &&Value| it["lag"].as_u64().is_some_and(|lag| lag > 0 && it["offset"] == 6000 - lag);
+        let status = site.launcher.status();
+        partitions(&status).iter().find(is_behind).filter(|it| it["lag"] == status["vertices"][0]["lag"]).cloned()
+    });
 
     let stalled = site.await_status("it warns", |status| status["warnings"][0].is_string());
     let empty = partitions(&stalled).iter().find(|it| it["partition"] != written["partition"]).unwrap();

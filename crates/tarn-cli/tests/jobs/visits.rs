@@ -21,9 +21,9 @@ struct Arguments {
     /// How many more bytes each user keeps, so that the state outgrows memory.
     #[arg(long, default_value = "0")]
     padding: usize,
-    /// Fails on a visit to this page.
-    #[arg(long, default_value = "")]
-    fail_on: String,
+    /// Fails while this file exists.
+    #[arg(long)]
+    fail_while: Option<std::path::PathBuf>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -47,11 +47,11 @@ struct Profile {
 }
 
 fn main() -> ExitCode {
-    tarn::main(|Arguments { idle, padding, fail_on }| {
+    tarn::main(|Arguments { idle, padding, fail_while }| {
         let (job, watermarks) = (Job::new("visits"), Watermarks::lagging(Duration::ZERO));
         let watermarks = if idle { watermarks.idle_after(Duration::from_secs(1)) } else { watermarks };
         let visits = job.timed_source::<Visit>("read", "visits", Json, watermarks).filter("check", move |visit, _| {
-            assert!(visit.page != fail_on, "page {fail_on} is not allowed");
+            assert!(!fail_while.as_ref().is_some_and(|marker| marker.exists()), "the marker is there");
             if visit.page == "slow" {
                 std::thread::sleep(Duration::from_millis(1));
             }

@@ -80,7 +80,8 @@ pub(super) fn roll_back(next: &mut Assignment, progress: &mut Progress, topology
     let is_resumed = progress.course == Course::Stopped || is_first;
     next.rollbacks += u64::from(progress.started && !is_resumed);
     let goes_on = progress.halt.is_none() && progress.course.has_own_state();
-    progress.least_target = if goes_on { progress.least_target.max(progress.cut) } else { Tick::ZERO };
+    let last_cut = progress.least_target.max(progress.cut);
+    progress.least_target = if goes_on && last_cut > progress.checkpoint { last_cut } else { Tick::ZERO };
     (progress.course, progress.cancelled) = (course_after_rollback(progress), false);
     (progress.cut, progress.target, progress.halt) = (progress.checkpoint, None, None);
 }

@@ -22,9 +22,12 @@ const FILES: &[(&str, &str)] = files![
     "dom.js",
     "format.js",
     "graph.js",
+    "input.js",
+    "layout.js",
     "logs.js",
     "main.js",
     "recoveries.js",
+    "state.js",
     "summary.js",
     "workers.js",
 ];

@@ -152,28 +152,28 @@ pub(crate) fn find_slowest_partitions(vertices: &mut [VertexStatus]) {
 ///
 /// The words hold no figure that changes as the job runs, so that `tarn run` prints each once.
 pub(crate) fn stalled_watermarks(vertices: &[VertexStatus]) -> Vec<String> {
-    let mut stalls = BTreeMap::<(&str, &str), (BTreeSet<u32>, Vec<String>)>::new();
-    for (id, vertex) in vertices.iter().enumerate().filter(|(_, vertex)| vertex.outline.awaits_watermark) {
+    let mut stalls = BTreeMap::<(&str, &str), BTreeSet<u32>>::new();
+    for id in (0..vertices.len()).filter(|id| vertices[*id].outline.awaits_watermark) {
         let feeders = feeders(vertices, id);
         let highest_us = feeders.iter().map(|it| it.watermark_us).max().unwrap_or(0);
         let is_stalled = |it: &&Feeder| {
             let is_behind = highest_us - it.watermark_us >= STALLED_BEHIND_US || it.watermark_us == 0 && highest_us > 0;
             is_behind && it.partition.quiet && !it.source.outline.has_idle_timeout
         };
-        let Some(Feeder { source, stream, .. }) = slowest(&feeders).filter(is_stalled) else { continue };
-        let (partitions, waiting) = stalls.entry((&source.stages[0], stream)).or_default();
-        let of_source = feeders.iter().filter(|it| std::ptr::eq(it.source, *source));
-        partitions.extend(of_source.filter(is_stalled).map(|it| it.partition.partition));
-        waiting.push(format!("“{}”", vertex.stages.join(" → ")));
+        if slowest(&feeders).filter(is_stalled).is_some() {
+            for Feeder { source, stream, partition, .. } in feeders.iter().filter(is_stalled) {
+                stalls.entry((&source.stages[0], stream)).or_default().insert(partition.partition);
+            }
+        }
     }
-    let describe = |((source, stream), (partitions, waiting)): (_, (BTreeSet<u32>, Vec<String>))| {
+    let describe = |((source, stream), partitions): (_, BTreeSet<u32>)| {
         let mut numbers = Vec::from_iter(partitions.iter().take(PARTITIONS_NAMED_MAX).map(u32::to_string));
         numbers.extend((partitions.len() > PARTITIONS_NAMED_MAX).then(|| "and more".to_owned()));
-        let (noun, verb) = if partitions.len() == 1 { ("partition", "has") } else { ("partitions", "have") };
+        let (noun, has, holds) =
+            if partitions.len() == 1 { ("partition", "has", "holds") } else { ("partitions", "have", "hold") };
         format!(
-            "the watermark of {} is held back by {noun} {} of \"{stream}\", which {verb} no new messages, so no window \
-             can close. Write to every partition, or give source \"{source}\" an idle timeout with Watermarks::idle_after",
-            waiting.join(" and "),
+            "{noun} {} of \"{stream}\" {has} no new messages and {holds} back the watermark, so windows cannot close. \
+             Write to every partition, or give source \"{source}\" an idle timeout with Watermarks::idle_after",
             numbers.join(", "),
         )
     };

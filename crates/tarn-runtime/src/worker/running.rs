@@ -164,8 +164,10 @@ impl Running {
 
     /// How far it has come in its input and in event time, if it is live and has either.
     pub fn position(&self) -> Option<TaskPosition> {
-        (self.is_live && (self.source.is_some() || self.timing.is_some())).then(|| TaskPosition {
-            partitions: self.source.as_ref().map(Source::partition_positions).unwrap_or_default(),
+        let partitions =
+            self.source.as_ref().map_or(self.timing.as_ref().map(|_| [].into()), Source::partition_positions);
+        Some(TaskPosition {
+            partitions: partitions.filter(|_| self.is_live)?,
             event_time: self.stages.event_progress(),
         })
     }

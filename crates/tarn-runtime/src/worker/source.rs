@@ -108,9 +108,11 @@ impl Source {
         self.partitions.iter().map(|(number, partition)| (*number, partition.position)).collect()
     }
 
-    pub fn partition_positions(&self) -> BTreeMap<u32, PartitionPosition> {
+    /// Its partitions for the status, once it knows them.
+    pub fn partition_positions(&self) -> Option<BTreeMap<u32, PartitionPosition>> {
         let of = |it: &Partition| PartitionPosition { offset: it.position, is_quiet: it.has_waited(QUIET_AFTER) };
-        self.partitions.iter().map(|(number, partition)| (*number, of(partition))).collect()
+        let all = self.partitions.iter().map(|(number, partition)| (*number, of(partition)));
+        (self.has_found || !self.partitions.is_empty()).then(|| all.collect())
     }
 
     pub fn is_behind(&self) -> bool {

@@ -241,3 +241,24 @@ fn in_overload_a_worker_that_is_late_to_answer_its_peers_is_given_longer_but_not
     sim.lift(lateness);
     sim.finish();
 }
+
+/// A key's state may have been shown as of that cut, though no sink has committed anything that depends on it.
+#[test]
+fn rollbacks_replay_through_the_last_complete_cut() {
+    let mut setup = chain(1);
+    setup.config.checkpoint_interval = Duration::from_secs(60);
+    let mut sim = Sim::protected(setup);
+    let outage = sim.lose(|packet| packet.committer().is_some());
+    sim.run_until_cut();
+    sim.run_until_cut();
+    let shown = sim.record().progress.cut;
+    for _ in 0..2 {
+        let copies = [sim.standbys(SINK), vec![sim.primary(SINK)]].concat();
+        sim.crash_every_copy(SINK);
+        copies.into_iter().for_each(|worker| sim.restart(worker));
+        sim.run_until_next(Moment::TargetStored);
+        assert!(sim.record().progress.target >= Some(shown));
+    }
+    sim.lift(outage);
+    sim.finish();
+}

@@ -1,0 +1,42 @@
+// Asking for a key's state.
+
+import { post } from "./api.js";
+import { aside, byId, html, show } from "./dom.js";
+import { timeOfDay } from "./format.js";
+
+const LINE_CHARACTERS = 72;
+
+export function showStateForm({ status: { vertices } }) {
+  const stages = vertices.flatMap((vertex) => vertex.queryable);
+  byId("query").parentElement.hidden = stages.length === 0;
+  show(byId("query").elements.stage, stages.map((stage) => html("option", { value: stage }, stage)));
+}
+
+export async function askForState(event) {
+  event.preventDefault();
+  const { stage, key, ask } = event.target.elements;
+  ask.disabled = true;
+  try {
+    const response = await post("state", JSON.stringify({ stage: stage.value, key: key.value }));
+    const { state, truncated, cut, worker, role } = JSON.parse(await response.text(), keepDigits);
+    const origin = `As of cut ${cut}, from the ${role} on ${worker} at ${timeOfDay(Date.now())}.`;
+    show(byId("answer"), aside(`${origin}${truncated ? " There may be more; see tarn state --limit." : ""}`), html("pre", indent(state)));
+  } catch (error) {
+    show(byId("answer"), html("p.notice.warn", `No answer: ${error.message}.`));
+  }
+  ask.disabled = false;
+}
+
+/** JavaScript would round an id of 64 bits. */
+function keepDigits(_, value, context) {
+  return typeof value === "number" && context?.source ? JSON.rawJSON(context.source) : value;
+}
+
+/** JSON in which whatever fits on a line is on one. */
+function indent(value, margin = "") {
+  const line = JSON.stringify(value);
+  if (margin.length + line.length <= LINE_CHARACTERS || !"[{".includes(line[0])) return line;
+  const name = (field) => (Array.isArray(value) ? "" : `${JSON.stringify(field)}: `);
+  const parts = Object.entries(value).map(([field, part]) => `${margin}  ${name(field)}${indent(part, `${margin}  `)}`);
+  return `${line[0]}\n${parts.join(",\n")}\n${margin}${line.at(-1)}`;
+}
