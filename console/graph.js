@@ -9,7 +9,7 @@ const TASKS_SHOWN = 12;
 /** Less pushback than this is not worth a colour. */
 const NOTABLE_PERCENT = 10;
 /** The least widths, gaps included. A graph that would not fit across the page runs down it. */
-const [VERTEX_PIXELS, STREAMS_PIXELS] = [192, 180];
+const [VERTEX_PIXELS, STREAMS_PIXELS] = [198, 210];
 
 export function showGraph({ status, chosen }) {
   const { layers, paths } = arrange(nodesOf(status.vertices));
@@ -17,6 +17,7 @@ export function showGraph({ status, chosen }) {
   const branches = status.vertices.map((vertex, id) => arrange(chainsOf(vertex, id)));
   const draw = (node) => (node.vertex ? box(node, branches[node.index], status.bottleneck, chosen) : stream(node));
   byId("vertices").className = isDown ? "down" : "across";
+  byId("vertices").style.setProperty("--layers", layers.length);
   show(byId("vertices"), drawLayers(layers, draw));
 
   const frame = byId("graph").getBoundingClientRect();
@@ -41,25 +42,26 @@ function verdict({ bottleneck, state }) {
 /** Input streams, vertices, and then outputs. A stream that several vertices read or write is drawn once. */
 function nodesOf(vertices) {
   const [sources, boxes, outputs] = [new Map(), [], new Map()];
-  const find = (streams, key, fields) => streams.get(key) ?? streams.set(key, { ...fields, inputs: [], notes: [] }).get(key);
+  const find = (streams, key, fields) => streams.get(key) ?? streams.set(key, { ...fields, inputs: [] }).get(key);
   for (const [index, vertex] of vertices.entries()) {
     const node = { id: `vertex-${index}`, index, vertex, inputs: vertex.upstreams.map((upstream) => boxes[upstream]) };
     boxes.push(node);
     if (vertex.source) {
       const input = find(sources, vertex.source, { id: `input-${sources.size}`, name: vertex.source });
-      input.notes = vertex.lag !== null ? [counted(vertex.partitions.length, "partition")] : [];
+      input.note = vertex.lag !== null && counted(vertex.partitions.length, "partition");
       node.inputs.push(input);
     }
     for (const { name, table, stages } of vertex.outputs) {
       const output = find(outputs, `${table} ${name}`, { id: `output-${outputs.size}`, name, isLast: true });
-      output.notes.push(...(table ? ["table"] : stages.map((stage) => `from ${stage}`)));
+      output.stages = [...(output.stages ?? []), ...stages];
+      output.note = table ? "table" : `from ${output.stages.join(", ")}`;
       output.inputs.push(node);
     }
   }
   return [...sources.values(), ...boxes, ...outputs.values()];
 }
 
-const stream = ({ id, name, notes }) => html("span.stream", { id }, html("b", name), notes.map((note) => html("small", note)));
+const stream = ({ id, name, note }) => html("span.stream", { id }, html("b", name), html("small", note));
 
 /** A vertex's stages, gathered into chains: runs in which nothing branches off or joins in. */
 function chainsOf({ stages, stage_inputs }, vertex) {
@@ -85,7 +87,8 @@ function box({ id, index, vertex }, { layers }, bottleneck, chosen) {
     "button.vertex",
     { id, "data-vertex": index, "aria-pressed": chosen.vertex === String(index), is: bottleneck?.vertex === index && "limiting" },
     html("span", { is: layers.flat().length > 1 && "branches" }, drawLayers(layers, chain)),
-    html("b", short(load.records_per_second), html("small", ` records/s · ${counted(parallelism, "task")}`)),
+    html("b", short(load.records_per_second), html("small", " records/s")),
+    fact("tasks", whole(parallelism)),
     html("span.gauge", "busy", meter(load.busy_percent)),
     html("span.gauge", "pushed back", meter(load.pushed_back_percent, "warn")),
     vertex.source && fact("lag", lag === null ? "–" : whole(lag)),

@@ -41,14 +41,14 @@ function lag({ vertices }) {
 
 function delay({ commit_delays, now_unix_ms }) {
   const last = commit_delays.at(-1);
-  if (!last || now_unix_ms - last.at_unix_ms > FRESH_MS) return figure("Commit delay", "–", "nothing is being committed");
-  return figure("Commit delay", duration(last.p99_ms), `at p99; the median is ${duration(last.p50_ms)}`);
+  if (!last || now_unix_ms - last.at_unix_ms > FRESH_MS) return figure("Commit delay", "–", "no recent commits");
+  return figure("Commit delay", duration(last.p99_ms), `at p99; median ${duration(last.p50_ms)}`);
 }
 
 function workers({ workers }) {
   const busiest = Math.max(0, ...workers.map((worker) => worker.busy_percent));
   const hosts = new Set(workers.map((worker) => worker.host)).size;
-  return figure("Workers", whole(workers.length), `on ${counted(hosts, "host")}, at most ${busiest}% busy`);
+  return figure("Workers", whole(workers.length), `on ${counted(hosts, "host")}; busiest ${busiest}%`);
 }
 
 function checkpoint({ last_checkpoint: last, checkpoints }, { now_unix_ms }) {

@@ -52,20 +52,27 @@ impl Site {
         eventually(what, || Some(self.launcher.status()).filter(&is_wanted))
     }
 
-    /// Signals the workers that have these roles in one of a stage's tasks, and waits until the job has recovered.
-    fn strike(&self, (stage, index): (&str, &Value), roles: &[&str], how: Signal) {
+    /// Strikes a copy of one of a stage's tasks, and waits until the job has recovered.
+    fn strike(&self, (stage, index): (&str, &Value), fault: Fault) {
         let before = self.await_status("it is protected", |status| status["protected"] == true);
+        let (role, how) = match fault {
+            Fault::Kill(role) => (Some(role), Signal::KILL),
+            Fault::Pause(role) => (Some(role), Signal::STOP),
+            Fault::KillAll => (None, Signal::KILL),
+        };
         let is_struck = |task: &Value| {
             let has_stage = task["stages"].as_array().unwrap().iter().any(|it| it == stage);
-            has_stage && task["index"] == *index && roles.iter().any(|role| task["role"] == *role)
+            role.is_none_or(|role| has_stage && task["index"] == *index && task["role"] == role)
         };
         let workers = before["workers"].as_array().unwrap().iter();
         let struck = workers.filter(|worker| worker["tasks"].as_array().unwrap().iter().any(is_struck));
         let pids: Vec<u32> = struck.map(|worker| worker["pid"].as_u64().unwrap() as u32).collect();
         [Signal::STOP, how].iter().for_each(|how| pids.iter().for_each(|pid| signal(*pid, *how)));
-        let is_gone = |status: &Value| status["workers"].as_array().unwrap().iter().all(|it| it["pid"] != pids[0]);
-        let after = self.await_status("it recovers", |status| is_gone(status) && status["state"] == "running");
-        assert!(roles.len() == 1 || after["rollbacks"].as_u64() > before["rollbacks"].as_u64(), "{after}");
+        self.await_status("it recovers", |status| {
+            let is_gone = status["workers"].as_array().unwrap().iter().all(|it| it["pid"] != pids[0]);
+            let has_rolled_back = status["rollbacks"].as_u64() > before["rollbacks"].as_u64();
+            is_gone && status["state"] == "running" && (role.is_some() || has_rolled_back)
+        });
         pids.iter().filter(|_| how == Signal::STOP).for_each(|pid| signal(*pid, Signal::CONT));
     }
 
@@ -74,8 +81,13 @@ impl Site {
     }
 }
 
-const PRIMARY: &[&str] = &["primary"];
-const EVERY_COPY: &[&str] = &["primary", "standby", "joining"];
+/// What happens to the worker that has a role in a task, or else to every worker, which forces a rollback.
+#[derive(Clone, Copy)]
+enum Fault {
+    Kill(&'static str),
+    Pause(&'static str),
+    KillAll,
+}
 
 /// Checks that an answer is of one moment, and gives its random draws.
 fn draws_in(answer: &Value) -> Vec<Value> {
@@ -91,7 +103,7 @@ fn draws_in(answer: &Value) -> Vec<Value> {
 }
 
 /// The job commits nothing here, so only its cuts keep a rollback from drawing anew what has been shown.
-fn no_answer_is_taken_back(flags: &str, role: &str, faults: &[(&[&str], Signal)]) {
+fn no_answer_is_taken_back(flags: &str, role: &str, faults: &[Fault]) {
     let (site, is_over) = (Site::start(None, flags, ""), AtomicBool::new(false));
     site.await_status("it is protected", |status| status["protected"] == true);
     site.send([(7, 7, "home", 0)]);
@@ -100,9 +112,9 @@ fn no_answer_is_taken_back(flags: &str, role: &str, faults: &[(&[&str], Signal)]
     let (mut sent, mut shown) = (1, draws_in(&first));
     std::thread::scope(|scope| {
         let faults = scope.spawn(|| {
-            for (roles, how) in faults {
+            for fault in faults {
                 std::thread::sleep(Duration::from_millis(500));
-                site.strike(("profile", &first["task"]), roles, *how);
+                site.strike(("profile", &first["task"]), *fault);
             }
         });
         scope.spawn(|| {
@@ -124,19 +136,14 @@ fn no_answer_is_taken_back(flags: &str, role: &str, faults: &[(&[&str], Signal)]
 
 #[test]
 fn a_standbys_answers_stand_through_takeovers_pauses_and_rollbacks() {
-    let faults = [
-        (PRIMARY, Signal::KILL),
-        (EVERY_COPY, Signal::KILL),
-        (&["standby"], Signal::STOP),
-        (PRIMARY, Signal::STOP),
-        (EVERY_COPY, Signal::KILL),
-    ];
+    let faults =
+        [Fault::Kill("primary"), Fault::KillAll, Fault::Pause("standby"), Fault::Pause("primary"), Fault::KillAll];
     no_answer_is_taken_back("--workers 3", "standby", &faults);
 }
 
 #[test]
 fn with_no_standbys_a_primary_answers_and_no_rollback_takes_that_back() {
-    no_answer_is_taken_back("--tolerate 0", "primary", &[(EVERY_COPY, Signal::KILL); 3]);
+    no_answer_is_taken_back("--tolerate 0", "primary", &[Fault::KillAll; 3]);
 }
 
 #[test]
@@ -227,10 +234,10 @@ fn follows_input_and_event_time(site: Site) {
         }
     };
     assert_eq!(site.await_status("the watermark moves", has_late(0))["warnings"], json!([]));
-    for (roles, count) in [(PRIMARY, 10), (EVERY_COPY, 20)] {
+    for (fault, count) in [(Fault::Kill("primary"), 10), (Fault::KillAll, 20)] {
         site.send((0..10).map(|user| (user, user + 1, "home", 0)));
         site.await_status("they are late", has_late(count));
-        site.strike(("per-minute", &json!(0)), roles, Signal::KILL);
+        site.strike(("per-minute", &json!(0)), fault);
         site.await_status("none is counted twice", has_late(count));
     }
     let lines = [
