@@ -22,8 +22,10 @@ workers are killed. With the old target, both of its runs failed: words that had
 Only the last was built. It asks nothing new of the ledger: a cut completes only once the frontier has passed it, and workers
 already treat it as a frontier that they may commit. The tick outlives a second rollback that comes before any new cut.
 
-It is dropped when the job has failed or is given other code. A fix must be free to change output that was final but could not
-be committed, and a longer replay would refuse it. So those are the stated exceptions to the promise.
+It is dropped when the job has failed, or is replaced by one with another version or other stages. A fix must be free to change
+output that was final but could not be committed, and a longer replay would refuse it. So those are the stated exceptions to the
+promise. Other code with the very same plan, started in place of a job that was neither stopped nor failed, does replay through
+the cut. If that differs the job fails, and its next start has the shorter replay.
 
 ## Reading must not hold up the event loop
 
