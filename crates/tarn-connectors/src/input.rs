@@ -20,6 +20,9 @@ pub trait Input: Send + Sync {
     /// Where `start` is now, in each partition. Only a group can have no offset, and its fallback is left to the caller.
     async fn starting_offsets(&self, stream: &str, start: &StartingOffsets) -> Result<Vec<Option<u64>>>;
 
+    /// The offset after each partition's newest message, committed or not. A reader gets there once open transactions end.
+    async fn end_offsets(&self, stream: &str) -> Result<Vec<u64>>;
+
     /// What the stream holds now, for a job that may have lost its place in it.
     async fn extent(&self, stream: &str) -> Result<Extent> {
         let mut offsets = Vec::new();
@@ -28,9 +31,6 @@ pub trait Input: Send + Sync {
         }
         Ok(Extent { offsets, is_replaced: false })
     }
-
-    /// The offset after the last message that a partition has now. A reader gets there once open transactions end.
-    async fn end_offset(&self, stream: &str, partition: u32) -> Result<u64>;
 
     /// Starts reading a partition at `offset`.
     fn read(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader>;

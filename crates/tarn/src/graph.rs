@@ -4,7 +4,9 @@ use crate::encoding::Data;
 use crate::loading::{LoadOrder, Turn};
 use crate::operators::Operator;
 use crate::operators::shuffle::Inlet;
+use crate::outline::StageLinks;
 use crate::pipe::{AnyPipe, Pipe, Reader};
+use crate::queryable::View;
 use crate::succession::Succession;
 use crate::task::Task;
 use crate::time::Watermarks;
@@ -15,7 +17,9 @@ use std::rc::Rc;
 use tarn_connectors::kafka::TokenProvider;
 use tarn_connectors::{StartingOffsets, StreamId, postgres};
 use tarn_protocol::VertexId;
-use tarn_runtime::program::{Plan, PlannedVertex, Program, Stages, TaskSetting};
+use tarn_runtime::program::{Failure, Plan, PlannedVertex, Program, Stages, TaskSetting};
+use tarn_runtime::query::{LocateError, Located, Query, RowReader, Shown};
+use tarn_runtime::status::Outline;
 
 /// Makes one task's copy of something.
 pub(crate) type Recipe<T> = Box<dyn Fn(&mut Wiring) -> Box<T> + Send + Sync>;
@@ -41,6 +45,9 @@ pub(crate) struct Graph {
     pub warm_ups: Vec<Box<dyn Fn() + Send + Sync>>,
     /// Makes witnesses cover every record and every write to state, at a cost that only a test can bear.
     pub is_scrutinized: bool,
+    /// For each stage whose state can be asked for, how it is shown.
+    pub views: BTreeMap<String, View>,
+    pub links: StageLinks,
     port_count: usize,
 }
 
@@ -93,7 +100,7 @@ impl Label {
 /// Where a stream's records can be read: in each task of `vertex`, a pipe.
 pub(crate) struct Port<T> {
     pub vertex: VertexId,
-    number: usize,
+    pub number: usize,
     record_type: PhantomData<fn() -> T>,
 }
 
@@ -255,6 +262,18 @@ impl Program for Graph {
 
     fn kafka_token_provider(&self) -> Option<TokenProvider> {
         self.token_provider.clone()
+    }
+
+    fn outline(&self, vertex: VertexId) -> Outline {
+        self.outline_of(vertex)
+    }
+
+    fn locate(&self, stage: &str, key: &serde_json::value::RawValue) -> Result<Located, LocateError> {
+        self.locate_key(stage, key)
+    }
+
+    fn show(&self, query: &Query, memo: &[u8], rows: &mut dyn RowReader) -> Result<Shown, Failure> {
+        self.show_key(query, memo, rows)
     }
 
     fn warm_up(&self) {

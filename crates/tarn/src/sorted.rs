@@ -4,7 +4,7 @@
 //! for the watermark.
 
 use crate::encoding::Data;
-use crate::operators::rolling::RollingAggregates;
+use crate::operators::rolling::{self, RollingAggregates};
 use crate::operators::sort::Sort;
 use crate::stream::Stream;
 use crate::time::{Timed, micros};
@@ -177,6 +177,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
     ) -> WithLate<Rolling<T, A>, T, K> {
         let (ranges_us, value_of) = (Vec::from_iter(ranges.into_iter().map(micros)), Arc::new(value_of));
         self.note_sort(name, format!("rolling aggregates over {ranges_us:?} us"));
+        self.show_state(name, rolling::show::<A>);
         let mistake = ranges_us.is_empty().then(|| "there are no ranges, so give it one".to_owned());
         self.add_timed_stage(name, mistake, move |pipes| {
             RollingAggregates::new(pipes, ranges_us.clone(), value_of.clone())

@@ -177,6 +177,9 @@ fn features_from_history_a_table_and_rules_are_exact_from_a_backlog_and_live() {
     let rows = site.catch_up(BACKLOG_END..end);
     assert!(rows.iter().all(|row| row.2 == profile(row.0.card) && row.3 == rules));
 
+    let shown = outcome(&mut launcher.tarn("state by-shop 1"), "").unwrap();
+    assert!(shown.contains("aggregates") && shown.contains("count"), "{shown}");
+
     site.pay("payments", 0, end..end + 1000, 1);
     launcher.end("stop");
     let launcher = site.start(3);

@@ -7,6 +7,7 @@ mod features;
 mod floods;
 mod histories;
 mod http;
+mod inside;
 mod joining;
 mod launcher;
 mod limits;

@@ -43,6 +43,14 @@ impl Input for Kafka {
         Ok(offsets.into_iter().map(Some).collect())
     }
 
+    async fn end_offsets(&self, stream: &str) -> Result<Vec<u64>> {
+        let topic = Topic::named(stream);
+        let partitions = Vec::from_iter((0..self.partitions(stream).await?).map(|index| topic.partition(index)));
+        let mut ends = self.client.end_offsets(&Vec::from_iter(&partitions)).await?;
+        ends.sort_by_key(|(partition, _)| partition.index);
+        Ok(ends.into_iter().map(|(_, end)| end).collect())
+    }
+
     async fn extent(&self, stream: &str) -> Result<Extent> {
         let mut offsets = Vec::new();
         for index in 0..self.partitions(stream).await? {
@@ -58,10 +66,6 @@ impl Input for Kafka {
 
     fn read(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader> {
         Box::new(KafkaReader::new(self.client.clone(), self.pins.clone(), stream.to_owned(), partition, offset))
-    }
-
-    async fn end_offset(&self, stream: &str, partition: u32) -> Result<u64> {
-        self.client.end_offset(&Topic::named(stream).partition(partition)).await
     }
 
     async fn publish_offsets(&self, stream: &str, offsets: &[(u32, u64)]) -> Result<()> {

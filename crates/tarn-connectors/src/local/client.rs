@@ -106,14 +106,13 @@ impl Input for Client {
         Ok(offsets)
     }
 
+    async fn end_offsets(&self, stream: &str) -> Result<Vec<u64>> {
+        call!(self.input, Request::EndOffsets { stream: stream.into() }, Reply::Offsets(ends) => ends)
+    }
+
     fn read(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader> {
         let connection = self.input.clone();
         Box::new(PartitionReader { connection, stream: stream.into(), partition, offset, poll: None })
-    }
-
-    async fn end_offset(&self, stream: &str, partition: u32) -> Result<u64> {
-        let ends = call!(self.input, Request::EndOffsets { stream: stream.into() }, Reply::Offsets(ends) => ends)?;
-        ends.get(partition as usize).copied().ok_or_else(wrong_reply)
     }
 
     async fn publish_offsets(&self, stream: &str, offsets: &[(u32, u64)]) -> Result<()> {

@@ -9,6 +9,7 @@ use crate::job::Instance;
 use crate::program::{
     EventTime, Failure, Pace, PlannedVertex, Share, StageMarker, Stages, StepInput, StepOutput, TaskSetting,
 };
+use crate::status::TaskPosition;
 use crate::threads::die;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -169,6 +170,16 @@ impl Running {
 
     pub fn watermark(&self) -> Option<Watermark> {
         self.stages.watermark()
+    }
+
+    /// How far it has come in its input and in event time, if it is live and has either.
+    pub fn position(&self) -> Option<TaskPosition> {
+        let partitions =
+            self.source.as_ref().map_or(self.timing.as_ref().map(|_| [].into()), Source::partition_positions);
+        Some(TaskPosition {
+            partitions: partitions.filter(|_| self.is_live)?,
+            event_time: self.stages.event_progress(),
+        })
     }
 
     /// Whether it is a source that has stopped reading ahead, for want of room.
@@ -338,6 +349,12 @@ impl Running {
     }
 
     pub fn cut(&mut self, state: &mut State, wanted: bool) -> Result<Changed, String> {
+        let memo = self.memo(state)?;
+        Ok(Changed { chunks: state.cut(wanted), memo })
+    }
+
+    /// Has the stages put into `state` all that belongs there, and gives the rest as an encoded [`Memo`].
+    pub fn memo(&mut self, state: &mut State) -> Result<Bytes, String> {
         let stages = self.stages.cut(state).map_err(stop_job)?.into();
         state.end_step();
         let positions = self.source.as_ref().map(Source::positions).unwrap_or_default();
@@ -348,7 +365,7 @@ impl Running {
             seed: self.seed,
             stages,
         });
-        Ok(Changed { chunks: state.cut(wanted), memo: memo.expect("a memo can always be encoded").into() })
+        Ok(memo.expect("a memo can always be encoded").into())
     }
 
     /// Rule 12.

@@ -5,6 +5,7 @@ use super::inbox::Note;
 use super::starting::Starting;
 use crate::program::{Fetched, Pace, Share};
 use crate::retry::{Backoff, persist};
+use crate::status::{PartitionPosition, QUIET_AFTER};
 use crate::threads::Errand;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -122,6 +123,13 @@ impl Source {
 
     pub fn positions(&self) -> Positions {
         self.partitions.iter().map(|(number, partition)| (*number, partition.position)).collect()
+    }
+
+    /// Its partitions for the status, once it knows them.
+    pub fn partition_positions(&self) -> Option<BTreeMap<u32, PartitionPosition>> {
+        let of = |it: &Partition| PartitionPosition { offset: it.position, is_quiet: it.has_waited(QUIET_AFTER) };
+        let all = self.partitions.iter().map(|(number, partition)| (*number, of(partition)));
+        (self.has_found || !self.partitions.is_empty()).then(|| all.collect())
     }
 
     pub fn is_behind(&self) -> bool {
@@ -320,7 +328,12 @@ impl Origin {
     }
 
     async fn find_end(self, partition: u32, end: Arc<OnceLock<u64>>) {
-        match persist("find where an input ends", || self.input.end_offset(&self.stream, partition)).await {
+        let find = || async {
+            let unlisted =
+                || Error::Unavailable(format!("input {:?} does not list partition {partition}", self.stream));
+            self.input.end_offsets(&self.stream).await?.get(partition as usize).copied().ok_or_else(unlisted)
+        };
+        match persist("find where an input ends", find).await {
             Ok(offset) => {
                 end.get_or_init(|| offset);
                 self.process.inbox.wake();

@@ -29,9 +29,10 @@ use crate::fault::Result;
 use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
 use crate::task::Slots;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use tarn_connectors::partition_of;
-use tarn_protocol::{VertexId, Watermarks};
+use tarn_protocol::{VertexId, Watermark, Watermarks};
 use tarn_runtime::program::Pace;
 use tarn_state::State;
 
@@ -73,6 +74,11 @@ pub(crate) trait Operator {
     /// Fails if it could not read this value in its slot.
     fn check_value(&self, _value: &[u8]) -> Result<()> {
         Ok(())
+    }
+
+    /// For a timed source, each partition's watermark.
+    fn partition_watermarks(&self) -> Option<&BTreeMap<u32, Watermark>> {
+        None
     }
 
     fn awaits_answers(&self) -> bool {

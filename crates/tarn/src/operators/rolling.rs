@@ -4,12 +4,13 @@
 //! where in the queue that range starts. So a value is added once and retracted once for each range, and nothing is
 //! ever scanned.
 
-use super::sort::{Peers, Sorter, Suffix, damaged, key_of_row, row_of};
+use super::sort::{Peers, Sorter, Suffix, damaged, key_of_row, row_key, row_of};
 use super::timers::{Purpose, Timers};
 use super::{Bequest, Operator, Pipes, Restore};
 use crate::collections::allowance::Allowance;
 use crate::encoding::{Data, decode, encode};
 use crate::fault::Result;
+use crate::queryable::Inspection;
 use crate::sorted::{Accumulator, Rolling};
 use crate::step::Step;
 use crate::time::Timed;
@@ -41,7 +42,7 @@ struct Queues<V, A> {
     types: PhantomData<(V, A)>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Head<A> {
     /// The numbers of the first value that still has a row, and of the next to come.
     first: u64,
@@ -52,7 +53,7 @@ struct Head<A> {
 }
 
 /// The values from `start` to the end of the queue.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Frame<A> {
     start: u64,
     /// None of them is earlier. Until this is out of range, no row need be read.
@@ -217,4 +218,12 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
         let owes_purge = self.queues.purges.next_us().is_some_and(|due_us| due_us <= self.sorter.deadlines.passed_us());
         self.sorter.deadlines.next_timer_us().or(owes_purge.then_some(0))
     }
+}
+
+/// Shows the aggregates that the key's latest record was given, and that record's time.
+pub(crate) fn show<A: Data>(it: &mut Inspection<'_>) -> Result<()> {
+    let head = it.value::<Head<A>>(&row_key(it.key, HEAD))?;
+    it.add("as_of_us", &head.as_ref().map(|head| head.newest_us));
+    it.add("aggregates", &head.map(|head| Vec::from_iter(head.frames.into_iter().map(|frame| frame.accumulator))));
+    Ok(())
 }

@@ -20,8 +20,12 @@ pub(super) type Suffix = (u64, u32);
 
 const SUFFIX_BYTES: usize = size_of::<u64>() + size_of::<u32>();
 
-pub(super) fn row_of(step: &mut Step<'_>, key: &[u8], (major, minor): Suffix) -> Result<Row> {
-    step.rows.resolve(&[key, &major.to_be_bytes(), &minor.to_be_bytes()].concat())
+pub(super) fn row_key(key: &[u8], (major, minor): Suffix) -> Vec<u8> {
+    [key, &major.to_be_bytes(), &minor.to_be_bytes()].concat()
+}
+
+pub(super) fn row_of(step: &mut Step<'_>, key: &[u8], suffix: Suffix) -> Result<Row> {
+    step.rows.resolve(&row_key(key, suffix))
 }
 
 pub(super) fn key_of_row(row_key: &[u8]) -> &[u8] {
@@ -67,6 +71,7 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         step.attempt_each(records, &mut late.write(), |step, late, tag, record| {
             let time_us = time_of(&record);
             if time_us < self.deadlines.watermark_us {
+                step.count_late();
                 late.push(tag, record);
                 return Ok(());
             }

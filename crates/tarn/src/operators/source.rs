@@ -112,6 +112,10 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
         Ok(())
     }
 
+    fn partition_watermarks(&self) -> Option<&BTreeMap<u32, Watermark>> {
+        self.watermark_of.as_ref().and(self.partitions.as_ref())
+    }
+
     fn cut(&mut self, _: &mut State) -> Result<Vec<u8>> {
         let has_memo = self.partitions.is_some() || self.pacing.turn.number > 0;
         Ok(if has_memo { postcard::to_stdvec(&(&self.partitions, self.pacing.has_started))? } else { Vec::new() })

@@ -10,6 +10,7 @@ use crate::encoding::{Data, decode};
 use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Reader, Tag, Writer};
+use crate::queryable::Inspection;
 use crate::step::Step;
 use std::marker::PhantomData;
 use std::rc::Rc;
@@ -262,4 +263,11 @@ where
         let overdue = self.memory.deadlines.as_ref().and_then(Deadlines::next_timer_us);
         [self.memory.timers.next_us(), self.memory.purges.timers.next_us(), overdue].into_iter().flatten().min()
     }
+}
+
+/// Shows the key's value, which is null while it is the default.
+pub(crate) fn show<S: Data>(it: &mut Inspection<'_>) -> Result<()> {
+    let value = it.value::<S>(it.key)?;
+    it.add("value", &value);
+    Ok(())
 }
