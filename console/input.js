@@ -3,7 +3,8 @@
 import { aside, byId, html, show, table } from "./dom.js";
 import { eventTime, whole } from "./format.js";
 
-const PARTITIONS_SHOWN = 8;
+/** More than the first have to be scrolled to, so those that are furthest behind are then put on top. */
+const [PARTITIONS_IN_SIGHT, PARTITIONS_SHOWN] = [5, 100];
 
 export function showInput({ status: { vertices } }) {
   show(byId("partitions"), partitions(vertices));
@@ -27,7 +28,7 @@ function partitions(vertices) {
   const all = vertices.flatMap(describe);
   if (all.length === 0) return aside("No source is live.");
   const isCut = all.length > PARTITIONS_SHOWN;
-  const shown = isCut ? all.toSorted((a, b) => b.isSlowest - a.isSlowest || b.lag - a.lag).slice(0, PARTITIONS_SHOWN) : all;
+  if (all.length > PARTITIONS_IN_SIGHT) all.sort((a, b) => b.isSlowest - a.isSlowest || b.lag - a.lag);
   const condition = ({ idle, quiet, isSlowest }) => [
     isSlowest && html("span.tag", { is: quiet && "warn" }, "lowest"),
     (idle || quiet) && html("span.tag", idle ? "idle" : "quiet"),
@@ -40,5 +41,5 @@ function partitions(vertices) {
     "#Lag": (it) => (it.lag === null ? "–" : whole(it.lag)),
     ...(all.some((it) => it.watermark_us !== null) && ofEventTime),
   };
-  return [table(columns, shown), isCut && aside(`The ${PARTITIONS_SHOWN} of ${whole(all.length)} that are furthest behind.`)];
+  return [table(columns, all.slice(0, PARTITIONS_SHOWN)), isCut && aside(`The ${PARTITIONS_SHOWN} of ${whole(all.length)} that are furthest behind.`)];
 }

@@ -22,12 +22,15 @@ const PROBES_MAX: usize = 4096;
 /// One value as JSON. Unlike a `serde_json::Value`, it keeps the order of fields, and integers of any width.
 pub(crate) type Json = Box<RawValue>;
 
+/// A key as tasks encode it and as JSON, or why it is none.
+type ParsedKey = Result<(Vec<u8>, Json), String>;
+
 type Show = Box<dyn Fn(&mut Inspection<'_>) -> Result<()> + Send + Sync>;
 
 /// How one stage's state is shown.
 pub(crate) struct View {
     key_type: &'static str,
-    parse_key: fn(&RawValue) -> Result<(Vec<u8>, Json), String>,
+    parse_key: fn(&RawValue) -> ParsedKey,
     parts: Vec<Show>,
 }
 
@@ -116,7 +119,7 @@ impl<T: Data, K: Data> Stream<T, K> {
 }
 
 /// A shell has only text. So a string that is no key itself is read as JSON, or for a key of bytes as those bytes.
-fn parse_key<K: Data>(given: &RawValue) -> Result<(Vec<u8>, Json), String> {
+fn parse_key<K: Data>(given: &RawValue) -> ParsedKey {
     let from_text = |text: String| match serde_json::from_str(&text) {
         Err(_) if TypeId::of::<K>() == TypeId::of::<Vec<u8>>() => serde_json::from_value(text.into_bytes().into()),
         parsed => parsed,
