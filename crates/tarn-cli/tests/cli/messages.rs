@@ -90,10 +90,19 @@ impl Copier {
         eventually(&format!("a log says {words:?}"), || self.logs().contains(words).then_some(()));
     }
 
-    fn with_oauth(self, options: &[&str]) -> Copier {
+    fn with_oauth(mut self, options: &[&str]) -> Copier {
         let authority = format!("ssl.ca.location={}", KAFKA.dir.join("kafka-tls/ca.pem").display());
         let common = ["security.protocol=SASL_SSL", "sasl.mechanism=OAUTHBEARER", &authority];
-        Copier { options: Some(common.iter().chain(options).map(|option| option.to_string()).collect()), ..self }
+        self.options = Some(common.iter().chain(options).map(|option| option.to_string()).collect());
+        self
+    }
+}
+
+impl Drop for Copier {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            println!("{}", self.logs());
+        }
     }
 }
 
@@ -147,8 +156,9 @@ fn assert_copies_whole_messages(copier: &Copier, arguments: &str) {
     let expected = Vec::from_iter((1..).zip(copier.consume("in", "%K:%k:%S:%s,%h,seen=%p/%o/%T")).map(seen));
     assert!(expected[1].starts_with("3:key:-1:NULL,a=1,a=2,null=NULL,empty=,seen=0/1/"), "{expected:?}");
     assert!(expected[2].starts_with("-1:") && expected[3].starts_with("0:") && expected[4].starts_with("3:key:0:"));
-    // The value of Tarn's own header may be any bytes, so it is left out before lines are told apart.
-    let found = run(&mut kcat(&format!("-C -eqJ -t {}-out -Xisolation.level=read_committed", copier.name)));
+    // The value of Tarn's own header may be any bytes, which only JSON keeps on one line.
+    let found = kcat(&format!("-C -eqJ -t {}-out -Xisolation.level=read_committed", copier.name)).output().unwrap();
+    let found = String::from_utf8_lossy(&found.stdout);
     assert!(!found.contains("forged"));
     assert_eq!(Vec::from_iter(found.lines().map(line_of)), expected);
 }
@@ -172,9 +182,9 @@ fn whole_messages_are_copied_once() {
 
 #[test]
 fn timestamps_are_copied_too_by_the_transactional_sink_and_refused_by_the_other() {
-    let copier = Copier::on_kafka("timed", 1);
+    let mut copier = Copier::on_kafka("timed", 1);
     assert_refused(&mut copier.command("--timed"), "--kafka-option sink=transactional");
-    let copier = Copier { options: Some(vec!["sink=transactional".into()]), ..copier };
+    copier.options = Some(vec!["sink=transactional".into()]);
     assert_copies_whole_messages(&copier, "--timed");
     assert_eq!(copier.consume("out", "%T"), copier.consume("in", "%T"));
 }
@@ -182,7 +192,7 @@ fn timestamps_are_copied_too_by_the_transactional_sink_and_refused_by_the_other(
 #[test]
 fn the_launchers_own_log_keeps_whole_messages_and_starts_a_source_at_a_time() {
     let copier = Copier { name: "own", dir: TempDir::new().unwrap(), options: None };
-    let headers = json!([{"name": "a", "value": "1"}, {"name": "a", "value": null}]);
+    let headers = json!([{"name": "a", "value": "one"}, {"name": "a", "value": null}]);
     let lines = [
         json!({"key": "", "value": null, "headers": headers, "timestamp_ms": 1000}),
         json!({"value": "", "timestamp_ms": 2000}),
@@ -267,7 +277,10 @@ fn a_job_takes_over_from_a_consumer_group_even_one_of_its_own_name() {
     let copier = Copier::on_kafka("heir", 2);
     copier.produce(0, ":old :old :a", "");
     copier.produce(1, ":b", "");
-    run(&mut kcat("-C -q -t heir-in -p 0 -o stored -c 2 -Xgroup.id=heir -Xauto.offset.reset=earliest"));
+    tool(
+        "consumer.group.ConsumerGroupCommand",
+        "--reset-offsets --group heir --topic heir-in:0 --to-offset 2 --execute",
+    );
     let launcher = copier.start("--start group:heir");
     let error = launcher.await_state("failed")["error"].take();
     assert!(error.as_str().unwrap().contains("has no offset for partition 1"), "{error}");

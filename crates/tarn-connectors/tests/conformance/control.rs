@@ -54,3 +54,11 @@ pub async fn withdrawing_a_notice_removes_no_other(subject: &impl Controls) {
     }
     assert_eq!(subject.connect().notices().await.unwrap(), ["aa", "b"]);
 }
+
+pub async fn a_subrecord_is_apart_from_the_record_and_from_other_subrecords(subject: &impl Controls) {
+    let store = subject.connect();
+    assert_eq!(store.subrecord("starts/a").swap(0, None, "offsets".into()).await, Ok(true));
+    assert_eq!(subject.connect().subrecord("starts/a").read().await.unwrap().progress, "offsets");
+    assert_eq!(store.subrecord("starts/b").read().await, Ok(Stored::default()));
+    assert_eq!(store.read().await, Ok(Stored::default()));
+}

@@ -70,6 +70,7 @@ macro_rules! control_tests {
             a_swap_needs_the_present_version,
             a_swap_without_an_assignment_keeps_the_last_one,
             of_racing_swaps_exactly_one_wins,
+            a_subrecord_is_apart_from_the_record_and_from_other_subrecords,
             notices_replace_their_namesakes_and_come_in_order_of_name,
             withdrawing_a_notice_removes_no_other
         );
