@@ -32,6 +32,8 @@ async fn every_mechanism_logs_in_over_tls_and_again_when_the_login_expires() {
         commit(&mut writer, mechanism, 1).await.unwrap();
         tokio::time::sleep(Duration::from_millis(1200)).await;
         commit(&mut writer, mechanism, 2).await.unwrap();
+        // A commit does not wait for a slow partition, and a new login can make one slow.
+        writer.flush(2, true).await.unwrap();
     };
     tokio::join!(run(0, "PLAIN"), run(1, "SCRAM-SHA-256"), run(2, "SCRAM-SHA-512"));
     assert_eq!(job.outsider.consume(job.output(0), "%s").len(), 6);
@@ -59,6 +61,7 @@ async fn tokens_from_a_file_or_a_command_are_renewed_before_they_expire() {
             tokio::time::sleep(TOKEN_LIFE / 2).await;
             commit(&mut writer, source.0, count).await.unwrap();
         }
+        writer.flush(4, true).await.unwrap();
     };
     let (file, command) = (issuer.file.to_str().unwrap(), format!("cat {}", issuer.file.display()));
     tokio::join!(run(0, ("sasl.oauthbearer.token.file", file)), run(1, ("sasl.oauthbearer.token.command", &command)));
