@@ -25,6 +25,20 @@ numbers, use postcard.
 standard writer for a slice can fail at every field, and so was not inlined. With a writer and a reader that never return
 an error, a 26-word record is encoded in 19 ns in place of 31, and decoded in 28 in place of 54. Frames use both.
 
-**Consequences.** The form has no field names, so serde's `flatten` and `untagged` and `serde_json::Value` cannot cross
-a shuffle; the error says so. A value whose encoding equals that of the default is deleted, and one that has not changed
+**Consequences.** The form has no field names, so some types need a wrapper, as the next section says.
+A value whose encoding equals that of the default is deleted, and one that has not changed
 is not written. Text and byte keys lose their length prefix, so that they hash as Kafka's producers hash them.
+
+## Types that need field names
+
+`serde_json::Value`, and types with `flatten`, `tag`, `untagged` or `skip_serializing_if`, compiled and then failed on the
+first record, or for `skip_serializing_if` on the first that skipped a field.
+
+Encoding them by name automatically would need a choice for each type, which Rust cannot make at compile time, so every
+other type would pay for a look-up or a marker byte. Instead a job is refused when it is built, and `SelfDescribing<T>`
+opts a type into MessagePack with names. JSON in its place would lose NaN, and maps whose keys are not text.
+
+The check makes 256 sample values of each stored type through its own `Deserialize`, and encodes and decodes them. It
+refuses only on a failure that it has seen, so it can miss: a type that accepts none of its samples, or a
+`skip_serializing_if` that no empty or zero value triggers. Collections are declared as constants that the job never
+sees, so their types are checked at the first write on each thread.

@@ -6,11 +6,20 @@
 
 pub mod certificates;
 pub mod etcd;
+#[cfg(feature = "kafka")]
 pub mod kafka;
+/// Without the client its metrics are still there, and stay at zero.
+#[cfg(not(feature = "kafka"))]
+#[allow(dead_code)]
+pub mod kafka {
+    pub mod usage;
+}
 pub mod local;
+#[cfg(feature = "postgres")]
 pub mod postgres;
 pub mod transport;
 
+mod brokers;
 mod claims;
 mod control;
 mod error;
@@ -18,9 +27,10 @@ mod input;
 mod ledger;
 mod output;
 
+pub use brokers::{Brokers, Renewal};
 pub use claims::{ClaimStore, StoredClaim};
 pub use control::{ControlStore, Stored};
 pub use error::{Error, Result};
 pub use input::{Batch, Extent, Input, MESSAGE_BYTES_MAX, Message, Reader};
 pub use ledger::{Ledger, LedgerMark};
-pub use output::{JobIdentity, Output, Position, StreamId, Writer, Written, partition_of};
+pub use output::{JobIdentity, Output, Position, StreamId, Table, Writer, Written, partition_of};

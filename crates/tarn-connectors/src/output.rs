@@ -25,6 +25,15 @@ pub struct JobIdentity {
     pub workers: u32,
 }
 
+/// A table that a vertex writes. Each of its messages is a JSON object, whose fields name columns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    /// Its name as SQL would have it, perhaps with a schema.
+    pub name: String,
+    /// Whether a row replaces one that has the same primary key.
+    pub is_upsert: bool,
+}
+
 /// What a sink's last transaction recorded beside its messages (rule 4). The default is "nothing committed".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {

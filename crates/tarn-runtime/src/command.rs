@@ -78,7 +78,7 @@ fn describe(given: &Given, program: &dyn Program) -> Result<()> {
     if let Some(url) = &settings.checkpoints {
         SpreadCheckpoints::new(url, &plan.name, 0)?;
     }
-    crate::stores::postgres_server(&settings, &plan)?;
+    crate::stores::check(&settings, &plan)?;
     Ok(writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&plan)?)?)
 }
 

@@ -9,8 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
-use tarn_connectors::postgres::Table;
-use tarn_connectors::{Message, StreamId};
+use tarn_connectors::{Message, StreamId, Table};
 use tarn_protocol::{Topology, Vertex, VertexId, Watermark};
 use tarn_state::State;
 
@@ -143,7 +142,7 @@ pub struct TaskSetting {
     pub index: u32,
     /// Where lookups run.
     pub runtime: tokio::runtime::Handle,
-    /// Call this, from any thread, when [`Stages::has_answers`] becomes true. It is cheap.
+    /// Call this, from any thread, when [`Stages::has_answers`] becomes true, or a registry has answered. It is cheap.
     pub wake: Arc<dyn Fn() + Send + Sync>,
 }
 
@@ -170,6 +169,16 @@ pub trait Stages {
 
     /// Replay is over: start the lookups that are still unanswered. Until now no service may be called.
     fn go_live(&mut self);
+
+    /// Whether it can take a live step at all. False while a sink waits for a schema registry.
+    fn can_step(&self) -> bool;
+
+    /// Whether it is a source whose live steps may take only the messages that it [can decode](Stages::can_decode).
+    fn screens_messages(&self) -> bool;
+
+    /// Whether its format has what it needs in order to decode or reject a message. If not, it starts to fetch that, and
+    /// the message's partition must wait. Call it before `take_answers`, which gives the step what has been fetched.
+    fn can_decode(&mut self, message: Message<'_>) -> bool;
 
     /// Whether it can take more records. False while too many wait for lookups, which pushes back.
     fn has_room(&self) -> bool;

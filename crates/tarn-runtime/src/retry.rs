@@ -39,7 +39,7 @@ pub(crate) fn warnings() -> Vec<String> {
 }
 
 /// Waits that start short, since a takeover may be waiting, and stay short, so that a healed store is noticed.
-pub(crate) struct Backoff {
+pub struct Backoff {
     what: &'static str,
     delay: Duration,
     logged_at: Option<Instant>,
@@ -59,6 +59,7 @@ impl Backoff {
         Backoff { what, delay: Backoff::FIRST, logged_at: None, failing_since: None, trouble: None }
     }
 
+    /// Notes a failure, and gives the wait before the next try. Failures that go on are shown in the status.
     pub fn wait(&mut self, error: impl Display) -> tokio::time::Sleep {
         if self.logged_at.is_none_or(|at| at.elapsed() >= Backoff::LOG_INTERVAL) {
             self.logged_at = Some(Instant::now());
@@ -74,6 +75,7 @@ impl Backoff {
         tokio::time::sleep(delay)
     }
 
+    /// Notes a success.
     pub fn reset(&mut self) {
         (self.delay, self.failing_since, self.trouble) = (Backoff::FIRST, None, None);
     }

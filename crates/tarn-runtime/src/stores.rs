@@ -1,5 +1,10 @@
 //! Chooses each store from the settings. Nothing here connects: that waits for the first call.
 
+#[cfg_attr(not(feature = "kafka"), path = "stores/no_kafka.rs")]
+mod kafka;
+#[cfg_attr(not(feature = "postgres"), path = "stores/no_tables.rs")]
+pub(crate) mod tables;
+
 use crate::job::Job;
 use crate::program::Plan;
 use crate::retry::Backoff;
@@ -9,9 +14,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::etcd::{self, Etcd};
-use tarn_connectors::kafka::{self, Kafka};
-use tarn_connectors::postgres::{self, Server, WithTables};
-use tarn_connectors::{ClaimStore, ControlStore, Error, Input, JobIdentity, Ledger, Output, local};
+use tarn_connectors::{Brokers, ClaimStore, ControlStore, Error, Input, JobIdentity, Ledger, Output, local};
 use tarn_protocol::Epoch;
 
 const FIRST_ANSWER_PATIENCE: Duration = Duration::from_secs(1);
@@ -36,7 +39,7 @@ pub struct Stores {
     /// Where the claims on the output are kept.
     pub claims: Claims,
     /// The cluster that they are in, if any.
-    pub kafka: Option<Arc<Kafka>>,
+    pub kafka: Option<Arc<dyn Brokers>>,
 }
 
 /// The claim in each store that a job commits to (rule 13).
@@ -59,17 +62,10 @@ impl Stores {
     /// The stores of one instance of a job. Call it inside the Tokio runtime.
     pub fn new(settings: &Settings, plan: &Plan, job: JobIdentity, generation: Epoch) -> Result<Stores> {
         let stores = match &settings.kafka {
-            Some(brokers) => kafka_stores(settings, brokers, job.clone(), generation),
+            Some(brokers) => kafka::stores(settings, brokers, job.clone(), generation),
             None => local_stores(settings, job.clone()),
         }?;
-        let Some(server) = postgres_server(settings, plan)? else { return Ok(stores) };
-        let topology = plan.topology();
-        let tables =
-            plan.tables().flat_map(|(vertex, table)| topology.tasks_of(vertex).map(|task| (task, table.clone())));
-        let claims =
-            Claims { tables: Some(Arc::new(postgres::Claims::new(server.clone(), job.instance))), ..stores.claims };
-        let output = Arc::new(WithTables { server, job, tables: tables.collect(), streams: stores.output });
-        Ok(Stores { output, claims, ..stores })
+        tables::add(stores, settings, plan, job)
     }
 }
 
@@ -99,29 +95,20 @@ pub(crate) async fn warn_until_kafka_answers(job: &Job) {
     }
 }
 
-/// Where the job's tables are, if it has any.
-pub(crate) fn postgres_server(settings: &Settings, plan: &Plan) -> Result<Option<Server>> {
-    let Some((_, table)) = plan.tables().next() else { return Ok(None) };
-    let url = settings.postgres.as_ref().with_context(|| {
-        format!("the job writes table {}; set TARN_POSTGRES to postgres://USER:PASSWORD@HOST/DATABASE", table.name)
-    })?;
-    Ok(Some(Server::new(url.reveal())?))
+/// Refuses a job that needs a connector which its binary lacks, or whose settings for one are wrong.
+pub(crate) fn check(settings: &Settings, plan: &Plan) -> Result<()> {
+    is_transactional(settings)?;
+    tables::check(settings, plan)
+}
+
+#[cfg(not(all(feature = "kafka", feature = "postgres")))]
+fn missing_feature(name: &str) -> anyhow::Error {
+    anyhow::anyhow!("the job was built without {name}; run `cargo add tarn --features {name}`, and build it again")
 }
 
 /// Whether the job's sinks commit to Kafka in transactions.
 pub(crate) fn is_transactional(settings: &Settings) -> Result<bool> {
-    settings.kafka.as_ref().map_or(Ok(false), |brokers| Ok(kafka_options(settings, brokers)?.is_transactional))
-}
-
-fn kafka_options(settings: &Settings, brokers: &str) -> Result<kafka::Options> {
-    let options = settings.kafka_options.iter().map(|option| (option.key.as_str(), option.value.as_str()));
-    Ok(kafka::Options::new(brokers, options)?)
-}
-
-fn kafka_stores(settings: &Settings, brokers: &str, job: JobIdentity, generation: Epoch) -> Result<Stores> {
-    let kafka = Arc::new(Kafka::new(kafka_options(settings, brokers)?, job)?.in_generation(generation));
-    let claims = Claims { streams: Some(kafka.clone()), tables: None };
-    Ok(Stores { input: kafka.clone(), output: kafka.clone(), ledger: kafka.clone(), claims, kafka: Some(kafka) })
+    settings.kafka.as_ref().map_or(Ok(false), |brokers| kafka::is_transactional(settings, brokers))
 }
 
 fn local_control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn ControlStore>> {

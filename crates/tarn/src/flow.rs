@@ -66,6 +66,7 @@ impl<T: Data> Feed<T> {
         if from == vertex {
             return Feed { port: departure, route, stage };
         }
+        graph.check_stored::<T>("a record that leaves the task of", &stage);
         let arrival = Feed { port: graph.add_port(vertex), route: route.onward(), stage: stage.clone() };
         let (port, edges) = (arrival.port, &mut graph.vertices[vertex.0].edges_in);
         let edge = edges.iter().filter(|edge| edge.from == from).count();

@@ -1,6 +1,7 @@
 //! How the messages of a stream become records, and records become messages.
 //!
-//! [`Json`] and [`Raw`] are built in. For another format, implement [`Decode`], [`Encode`] or both:
+//! [`Json`] and [`Raw`] are built in, and the features `avro` and `protobuf` add `Avro` and `Protobuf`, which work with a
+//! [`SchemaRegistry`]. For another format, implement [`Decode`], [`Encode`] or both:
 //!
 //! ```
 //! use tarn::format::{Decode, Draft, Encode, Message};
@@ -21,6 +22,22 @@
 //! }
 //! ```
 
+#[cfg(feature = "avro")]
+mod avro;
+#[cfg(feature = "protobuf")]
+mod protobuf;
+#[cfg_attr(not(all(feature = "avro", feature = "protobuf")), allow(dead_code))]
+mod registry;
+#[cfg_attr(not(all(feature = "avro", feature = "protobuf")), allow(dead_code))]
+mod schemas;
+
+#[cfg(feature = "avro")]
+pub use avro::Avro;
+#[cfg(feature = "protobuf")]
+pub use protobuf::{Protobuf, ProtobufWriter};
+pub use registry::SchemaRegistry;
+pub use schemas::Schemas;
+
 use crate::Error;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -30,12 +47,30 @@ pub use tarn_connectors::Message;
 pub trait Decode<T>: Send + Sync + 'static {
     /// The record in `message`, or why there is none. The same message must always give the same result.
     fn decode(&self, message: Message<'_>) -> Result<T, Error>;
+
+    /// One task's own copy, for a format that needs what that task has learned from a schema registry.
+    /// A format that wraps another passes this call on, and wraps the result.
+    fn for_task(&self, _schemas: &mut Schemas) -> Option<Self>
+    where
+        Self: Sized,
+    {
+        None
+    }
 }
 
 /// A format that a sink can write.
 pub trait Encode<T>: Send + Sync + 'static {
     /// Fills in `draft` for `record`. An error makes it a dead letter, or else stops the job.
     fn encode(&self, record: &T, draft: &mut Draft) -> Result<(), Error>;
+
+    /// One task's own copy, for a format that needs its schema's id in a schema registry.
+    /// A format that wraps another passes this call on, and wraps the result.
+    fn for_task(&self, _stream: &str, _schemas: &mut Schemas) -> Option<Self>
+    where
+        Self: Sized,
+    {
+        None
+    }
 }
 
 /// A message that is being written. It starts with an empty value, and with the record's key if the stream is keyed.

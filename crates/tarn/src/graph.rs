@@ -1,6 +1,7 @@
 //! A job as its description leaves it: vertices, each with the recipes for its tasks' operators.
 
-use crate::encoding::Data;
+use crate::encoding::{Data, find_flaw};
+use crate::format::Schemas;
 use crate::operators::Operator;
 use crate::operators::shuffle::Inlet;
 use crate::pipe::{AnyPipe, Pipe, Reader};
@@ -11,7 +12,7 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::rc::Rc;
-use tarn_connectors::{StreamId, postgres};
+use tarn_connectors::{StreamId, Table};
 use tarn_protocol::VertexId;
 use tarn_runtime::program::{Plan, PlannedVertex, Program, Stages, TaskSetting};
 
@@ -41,7 +42,7 @@ pub(crate) struct Vertex {
     pub source: Option<String>,
     pub parallelism: Option<u32>,
     pub sink: bool,
-    pub table: Option<postgres::Table>,
+    pub table: Option<Table>,
     pub has_lookup: bool,
     /// For a timed source.
     pub watermarks: Option<Watermarks>,
@@ -141,6 +142,16 @@ impl Graph {
         self.succession.state.insert(stage.to_owned(), words.into());
     }
 
+    /// Refuses the job if a `T` would not survive being encoded. `role` leads up to the stage, as "the state of" does.
+    pub fn check_stored<T: Data>(&mut self, role: &str, stage: &str) {
+        let Some(flaw) = find_flaw::<T>() else { return };
+        let name = std::any::type_name::<T>();
+        self.mistakes.push(format!(
+            "{role} stage \"{stage}\" is stored without field names, but its type {name} needs them ({flaw}), so wrap \
+             the type in tarn::SelfDescribing"
+        ));
+    }
+
     pub fn dead_letter_id(&self) -> Option<StreamId> {
         let stream = self.dead_letters.as_ref()?;
         self.outputs.iter().position(|output| output == stream).map(|index| index as StreamId)
@@ -220,7 +231,8 @@ impl Program for Graph {
     }
 
     fn instantiate(&self, setting: TaskSetting) -> Box<dyn Stages> {
-        Box::new(Task::new(Wiring { graph: self, setting, pipes: BTreeMap::new(), written: Vec::new() }))
+        let schemas = Schemas::new(setting.clone());
+        Box::new(Task::new(Wiring { graph: self, setting, schemas, pipes: BTreeMap::new(), written: Vec::new() }))
     }
 }
 
@@ -228,6 +240,7 @@ impl Program for Graph {
 pub(crate) struct Wiring<'a> {
     pub graph: &'a Graph,
     pub setting: TaskSetting,
+    pub schemas: Schemas,
     pipes: BTreeMap<usize, Rc<dyn Any>>,
     /// The pipes of the operator that is being made.
     pub written: Vec<Rc<dyn AnyPipe>>,

@@ -167,7 +167,7 @@ fn read_answer<A: Data>(status: StatusCode, body: &[u8]) -> Result<A, String> {
 }
 
 /// An error with its causes, and without the URL, which may hold a secret.
-fn describe(error: reqwest::Error) -> Error {
+pub(crate) fn describe(error: reqwest::Error) -> Error {
     let error = error.without_url();
     let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
     causes.map(ToString::to_string).collect::<Vec<_>>().join(": ").into()

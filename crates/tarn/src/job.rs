@@ -125,7 +125,7 @@ impl Job {
         let (stream, format) = (stream.to_owned(), Arc::new(format));
         graph.add_node(vertex, Label::Stage(name.to_owned()), move |wiring| Source {
             stream: stream.clone(),
-            format: format.clone(),
+            format: format.for_task(&mut wiring.schemas).map_or_else(|| format.clone(), Arc::new),
             records: wiring.writer(records),
             rejects: wiring.writer(rejects),
             keeps_rejects,

@@ -101,6 +101,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         on_timer: impl Fn(&mut S, &mut TimerContext<K>) -> J + Send + Sync + 'static,
     ) -> Stream<U, K> {
         self.graph.borrow_mut().note_state(name, KEYED_VALUES);
+        self.graph.borrow_mut().check_stored::<S>("the state of", name);
         let functions = Arc::new((on_record, on_timer));
         self.add_stage(name, move |input, output, wiring| {
             Stateful::new(input, output, functions.clone(), wiring.keeps_lineage())
@@ -149,6 +150,8 @@ impl<T: Data, K: Data> Stream<T, K> {
     ) -> Stream<U, K> {
         let (service, mut graph) = (lookup.service.clone(), self.graph.borrow_mut());
         graph.mistakes.extend(lookup.mistake().map(|mistake| format!("in stage \"{name}\" {mistake}")));
+        graph.check_stored::<T>("a record that waits in", name);
+        graph.check_stored::<S::Answer>("an answer to", name);
         graph.warm_ups.push(Box::new(move || service.warm_up()));
         let vertex = self.flow.place(&mut graph).port.vertex;
         graph.vertices[vertex.0].has_lookup = true;
@@ -179,6 +182,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     /// ```
     pub fn reorder(self, name: &str, first: u64, number_of: impl Fn(&T) -> u64 + Send + Sync + 'static) -> Self {
         self.graph.borrow_mut().note_state(name, "records that wait their turn");
+        self.graph.borrow_mut().check_stored::<T>("a record that waits in", name);
         let number_of = Arc::new(number_of);
         self.add_stage(name, move |input, output, _| Reorder::new(input, output, first, number_of.clone()))
     }

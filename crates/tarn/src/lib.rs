@@ -74,7 +74,7 @@ mod windowed;
 pub use context::{Context, StateContext, TimerContext};
 pub use dead_letter::DeadLetter;
 pub use either::Either;
-pub use encoding::Data;
+pub use encoding::{Data, SelfDescribing};
 pub use job::{Job, PlanError};
 pub use launch::{NoArguments, main};
 pub use service::{CallId, Lookup, Outcome, Service};

@@ -112,6 +112,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
     /// Records that come from the same task keep their order. Those from different tasks are taken as they arrive.
     pub fn key_by<J: Data>(self, key_of: impl Fn(&T) -> J + Send + Sync + 'static) -> Stream<T, J> {
         let route = Route::NewKey(Arc::new(move |record, bytes| encode_key(&key_of(record), bytes)));
+        self.graph.borrow_mut().check_stored::<J>("the key after", &self.flow.feeds()[0].stage);
         let feeds = self.flow.feeds().into_iter().map(|feed| Feed { route: route.clone(), ..feed });
         Stream::new(&self.graph, feeds.collect())
     }
@@ -192,7 +193,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
             keyed: route.is_keyed(),
             id,
             stream: stream.clone(),
-            format: format.clone(),
+            format: format.for_task(&stream, &mut wiring.schemas).map_or_else(|| format.clone(), Arc::new),
             draft: Default::default(),
         });
     }

@@ -16,24 +16,24 @@ use crate::step::Step;
 use serde::Serialize;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use tarn_connectors::{Message, StreamId, Written, postgres};
+use tarn_connectors::{Message, StreamId, Written};
 
 /// A PostgreSQL table for [`Stream::sink_to_table`]. It must exist, in the database that `--postgres` names.
 pub struct Table {
-    table: postgres::Table,
+    table: tarn_connectors::Table,
     writers: Option<u32>,
 }
 
 impl Table {
     /// Each record adds a row. Write `name` as SQL would, with its schema if need be.
     pub fn insert(name: &str) -> Table {
-        Table { table: postgres::Table { name: name.to_owned(), is_upsert: false }, writers: None }
+        Table { table: tarn_connectors::Table { name: name.to_owned(), is_upsert: false }, writers: None }
     }
 
     /// Each record replaces the row that has its primary key, or else adds one. The stream should be keyed by that key
     /// or a part of it, since only records with equal keys keep their order.
     pub fn upsert(name: &str) -> Table {
-        Table { table: postgres::Table { name: name.to_owned(), is_upsert: true }, writers: None }
+        Table { table: tarn_connectors::Table { name: name.to_owned(), is_upsert: true }, writers: None }
     }
 
     /// How many tasks write it, each with a connection of its own. The default is the job's parallelism.

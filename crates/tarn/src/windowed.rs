@@ -132,6 +132,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
     ) -> WithLate<Window<K, A>, T, K> {
         let Windows { length_us, step_us } = windows;
         self.graph.borrow_mut().note_state(name, format!("windows of {length_us} us, every {step_us} us"));
+        self.graph.borrow_mut().check_stored::<A>("the state of", name);
         let fold = Arc::new(fold);
         self.add_timed_stage(name, windows.mistake(), move |pipes| FixedWindows::new(pipes, windows, fold.clone()))
     }
@@ -149,6 +150,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         merge: impl Fn(&mut A, A) + Send + Sync + 'static,
     ) -> WithLate<Window<K, A>, T, K> {
         self.graph.borrow_mut().note_state(name, "sessions");
+        self.graph.borrow_mut().check_stored::<A>("the state of", name);
         let (gap_us, functions) = (micros(gap), Arc::new((fold, merge)));
         let mistake = (gap_us == 0).then(|| "the sessions' gap is 0, so raise it".to_owned());
         self.add_timed_stage(name, mistake, move |pipes| Sessions::new(pipes, gap_us, functions.clone()))
@@ -171,6 +173,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
     ) -> WithLate<Joined<T, R>, Either<T, R>, K> {
         let kept = format!("records to join, from {} us before to {} us after", micros(before), micros(after));
         self.graph.borrow_mut().note_state(name, kept);
+        self.graph.borrow_mut().check_stored::<Either<T, R>>("a record that waits in", name);
         self.merge(other)
             .add_timed_stage(name, None, move |pipes| IntervalJoin::new(pipes, micros(before), micros(after)))
     }

@@ -4,6 +4,7 @@
 
 mod certificates;
 mod floods;
+mod formats;
 mod histories;
 mod http;
 mod joining;

@@ -206,7 +206,7 @@ fn a_new_project_builds_passes_its_test_and_runs() {
     let parent = TempDir::new().unwrap();
     outcome(tarn("new clicks").current_dir(&parent), "").unwrap();
     let project = parent.path().join("clicks");
-    // In the same folder, the project finds RocksDB compiled already.
+    // In the same folder, the project finds many crates compiled already. This is the only build without connectors.
     let built = Path::new(env!("CARGO_BIN_EXE_tarn")).parent().unwrap();
     for step in ["build", "test"] {
         let mut cargo = Command::new("cargo");

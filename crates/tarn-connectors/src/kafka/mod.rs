@@ -30,9 +30,9 @@ mod renewal;
 mod tally;
 pub mod usage;
 
+pub use crate::Renewal;
 pub use append::POSITION_HEADER;
 pub use options::Options;
-pub use renewal::Renewal;
 
 use crate::{Error, JobIdentity, Result};
 use client::Client;
@@ -140,5 +140,36 @@ impl Kafka {
 
     fn positions_name(&self, instance: u64) -> String {
         self.own_name(instance, "positions")
+    }
+}
+
+#[async_trait::async_trait]
+impl crate::Brokers for Kafka {
+    async fn reach(&self) -> Result<()> {
+        Kafka::reach(self).await
+    }
+
+    async fn has_job(&self) -> Result<bool> {
+        Kafka::has_job(self).await
+    }
+
+    async fn watch_brokers(&self, silence: Duration, tell: Box<dyn FnMut(Hearing) + Send>) {
+        Kafka::watch_brokers(self, silence, tell).await
+    }
+
+    fn set_fetch_interval(&self, interval: Duration) {
+        Kafka::set_fetch_interval(self, interval);
+    }
+
+    async fn renew(&self, renewal: &Renewal) -> Result<()> {
+        Kafka::renew(self, renewal).await
+    }
+
+    async fn find_claim(&self) -> Result<()> {
+        Kafka::find_claim(self).await
+    }
+
+    async fn has_lost_positions(&self) -> Result<bool> {
+        Kafka::has_lost_positions(self).await
     }
 }

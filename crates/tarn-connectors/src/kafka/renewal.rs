@@ -6,20 +6,10 @@
 use super::Kafka;
 use super::client::Topic;
 use super::pins::{Pin, Pins};
+use crate::Renewal;
 use crate::{Error, Result};
 use std::sync::Arc;
 use tarn_protocol::Epoch;
-
-/// What a new generation leaves behind.
-#[derive(Debug, Default)]
-pub struct Renewal {
-    /// Inputs in which the job keeps no offset, so that any topic of the name will do.
-    pub forgotten_inputs: Vec<String>,
-    /// Whether to create those of Tarn's own topics that are gone.
-    pub replaces_missing: bool,
-    /// Whether to start with no record of what the sinks have committed.
-    pub forgets_positions: bool,
-}
 
 impl Kafka {
     /// The same stores, for [this generation](tarn_protocol::Assignment::generation) of the job.

@@ -8,24 +8,15 @@ mod rows;
 mod server;
 mod sink;
 
+pub use crate::Table;
 pub use claim::Claims;
 pub use server::Server;
 
 use crate::{JobIdentity, Output, Position, Result, Writer};
 use async_trait::async_trait;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tarn_protocol::{Role, TaskId};
-
-/// A table that a vertex writes. Each of its messages is a JSON object, whose fields name columns.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Table {
-    /// Its name as SQL would have it, perhaps with a schema.
-    pub name: String,
-    /// Whether a row replaces one that has the same primary key.
-    pub is_upsert: bool,
-}
 
 /// The output of a job in which some tasks write tables, and the others streams.
 pub struct WithTables {

@@ -3,6 +3,8 @@
 // Each test binary uses only part of this.
 #![allow(dead_code)]
 
+pub mod registry;
+
 use std::io::Write;
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
@@ -80,10 +82,14 @@ impl Broker {
 
     pub fn with_heap(topic: &str, partitions: u32, heap: &str) -> Broker {
         script(&["install", "kcat"]);
-        let kafka = Servers::start("kafka", &["--heap", heap]);
+        let kafka = Broker(Servers::start("kafka", &["--heap", heap]));
+        kafka.create_topic(topic, partitions);
+        kafka
+    }
+
+    pub fn create_topic(&self, topic: &str, partitions: u32) {
         let shape = ["--create", "--topic", topic, "--partitions", &partitions.to_string()];
-        script(&[&["tool", "TopicCommand", "--bootstrap-server", &kafka.endpoints], &shape[..]].concat());
-        Broker(kafka)
+        script(&[&["tool", "TopicCommand", "--bootstrap-server", &self.0.endpoints], &shape[..]].concat());
     }
 
     /// Takes JSON lines as `tarn send` would, and returns once Kafka has them.

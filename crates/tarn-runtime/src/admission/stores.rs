@@ -166,10 +166,7 @@ impl Store {
             (Store::Streams, None) => {
                 crate::stores::local_client(&job.settings, job.store_identity(instance.id))?.has_job().await
             }
-            (Store::Tables, _) => match crate::stores::postgres_server(&job.settings, &job.plan)? {
-                Some(server) => server.has_job(instance.id).await,
-                None => Ok(false),
-            },
+            (Store::Tables, _) => crate::stores::tables::has_job(&job.settings, &job.plan, instance.id).await?,
         };
         match found {
             // Such as a database that does not exist, or a login that is refused.

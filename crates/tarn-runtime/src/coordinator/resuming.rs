@@ -5,7 +5,7 @@ use crate::command::Refusal;
 use crate::job::{Instance, Job};
 use crate::program::Plan;
 use crate::retry::persist;
-use tarn_connectors::kafka::Renewal;
+use tarn_connectors::Renewal;
 use tarn_protocol::coordinator::LAPSE_SILENCES;
 use tarn_protocol::{Course, Progress, Record};
 use tokio::time::{Instant, sleep};

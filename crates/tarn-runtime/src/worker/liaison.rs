@@ -14,7 +14,7 @@ use anyhow::Result;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tarn_connectors::kafka::Kafka;
+use tarn_connectors::Brokers;
 use tarn_connectors::transport::Socket;
 use tarn_protocol::message::{Order, Report};
 use tarn_protocol::{CoordinatorId, Record, Time, Worker, wire};
@@ -58,12 +58,12 @@ impl Liaison {
     }
 
     /// From now on, tells the leader which brokers answer this worker.
-    pub fn watch_brokers(&mut self, process: &Process, kafka: Arc<Kafka>) {
+    pub fn watch_brokers(&mut self, process: &Process, kafka: Arc<dyn Brokers>) {
         let (news, silence) = (self.outbox.news.clone(), process.job.settings.silence);
         let tell = move |hearing| _ = news.send(FromWorker::Hearing(hearing));
         // On the thread that reads the answers, so that a busy one is not taken for a silent broker.
         self.watching_brokers =
-            Some(Errand::start(&process.stores, async move { kafka.watch_brokers(silence, tell).await }));
+            Some(Errand::start(&process.stores, async move { kafka.watch_brokers(silence, Box::new(tell)).await }));
     }
 
     /// Tells the leader something that it can do without.

@@ -154,7 +154,7 @@ impl Running {
     }
 
     pub fn next_timer_us(&self) -> Option<u64> {
-        self.stages.next_timer_us().filter(|_| self.is_live)
+        self.stages.next_timer_us().filter(|_| self.is_live && self.stages.can_step())
     }
 
     pub fn watermark(&self) -> Option<Watermark> {
@@ -171,12 +171,15 @@ impl Running {
     }
 
     pub fn choose(&mut self, Offer { has_frames, watermark, is_stopping }: Offer) -> Option<Bytes> {
-        if is_stopping && !has_frames && !self.stages.has_answers() {
+        if !self.stages.can_step() || is_stopping && !has_frames && !self.stages.has_answers() {
             return None;
         }
         let room_bytes = if is_stopping { 0 } else { self.room_bytes() };
-        let reads =
+        let mut reads =
             self.source.as_mut().filter(|_| room_bytes > 0).map_or(Vec::new(), |source| source.choose(room_bytes));
+        if let Some(source) = self.source.as_ref().filter(|_| self.stages.screens_messages()) {
+            source.screen(&mut reads, |message| self.stages.can_decode(message));
+        }
         let now_us = self.process.clock.unix_us();
         let clock_us =
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };

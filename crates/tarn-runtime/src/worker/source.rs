@@ -134,6 +134,18 @@ impl Source {
         reads
     }
 
+    /// Ends each of `reads` before its first message that is not ready.
+    pub fn screen(&self, reads: &mut Vec<Read>, mut is_ready: impl FnMut(Message<'_>) -> bool) {
+        reads.retain_mut(|read| {
+            let messages = if read.length > 0 { self.messages(&[*read]) } else { Vec::new() };
+            let Some(unready) = messages.iter().find(|it| !it.is_truncated && !is_ready(it.message)) else {
+                return true;
+            };
+            read.length = unready.offset - read.start;
+            read.length > 0
+        });
+    }
+
     /// Its partitions as of the step that has just chosen `reads`, once it knows them.
     ///
     /// One is idle only if its reader has waited in vain, so neither a backlog nor a recovery makes it seem so.

@@ -25,10 +25,11 @@ pub use spread::SpreadCheckpoints;
 pub(crate) use upload::Copies;
 
 use crate::error::{Error, Result};
+use object_store::ObjectStore;
+#[cfg(feature = "s3")]
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
-use object_store::{ObjectStore, RetryConfig};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,41 +63,50 @@ impl Checkpoints {
     /// and the keys. `http://server/bucket/prefix`, or `https://`, names an S3 endpoint too. `instance` tells apart
     /// jobs that had the same name. Nothing is read or written yet.
     pub fn new(url: &str, job: &str, instance: u64) -> Result<Checkpoints> {
-        Checkpoints::with_s3_settings(url, job, instance, AmazonS3Builder::from_env())
+        match url.split_once("://").unwrap_or(("file", url)) {
+            (_, "") => Err(refusal(url, "it names no place")),
+            ("file", folder) => {
+                let folder = resolve(folder).map_err(|error| refusal(url, error))?;
+                let prefix = ObjectPath::from_absolute_path(folder).map_err(|error| refusal(url, error))?;
+                let (store, root) = (LocalFileSystem::new().with_fsync(true), root_under(prefix, job, instance));
+                let folder = store.path_to_filesystem(&root).map_err(|error| refusal(url, error))?;
+                Ok(Checkpoints::on(store, "/", root, Some(folder)))
+            }
+            #[cfg(feature = "s3")]
+            ("s3" | "http" | "https", _) => {
+                Checkpoints::with_s3_settings(url, job, instance, AmazonS3Builder::from_env())
+            }
+            #[cfg(not(feature = "s3"))]
+            ("s3" | "http" | "https", _) => Err(refusal(
+                url,
+                "the job was built without s3; run `cargo add tarn --features s3`, and build it again",
+            )),
+            (scheme, _) => Err(refusal(url, format!("{scheme}:// is not supported"))),
+        }
     }
 
     /// As [`new`](Checkpoints::new), with S3's settings given instead of read from variables.
+    #[cfg(feature = "s3")]
     pub fn with_s3_settings(url: &str, job: &str, instance: u64, s3: AmazonS3Builder) -> Result<Checkpoints> {
-        let refuse = |reason: &dyn std::fmt::Display| Error::Url { url: url.to_owned(), reason: reason.to_string() };
-        let root_under = |prefix: ObjectPath| prefix.join(job).join(format!("{instance:016x}"));
-        let in_bucket = |s3: AmazonS3Builder, origin: &str, place: &str| {
-            let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-            if bucket.is_empty() {
-                return Err(refuse(&"it names no bucket"));
-            }
-            // The caller retries for as long as it makes sense, so give up early and let it say what is wrong.
-            let retry = RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
-            let store = s3.with_bucket_name(bucket).with_allow_http(true).with_retry(retry).build();
-            let root = root_under(ObjectPath::parse(prefix).map_err(|error| refuse(&error))?);
-            Ok(Checkpoints::on(store.map_err(|error| refuse(&error))?, &format!("{origin}{bucket}/"), root, None))
-        };
-        match url.split_once("://").unwrap_or(("file", url)) {
-            (_, "") => Err(refuse(&"it names no place")),
-            ("file", folder) => {
-                let folder = resolve(folder).map_err(|error| refuse(&error))?;
-                let root = root_under(ObjectPath::from_absolute_path(folder).map_err(|error| refuse(&error))?);
-                let store = LocalFileSystem::new().with_fsync(true);
-                let folder = store.path_to_filesystem(&root).map_err(|error| refuse(&error))?;
-                Ok(Checkpoints::on(store, "/", root, Some(folder)))
-            }
-            ("s3", place) => in_bucket(s3, "s3://", place),
-            (scheme @ ("http" | "https"), rest) => {
+        let (s3, origin, place) = match url.split_once("://") {
+            Some(("s3", place)) => (s3, "s3://".to_owned(), place),
+            Some((scheme @ ("http" | "https"), rest)) => {
                 let (server, place) = rest.split_once('/').unwrap_or((rest, ""));
                 let endpoint = format!("{scheme}://{server}");
-                in_bucket(s3.with_endpoint(&endpoint), &format!("{endpoint}/"), place)
+                (s3.with_endpoint(&endpoint), format!("{endpoint}/"), place)
             }
-            (scheme, _) => Err(refuse(&format!("{scheme}:// is not supported"))),
+            _ => return Checkpoints::new(url, job, instance),
+        };
+        let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+        if bucket.is_empty() {
+            return Err(refusal(url, "it names no bucket"));
         }
+        // The caller retries for as long as it makes sense, so give up early and let it say what is wrong.
+        let retry =
+            object_store::RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
+        let store = s3.with_bucket_name(bucket).with_allow_http(true).with_retry(retry).build();
+        let root = root_under(ObjectPath::parse(prefix).map_err(|error| refusal(url, error))?, job, instance);
+        Ok(Checkpoints::on(store.map_err(|error| refusal(url, error))?, &format!("{origin}{bucket}/"), root, None))
     }
 
     fn on(store: impl ObjectStore, origin: &str, root: ObjectPath, folder: Option<PathBuf>) -> Checkpoints {
@@ -124,6 +134,14 @@ impl Checkpoints {
             error => unavailable(error),
         }
     }
+}
+
+fn root_under(prefix: ObjectPath, job: &str, instance: u64) -> ObjectPath {
+    prefix.join(job).join(format!("{instance:016x}"))
+}
+
+fn refusal(url: &str, reason: impl std::fmt::Display) -> Error {
+    Error::Url { url: url.to_owned(), reason: reason.to_string() }
 }
 
 fn unavailable(error: object_store::Error) -> Error {

@@ -5,7 +5,7 @@ use super::allowance::Allowance;
 use super::chain::{Chain, NEVER, chain_name};
 use super::purges::Purges;
 use crate::context::StateContext;
-use crate::encoding::{Data, decode, encode};
+use crate::encoding::{Data, check_once, decode, encode};
 use crate::fault::Result;
 use crate::rows::Rows;
 use crate::time::micros;
@@ -173,7 +173,7 @@ impl Opened<'_> {
 
 fn encoded<V: Data>(value: &V) -> Vec<u8> {
     let mut bytes = Vec::new();
-    sure(encode(value, &mut bytes));
+    sure(check_once::<V>().and_then(|()| encode(value, &mut bytes)));
     bytes
 }
 

@@ -3,8 +3,12 @@
 
 mod cursors;
 mod fields;
+mod probe;
+mod self_describing;
 
 pub(crate) use fields::{append, put_field, put_number, take_field, take_number};
+pub(crate) use probe::{check_once, find_flaw};
+pub use self_describing::SelfDescribing;
 
 use crate::fault::{Fault, Result};
 use bincode::Options;
@@ -16,10 +20,10 @@ use std::fmt::Display;
 
 /// What a record, a key or a state must be: `#[derive(Clone, Serialize, Deserialize)]` is enough.
 ///
-/// Between tasks, in state and while they wait for a lookup, values are kept in a compact form that has no field names. So whatever crosses a
-/// [`key_by`](crate::Stream::key_by), is looked up or is stored must do without serde's `flatten`, `tag`, `untagged` and
-/// `skip_serializing_if`, and without `serde_json::Value`. A source's or a sink's own records may use them all, so
-/// [`map`](crate::Stream::map) to a plainer type in between.
+/// Between tasks, in state and while they wait for a lookup, values are kept in a compact form that has no field names.
+/// Some types need those: `serde_json::Value`, and any that use serde's `flatten`, `tag`, `untagged` or
+/// `skip_serializing_if`. Wrap them in [`SelfDescribing`], or the job is refused before it starts. Only the entries of
+/// [collections](crate::collections) are checked later, at the first write. Records that stay in their task need no wrapper.
 pub trait Data: Clone + Serialize + DeserializeOwned + 'static {}
 
 impl<T: Clone + Serialize + DeserializeOwned + 'static> Data for T {}
@@ -84,8 +88,8 @@ pub(crate) fn decode_over<T: DeserializeOwned>(bytes: &[u8], value: &mut T) -> R
 fn unfit<T>(verb: &str, error: &dyn Display) -> Fault {
     Fault::new(format!(
         "cannot {verb} a {} ({error}). What is stored, waits for a lookup or crosses a key_by has no field names, so \
-         its type must do without serde's skip_serializing_if, flatten, tag and untagged, and without \
-         serde_json::Value; see tarn::Data",
+         a type that has a serde_json::Value, or uses serde's skip_serializing_if, flatten, tag or untagged, must be \
+         wrapped in tarn::SelfDescribing; see tarn::Data",
         type_name::<T>()
     ))
 }

@@ -7,6 +7,8 @@ mod tests;
 pub(crate) mod workbench;
 
 use crate::fault::{Fault, Result, blame};
+use crate::format::Message;
+use crate::format::Schemas;
 use crate::graph::{Label, Wiring};
 use crate::operators::shuffle::Entry;
 use crate::operators::{ENGINE_SLOT, Operator, Portion, Restore};
@@ -42,6 +44,8 @@ pub(crate) struct Task {
     watermark: Option<Watermark>,
     watch: Watch,
     checks: SpotChecks,
+    /// If one of its formats uses a schema registry.
+    schemas: Option<Schemas>,
     scratch: Vec<u8>,
 }
 
@@ -121,11 +125,16 @@ impl Task {
             watch: Watch::new(graph.is_scrutinized),
             checks: SpotChecks::default(),
             scratch: Vec::new(),
+            schemas: Some(wiring.schemas).filter(Schemas::is_needed),
         }
     }
 
     fn operators(&self) -> impl Iterator<Item = &dyn Operator> {
         self.members.iter().map(|member| &*member.operator)
+    }
+
+    fn with_schemas(&mut self, work: impl FnOnce(&mut Schemas) -> Result<()>) -> Result<(), Failure> {
+        self.schemas.as_mut().map_or(Ok(()), |schemas| blame(self.members[0].label.stage(), || work(schemas)))
     }
 
     /// The stage to blame for what concerns the whole task.
@@ -154,6 +163,7 @@ impl Stages for Task {
             let memo = parts.remove(stage).unwrap_or_default();
             blame(stage, || operator.restore(Restore { stage, memo: &memo, slots: &mut slots, state }))?;
         }
+        self.with_schemas(|schemas| schemas.restore(&mut slots, state))?;
         self.slots = slots;
         let Some((stage, _)) = parts.pop_first() else { return Ok(()) };
         let reason = "it has timers or lookups outstanding, but is no longer in the job; put it back".to_owned();
@@ -178,6 +188,19 @@ impl Stages for Task {
 
     fn go_live(&mut self) {
         self.members.iter_mut().for_each(|member| member.operator.go_live());
+        self.schemas.iter_mut().for_each(Schemas::go_live);
+    }
+
+    fn can_step(&self) -> bool {
+        self.schemas.as_ref().is_none_or(Schemas::can_step)
+    }
+
+    fn screens_messages(&self) -> bool {
+        self.schemas.as_ref().is_some_and(Schemas::screens_messages)
+    }
+
+    fn can_decode(&mut self, message: Message<'_>) -> bool {
+        self.schemas.as_mut().is_none_or(|schemas| schemas.can_decode(message.value))
     }
 
     fn has_room(&self) -> bool {
@@ -198,7 +221,8 @@ impl Stages for Task {
 
     fn take_answers(&mut self) -> Vec<u8> {
         let mut answers = Vec::new();
-        if self.has_answers() {
+        if self.has_answers() || self.schemas.as_ref().is_some_and(Schemas::has_answers) {
+            self.schemas.iter_mut().for_each(|schemas| schemas.take_answers(&mut answers));
             self.members.iter_mut().for_each(|member| member.operator.take_answers(&mut answers));
         }
         answers
@@ -211,7 +235,8 @@ impl Stages for Task {
         keys
     }
 
-    fn run(&mut self, input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure> {
+    fn run(&mut self, mut input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure> {
+        self.with_schemas(|schemas| schemas.learn(&mut input.answers))?;
         self.keys.clear();
         output.witnesses.clear();
         let random = Xoshiro256PlusPlus::seed_from_u64(input.seed ^ self.salt);
@@ -238,6 +263,7 @@ impl Stages for Task {
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>, Failure> {
+        self.with_schemas(|schemas| schemas.cut(state))?;
         let mut memo = Memo { slots: self.slots.clone(), parts: BTreeMap::new(), keeps_lineage: self.keeps_lineage };
         for (stage, operator) in Member::stages(&mut self.members) {
             let part = blame(stage, || operator.cut(state))?;

@@ -87,6 +87,10 @@ impl Replicated {
     /// Takes a step, if there is anything to do.
     pub fn step(&mut self, inbox: &mut Inbox, clock_us: u64, seed: u64) -> Result<Option<Made>, Error> {
         let stages = &mut self.primary.stages;
+        let mut messages = inbox.messages.iter().map(|(_, raw)| Message { key: raw.key.as_deref(), value: &raw.value });
+        if !stages.can_step() || !messages.all(|message| stages.can_decode(message)) {
+            return Ok(None);
+        }
         let (share, watermark) = self.primary.told;
         let mut inbox =
             if stages.has_room() { std::mem::take(inbox) } else { Inbox { share, watermark, ..Inbox::default() } };

@@ -221,16 +221,13 @@ fn a_waiting_record_is_the_same_whether_or_not_a_standby_finishes_it() -> Outcom
 }
 
 #[test]
-fn a_record_that_no_standby_could_read_stops_the_job_at_once_and_not_at_its_first_failure() -> Outcome {
+fn a_record_that_no_standby_could_read_stops_the_job_at_once_and_not_at_its_first_failure() {
     let job = Job::new("test");
     job.source("read", "in", Json)
         .key_by(|_: &u64| ())
         .map("loosen", |number, _| serde_json::json!({ "number": number }))
         .lookup("ask", Lookup::new(Gate::default()), |_| Some(1), |_, _| 0)
         .sink("out", Json);
-    let mut run = TestRun::new(job, 1)?;
-    send(&mut run, "in", [1]);
-    let error = run.step().unwrap_err().to_string();
-    assert!(error.contains("\"ask\"") && error.contains("tarn::Data"), "{error}");
-    Ok(())
+    let error = job.build().err().unwrap().to_string();
+    assert!(error.contains("\"ask\"") && error.contains("tarn::SelfDescribing"), "{error}");
 }

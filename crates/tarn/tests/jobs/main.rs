@@ -3,6 +3,7 @@
 mod collections;
 mod dead_letters;
 mod event_time;
+mod field_names;
 mod graphs;
 mod http;
 mod lookups;

@@ -54,7 +54,7 @@ fn a_type_that_needs_field_names_is_refused_at_a_shuffle() {
         let values = numbers.map("wrap", |number, _| serde_json::json!(number));
         values.key_by(|_| ()).map("unwrap", |value, _| value).sink("out", Json);
     });
-    assert_mentions(error, &["serde_json", "tarn::Data"]);
+    assert_mentions(error, &["serde_json", "tarn::SelfDescribing"]);
 }
 
 #[test]

@@ -1,0 +1,42 @@
+//! What the runtime asks of a cluster of brokers, beside input, output and a ledger. So it builds without Kafka's client.
+
+use crate::Result;
+use async_trait::async_trait;
+use std::time::Duration;
+use tarn_protocol::message::Hearing;
+
+/// The cluster that holds a job's streams and ledger.
+#[async_trait]
+pub trait Brokers: Send + Sync {
+    /// Succeeds if any broker answers.
+    async fn reach(&self) -> Result<()>;
+
+    /// Whether this instance of the job has written to the cluster.
+    async fn has_job(&self) -> Result<bool>;
+
+    /// Tells which brokers answer, until it is dropped.
+    async fn watch_brokers(&self, silence: Duration, tell: Box<dyn FnMut(Hearing) + Send>);
+
+    /// Sets the least time between small fetches.
+    fn set_fetch_interval(&self, interval: Duration);
+
+    /// Carries the job's topics over to a new generation.
+    async fn renew(&self, renewal: &Renewal) -> Result<()>;
+
+    /// Fails if this is not the cluster that the job has used.
+    async fn find_claim(&self) -> Result<()>;
+
+    /// Whether the record of what the sinks have committed is gone.
+    async fn has_lost_positions(&self) -> Result<bool>;
+}
+
+/// What a new generation leaves behind.
+#[derive(Debug, Default)]
+pub struct Renewal {
+    /// Inputs in which the job keeps no offset, so that any topic of the name will do.
+    pub forgotten_inputs: Vec<String>,
+    /// Whether to create those of Tarn's own topics that are gone.
+    pub replaces_missing: bool,
+    /// Whether to start with no record of what the sinks have committed.
+    pub forgets_positions: bool,
+}

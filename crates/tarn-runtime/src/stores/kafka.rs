@@ -1,0 +1,24 @@
+//! The stores of a job whose streams and ledger are in Kafka.
+
+use super::{Claims, Stores};
+use crate::settings::Settings;
+use anyhow::Result;
+use std::sync::Arc;
+use tarn_connectors::JobIdentity;
+use tarn_connectors::kafka::{Kafka, Options};
+use tarn_protocol::Epoch;
+
+pub(super) fn stores(settings: &Settings, brokers: &str, job: JobIdentity, generation: Epoch) -> Result<Stores> {
+    let kafka = Arc::new(Kafka::new(options(settings, brokers)?, job)?.in_generation(generation));
+    let claims = Claims { streams: Some(kafka.clone()), tables: None };
+    Ok(Stores { input: kafka.clone(), output: kafka.clone(), ledger: kafka.clone(), claims, kafka: Some(kafka) })
+}
+
+pub(super) fn is_transactional(settings: &Settings, brokers: &str) -> Result<bool> {
+    Ok(options(settings, brokers)?.is_transactional)
+}
+
+fn options(settings: &Settings, brokers: &str) -> Result<Options> {
+    let options = settings.kafka_options.iter().map(|option| (option.key.as_str(), option.value.as_str()));
+    Ok(Options::new(brokers, options)?)
+}

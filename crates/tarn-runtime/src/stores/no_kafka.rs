@@ -1,0 +1,15 @@
+//! What stands for `kafka.rs` in a binary without the feature `kafka`.
+
+use super::{Stores, missing_feature};
+use crate::settings::Settings;
+use anyhow::Result;
+use tarn_connectors::JobIdentity;
+use tarn_protocol::Epoch;
+
+pub(super) fn stores(_: &Settings, _: &str, _: JobIdentity, _: Epoch) -> Result<Stores> {
+    Err(missing_feature("kafka"))
+}
+
+pub(super) fn is_transactional(_: &Settings, _: &str) -> Result<bool> {
+    Err(missing_feature("kafka"))
+}

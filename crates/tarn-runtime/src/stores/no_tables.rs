@@ -1,0 +1,19 @@
+//! What stands for `tables.rs` in a binary without the feature `postgres`.
+
+use super::{Stores, missing_feature};
+use crate::program::Plan;
+use crate::settings::Settings;
+use anyhow::Result;
+use tarn_connectors::JobIdentity;
+
+pub(super) fn check(_: &Settings, plan: &Plan) -> Result<()> {
+    plan.tables().next().map_or(Ok(()), |_| Err(missing_feature("postgres")))
+}
+
+pub(super) fn add(stores: Stores, settings: &Settings, plan: &Plan, _: JobIdentity) -> Result<Stores> {
+    check(settings, plan).map(|()| stores)
+}
+
+pub(crate) async fn has_job(settings: &Settings, plan: &Plan, _: u64) -> Result<tarn_connectors::Result<bool>> {
+    check(settings, plan).map(|()| Ok(false))
+}

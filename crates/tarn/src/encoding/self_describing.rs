@@ -1,0 +1,77 @@
+//! A wrapper that stores a value with its field names, so that only the types which need them pay for them.
+
+use crate::Timed;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use std::ops::{Deref, DerefMut};
+
+/// Makes any serde type fit to cross a `key_by` or be kept in state: `serde_json::Value`, and types that use
+/// `skip_serializing_if`, `flatten`, `tag` or `untagged`. Wrap a whole record or state, or just the field.
+///
+/// Inside the job the value is kept as MessagePack with field names, which is larger and slower than the
+/// [usual form](crate::Data). In JSON the wrapper leaves no trace.
+///
+/// ```
+/// use serde_json::Value;
+/// use tarn::{Job, SelfDescribing, format::Json, testing::TestRun};
+///
+/// let job = Job::new("visits");
+/// job.source("read", "in", Json)
+///     .key_by(|visit: &SelfDescribing<Value>| visit["user"].to_string())
+///     .map_with_state("previous", |visit, last: &mut SelfDescribing<Value>, _| std::mem::replace(last, visit))
+///     .sink("out", Json);
+///
+/// let mut run = TestRun::new(job, 2)?;
+/// run.send("in", None, br#"{"page": "home", "user": 7}"#);
+/// run.send("in", None, br#"{"user": 7}"#);
+/// run.step()?;
+/// assert_eq!(run.take_text("out"), ["null", r#"{"page":"home","user":7}"#]);
+/// # Ok::<(), tarn::Error>(())
+/// ```
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SelfDescribing<T>(pub T);
+
+impl<T: Serialize> Serialize for SelfDescribing<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return self.0.serialize(serializer);
+        }
+        let mut bytes = Vec::new();
+        // Serde reads what is flattened or untagged as if it were human-readable, however it was written.
+        let mut inner = rmp_serde::Serializer::new(&mut bytes).with_struct_map().with_human_readable();
+        self.0.serialize(&mut inner).map_err(ser::Error::custom)?;
+        serializer.serialize_bytes(&bytes)
+    }
+}
+
+impl<'de, T: DeserializeOwned> Deserialize<'de> for SelfDescribing<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return T::deserialize(deserializer).map(SelfDescribing);
+        }
+        let bytes = Bytes::deserialize(deserializer)?;
+        let mut inner = rmp_serde::Deserializer::from_read_ref(&bytes).with_human_readable();
+        T::deserialize(&mut inner).map(SelfDescribing).map_err(de::Error::custom)
+    }
+}
+
+impl<T> Deref for SelfDescribing<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+impl<T> DerefMut for SelfDescribing<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        &mut self.0
+    }
+}
+
+impl<T: Timed> Timed for SelfDescribing<T> {
+    fn event_time_us(&self) -> u64 {
+        self.0.event_time_us()
+    }
+}

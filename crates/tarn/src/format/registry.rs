@@ -1,0 +1,259 @@
+//! A client for schema registries that speak Confluent's API, and the five bytes that start each of their messages.
+
+use crate::Error;
+use crate::http::describe;
+use reqwest::header::{ACCEPT, CONTENT_TYPE};
+use reqwest::{Certificate, Client, Identity, StatusCode, Url};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+const MEDIA_TYPE: &str = "application/vnd.schemaregistry.v1+json";
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const BODY_BYTES_MAX: usize = 8 << 20;
+const REFERENCES_MAX: usize = 1000;
+const EXCERPT_BYTES: usize = 300;
+const MAGIC_BYTE: u8 = 0;
+
+/// A schema registry with Confluent's API, such as Confluent's own, Karapace, Redpanda's or Apicurio's.
+///
+/// Making one connects to nothing. While the registry cannot answer, the tasks that need it wait, and the status says why.
+#[derive(Clone)]
+pub struct SchemaRegistry {
+    urls: Vec<Url>,
+    login: Option<(String, String)>,
+    authorities: Vec<Certificate>,
+    identity: Option<Identity>,
+    may_register: bool,
+    rejected_ids: BTreeSet<u32>,
+    client: Arc<OnceLock<Result<Client, String>>>,
+}
+
+/// The schema that a message was written with, and all the schemas that it refers to.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct WriterSchema {
+    pub text: String,
+    pub referenced: Vec<String>,
+}
+
+/// A schema, as the API takes and gives it.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct Definition {
+    pub schema: String,
+    /// None stands for Avro.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schema_type: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub references: Option<Vec<Reference>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Reference {
+    pub name: String,
+    pub subject: String,
+    pub version: i32,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum RegistryError {
+    #[error("the schema registry does not answer ({0})")]
+    Unreachable(Error),
+    #[error("the schema registry answers {status} ({excerpt}); {}", remedy(*status))]
+    Refused { status: StatusCode, excerpt: String },
+    #[error("the schema registry's answer makes no sense ({0}); check its URL")]
+    Garbled(Error),
+    #[error(
+        "the schema registry does not have it; register or restore it, or else run a version of the job that calls \
+         SchemaRegistry::reject_id({0})"
+    )]
+    UnknownId(u32),
+}
+
+fn remedy(status: StatusCode) -> &'static str {
+    match status.as_u16() {
+        401 | 403 => "check the user, its password and its rights",
+        404 => "register the schema, or check the registry's URL",
+        409 | 422 => "correct the schema, or change the subject's compatibility level",
+        _ => "see its log",
+    }
+}
+
+impl RegistryError {
+    fn is_not_found(&self) -> bool {
+        matches!(self, RegistryError::Refused { status: StatusCode::NOT_FOUND, .. })
+    }
+}
+
+impl SchemaRegistry {
+    /// The registry at `urls`: one URL, or several with commas between, which are tried in turn.
+    pub fn new(urls: &str) -> Result<Self, Error> {
+        let parse = |url: &str| Url::parse(url.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+        let urls = urls.split(',').map(parse).collect::<Option<_>>();
+        Ok(SchemaRegistry {
+            urls: urls.ok_or("a schema registry's URL does not start with http://HOST or https://HOST; correct it")?,
+            login: None,
+            authorities: Vec::new(),
+            identity: None,
+            may_register: true,
+            rejected_ids: BTreeSet::new(),
+            client: Arc::default(),
+        })
+    }
+
+    /// The registry at `SCHEMA_REGISTRY_URL`. If they are set, `SCHEMA_REGISTRY_BASIC_AUTH_USER_INFO` holds
+    /// `USER:PASSWORD`, and `SCHEMA_REGISTRY_SSL_CA_LOCATION` names the PEM file of the authorities to trust.
+    pub fn from_env() -> Result<Self, Error> {
+        let variable = |name: &str| std::env::var(format!("SCHEMA_REGISTRY_{name}")).ok();
+        let urls = variable("URL").ok_or("the job needs a schema registry; set SCHEMA_REGISTRY_URL")?;
+        let mut registry = SchemaRegistry::new(&urls)?;
+        if let Some(login) = variable("BASIC_AUTH_USER_INFO") {
+            let mistake = "SCHEMA_REGISTRY_BASIC_AUTH_USER_INFO has no colon; write USER:PASSWORD";
+            let (user, password) = login.split_once(':').ok_or(mistake)?;
+            registry = registry.basic_auth(user, password);
+        }
+        let Some(path) = variable("SSL_CA_LOCATION") else { return Ok(registry) };
+        let unreadable = |error| format!("cannot read {path} ({error}); correct SCHEMA_REGISTRY_SSL_CA_LOCATION");
+        registry.trust(&std::fs::read(&path).map_err(unreadable)?)
+    }
+
+    /// Logs in with HTTP basic authentication. The password never reaches a log.
+    pub fn basic_auth(self, user: &str, password: &str) -> Self {
+        SchemaRegistry { login: Some((user.to_owned(), password.to_owned())), ..self }
+    }
+
+    /// Trusts the certificate authorities in `pem`, in place of the system's.
+    pub fn trust(self, pem: &[u8]) -> Result<Self, Error> {
+        let authorities = Certificate::from_pem_bundle(pem).ok().filter(|all| !all.is_empty());
+        let authorities =
+            authorities.ok_or("the schema registry's authorities are no certificates; give a PEM file")?;
+        Ok(SchemaRegistry { authorities, client: Arc::default(), ..self })
+    }
+
+    /// Shows the registry a client certificate. `pem` holds the certificate and its private key.
+    pub fn client_certificate(self, pem: &[u8]) -> Result<Self, Error> {
+        let mistake = |_| "the schema registry's client certificate is unreadable; give it and its key in one PEM file";
+        Ok(SchemaRegistry { identity: Some(Identity::from_pem(pem).map_err(mistake)?), client: Arc::default(), ..self })
+    }
+
+    /// Whether a sink registers its schema, which it does by default. If not, the sink waits until someone else has.
+    pub fn auto_register(self, may_register: bool) -> Self {
+        SchemaRegistry { may_register, ..self }
+    }
+
+    /// Treats messages with this schema id as undecodable. This is the way past an id that will never be registered.
+    pub fn reject_id(mut self, id: u32) -> Self {
+        self.rejected_ids.insert(id);
+        self
+    }
+
+    pub(crate) fn rejects(&self, id: u32) -> bool {
+        self.rejected_ids.contains(&id)
+    }
+
+    pub(crate) async fn schema(&self, id: u32) -> Result<WriterSchema, RegistryError> {
+        let root: Definition = match self.request(&["schemas", "ids", &id.to_string()], None).await {
+            Err(error) if error.is_not_found() => return Err(RegistryError::UnknownId(id)),
+            answer => answer?,
+        };
+        let (mut wanted, mut seen, mut referenced) = (root.references.unwrap_or_default(), BTreeSet::new(), Vec::new());
+        while let Some(Reference { name, subject, version }) = wanted.pop() {
+            if seen.len() > REFERENCES_MAX {
+                return Err(RegistryError::Garbled(format!("it refers to over {REFERENCES_MAX} schemas").into()));
+            }
+            if seen.insert(name) {
+                let path = ["subjects", &subject, "versions", &version.to_string()];
+                let Definition { schema, references, .. } = self.request(&path, None).await?;
+                wanted.extend(references.unwrap_or_default());
+                referenced.push(schema);
+            }
+        }
+        Ok(WriterSchema { text: root.schema, referenced })
+    }
+
+    /// Looks before it registers, so that a user who may only read can use a schema that is there.
+    pub(crate) async fn id(&self, subject: &str, definition: &Definition) -> Result<u32, RegistryError> {
+        #[derive(Deserialize)]
+        struct Registered {
+            id: u32,
+        }
+        let registered: Registered = match self.request(&["subjects", subject], Some(definition)).await {
+            Err(error) if error.is_not_found() && self.may_register => {
+                self.request(&["subjects", subject, "versions"], Some(definition)).await?
+            }
+            answer => answer?,
+        };
+        Ok(registered.id)
+    }
+
+    async fn request<A: DeserializeOwned>(&self, path: &[&str], body: Option<&Definition>) -> Result<A, RegistryError> {
+        let mut outcome = self.exchange(&self.urls[0], path, body).await;
+        for url in &self.urls[1..] {
+            if outcome.as_ref().is_ok_and(|(status, _)| !status.is_server_error()) {
+                break;
+            }
+            outcome = self.exchange(url, path, body).await;
+        }
+        let (status, body) = outcome.map_err(RegistryError::Unreachable)?;
+        if !status.is_success() {
+            let excerpt = String::from_utf8_lossy(&body[..body.len().min(EXCERPT_BYTES)]).into_owned();
+            return Err(RegistryError::Refused { status, excerpt });
+        }
+        serde_json::from_slice(&body).map_err(|error| RegistryError::Garbled(error.into()))
+    }
+
+    async fn exchange(
+        &self,
+        url: &Url,
+        path: &[&str],
+        body: Option<&Definition>,
+    ) -> Result<(StatusCode, Vec<u8>), Error> {
+        let (client, mut url) = (self.client()?, url.clone());
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(path);
+        let mut request = match body {
+            Some(body) => client.post(url).header(CONTENT_TYPE, MEDIA_TYPE).body(serde_json::to_vec(body)?),
+            None => client.get(url),
+        };
+        if let Some((user, password)) = &self.login {
+            request = request.basic_auth(user, Some(password));
+        }
+        let mut response = request.header(ACCEPT, MEDIA_TYPE).send().await.map_err(describe)?;
+        let mut body = Vec::new();
+        while let Some(chunk) = response.chunk().await.map_err(describe)? {
+            body.extend_from_slice(&chunk);
+            if body.len() > BODY_BYTES_MAX {
+                return Err(format!("its answer goes on past {} MiB", BODY_BYTES_MAX >> 20).into());
+            }
+        }
+        Ok((response.status(), body))
+    }
+
+    fn client(&self) -> Result<&Client, &str> {
+        let build = || {
+            let mut builder = Client::builder().timeout(REQUEST_TIMEOUT);
+            if !self.authorities.is_empty() {
+                builder = builder.tls_certs_only(self.authorities.clone());
+            }
+            if let Some(identity) = &self.identity {
+                builder = builder.identity(identity.clone());
+            }
+            builder.build().map_err(|error| describe(error).to_string())
+        };
+        self.client.get_or_init(build).as_ref().map_err(String::as_str)
+    }
+}
+
+/// The schema id that a value starts with, and the rest of the value.
+pub(crate) fn split_header(value: &[u8]) -> Result<(u32, &[u8]), &'static str> {
+    match value.split_first_chunk() {
+        Some((&[MAGIC_BYTE, a, b, c, d], rest)) => Ok((u32::from_be_bytes([a, b, c, d]), rest)),
+        _ => Err("it does not start with a zero byte and a schema id"),
+    }
+}
+
+pub(crate) fn put_header(id: u32, value: &mut Vec<u8>) {
+    value.push(MAGIC_BYTE);
+    value.extend_from_slice(&id.to_be_bytes());
+}

@@ -1,0 +1,236 @@
+//! What one task has learned from schema registries.
+//!
+//! A registry's answers can change: an id is registered late, a schema is deleted, a subject is made again under a new
+//! id. So each answer is a decision. It is logged with a step, and kept in the task's state, and a replay never asks.
+//! Only successes are answers. Until one comes, the task takes no live step that would need it.
+
+use super::registry::{Definition, RegistryError, SchemaRegistry, WriterSchema, split_header};
+use crate::encoding::{put_field, take_field};
+use crate::fault::{Fault, Result};
+use crate::task::Slots;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_runtime::Backoff;
+use tarn_runtime::program::TaskSetting;
+use tarn_state::State;
+use tokio::task::JoinSet;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The owner of the slot that holds the answers. No stage has this name, so a job that goes on from a stopped one
+/// inherits no answers, and asks again.
+const SLOT_OWNER: &str = "";
+const ROW_KEY: &[u8] = b"schemas";
+/// Every task may be asking, and a registry is a small server.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What one task has learned from schema registries. See [`Decode::for_task`](super::Decode::for_task).
+pub struct Schemas {
+    setting: TaskSetting,
+    /// Where its source's writer schemas are, if it needs them.
+    source: Option<SchemaRegistry>,
+    sinks: Vec<Registration>,
+    /// The answers that steps have been given.
+    logged: Shared,
+    /// The answers that the next step will be given.
+    arrived: Shared,
+    asked_ids: BTreeSet<u32>,
+    /// Dropping it ends the requests.
+    requests: JoinSet<()>,
+    slot: u8,
+    has_unsaved_answers: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Answers {
+    schemas: BTreeMap<u32, WriterSchema>,
+    /// By [`Registration::digest`].
+    ids: BTreeMap<u64, u32>,
+}
+
+type Shared = Arc<Mutex<Answers>>;
+
+/// A sink's schema, whose id the task needs.
+#[derive(Clone)]
+struct Registration {
+    registry: SchemaRegistry,
+    subject: String,
+    definition: Definition,
+    /// Of its stream, subject and schema. The registry's URL may differ from one process to the next.
+    digest: u64,
+}
+
+/// A source format's view of its task's answers.
+#[derive(Clone)]
+pub(crate) struct WriterSchemas(Shared);
+
+/// A sink format's view of its task's answers.
+#[derive(Clone)]
+pub(crate) struct SchemaId(Shared, u64);
+
+impl WriterSchemas {
+    pub fn get(&self, id: u32) -> Option<WriterSchema> {
+        self.0.lock().schemas.get(&id).cloned()
+    }
+}
+
+impl SchemaId {
+    pub fn get(id: &Option<SchemaId>) -> Result<u32, &'static str> {
+        let id = id.as_ref().and_then(|SchemaId(answers, digest)| answers.lock().ids.get(digest).copied());
+        id.ok_or("its schema has no id; a format that wraps this one must pass on for_task, and a schema may change only after a stop")
+    }
+}
+
+impl Schemas {
+    pub(crate) fn new(setting: TaskSetting) -> Schemas {
+        Schemas {
+            setting,
+            source: None,
+            sinks: Vec::new(),
+            logged: Shared::default(),
+            arrived: Shared::default(),
+            asked_ids: BTreeSet::new(),
+            requests: JoinSet::new(),
+            slot: 0,
+            has_unsaved_answers: false,
+        }
+    }
+
+    /// Has each of the source's messages wait for the schema that it names.
+    pub(crate) fn read_from(&mut self, registry: &SchemaRegistry) -> WriterSchemas {
+        self.source = Some(registry.clone());
+        WriterSchemas(self.logged.clone())
+    }
+
+    /// Has the task wait for the id of a sink's schema. The default subject is that of Confluent's `TopicNameStrategy`.
+    pub(crate) fn write_with(
+        &mut self,
+        registry: &SchemaRegistry,
+        stream: &str,
+        subject: Option<&str>,
+        definition: &Definition,
+    ) -> SchemaId {
+        let subject = subject.map_or_else(|| format!("{stream}-value"), str::to_owned);
+        let digest = xxh3_64(&serde_json::to_vec(&(stream, &subject, definition)).expect("it is only text"));
+        self.sinks.push(Registration { registry: registry.clone(), subject, definition: definition.clone(), digest });
+        SchemaId(self.logged.clone(), digest)
+    }
+
+    pub(crate) fn is_needed(&self) -> bool {
+        self.source.is_some() || !self.sinks.is_empty()
+    }
+
+    pub(crate) fn screens_messages(&self) -> bool {
+        self.source.is_some()
+    }
+
+    pub(crate) fn restore(&mut self, slots: &mut Slots, state: &mut State) -> Result<()> {
+        let mut rows = Vec::new();
+        self.slot = slots.claim(SLOT_OWNER)?;
+        state.resolve(&[ROW_KEY], &mut rows)?;
+        if let Some(saved) = state.get(rows[0], self.slot) {
+            *self.logged.lock() = postcard::from_bytes(saved)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn cut(&mut self, state: &mut State) -> Result<()> {
+        if std::mem::take(&mut self.has_unsaved_answers) {
+            let mut rows = Vec::new();
+            state.resolve(&[ROW_KEY], &mut rows)?;
+            state.set(rows[0], self.slot, &postcard::to_stdvec(&*self.logged.lock())?);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn go_live(&mut self) {
+        let mut unknown = self.sinks.clone();
+        unknown.retain(|sink| !self.logged.lock().ids.contains_key(&sink.digest));
+        for Registration { registry, subject, definition, digest } in unknown {
+            let arrived = self.arrived.clone();
+            self.ask(async move {
+                let which = format!("subject \"{subject}\"");
+                let id = persist("register a schema", &which, || registry.id(&subject, &definition)).await;
+                arrived.lock().ids.insert(digest, id);
+            });
+        }
+    }
+
+    /// Whether every sink has its id, or would be given it by the next step.
+    pub(crate) fn can_step(&self) -> bool {
+        self.sinks.iter().all(|sink| self.has(|answers| answers.ids.contains_key(&sink.digest)))
+    }
+
+    /// Whether the next step could decode `value`, or find for good that it cannot. If not, this asks for its schema.
+    pub(crate) fn can_decode(&mut self, value: &[u8]) -> bool {
+        let (Some(registry), Ok((id, _))) = (&self.source, split_header(value)) else { return true };
+        if self.has(|answers| answers.schemas.contains_key(&id)) || registry.rejects(id) {
+            return true;
+        }
+        if self.asked_ids.insert(id) {
+            let (registry, arrived) = (registry.clone(), self.arrived.clone());
+            let stream = self.setting.plan.vertices[self.setting.vertex.0].source.clone().unwrap_or_default();
+            self.ask(async move {
+                let which = format!("id {id} in stream \"{stream}\"");
+                let schema = persist("fetch a schema", &which, || registry.schema(id)).await;
+                arrived.lock().schemas.insert(id, schema);
+            });
+        }
+        false
+    }
+
+    fn has(&self, is_in: impl Fn(&Answers) -> bool) -> bool {
+        is_in(&self.logged.lock()) || is_in(&self.arrived.lock())
+    }
+
+    fn ask(&mut self, request: impl Future<Output = ()> + Send + 'static) {
+        let wake = self.setting.wake.clone();
+        let request = async move {
+            request.await;
+            wake();
+        };
+        self.requests.spawn_on(request, &self.setting.runtime);
+    }
+
+    pub(crate) fn has_answers(&self) -> bool {
+        let arrived = self.arrived.lock();
+        !arrived.schemas.is_empty() || !arrived.ids.is_empty()
+    }
+
+    /// Appends what [`learn`](Self::learn) will take off the step's answers.
+    pub(crate) fn take_answers(&mut self, answers: &mut Vec<u8>) {
+        let arrived = std::mem::take(&mut *self.arrived.lock());
+        put_field(&postcard::to_stdvec(&arrived).expect("it is only text and numbers"), answers);
+    }
+
+    pub(crate) fn learn(&mut self, answers: &mut &[u8]) -> Result<()> {
+        if answers.is_empty() {
+            return Ok(());
+        }
+        let foreign = || Fault::new("its log has no answers of a schema registry; run the code that wrote it");
+        let Answers { schemas, ids } = postcard::from_bytes(take_field(answers).ok_or_else(foreign)?)?;
+        self.has_unsaved_answers |= !schemas.is_empty() || !ids.is_empty();
+        let mut logged = self.logged.lock();
+        logged.schemas.extend(schemas);
+        logged.ids.extend(ids);
+        Ok(())
+    }
+}
+
+/// Even a refusal is tried again, since someone can mend its cause: a password, a missing schema, a compatibility level.
+async fn persist<T, F: Future<Output = Result<T, RegistryError>>>(
+    what: &'static str,
+    which: &str,
+    request: impl Fn() -> F,
+) -> T {
+    let mut backoff = Backoff::new(what);
+    loop {
+        match request().await {
+            Ok(answer) => return answer,
+            Err(error) => backoff.wait(format!("{which}: {error}")).await,
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
