@@ -1,7 +1,7 @@
 # Each target first installs whatever a fresh Debian machine lacks.
 #
 # Every cargo command names the same profile and the whole workspace. Cargo picks features by what it is asked to
-# build, and any difference would compile RocksDB again, which takes minutes.
+# build, and any difference would compile much of it again, which takes minutes.
 WHOLE := --release --workspace --locked
 CARGO := scripts/with-tools cargo
 # The same, but Tarn's own crates panic when arithmetic overflows.

@@ -39,7 +39,7 @@ pub fn run(Options { name: dir, tarn }: Options) -> Result<()> {
         fs::write(dir.join("Cargo.toml"), MANIFEST.replace(PLACEHOLDER, name).replace("TARN_PATH", &library))?;
         fs::write(dir.join("src/main.rs"), MAIN.replace(PLACEHOLDER, name))?;
         fs::write(dir.join(".gitignore"), "/target\n/tarn-data\n")?;
-        // It has RocksDB compiled with a fast checksum.
+        // It has RocksDB compiled quickly, once for all projects, and with a fast checksum.
         fs::create_dir(dir.join(".cargo"))?;
         fs::copy(tarn.join(".cargo/config.toml"), dir.join(".cargo/config.toml"))?;
         // Cargo then starts from the versions that Tarn is tested with.
@@ -48,7 +48,7 @@ pub fn run(Options { name: dir, tarn }: Options) -> Result<()> {
     write().with_context(|| format!("cannot make {}; choose a folder that does not exist yet", dir.display()))?;
     Ok(writeln!(
         io::stdout(),
-        "made {dir}. To run it (the first build takes some minutes, for RocksDB):\n\n  cd {dir}\n  \
+        "made {dir}. To run it (the first build takes a few minutes):\n\n  cd {dir}\n  \
          cargo build --release\n  tarn run -- target/release/{name}\n\nAnd in another terminal:\n\n  \
          echo '{{\"page\": \"home\"}}' | tarn send visits\n  tarn tail counts",
         dir = dir.display()
