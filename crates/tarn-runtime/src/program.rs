@@ -11,9 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
-use tarn_connectors::kafka::TokenProvider;
-use tarn_connectors::postgres::Table;
-use tarn_connectors::{Message, StartingOffsets, StreamId};
+use tarn_connectors::{Message, StartingOffsets, StreamId, Table, TokenProvider};
 use tarn_protocol::{Topology, Vertex, VertexId, Watermark, Watermarks};
 use tarn_state::State;
 
@@ -164,7 +162,7 @@ pub struct TaskSetting {
     pub index: u32,
     /// Where lookups run.
     pub runtime: tokio::runtime::Handle,
-    /// Call this, from any thread, when [`Stages::has_answers`] becomes true. It is cheap.
+    /// Call this, from any thread, when [`Stages::has_answers`] becomes true, or a registry has answered. It is cheap.
     pub wake: Arc<dyn Fn() + Send + Sync>,
 }
 
@@ -194,6 +192,16 @@ pub trait Stages {
 
     /// Replay is over: start the lookups that are still unanswered. Until now no service may be called.
     fn go_live(&mut self);
+
+    /// Whether it can take a live step at all. False while a sink waits for a schema registry.
+    fn can_step(&self) -> bool;
+
+    /// Whether it is a source whose live steps may take only the messages that it [can decode](Stages::can_decode).
+    fn screens_messages(&self) -> bool;
+
+    /// Whether its format has what it needs in order to decode or reject a message. If not, it starts to fetch that, and
+    /// the message's partition must wait. Call it before `take_answers`, which gives the step what has been fetched.
+    fn can_decode(&mut self, message: Message<'_>) -> bool;
 
     /// Whether it can take more records. False while too many wait for lookups, which pushes back.
     fn has_room(&self) -> bool;

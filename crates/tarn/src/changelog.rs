@@ -114,6 +114,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         on_record: impl Fn(T, &mut S, &BTreeMap<B, V>, &mut StateContext<K>) -> I + Send + Sync + 'static,
     ) -> Stream<I::Item, K> {
         self.graph.borrow_mut().note_state(&broadcast.name, "broadcast state");
+        self.graph.borrow_mut().check_stored::<(B, V)>("the state of", &broadcast.name);
         self.meet(broadcast.changes)
             .add_stage(&broadcast.name, |input, output, _| BroadcastState::new(input, output))
             .process(name, move |WithBroadcast { record, map }, state, cx| on_record(record, state, &map, cx))

@@ -65,6 +65,7 @@ impl<T: Data> Feed<T> {
         if from == vertex {
             return self;
         }
+        graph.check_stored::<T>("a record that leaves the task of", &self.stage);
         let arrival = Feed { port: graph.add_port(vertex), route: self.route.onward(), stage: self.stage.clone() };
         graph.links.pass(&self, arrival.port);
         let Feed { port: departure, route, stage } = self;

@@ -2,8 +2,8 @@
 
 use crate::{Error, Job};
 use std::sync::Arc;
+use tarn_connectors::OAuthToken;
 use tarn_connectors::StartingOffsets;
-use tarn_connectors::kafka::OAuthToken;
 
 impl Job {
     /// Says where the source named `stage` starts, which is otherwise at the earliest offsets.

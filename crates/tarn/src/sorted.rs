@@ -110,7 +110,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         name: &str,
         tie_break: impl Fn(&T) -> O + Send + Sync + 'static,
     ) -> WithLate<T, T, K> {
-        self.note_sort(name, "records to sort by time".to_owned());
+        self.note_sort::<O>(name, "records to sort by time".to_owned());
         let tie_break = Arc::new(tie_break);
         self.add_timed_stage(name, None, move |pipes| Sort::new(pipes, tie_break.clone()))
     }
@@ -176,7 +176,8 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         value_of: impl Fn(&T) -> V + Send + Sync + 'static,
     ) -> WithLate<Rolling<T, A>, T, K> {
         let (ranges_us, value_of) = (Vec::from_iter(ranges.into_iter().map(micros)), Arc::new(value_of));
-        self.note_sort(name, format!("rolling aggregates over {ranges_us:?} us"));
+        self.graph.borrow_mut().check_stored::<A>("the state of", name);
+        self.note_sort::<V>(name, format!("rolling aggregates over {ranges_us:?} us"));
         self.show_state(name, rolling::show::<A>);
         let mistake = ranges_us.is_empty().then(|| "there are no ranges, so give it one".to_owned());
         self.add_timed_stage(name, mistake, move |pipes| {
@@ -184,8 +185,10 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         })
     }
 
-    fn note_sort(&self, name: &str, kept: String) {
+    /// Each record waits with an `E`.
+    fn note_sort<E: Data>(&self, name: &str, kept: String) {
         let mut graph = self.graph.borrow_mut();
+        graph.check_stored::<(T, E)>("a record that waits in", name);
         let vertex = self.flow.place(&mut graph).port.vertex;
         graph.vertices[vertex.0].sorts = true;
         graph.note_state(name, kept);

@@ -5,6 +5,7 @@
 mod certificates;
 mod features;
 mod floods;
+mod formats;
 mod histories;
 mod http;
 mod inside;

@@ -1,9 +1,9 @@
 //! The `kafka` and `kafka-option` settings. Options have the names that librdkafka gives them.
 
-use super::client::{Credentials, Login, Mechanism, OidcClient, Tls, TokenProvider, TokenSource, Tokens};
+use super::client::{Credentials, Login, Mechanism, OidcClient, Tls, TokenSource, Tokens};
 use super::ledger::Writes;
 use super::records::Compression;
-use crate::{Error, Result};
+use crate::{Error, Result, TokenProvider};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;

@@ -1,10 +1,10 @@
 //! A compacted topic, as new values and deletions.
 
-use super::{Decode, Message, Raw};
+use super::{Decode, Message, Raw, Schemas};
 use crate::Error;
 
 /// Reads each message as its key and its value, or `None` for a tombstone. It has a format for the keys, and then one
-/// for the values.
+/// for the values. If both use a schema registry, it must be the same one.
 ///
 /// That is what [`join_table`](crate::Stream::join_table) and [`broadcast`](crate::Stream::broadcast) take.
 ///
@@ -25,12 +25,19 @@ use crate::Error;
 #[derive(Clone, Copy, Debug)]
 pub struct Changelog<KeyFormat, ValueFormat>(pub KeyFormat, pub ValueFormat);
 
-impl<K, V, KeyFormat: Decode<K>, ValueFormat: Decode<V>> Decode<(K, Option<V>)> for Changelog<KeyFormat, ValueFormat> {
+impl<K, V, KeyFormat: Decode<K> + Clone, ValueFormat: Decode<V> + Clone> Decode<(K, Option<V>)>
+    for Changelog<KeyFormat, ValueFormat>
+{
     fn decode(&self, message: Message<'_>) -> Result<(K, Option<V>), Error> {
         let key = message.key.ok_or("its key is null, but each message of a changelog needs one")?;
         let key = self.0.decode(Message { value: key, is_tombstone: false, ..message });
         let value = if message.is_tombstone { None } else { Some(self.1.decode(message)?) };
         Ok((key.map_err(|error| format!("in its key: {error}"))?, value))
+    }
+
+    fn for_task(&self, schemas: &mut Schemas) -> Option<Self> {
+        let keys = schemas.of_keys(|schemas| self.0.for_task(schemas)).unwrap_or_else(|| self.0.clone());
+        Some(Changelog(keys, self.1.for_task(schemas).unwrap_or_else(|| self.1.clone())))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Records that carry all of their message, whatever the format of its value.
 
-use super::{Decode, Draft, Encode, Header, Message};
+use super::{Decode, Draft, Encode, Header, Message, Schemas};
 use crate::{Error, Timed};
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +86,10 @@ impl<T, F: Decode<T>> Decode<Envelope<T>> for WithMetadata<F> {
         let (key, headers) = (key.map(<[u8]>::to_vec), Header::list(headers));
         Ok(Envelope { key, value, headers, timestamp_ms, partition, offset })
     }
+
+    fn for_task(&self, schemas: &mut Schemas) -> Option<Self> {
+        self.0.for_task(schemas).map(WithMetadata)
+    }
 }
 
 impl<T, F: Encode<T>> Encode<Envelope<T>> for WithMetadata<F> {
@@ -97,5 +101,9 @@ impl<T, F: Encode<T>> Encode<Envelope<T>> for WithMetadata<F> {
             None => draft.set_tombstone(),
         }
         Ok(())
+    }
+
+    fn for_task(&self, stream: &str, schemas: &mut Schemas) -> Option<Self> {
+        self.0.for_task(stream, schemas).map(WithMetadata)
     }
 }

@@ -26,7 +26,7 @@ mod watch;
 pub use admin::TopicSettings;
 pub use fetch::{Fetched, Place, ScanEnd, Scanned, Search};
 pub use metadata::{Partition, Topic};
-pub use oauth::{OAuthToken, OidcClient, TokenProvider, TokenSource, Tokens};
+pub use oauth::{OidcClient, TokenSource, Tokens};
 pub use produce::{Appended, Outbox};
 pub use sasl::{Credentials, Login, Mechanism};
 pub use tls::Tls;

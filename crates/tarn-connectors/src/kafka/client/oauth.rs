@@ -5,11 +5,10 @@
 
 use super::failure::{Attempt, Failure};
 use crate::certificates::client_config;
-use crate::{Error, Result};
+use crate::{Error, OAuthToken, Result, TokenProvider};
 use anyhow::{Context, anyhow, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use futures::future::BoxFuture;
 use serde_json::Value;
 use std::path::Path;
 use std::process::Stdio;
@@ -24,19 +23,6 @@ const REFRESH_MIN: Duration = Duration::from_secs(1);
 const REFRESH_MAX: Duration = Duration::from_secs(3600);
 /// For a token that does not say when it expires.
 const REFRESH_DEFAULT: Duration = Duration::from_secs(60);
-
-/// A bearer token with which to log in to Kafka. It is a secret, and so it has no `Debug`.
-#[derive(Clone)]
-pub struct OAuthToken {
-    /// The token, as the broker wants it.
-    pub value: String,
-    /// When it expires. With `None`, that is read from the token if it is a JWT, or else it is renewed every minute.
-    pub expires_at: Option<SystemTime>,
-}
-
-/// Gives a new token each time that it is called.
-pub type TokenProvider = Arc<dyn Fn() -> BoxFuture<'static, Provided> + Send + Sync>;
-type Provided = std::result::Result<OAuthToken, Box<dyn std::error::Error + Send + Sync>>;
 
 impl OAuthToken {
     /// Reads a bare token, or OAuth's JSON answer with `access_token` and perhaps `expires_in`.
