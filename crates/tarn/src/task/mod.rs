@@ -7,7 +7,6 @@ mod tests;
 pub(crate) mod workbench;
 
 use crate::fault::{Fault, Result, blame};
-use crate::format::Message;
 use crate::format::Schemas;
 use crate::graph::{Label, Wiring};
 use crate::operators::shuffle::Entry;
@@ -229,7 +228,7 @@ impl Stages for Task {
         self.schemas.as_ref().is_some_and(Schemas::screens_messages)
     }
 
-    fn can_decode(&mut self, message: Message<'_>) -> bool {
+    fn can_decode(&mut self, message: tarn_connectors::Message<'_>) -> bool {
         self.schemas.as_mut().is_none_or(|schemas| schemas.can_decode(message))
     }
 

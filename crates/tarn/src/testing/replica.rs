@@ -87,7 +87,8 @@ impl Replicated {
     /// Takes a step, if there is anything to do.
     pub fn step(&mut self, inbox: &mut Inbox, clock_us: u64, seed: u64) -> Result<Option<Made>, Error> {
         let stages = &mut self.primary.stages;
-        let mut messages = inbox.messages.iter().map(|(_, raw)| Message { key: raw.key.as_deref(), value: &raw.value });
+        let mut messages =
+            inbox.messages.iter().map(|(_, stored)| packed::take(&mut &stored[..]).expect("it was packed"));
         if !stages.can_step() || !messages.all(|message| stages.can_decode(message)) {
             return Ok(None);
         }
