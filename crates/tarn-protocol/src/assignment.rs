@@ -45,6 +45,8 @@ pub struct Assignment {
     pub grid: Grid,
     /// Each task's copies. Empty until the job first starts.
     pub tasks: Vec<Placement>,
+    /// The workers whose primaries were replaced while a checkpoint was being uploaded, each with that checkpoint.
+    pub former_uploaders: Vec<(Tick, WorkerId)>,
     /// The epoch of the last rollback. A job's first start is a rollback to nothing.
     pub rollback: Epoch,
     /// How many failures standbys have answered.
@@ -114,6 +116,8 @@ pub struct Progress {
     pub cut: Tick,
     /// The last complete checkpoint.
     pub checkpoint: Tick,
+    /// A later one whose cut is complete and whose parts are being uploaded, or 0.
+    pub uploading: Tick,
     /// How many checkpoints have completed.
     pub checkpoints: u64,
     /// The tick through which the last rollback replays the ledger. `None` until it has fenced every sink.

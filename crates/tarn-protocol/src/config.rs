@@ -59,6 +59,8 @@ pub struct Limits {
     pub unconfirmed_steps: u64,
     /// Cuts that a standby has not confirmed.
     pub unheld_bytes: usize,
+    /// The keys that its latest cuts changed. A copy that has been away for longer than these cover is copied anew.
+    pub changed_keys_bytes: usize,
     /// The size at which messages are split. A larger frame travels alone.
     pub message_bytes: usize,
     /// The size at which a sink's transactions are split.
@@ -93,6 +95,14 @@ pub enum Safeguard {
     PartialTarget,
     /// Rule 5: a cut records the output that is not known to be consumed.
     InFlightTail,
+    /// Rule 11: a copy that returns is sent the rows that it changed itself, and not only those that its primary did.
+    OwnKeys,
+    /// Rule 11: it counts from a cut that both copies have been at.
+    SharedCut,
+    /// Rule 11: it is a standby only from a cut that follows the last of those rows.
+    ResendFirst,
+    /// Rule 6: a checkpoint waits for the parts of primaries that have since been replaced.
+    FormerParts,
     /// A job stops only at a cut at which nothing is in flight.
     RestBeforeStop,
     /// Rule 10: a new incarnation ends the log that it inherited with a seal.
@@ -166,6 +176,7 @@ impl Default for Limits {
             kept_bytes: 32 * MIB,
             unconfirmed_steps: 10_000,
             unheld_bytes: 64 * MIB,
+            changed_keys_bytes: 16 * MIB,
             message_bytes: 64 << 10,
             commit_bytes: 8 * MIB,
             probes: 32,

@@ -11,11 +11,11 @@
 //! | 3. Report a tick | `primary/report.rs` |
 //! | 4. Commit only final output | `primary/sink.rs` |
 //! | 5. Cuts need no barriers | `primary/cuts.rs` |
-//! | 6. A cut is complete | `coordinator/pulse.rs` |
+//! | 6. A cut is complete | `coordinator/pulse.rs`, and `coordinator/checkpoints.rs` for a checkpoint |
 //! | 7. Takeover, and 8. Check, don't count | `primary/takeover.rs` |
 //! | 9. Rollback | `coordinator/roles.rs` |
 //! | 10. The ledger is fenced by seals | `log.rs` |
-//! | 11. Standbys join and leave in order | `coordinator/standbys.rs` |
+//! | 11. Standbys join and leave in order | `coordinator/standbys.rs`, and `stale.rs` for a copy that returns |
 //! | 12. A replay that differs stops the job | `primary/stepping.rs` |
 //! | 13. One history commits to an output | `history.rs` |
 //! | A primary trades places only from a standstill | `primary/trade.rs` |
@@ -36,6 +36,7 @@ mod mark;
 pub mod message;
 mod primary;
 pub mod shorthand;
+mod stale;
 mod standby;
 mod topology;
 mod waiver;

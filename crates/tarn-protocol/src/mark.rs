@@ -8,6 +8,12 @@ pub enum Mark {
     Promoted,
     /// A primary became a standby, by a trade.
     Demoted,
+    /// A stale copy has been brought up to date, and is a standby.
+    Returned,
+    /// A stale copy shared no cut with its primary, and was of no use.
+    TooStale,
+    /// A part of a checkpoint was uploaded after its primary had been replaced.
+    UploadedByFormer,
     /// A new primary has settled the log that it inherits, and starts to replay it.
     Settled,
     /// A new primary has replayed its log and passed rule 8's check.

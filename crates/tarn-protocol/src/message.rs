@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::cut::Piece;
 pub use crate::flow::Receipt;
 pub use crate::log::{Fragments, Step, Steps};
+pub use crate::stale::StaleCopy;
 
 /// From one worker to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,6 +79,7 @@ impl Body {
     pub(crate) fn is_answer(&self) -> bool {
         match self {
             Body::Ack(ack) => ack.credited <= ack.receipt.received,
+            Body::FromStandby(FromStandby::Joins(_)) => false,
             Body::Answer { .. } | Body::FromStandby(_) => true,
             Body::Frames(_) | Body::Ask | Body::ToStandby(_) => false,
         }
@@ -128,14 +130,29 @@ pub enum ToStandby {
         first: u64,
         /// The pieces.
         pieces: Vec<Piece>,
+        /// How a standby that has just joined comes by its state.
+        seed: Seed,
     },
     /// From a fellow that has been promoted: hand over your log (rule 7).
     Ask,
 }
 
+/// Where a new standby's state comes from (rule 11).
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Seed {
+    /// From the snapshot of the first cut in its flow.
+    Snapshot,
+    /// From its stale copy. The rows that may differ come whole, among the changes, and not all have been sent yet.
+    StaleCopy,
+    /// The same, and all come before this cut.
+    StaleCopyUntil(Tick),
+}
+
 /// What a standby tells its primary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromStandby {
+    /// It has been seated, and has this copy of the task to begin with.
+    Joins(Option<StaleCopy>),
     /// How much of the log it holds.
     Steps(Receipt),
     /// How much of the flow of cuts it holds.
@@ -153,13 +170,13 @@ pub struct Report {
     pub standing: Standing,
     /// If it is the head of a row, how far those of the rest of the row have.
     pub row: Option<Standing>,
-    /// One of its primaries has taken a step since the last complete cut.
+    /// One of its primaries has taken a step since the last complete cut, or needs a cut for a new standby.
     pub has_changes: bool,
     /// One of its sinks has output that only a higher frontier can release.
     pub awaits_frontier: bool,
     /// Its joining standbys that have nearly caught up.
     pub caught_up: Vec<Role>,
-    /// The tasks for which it has old files, that would spare a new standby there most of the copying.
+    /// The tasks for which it has a stale copy or old files, which would spare a new standby there most of the copying.
     pub leftovers: Vec<TaskId>,
     /// A takeover failed rule 8's check, so the job must roll back.
     pub lost_decisions: bool,
@@ -204,7 +221,7 @@ pub struct Standing {
     pub tick: Tick,
     /// The latest cut that their standbys hold.
     pub cut_held: Tick,
-    /// The latest checkpoint whose parts they have uploaded.
+    /// The checkpoint that is being uploaded, once their workers have no part of it left to upload.
     pub uploaded: Tick,
     /// The latest cut at which they were stopping, and had nothing in flight.
     pub rested: Tick,

@@ -4,9 +4,9 @@
 use crate::cut::{Cut, Piece, Revision};
 use crate::flow::{Inflow, Receipt};
 use crate::log::Fragments;
-use crate::message::{Body, FromStandby, ToStandby};
-use crate::worker::{Backlog, Cx};
-use crate::{Epoch, Role, Tick};
+use crate::message::{Body, FromStandby, Seed, StaleCopy, ToStandby};
+use crate::worker::{Backlog, Cx, StaleCopies};
+use crate::{Epoch, Mark, Role, Tick, Time};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::mem::take;
@@ -17,6 +17,10 @@ pub(crate) struct Standby {
     pub caught_up: bool,
     /// The cut that the driver's state is at, or will be once it has done all that it was told.
     applied: Option<Cut>,
+    /// Whether the driver is bringing a stale copy up to date, which is at no cut meanwhile.
+    is_returning: bool,
+    /// When it last told its primary that it joins.
+    joined_at: Option<Time>,
     log: Fragments,
     feed: Feed,
 }
@@ -39,7 +43,8 @@ struct Feed {
 
 impl Standby {
     pub fn new(role: Role) -> Standby {
-        Standby { role, caught_up: false, applied: None, log: Fragments::default(), feed: Feed::default() }
+        let (log, feed) = Default::default();
+        Standby { role, caught_up: false, applied: None, is_returning: false, joined_at: None, log, feed }
     }
 
     /// One that was the primary until a trade, and whose driver's state is still at `cut`.
@@ -63,16 +68,31 @@ impl Standby {
         }
     }
 
-    /// Confirms the pieces that came while the driver was behind, once it no longer is.
-    pub fn poll(&mut self, cx: &mut Cx) {
+    pub fn has_caught_up(&self) -> bool {
+        self.caught_up && self.applied.is_some()
+    }
+
+    /// Asks to be fed until it is, and confirms the pieces that came while the driver was behind, once it no longer is.
+    pub fn poll(&mut self, cx: &mut Cx, stale_copies: &StaleCopies) {
+        if !self.has_state() && self.joined_at.is_none_or(|at| cx.now >= at + cx.config().probe_after()) {
+            if self.joined_at.replace(cx.now).is_some() {
+                cx.doubt_copy(cx.placement(self.role.task).primary);
+            }
+            self.reply(cx, FromStandby::Joins(stale_copies.get(self.role.task).cloned()));
+        }
         if self.feed.confirmed < self.feed.pieces.received && !self.is_behind(cx) {
             let receipt = self.confirm_pieces(cx);
             self.reply(cx, FromStandby::Pieces(receipt));
         }
     }
 
+    /// Whether the driver knows of this role.
+    fn has_state(&self) -> bool {
+        self.applied.is_some() || self.is_returning
+    }
+
     fn is_behind(&self, cx: &mut Cx) -> bool {
-        self.applied.is_some() && cx.driver.is_behind(self.role)
+        self.has_state() && cx.driver.is_behind(self.role)
     }
 
     /// One that is behind still answers, so that it is not taken for dead, but says nothing new.
@@ -89,6 +109,12 @@ impl Standby {
         Some((self.applied.filter(|cut| cut.tick == named)?, self.log))
     }
 
+    /// Has the driver set its state aside, if that is at a cut.
+    pub fn into_stale_copy(self, cx: &mut Cx) -> Option<StaleCopy> {
+        let cut = self.applied?.tick;
+        Some(StaleCopy { cuts: vec![cut], keys: vec![cx.driver.set_aside(self.role)?] })
+    }
+
     pub fn applied(&self) -> Option<&Cut> {
         self.applied.as_ref()
     }
@@ -99,7 +125,7 @@ impl Standby {
     }
 
     /// An error stops the job: the packets were sound, so the primary itself is not.
-    pub fn handle(&mut self, cx: &mut Cx, message: ToStandby) -> Result<(), String> {
+    pub fn handle(&mut self, cx: &mut Cx, message: ToStandby, stale_copies: &mut StaleCopies) -> Result<(), String> {
         let reply = match message {
             ToStandby::Steps { floor, steps } => {
                 let flow = &mut self.feed.steps;
@@ -109,11 +135,14 @@ impl Standby {
                 }
                 FromStandby::Steps(flow.receipt())
             }
-            ToStandby::Pieces { floor, first, pieces } => {
+            ToStandby::Pieces { floor, first, pieces, seed } => {
+                if !self.has_state() {
+                    self.begin(cx, seed, stale_copies)?;
+                }
                 let flow = &mut self.feed.pieces;
                 flow.received = flow.received.max(floor);
                 if let Some(repeats) = flow.accept(first, pieces.len()) {
-                    pieces.into_iter().skip(repeats).try_for_each(|piece| self.take_piece(cx, piece))?;
+                    pieces.into_iter().skip(repeats).try_for_each(|piece| self.take_piece(cx, piece, seed))?;
                     // One that is joining holds up no cut, so this one may be complete already.
                     self.follow(cx);
                 }
@@ -130,8 +159,23 @@ impl Standby {
         cx.send(cx.placement(task).primary, task, task, Body::FromStandby(reply));
     }
 
-    fn take_piece(&mut self, cx: &mut Cx, piece: Piece) -> Result<(), String> {
+    /// Reuses its stale copy or discards it, as the primary has chosen.
+    fn begin(&mut self, cx: &mut Cx, seed: Seed, stale_copies: &mut StaleCopies) -> Result<(), String> {
+        let task = self.role.task;
+        if seed == Seed::Snapshot {
+            stale_copies.discard(cx, task);
+            return Ok(());
+        }
+        let former = stale_copies.take(task).ok_or_else(|| format!("task {task} counts on a copy that nobody offered"))?;
+        cx.driver.reuse(former, self.role);
+        self.is_returning = true;
+        Ok(())
+    }
+
+    fn take_piece(&mut self, cx: &mut Cx, piece: Piece, seed: Seed) -> Result<(), String> {
         match piece {
+            // Their cut need never complete, for the same reason as a snapshot's.
+            Piece::Changes(chunk) if self.is_returning => cx.driver.apply_to_stale(self.role, chunk),
             Piece::Changes(chunk) => {
                 self.feed.change_bytes += chunk.len();
                 cx.driver.hold(self.role, chunk);
@@ -141,7 +185,7 @@ impl Standby {
                 self.feed.slices.extend_from_slice(&bytes);
                 if last {
                     let (bytes, frames) = (take(&mut self.feed.slices), take(&mut self.feed.tails));
-                    Revision::assemble(&bytes, frames).and_then(|cut| self.hold(cx, cut)).map_err(|error| {
+                    Revision::assemble(&bytes, frames).and_then(|cut| self.hold(cx, cut, seed)).map_err(|error| {
                         let task = self.role.task;
                         format!("task {task} sent its standby a bad cut ({error}); run one build of the job everywhere")
                     })?;
@@ -151,10 +195,13 @@ impl Standby {
         Ok(())
     }
 
-    fn hold(&mut self, cx: &mut Cx, cut: Revision) -> Result<(), String> {
+    fn hold(&mut self, cx: &mut Cx, cut: Revision, seed: Seed) -> Result<(), String> {
         if let Some(applied) = &self.applied {
             applied.check(self.feed.held.iter().map(|(_, held)| held), &cut)?;
             self.feed.held.push_back((take(&mut self.feed.change_bytes), cut));
+            return Ok(());
+        }
+        if self.is_returning && seed != Seed::StaleCopyUntil(cut.tick) {
             return Ok(());
         }
         let mut first = Cut::blank(&cx.shared.topology, self.role.task);
@@ -164,7 +211,10 @@ impl Standby {
         }
         // A new standby's flow starts at a cut for which its primary keeps a snapshot. That cut need never complete:
         // any later one includes it, and a standby that is not yet promotable goes when its primary does.
-        cx.driver.copy_snapshot(self.role, cx.placement(self.role.task).primary, cut.tick);
+        match take(&mut self.is_returning) {
+            true => cx.driver.mark(self.role.task, Mark::Returned),
+            false => cx.driver.copy_snapshot(self.role, cx.placement(self.role.task).primary, cut.tick),
+        }
         first.revise(cut);
         self.applied = Some(first);
         Ok(())

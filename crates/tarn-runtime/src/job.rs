@@ -152,6 +152,7 @@ impl Job {
             unconsumed_bytes: within(share / 2, most.unconsumed_bytes),
             kept_bytes: within(share / 4, most.kept_bytes),
             unheld_bytes: within(share / 4, most.unheld_bytes),
+            changed_keys_bytes: within(share / 8, most.changed_keys_bytes),
             ..most
         }
     }

@@ -70,6 +70,8 @@ pub(crate) struct Stages {
     task: TaskId,
     pub rows: Rows,
     changed: BTreeSet<u32>,
+    uncut: BTreeSet<u32>,
+    pub to_resend: BTreeSet<u32>,
     /// The next offset of its partition, if it is a source.
     offset: u32,
     parallelism: u32,
@@ -90,6 +92,8 @@ impl Stages {
             task,
             rows,
             changed: BTreeSet::new(),
+            uncut: BTreeSet::new(),
+            to_resend: BTreeSet::new(),
             offset: if memo.is_empty() { 0 } else { decode(memo) },
             parallelism: vertices[vertex.0].parallelism,
             downstream_parallelisms: topology.downstreams(vertex).map(|next| vertices[next.0].parallelism).collect(),
@@ -161,15 +165,32 @@ impl Stages {
 
     /// The rows that changed since the last cut, one to a chunk.
     pub fn cut(&mut self, wanted: bool) -> Changed {
+        Changed { chunks: self.take_changes(wanted), keys: Some(self.take_keys()), memo: encode(&self.offset) }
+    }
+
+    pub fn take_changes(&mut self, wanted: bool) -> Vec<Bytes> {
+        self.uncut.extend(&self.changed);
         let changed = std::mem::take(&mut self.changed).into_iter().filter(|_| wanted);
-        Changed { chunks: changed.map(|key| encode(&(key, &self.rows[&key]))).collect(), memo: encode(&self.offset) }
+        changed.map(|key| encode(&(key, self.rows.get(&key)))).collect()
+    }
+
+    /// The keys of the changes that have been taken since this was last called.
+    pub fn take_keys(&mut self) -> Bytes {
+        encode(&std::mem::take(&mut self.uncut))
+    }
+
+    /// Puts the next of the rows that are to be sent again among the changes.
+    pub fn resend_one(&mut self) {
+        self.changed.extend(self.to_resend.pop_first());
     }
 }
 
 /// Applies one of a cut's chunks to a standby's rows.
 pub(crate) fn apply(rows: &mut Rows, chunk: &[u8]) {
-    let (key, row) = decode(chunk);
-    rows.insert(key, row);
+    match decode(chunk) {
+        (key, Some(row)) => rows.insert(key, row),
+        (key, None) => rows.remove(&key),
+    };
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

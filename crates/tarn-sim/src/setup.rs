@@ -23,6 +23,8 @@ pub struct Setup {
     pub link_latency: Duration,
     /// The longest that a sound store takes to get a call, and to answer it.
     pub store_latency: Duration,
+    /// The longest that a worker takes over a part of a checkpoint, before that call.
+    pub upload_time: Duration,
     /// How long each request occupies the broker that the ledger and the output share. Others queue meanwhile.
     pub request_cost: Duration,
     /// The longest that a worker lets things pile up before a round.
@@ -97,6 +99,7 @@ impl Setup {
             fencing: Fencing::LastWins,
             link_latency: MILLI / 2,
             store_latency: MILLI,
+            upload_time: Duration::ZERO,
             request_cost: Duration::ZERO,
             flush_interval: MILLI,
             input_interval: MILLI * 5,
@@ -138,6 +141,7 @@ impl Setup {
             nondeterministic: None,
             event_time: false,
             roles_apart: false,
+            upload_time: MILLI * pick(rng, &[0, 30, 300]),
         }
     }
 
@@ -193,7 +197,8 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         commit_bytes: pick(rng, &[100, 1000, usual.commit_bytes]),
         ..usual
     };
-    Limits { probes: if limits.commit_bytes == 100 { 0 } else { usual.probes }, ..limits }
+    let changed_keys_bytes = if limits.unsent_bytes == 100 { 8 } else { usual.changed_keys_bytes };
+    Limits { probes: if limits.commit_bytes == 100 { 0 } else { usual.probes }, changed_keys_bytes, ..limits }
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {

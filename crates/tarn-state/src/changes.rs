@@ -8,6 +8,7 @@ use crate::cache::{Address, Arena, HEADER_BYTES, Header, RowRef};
 use crate::error::{Error, Result};
 use crate::mask::Mask;
 use crate::record::{self, MASK_BYTES};
+use crate::varint;
 use bytes::Bytes;
 use std::collections::VecDeque;
 
@@ -16,6 +17,8 @@ const CHUNK_BYTES: usize = 64 << 10;
 const SPILLED_CHUNK_PATCHES_MAX: usize = 128;
 /// Once a state has spilled, a row is sent whole unless a patch saves this much, which is worth the risk of a read.
 const SPILLED_SAVING_BYTES_MIN: usize = 128;
+/// Beyond this, the keys of one cut's changes are not listed.
+const KEYS_BYTES_MAX: usize = 16 << 20;
 /// How many entries ahead a row's changed bytes are prefetched. Its header is prefetched twice as far ahead.
 const LOOKAHEAD: usize = 8;
 
@@ -50,6 +53,31 @@ pub(crate) struct Changes {
     pub has_spilled: bool,
     chunks: Vec<Bytes>,
     chunk_bytes: usize,
+    keys: Keys,
+}
+
+/// The keys of the entries that have been retired, each after its length.
+#[derive(Default)]
+struct Keys {
+    list: Vec<u8>,
+    has_gaps: bool,
+}
+
+impl Keys {
+    #[inline]
+    fn push(&mut self, key: &[u8]) {
+        self.has_gaps |= self.list.len() >= KEYS_BYTES_MAX;
+        if !self.has_gaps {
+            varint::write(key.len(), |byte| self.list.push(byte));
+            self.list.extend_from_slice(key);
+        }
+    }
+}
+
+/// Takes the first key off a list that [`Changes::take_keys`] gave. `None` if there is none, or it is cut short.
+pub(crate) fn take_key<'a>(list: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let key_bytes = varint::take(list)?;
+    list.split_off(..key_bytes)
 }
 
 impl Changes {
@@ -120,6 +148,7 @@ impl Changes {
         if !change.is_pending() || (change.before == Before::Absent && body.is_empty()) {
             return;
         }
+        self.keys.push(row.key());
         let overhead_bytes = if self.has_spilled { SPILLED_SAVING_BYTES_MIN } else { MASK_BYTES };
         if change.before == Before::Warm && change.mask.marked_bytes(body.len()) + overhead_bytes < body.len() {
             record::write_patch(&mut self.open_chunk, row.key(), body, change.mask);
@@ -159,14 +188,25 @@ impl Changes {
             self.retire_oldest(count, arena);
             self.close_chunk();
         } else {
-            *self = Changes { entries: std::mem::take(&mut self.entries), first: self.first, ..Changes::default() };
+            for change in self.entries.drain(..).filter(Change::is_pending) {
+                self.keys.push(arena.row(change.address).key());
+            }
             self.first = self.first.wrapping_add(count as u32);
-            self.entries.clear();
+            (self.open_chunk, self.open_patches, self.chunks) = Default::default();
         }
         if self.entries.capacity() > 4 * count {
             self.entries.shrink_to(2 * count);
         }
         self.take_chunks()
+    }
+
+    /// The keys of the changes that have been retired since this was last called, unless there were too many.
+    pub fn take_keys(&mut self) -> Option<Bytes> {
+        // A copy, since it is kept for long, and the list's room will be needed again.
+        let keys = (!std::mem::take(&mut self.keys.has_gaps)).then(|| Bytes::copy_from_slice(&self.keys.list));
+        self.keys.list.shrink_to(2 * self.keys.list.len());
+        self.keys.list.clear();
+        keys
     }
 
     pub fn count(&self) -> usize {
@@ -179,7 +219,7 @@ impl Changes {
     }
 
     pub fn allocated_bytes(&self) -> usize {
-        self.entries.capacity() * size_of::<Change>()
+        self.entries.capacity() * size_of::<Change>() + self.keys.list.capacity()
     }
 }
 

@@ -52,7 +52,8 @@ impl Coordinator {
         let fenced = progress.target.map(|_| self.record.assignment.rollback);
         progress.claimed = progress.claimed.max(self.claimed).max(fenced.unwrap_or_default());
         if !progress.has_ended() {
-            self.pulse.note_completions(&mut progress);
+            self.judge_uploads(now, &mut progress);
+            self.pulse.note_complete_cut(&mut progress);
             self.steer(&mut progress);
         }
         let is_healthy = is_healthy && !progress.has_ended();
@@ -95,7 +96,9 @@ impl Coordinator {
         let Config { tolerate, workers, silence, .. } = self.config;
         let (epoch, quiet) = (self.record.assignment.epoch, now - self.epoch_seen_at);
         let (mut changed, mut next) = (begun.is_some(), begun.unwrap_or_else(|| self.next_assignment()));
-        let newcomers = self.contacts.available(now).filter(|member| next.member(member.id).is_none());
+        // One that has been evicted must have read so. Only then has it made new connections, and does it offer its copies.
+        let is_new = |id| next.member(id).is_none() && self.contacts.report(id, epoch).is_some();
+        let newcomers = self.contacts.available(now).filter(|member| is_new(member.id));
         let newcomers: Vec<Member> = newcomers.cloned().collect();
         changed |= !newcomers.is_empty();
         next.members.extend(newcomers);

@@ -10,6 +10,7 @@
 mod balance;
 mod blame;
 mod brokers;
+mod checkpoints;
 mod contacts;
 mod drain;
 mod effort;
@@ -340,6 +341,9 @@ impl Coordinator {
                 reaches(self.config.relays_from, grid.relays),
                 reaches(self.config.tree_from, grid.tree),
             );
+        }
+        if let Some(next) = &mut assignment {
+            checkpoints::note_former_uploaders(&self.record, Arc::make_mut(next), progress.uploading);
         }
         let new_epoch = assignment.is_some();
         let assignment = assignment.unwrap_or_else(|| self.record.assignment.clone());

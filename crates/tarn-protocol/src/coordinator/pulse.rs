@@ -35,11 +35,9 @@ pub(super) struct Pulse {
     broadcast_at: Time,
     open_cut: Option<Tick>,
     cut_opened_at: Time,
-    /// A checkpoint whose cut is complete and whose parts are being uploaded.
-    uploading: Option<Tick>,
     /// When the last checkpoint to complete began, and when the last one to begin did.
     checkpoint_began_at: Time,
-    checkpoint_opened_at: Time,
+    pub checkpoint_opened_at: Time,
     /// An operator waits for a checkpoint that is later than this.
     pub checkpoint_wanted_after: Option<Tick>,
     /// Ends of the ledger, each with a tick that is above everything before that end.
@@ -50,12 +48,13 @@ pub(super) struct Pulse {
 impl Pulse {
     pub fn follow(&mut self, now: Time, old: &Record, new: &Record) {
         let (assignment, progress) = (&new.assignment, &new.progress);
-        if self.open_cut.is_some_and(|cut| cut == progress.cut) {
-            self.uploading = self.open_cut.take().filter(|cut| cut.is_checkpoint()).or(self.uploading);
-        }
         if progress.checkpoint != old.progress.checkpoint || old.version == 0 {
-            let is_own = self.uploading.take() == Some(progress.checkpoint);
-            self.checkpoint_began_at = if is_own { self.checkpoint_opened_at } else { now };
+            let was_seen = old.version > 0 && old.progress.uploading == progress.checkpoint;
+            self.checkpoint_began_at = if was_seen { self.checkpoint_opened_at } else { now };
+        }
+        let is_own = self.open_cut.take_if(|cut| *cut == progress.cut).is_some();
+        if !is_own && ![Tick::ZERO, old.progress.uploading].contains(&progress.uploading) {
+            self.checkpoint_opened_at = now;
         }
         if assignment.epoch == old.assignment.epoch {
             return;
@@ -68,10 +67,8 @@ impl Pulse {
             self.heads.push(row[0]);
             row[1..].iter().for_each(|worker| _ = self.runners.entry(*worker).and_modify(|head| *head = Some(row[0])));
         }
-        // A new primary has no snapshot of an earlier cut.
-        self.uploading = self.uploading.filter(|cut| assignment.tasks.iter().all(|task| task.incarnation <= cut.epoch));
         if assignment.rollback != old.assignment.rollback || assignment.leader != old.assignment.leader {
-            (self.frontier, self.uploading) = (Tick::ZERO, None);
+            self.frontier = Tick::ZERO;
             self.marks.clear();
             // A replay that is ahead of its consumers takes a step a tick.
             self.pace = Pace::default();
@@ -135,7 +132,7 @@ impl Pulse {
         let is_awaited =
             progress.course.awaits_checkpoint() || self.checkpoint_wanted_after >= Some(progress.checkpoint);
         let checkpoint_due =
-            self.uploading.is_none() && (is_awaited || now >= self.checkpoint_began_at + config.checkpoint_interval);
+            progress.uploading == Tick::ZERO && (is_awaited || now >= self.checkpoint_began_at + config.checkpoint_interval);
         // Each epoch gets a cut at once: new standbys start from one, and become promotable by another.
         let is_stale = self.has_changes && now >= self.cut_opened_at + config.cut_interval;
         let seeks_rest = progress.course == Course::Stopping && now >= self.cut_opened_at + config.sweep_interval();
@@ -179,14 +176,19 @@ impl Pulse {
         Some(&self.heads)
     }
 
-    /// Rule 6: notes in `progress` the cut and the checkpoint that have become complete.
-    pub fn note_completions(&self, progress: &mut Progress) {
+    /// Rule 6: notes in `progress` the cut that has become complete.
+    pub fn note_complete_cut(&self, progress: &mut Progress) {
         if let Some(cut) = self.open_cut.filter(|cut| *cut <= self.frontier.min(self.standing.cut_held)) {
             progress.cut = cut;
+            if cut.is_checkpoint() {
+                progress.uploading = cut;
+            }
         }
-        if let Some(checkpoint) = self.uploading.filter(|cut| *cut <= self.standing.uploaded) {
-            (progress.checkpoint, progress.checkpoints) = (checkpoint, progress.checkpoints + 1);
-        }
+    }
+
+    /// The latest checkpoint of which no worker that now runs a primary has a part left to upload.
+    pub fn uploaded(&self) -> Tick {
+        self.standing.uploaded
     }
 
     /// The latest cut at which every task is known to have been at rest.

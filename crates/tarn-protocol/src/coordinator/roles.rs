@@ -84,5 +84,5 @@ pub(super) fn roll_back(next: &mut Assignment, progress: &mut Progress, topology
     let last_cut = progress.least_target.max(progress.cut);
     progress.least_target = if goes_on && last_cut > progress.checkpoint { last_cut } else { Tick::ZERO };
     (progress.course, progress.cancelled) = (course_after_rollback(progress), false);
-    (progress.cut, progress.target, progress.halt) = (progress.checkpoint, None, None);
+    (progress.cut, progress.uploading, progress.target, progress.halt) = (progress.checkpoint, Tick::ZERO, None, None);
 }

@@ -3,6 +3,7 @@
 use super::standbys::Standbys;
 use super::{Phase, Primary};
 use crate::cut::{Cut, Piece, Revision, Tail};
+use crate::message::StaleCopy;
 use crate::worker::Cx;
 use crate::{Course, Mark, Safeguard, Tick, wire};
 use bytes::Bytes;
@@ -16,8 +17,6 @@ pub(super) struct Cuts {
     sent_ends: Vec<u64>,
     /// Those whose snapshots the driver keeps.
     snapshots: Vec<Tick>,
-    /// The latest checkpoint whose part is in the object store.
-    pub uploaded: Tick,
     /// The latest cut at which the job was stopping, and the task had nothing in flight.
     pub rested: Tick,
 }
@@ -64,11 +63,15 @@ impl Primary {
     }
 
     fn record_cut(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), String> {
+        let has_resent = !cx.driver.is_resending_rows(self.role) || !cx.config().keeps(Safeguard::ResendFirst);
         let changed = cx.driver.cut(self.role, self.standbys.any_fed())?;
         changed.chunks.into_iter().for_each(|chunk| self.standbys.push(Piece::Changes(chunk)));
-        // A new standby's snapshot has those changes in it already, but it knows no earlier tail.
-        let seeds = self.standbys.start_feeding(tick);
-        if seeds {
+        self.changed_keys.add(tick, changed.keys, cx.config().limits.changed_keys_bytes);
+        let has_returned = has_resent && self.standbys.finish_returns(tick);
+        self.standbys.start_feeding(cx, self.role, tick, &self.changed_keys);
+        // A new standby's state has those changes in it already, but it knows no earlier tail.
+        let seeds = self.standbys.needs_snapshot(tick);
+        if seeds || has_returned {
             self.cuts.sent_ends.clear();
         }
         let cut = self.describe_changes(cx, tick, changed.memo);
@@ -85,6 +88,7 @@ impl Primary {
         if tick.is_checkpoint() {
             // The upload need not wait for the cut to complete: the coordinator waits for both.
             cx.driver.upload(self.role, tick, wire::encode(&self.describe(cx, &cut)));
+            cx.post.uploads.add(self.role.task, tick);
             self.release_snapshots(cx);
         }
         let of_channels = cut.tails.iter().filter(|(place, _)| *place < self.outlets.len());
@@ -136,6 +140,7 @@ impl Primary {
     pub fn follow_progress(&mut self, cx: &mut Cx) {
         let complete = cx.progress().cut;
         self.standstill.drop_before(complete);
+        self.changed_keys.complete = complete;
         while let Some(cut) = self.cuts.recorded.pop_front_if(|cut| cut.tick <= complete) {
             self.count_final(complete);
             self.log.drop_before(cut.offset);
@@ -145,6 +150,11 @@ impl Primary {
             self.outlets.cut_again(&cut.tail_firsts);
             cx.driver.mark(self.role.task, Mark::CutAbandoned);
         }
+    }
+
+    /// Has the driver set its state aside.
+    pub fn into_stale_copy(self, cx: &mut Cx) -> Option<StaleCopy> {
+        Some(self.changed_keys.into_stale_copy(cx.driver.set_aside(self.role)?))
     }
 
     /// Lets go of the snapshots that no joining standby needs.

@@ -20,6 +20,7 @@ mod trade;
 use crate::cut::Cut;
 use crate::log::{Fragments, Log, Steps};
 use crate::message::{Ack, Body, FromStandby};
+use crate::stale::ChangedKeys;
 use crate::worker::{Backlog, Cx, Event};
 use crate::{Epoch, LEDGER_LOSS, Mark, Role, Safeguard, TaskId, Tick, Time, WorkerId, wire};
 use bytes::Bytes;
@@ -51,6 +52,7 @@ pub(crate) struct Primary {
     sink: Option<Sink>,
     standbys: Standbys,
     cuts: Cuts,
+    changed_keys: ChangedKeys,
     standstill: Standstill,
     /// If a later task goes by event time.
     promises: Option<Promises>,
@@ -139,7 +141,7 @@ impl Primary {
     }
 
     fn new(cx: &mut Cx, role: Role, cut: Cut) -> Primary {
-        let Cut { offset, by, taken, tails, promised_us, memo, .. } = cut;
+        let Cut { tick, offset, by, taken, tails, promised_us, memo } = cut;
         cx.driver.start(role, memo);
         // The empty cut in which a job starts lists no inputs and no channels.
         let mut tails = tails.into_iter().chain(std::iter::repeat_with(Default::default));
@@ -160,6 +162,7 @@ impl Primary {
             sink: tails.next().filter(|_| is_sink).map(|tail| Sink::open(cx, role, tail)),
             standbys: Standbys::new(role.task),
             cuts: Cuts::default(),
+            changed_keys: ChangedKeys::starting_at(tick),
             standstill: Standstill::default(),
             promises: cx.driver.has_watermarks(role.task).then(|| Promises::new(promised_us)),
         }
@@ -179,6 +182,7 @@ impl Primary {
             Body::Ack(ack) => self.on_ack(cx, from, ack),
             Body::Ask => self.on_ask(cx, from),
             Body::Answer { carried, needs } => self.on_consumer_answer(cx, from, carried, needs),
+            Body::FromStandby(FromStandby::Joins(copy)) => self.standbys.on_joins(sender, copy),
             Body::FromStandby(FromStandby::Answer(log)) => self.on_fellow_answer(cx, sender, log),
             Body::FromStandby(FromStandby::Steps(receipt)) => self.standbys.on_steps_receipt(sender, receipt),
             Body::FromStandby(FromStandby::Pieces(receipt)) => self.standbys.on_pieces_receipt(sender, receipt),
@@ -197,7 +201,6 @@ impl Primary {
 
     pub fn on_event(&mut self, cx: &mut Cx, event: Event) {
         match event {
-            Event::Uploaded(_, checkpoint) => self.cuts.uploaded = self.cuts.uploaded.max(checkpoint),
             Event::Unarchived { channel, first, frames, .. } => self.outlets.on_unarchived(cx, channel, first, frames),
             event => {
                 if let Some(sink) = &mut self.sink {

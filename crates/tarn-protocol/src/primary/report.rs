@@ -10,8 +10,9 @@ impl Primary {
         let tick = self.reportable_tick(config).unwrap_or_default();
         let mut watermarks = Watermarks::default();
         self.promises.iter().for_each(|promises| watermarks.add(topology, self.role.task, promises.reported));
-        let (cut_held, uploaded, rested) = (self.cuts.held_by(&self.standbys), self.cuts.uploaded, self.cuts.rested);
-        Standing { tick, cut_held, uploaded, rested, watermarks }
+        // Uploads outlive primaries, so the worker speaks for those.
+        let (cut_held, uploaded) = (self.cuts.held_by(&self.standbys), Tick::MAX);
+        Standing { tick, cut_held, uploaded, rested: self.cuts.rested, watermarks }
     }
 
     pub fn has_lost_decisions(&self) -> bool {
@@ -19,7 +20,7 @@ impl Primary {
     }
 
     pub fn has_changes(&self) -> bool {
-        self.log.end() > self.log.first()
+        self.log.end() > self.log.first() || self.standbys.await_cut()
     }
 
     pub fn uncut_steps(&self) -> Option<std::ops::Range<u64>> {

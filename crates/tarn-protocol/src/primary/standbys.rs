@@ -5,9 +5,11 @@
 use crate::cut::Piece;
 use crate::flow::{Outflow, Receipt, take_bytes};
 use crate::log::{Log, Steps};
-use crate::message::{Body, ToStandby};
+use crate::message::{Body, Seed, StaleCopy, ToStandby};
+use crate::stale::ChangedKeys;
 use crate::worker::Cx;
-use crate::{Epoch, TaskId, Tick, WorkerId};
+use crate::{Epoch, Mark, Role, Safeguard, TaskId, Tick, WorkerId};
+use bytes::Bytes;
 use std::collections::VecDeque;
 
 /// How many messages' worth of pieces may be in flight to one standby.
@@ -30,8 +32,30 @@ struct Flows {
     steps: Option<Outflow>,
     /// `None` until a cut gives it somewhere to start.
     pieces: Option<Outflow>,
-    /// The cut whose snapshot it copies, until it is listed.
-    seed: Option<Tick>,
+    joining: Joining,
+}
+
+/// How far a standby is in coming by its state.
+enum Joining {
+    /// It has yet to say what it has.
+    Unheard,
+    /// It has said so, and waits for the next cut.
+    Offers(Option<StaleCopy>),
+    /// It copies the snapshot of this cut.
+    Copies(Tick),
+    /// It is being sent the rows in which its stale copy may differ, or has been by this cut.
+    Returns(Option<Tick>),
+    /// It is listed.
+    Done,
+}
+
+impl Joining {
+    fn seed(&self) -> Seed {
+        match self {
+            Joining::Returns(until) => until.map_or(Seed::StaleCopy, Seed::StaleCopyUntil),
+            _ => Seed::Snapshot,
+        }
+    }
 }
 
 impl Standbys {
@@ -48,11 +72,11 @@ impl Standbys {
             let mut standby = index.map(|index| known.swap_remove(index)).unwrap_or_else(|| {
                 // A fellow of the standby that this primary was is at the same cut, and needs no snapshot.
                 let pieces = (seat.since < placement.incarnation).then(Outflow::default);
-                Flows { worker: seat.worker, since: seat.since, steps: None, pieces, seed: None }
+                Flows { worker: seat.worker, since: seat.since, steps: None, pieces, joining: Joining::Unheard }
             });
             if seat.listed.is_some() {
                 standby.steps.get_or_insert(Outflow::starting_at(log_first));
-                standby.seed = None;
+                standby.joining = Joining::Done;
             }
             self.standbys.push(standby);
         }
@@ -75,18 +99,43 @@ impl Standbys {
         self.standbys.iter().any(|standby| standby.pieces.is_some())
     }
 
-    /// Starts feeding the standbys that are new, from the next piece on and with `cut`'s snapshot as their state.
-    /// Returns whether there were any.
-    pub fn start_feeding(&mut self, cut: Tick) -> bool {
-        let (first, mut any) = (self.pieces_end(), false);
-        for standby in self.standbys.iter_mut().filter(|standby| standby.pieces.is_none()) {
-            (standby.pieces, standby.seed, any) = (Some(Outflow::starting_at(first)), Some(cut), true);
+    pub fn on_joins(&mut self, worker: WorkerId, copy: Option<StaleCopy>) {
+        let is_new = |standby: &&mut Flows| standby.worker == worker && matches!(standby.joining, Joining::Unheard);
+        if let Some(standby) = self.standbys.iter_mut().find(is_new) {
+            standby.joining = Joining::Offers(copy);
         }
-        any
+    }
+
+    /// Whether a standby needs a cut, even one with no changes, in order to join.
+    pub fn await_cut(&self) -> bool {
+        self.standbys.iter().any(|standby| matches!(standby.joining, Joining::Offers(_) | Joining::Returns(None)))
+    }
+
+    /// Notes that the returning standbys have had all their rows before `cut`. Returns whether there were any.
+    pub fn finish_returns(&mut self, cut: Tick) -> bool {
+        let returning = self.standbys.iter_mut().filter(|standby| matches!(standby.joining, Joining::Returns(None)));
+        returning.map(|standby| standby.joining = Joining::Returns(Some(cut))).count() > 0
+    }
+
+    /// Starts feeding the standbys that are new, from the next piece on. One whose stale copy is of no use gets the
+    /// snapshot of `cut`, which is the last that `changed` has.
+    pub fn start_feeding(&mut self, cx: &mut Cx, primary: Role, cut: Tick, changed: &ChangedKeys) {
+        let first = self.pieces_end();
+        for standby in &mut self.standbys {
+            let Joining::Offers(copy) = &mut standby.joining else { continue };
+            standby.pieces = Some(Outflow::starting_at(first));
+            standby.joining = match copy.take().and_then(|copy| keys_to_resend(cx, self.task, copy, changed)) {
+                Some(keys) => {
+                    cx.driver.resend_rows(primary, keys);
+                    Joining::Returns(None)
+                }
+                None => Joining::Copies(cut),
+            };
+        }
     }
 
     pub fn needs_snapshot(&self, cut: Tick) -> bool {
-        self.standbys.iter().any(|standby| standby.seed == Some(cut))
+        self.standbys.iter().any(|standby| matches!(standby.joining, Joining::Copies(own) if own == cut))
     }
 
     pub fn push(&mut self, piece: Piece) {
@@ -134,7 +183,8 @@ impl Standbys {
                 let first = flow.sent;
                 flow.sent += pieces.len() as u64;
                 flying += pieces.iter().map(Piece::size_bytes).sum::<usize>();
-                tell(cx, self.task, standby.worker, ToStandby::Pieces { floor: flow.acked, first, pieces });
+                let seed = standby.joining.seed();
+                tell(cx, self.task, standby.worker, ToStandby::Pieces { floor: flow.acked, first, pieces, seed });
             }
         }
     }
@@ -152,10 +202,11 @@ impl Standbys {
                 floor,
                 first,
                 pieces: Vec::new(),
+                seed: standby.joining.seed(),
             });
             for probe in steps.into_iter().chain(pieces) {
                 tell(cx, self.task, standby.worker, probe);
-                cx.doubt_standby(standby.worker);
+                cx.doubt_copy(standby.worker);
             }
         }
     }
@@ -169,6 +220,16 @@ impl Standbys {
             self.first_piece += 1;
         }
     }
+}
+
+/// Rule 11: the keys in which a stale copy may differ from the primary's last cut, if that can be told.
+fn keys_to_resend(cx: &mut Cx, task: TaskId, copy: StaleCopy, changed: &ChangedKeys) -> Option<Vec<Bytes>> {
+    let Some(mut keys) = changed.since_any(&copy.cuts) else {
+        cx.driver.mark(task, Mark::TooStale);
+        return (!cx.config().keeps(Safeguard::SharedCut)).then_some(copy.keys);
+    };
+    keys.extend(copy.keys.into_iter().filter(|_| cx.config().keeps(Safeguard::OwnKeys)));
+    Some(keys)
 }
 
 pub(super) fn tell(cx: &mut Cx, task: TaskId, standby: WorkerId, message: ToStandby) {

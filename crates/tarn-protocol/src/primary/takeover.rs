@@ -48,7 +48,7 @@ impl Primary {
             gathering.asked_at = Some(cx.now);
             let (consumers, fellows) = self.ask_the_silent(cx);
             consumers.into_iter().for_each(|consumer| cx.doubt(consumer));
-            fellows.into_iter().for_each(|fellow| cx.doubt_standby(fellow));
+            fellows.into_iter().for_each(|fellow| cx.doubt_copy(fellow));
         }
     }
 

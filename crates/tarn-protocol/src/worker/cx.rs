@@ -2,6 +2,7 @@
 
 use super::Driver;
 use super::links::Links;
+use super::uploads::Uploads;
 use crate::message::{Body, Letter, Message};
 use crate::{Assignment, Config, Placement, Progress, Record, TaskId, Tick, Time, Topology, Watermarks, WorkerId};
 use std::collections::VecDeque;
@@ -27,12 +28,13 @@ impl Shared {
     }
 }
 
-/// Letters on their way out.
+/// Letters and parts of checkpoints on their way out.
 #[derive(Default)]
 pub(crate) struct Post {
     /// Those for roles on this same worker.
     pub local: VecDeque<Letter>,
     pub links: Links,
+    pub uploads: Uploads,
     /// How many channels have been probed in this sweep.
     pub probes: usize,
 }
@@ -83,8 +85,8 @@ impl<'a> Cx<'a> {
         }
     }
 
-    /// The same for a standby, which is always spoken to directly.
-    pub fn doubt_standby(&mut self, worker: WorkerId) {
+    /// The same for another copy of the task, which is always spoken to directly.
+    pub fn doubt_copy(&mut self, worker: WorkerId) {
         self.post.links.doubt_neighbour(self.now, worker);
     }
 }

@@ -19,8 +19,17 @@ pub trait Driver {
     /// Notes that a step's output has been committed, this long after the step.
     fn note_commit_delay(&mut self, _delay: Duration) {}
 
-    /// A role has ended: drops its state, its snapshots and its archive, and gives up on its work.
+    /// A role has ended: drops its state, its snapshots and its archive, and gives up on its work. Only an
+    /// [upload](Driver::upload) goes on.
     fn retire(&mut self, role: Role);
+
+    /// Rule 11: as [`retire`](Driver::retire), but the state stays, with all that it was told to apply, until the role is
+    /// retired or [reused](Driver::reuse). Gives the [keys](Changed::keys) that it has changed since its last cut, or
+    /// `None` if they are not known or it has no state.
+    fn set_aside(&mut self, role: Role) -> Option<Bytes>;
+
+    /// The state that was set aside for the role `former` now belongs to a new standby. Ends in [`Event::CaughtUp`].
+    fn reuse(&mut self, former: Role, standby: Role);
 
     /// Rule 9: loads a primary's part of a checkpoint, and reads its ledger. Ends in [`Event::Restored`].
     /// [`Tick::ZERO`] is the empty checkpoint. With a `waiver` the ledger is not needed, and the task must
@@ -94,14 +103,25 @@ pub trait Driver {
     /// The first chunks of the next cut's changes, if it would rather not keep them until then.
     fn early_changes(&mut self, primary: Role) -> Vec<Bytes>;
 
+    /// Rule 11: puts the rows of these [keys](Changed::keys) among the changes, whole, a few at a time. A key that has no
+    /// row goes as a deletion.
+    fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>);
+
+    /// Whether some of those rows would not be in a cut that was recorded now.
+    fn is_resending_rows(&mut self, primary: Role) -> bool;
+
     /// Keeps a snapshot of the state as of the cut just recorded, until it is released.
     fn keep_snapshot(&mut self, primary: Role, cut: Tick);
 
     /// No standby will ask for this snapshot any more. An upload that has begun goes on.
     fn release_snapshot(&mut self, primary: Role, cut: Tick);
 
-    /// Uploads a kept snapshot and `part`, giving up on any earlier upload. Ends in [`Event::Uploaded`].
+    /// Uploads a kept snapshot and `part`, giving up on the task's earlier upload. Ends in [`Event::Uploaded`], even if
+    /// the role has ended by then.
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes);
+
+    /// Gives up on a task's upload.
+    fn cancel_upload(&mut self, task: TaskId);
 
     /// Rule 11: gives a new standby the snapshot that its primary keeps. Ends in [`Event::CaughtUp`], once that and
     /// nearly all the changes given since are applied.
@@ -112,6 +132,10 @@ pub trait Driver {
 
     /// Rule 6: the oldest `size_bytes` of held chunks are a complete cut's. Applies them in order, now or later.
     fn apply(&mut self, standby: Role, size_bytes: usize);
+
+    /// Applies a chunk to a [reused](Driver::reuse) state, now or later. It may change a part of a row that is stale or
+    /// missing here, and such a row will come whole.
+    fn apply_to_stale(&mut self, standby: Role, chunk: Bytes);
 
     /// Drops the other held chunks, since their primary has been replaced.
     fn forget(&mut self, standby: Role);
@@ -185,6 +209,8 @@ pub struct Made {
 pub struct Changed {
     /// Changes to keyed state, in chunks for [`Driver::hold`].
     pub chunks: Vec<Bytes>,
+    /// The keys of those changes, wanted or not, in the driver's own format. `None` if there were too many to list.
+    pub keys: Option<Bytes>,
     /// The rest, for [`Driver::start`].
     pub memo: Bytes,
 }

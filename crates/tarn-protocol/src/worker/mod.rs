@@ -13,11 +13,14 @@ mod gate;
 mod ledger;
 mod links;
 mod roles;
+mod stale_copies;
 mod tree;
+mod uploads;
 
 pub use activity::{Activity, Pushback};
 pub use backlog::Backlog;
 pub(crate) use cx::{Cx, Shared};
+pub(crate) use stale_copies::StaleCopies;
 pub use driver::{Changed, Driver, Event, Made, Offer};
 
 use crate::message::{Beat, Body, Letter, Message, Order, Report, Standing};
@@ -35,6 +38,7 @@ pub struct Worker {
     shared: Shared,
     post: Post,
     roles: Roles,
+    stale_copies: StaleCopies,
     gate: Gate,
     tree: Tree,
     ledger: LedgerWriter,
@@ -53,6 +57,7 @@ impl Worker {
             shared: Shared { me, config, topology, record, heard, frontier, watermarks: Watermarks::default() },
             post: Post::default(),
             roles: Roles::default(),
+            stale_copies: StaleCopies::default(),
             gate: Gate::default(),
             tree: Tree::default(),
             ledger: LedgerWriter::default(),
@@ -143,7 +148,7 @@ impl Worker {
     /// Takes a message from another worker.
     pub fn on_message(&mut self, now: Time, driver: &mut dyn Driver, sender: WorkerId, message: Message) {
         // A letter between primaries may only be passing through its sender, so `open` decides what that shows.
-        let is_answer = matches!(&message, Message::Letter(Letter { body: Body::FromStandby(_), .. }));
+        let is_answer = matches!(&message, Message::Letter(Letter { body: body @ Body::FromStandby(_), .. }) if body.is_answer());
         self.post.links.heard_from(now, sender, false, is_answer);
         let me = self.shared.me;
         match message {
@@ -184,8 +189,13 @@ impl Worker {
                 let Some(duty) = roles.restoring(primary) else { return };
                 *duty = Duty::Primary(Box::new(Primary::inherit(cx, primary, memo)));
             }
-            Event::Uploaded(role, _)
-            | Event::Unarchived { primary: role, .. }
+            Event::Uploaded(role, checkpoint) => {
+                cx.post.uploads.on_uploaded(role.task, checkpoint);
+                if !cx.assignment().is_primary(role) {
+                    cx.driver.mark(role.task, Mark::UploadedByFormer);
+                }
+            }
+            Event::Unarchived { primary: role, .. }
             | Event::SinkOpened(role, ..)
             | Event::OwnerRead(role, _)
             | Event::Committed(role, _)
@@ -213,7 +223,7 @@ impl Worker {
                 }
             }
             if let Some(Duty::Standby(standby)) = self.roles.0.get_mut(&task) {
-                standby.poll(&mut Cx { now, shared: &self.shared, post: &mut self.post, driver });
+                standby.poll(&mut Cx { now, shared: &self.shared, post: &mut self.post, driver }, &self.stale_copies);
             }
             while let Some(letter) = self.post.local.pop_front() {
                 self.open(now, driver, self.shared.me, letter);
@@ -236,7 +246,7 @@ impl Worker {
             row: self.tree.row_standing(),
             unreachable: self.post.links.unreachable(now, config.silence),
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
-            leftovers: self.leftovers.clone(),
+            leftovers: self.stale_copies.tasks().chain(self.leftovers.iter().copied()).collect(),
             leaving: self.departure.is_some(),
             ..Report::default()
         };
@@ -251,7 +261,7 @@ impl Worker {
                 Duty::Standby(standby) => {
                     let seat = record.assignment.tasks[task.index()].seat(self.shared.me);
                     let joining = seat.is_some_and(|seat| seat.listed.is_none());
-                    report.caught_up.extend((joining && standby.caught_up).then_some(standby.role));
+                    report.caught_up.extend((joining && standby.has_caught_up()).then_some(standby.role));
                 }
                 Duty::Appointed(_) | Duty::Restoring(_) => {}
                 Duty::Stranded(_) => report.lost_decisions = true,
@@ -278,7 +288,7 @@ impl Worker {
             Duty::Standby(_) => None,
             _ => Some(Standing::default()),
         };
-        let (cut_held, uploaded, rested) = (Tick::MAX, Tick::MAX, Tick::MAX);
+        let (cut_held, uploaded, rested) = (Tick::MAX, self.post.uploads.finished(record), Tick::MAX);
         let unhindered = Standing { tick: *heard, cut_held, uploaded, rested, ..Standing::default() };
         let standing = self.roles.0.values().filter_map(of).fold(unhindered, Standing::lower);
         if record.progress.has_ended() { Standing::default() } else { standing }
@@ -318,8 +328,12 @@ impl Worker {
         // A worker that slept while the job stopped, changed and changed back still has roles from before.
         let was_reshaped = assignment.reshaped != old.reshaped;
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
+        cx.post.uploads.follow(cx.driver, &cx.shared.record);
         if has_ended || was_reshaped {
             self.roles.retire_all(cx);
+        }
+        if has_ended || was_reshaped || cx.assignment().rollback != old.rollback {
+            self.stale_copies.discard_all(cx);
         }
         if has_ended {
             return;
@@ -327,7 +341,7 @@ impl Worker {
         if new_epoch {
             cx.post.links.follow_assignment(cx.assignment(), cx.shared.me);
             self.tree = Tree::new(cx.assignment(), cx.shared.me);
-            self.roles.follow_assignment(cx);
+            self.roles.follow_assignment(cx, &mut self.stale_copies);
         }
         self.roles.follow_progress(cx);
         if new_epoch {
@@ -357,7 +371,7 @@ impl Worker {
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         match (self.roles.0.get_mut(&letter.to), letter.body) {
             (Some(Duty::Standby(standby)), Body::ToStandby(message)) => {
-                if let Err(reason) = standby.handle(cx, message) {
+                if let Err(reason) = standby.handle(cx, message, &mut self.stale_copies) {
                     let role = standby.role;
                     self.roles.0.insert(role.task, Duty::Halted(role, reason));
                 }
@@ -376,6 +390,7 @@ impl Worker {
         (self.swept_at, self.post.probes) = (now, 0);
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         self.roles.primaries_mut().for_each(|primary| primary.sweep(cx));
+        self.stale_copies.sweep(cx);
         self.post.links.ping(driver, &self.shared.record.assignment, self.shared.me);
     }
 }

@@ -1,6 +1,6 @@
 //! The roles that a worker holds, and how they follow the assignment.
 
-use super::Cx;
+use super::{Cx, StaleCopies};
 use crate::primary::Primary;
 use crate::standby::Standby;
 use crate::{Course, Mark, Role, TaskId};
@@ -57,7 +57,7 @@ impl Roles {
     }
 
     /// Starts, promotes and ends roles to match a new assignment.
-    pub fn follow_assignment(&mut self, cx: &mut Cx) {
+    pub fn follow_assignment(&mut self, cx: &mut Cx, stale_copies: &mut StaleCopies) {
         let me = cx.shared.me;
         for (task, placement) in cx.assignment().placements() {
             let is_primary = placement.primary == me;
@@ -70,7 +70,10 @@ impl Roles {
                     Some(promote(cx, *standby, role))
                 }
                 (old, wanted) => {
-                    old.iter().for_each(|old| cx.driver.retire(old.role()));
+                    old.into_iter().for_each(|old| end(cx, old, stale_copies));
+                    if is_primary {
+                        stale_copies.discard(cx, task);
+                    }
                     wanted.map(|role| appoint(cx, role, is_primary))
                 }
             };
@@ -100,11 +103,25 @@ impl Roles {
     }
 }
 
+/// Ends a role, and keeps its state if a later standby could begin with it.
+fn end(cx: &mut Cx, duty: Duty, stale_copies: &mut StaleCopies) {
+    let role = duty.role();
+    let copy = match duty {
+        _ if role.since < cx.assignment().rollback => None,
+        Duty::Primary(primary) => primary.into_stale_copy(cx),
+        Duty::Standby(standby) => standby.into_stale_copy(cx),
+        _ => None,
+    };
+    match copy {
+        Some(copy) => stale_copies.add(cx, role, copy),
+        None => cx.driver.retire(role),
+    }
+}
+
 fn appoint(cx: &Cx, role: Role, is_primary: bool) -> Duty {
     match is_primary {
         true if role.since == cx.assignment().rollback => Duty::Appointed(role),
         true => Duty::Stranded(role),
-        // Rule 11: a standby starts empty, whatever this worker held before.
         false => Duty::Standby(Box::new(Standby::new(role))),
     }
 }

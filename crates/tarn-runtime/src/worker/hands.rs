@@ -7,6 +7,7 @@ use super::liaison::Liaison;
 use super::links::Links;
 use super::running::Running;
 use super::sink::{Call, Sink};
+use super::uploads::Uploads;
 use super::{Process, errands, inheritance, seeding};
 use crate::job::Instance;
 use crate::net::{FromWorker, Phase};
@@ -25,11 +26,13 @@ pub(super) struct Hands {
     pub process: Arc<Process>,
     /// Known from the first assignment on, and so before any role.
     pub instance: Option<Instance>,
+    /// Those of its roles, and the states that were set aside when others ended.
     pub holdings: BTreeMap<Role, Holding>,
     pub links: Links,
     pub liaison: Liaison,
     pub archive: Archive,
     pub gauges: Gauges,
+    pub uploads: Uploads,
     pub ledger_writes: Vec<Errand>,
     /// Primaries that could not start in this round, and why. The inbox may be full, and this thread cannot wait for it.
     pub failed_starts: Vec<(Role, String)>,
@@ -44,6 +47,8 @@ pub(super) struct Hands {
 
 /// How much of a round one task's recovery may take, since the worker's links and other tasks wait for it.
 const RECOVERY_TIME: Duration = Duration::from_millis(8);
+/// The same for the rows that a returning standby needs.
+const RESENDING_TIME: Duration = Duration::from_millis(2);
 /// What a snapshot for a new standby is spread over. The task is unprotected meanwhile.
 const SEED_TIME: Duration = Duration::from_millis(750);
 const NOT_STARTED: &str = "the task's stages could not be started";
@@ -62,7 +67,20 @@ impl Hands {
     }
 
     fn primary_of(&self, task: TaskId) -> Option<Role> {
-        self.holdings.keys().find(|role| role.task == task).copied()
+        self.holdings.keys().rfind(|role| role.task == task).copied()
+    }
+
+    /// Ends all that a role does, and gives what is left: its state, with the complete changes that are yet to be applied.
+    fn end(&mut self, role: Role) -> Option<Holding> {
+        let mut holding = self.holdings.remove(&role)?;
+        holding.end_loan();
+        self.process.snapshots.release(role.task, None);
+        self.archive.request(Request::Retire(role));
+        let Holding { mut state, mut unapplied, stale_bytes, running, .. } = holding;
+        // The frames that it has read ahead for are now its successor's.
+        state.iter_mut().filter(|_| running.is_some()).for_each(|state| state.pass(usize::MAX));
+        unapplied.forget_incomplete();
+        Some(Holding { state, unapplied, stale_bytes, ..Holding::empty(&self.process, role) })
     }
 
     /// Whether the disks are keeping up with this task.
@@ -138,6 +156,8 @@ impl Driver for Hands {
             Mark::OverruledInLedger => return self.process.counters.refused_ledger_logs.add(1),
             Mark::Resent => return self.process.counters.resends.add(1),
             Mark::CheckFailed => return tracing::warn!("task {task} lost decisions that a consumer relies on"),
+            Mark::Returned => return tracing::info!("task {task}'s standby has returned by what had changed"),
+            Mark::TooStale => return tracing::info!("task {task}'s new standby is too stale, and copies the state"),
             Mark::Settled => Phase::Gathered,
             Mark::WentLive => Phase::Replayed,
             Mark::FirstCommit => Phase::FirstCommit,
@@ -152,12 +172,24 @@ impl Driver for Hands {
     }
 
     fn retire(&mut self, role: Role) {
-        if let Some(mut holding) = self.holdings.remove(&role) {
-            holding.end_loan();
-            self.process.snapshots.release(role.task, None);
-            self.archive.request(Request::Retire(role));
-            holding.state.take().into_iter().for_each(|state| self.process.leftovers.keep(role.task, state));
+        if let Some(state) = self.end(role).and_then(|holding| holding.state) {
+            self.uploads.let_go(&self.process.leftovers, role.task, state);
         }
+    }
+
+    fn set_aside(&mut self, role: Role) -> Option<Bytes> {
+        let mut holding = self.end(role)?;
+        let keys = holding.state.as_mut().and_then(|state| {
+            state.cut(false);
+            state.take_changed_keys()
+        });
+        self.holdings.insert(role, holding);
+        keys
+    }
+
+    fn reuse(&mut self, former: Role, standby: Role) {
+        let holding = self.holdings.remove(&former).expect("it has been set aside");
+        self.holdings.insert(standby, Holding { is_joining: true, ..holding });
     }
 
     fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>) {
@@ -180,12 +212,8 @@ impl Driver for Hands {
     }
 
     fn demote(&mut self, primary: Role, standby: Role) {
-        self.holding(primary).end_loan();
-        let mut state = self.holding(primary).state.take();
-        // The frames that it has read ahead for are now its successor's.
-        state.iter_mut().for_each(|state| state.pass(usize::MAX));
-        self.retire(primary);
-        self.holdings.insert(standby, Holding { state, ..Holding::empty(&self.process, standby) });
+        let holding = self.end(primary).expect("a primary that trades has its state");
+        self.holdings.insert(standby, holding);
     }
 
     fn start(&mut self, primary: Role, memo: Bytes) {
@@ -280,7 +308,16 @@ impl Driver for Hands {
     }
 
     fn early_changes(&mut self, primary: Role) -> Vec<Bytes> {
+        self.has_backlog |= self.holding(primary).resend_until(Instant::now() + RESENDING_TIME);
         self.at_work(primary).map_or(Vec::new(), |(_, state)| state.take_early_chunks())
+    }
+
+    fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>) {
+        self.holding(primary).to_resend.extend(keys.into_iter().filter(|keys| !keys.is_empty()));
+    }
+
+    fn is_resending_rows(&mut self, primary: Role) -> bool {
+        !self.holding(primary).to_resend.is_empty()
     }
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick) {
@@ -296,7 +333,11 @@ impl Driver for Hands {
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes) {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
         let upload = errands::upload(self.process.clone(), self.instance(), primary, checkpoint, kept, part);
-        self.holding(primary).errand = Some(Errand::start(&self.process.bulk, upload));
+        self.uploads.start(primary.task, Errand::start(&self.process.bulk, upload));
+    }
+
+    fn cancel_upload(&mut self, task: TaskId) {
+        self.uploads.cancel(task);
     }
 
     fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick) {
@@ -312,6 +353,14 @@ impl Driver for Hands {
 
     fn apply(&mut self, standby: Role, size_bytes: usize) {
         self.holding(standby).unapplied.complete(size_bytes as u64);
+    }
+
+    fn apply_to_stale(&mut self, standby: Role, chunk: Bytes) {
+        let size_bytes = chunk.len();
+        self.hold(standby, chunk);
+        self.apply(standby, size_bytes);
+        let holding = self.holding(standby);
+        holding.stale_bytes = holding.unapplied.complete_bytes();
     }
 
     fn forget(&mut self, standby: Role) {

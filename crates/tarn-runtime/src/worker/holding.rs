@@ -27,6 +27,10 @@ pub(super) struct Holding {
     pub state: Option<State>,
     pub loan: Option<Loan>,
     pub unapplied: Unapplied,
+    /// How many of its first bytes are for a state that was stale, and may not fit its rows.
+    pub stale_bytes: u64,
+    /// Lists of keys whose rows a primary has yet to send whole.
+    pub to_resend: Vec<Bytes>,
     /// What a primary will start from, once every change has been applied.
     pub memo: Option<Bytes>,
     /// Where its source must start other than the memo says.
@@ -37,8 +41,8 @@ pub(super) struct Holding {
     pub sink: Option<Sink>,
     /// Whether this primary has yet to clear what queued up while it recovered.
     pub is_catching_up: bool,
-    /// A restore, a copy or an upload. There is never more than one.
-    pub errand: Option<Errand>,
+    /// A restore or a copy, which ends when this is dropped.
+    pub _errand: Option<Errand>,
 }
 
 pub(super) fn state_dir(process: &Process, role: Role) -> PathBuf {
@@ -47,7 +51,7 @@ pub(super) fn state_dir(process: &Process, role: Role) -> PathBuf {
 
 impl Holding {
     pub fn new(process: &Process, role: Role, errand: Errand, is_joining: bool) -> Holding {
-        Holding { errand: Some(errand), is_joining, ..Holding::empty(process, role) }
+        Holding { _errand: Some(errand), is_joining, ..Holding::empty(process, role) }
     }
 
     pub fn empty(process: &Process, role: Role) -> Holding {
@@ -57,13 +61,15 @@ impl Holding {
             state: None,
             loan: None,
             unapplied: Unapplied::new(state_dir(process, role), memory_bytes as usize),
+            stale_bytes: 0,
+            to_resend: Vec::new(),
             memo: None,
             repairs: Repairs::default(),
             is_joining: false,
             running: None,
             sink: None,
             is_catching_up: false,
-            errand: None,
+            _errand: None,
         }
     }
 
@@ -123,6 +129,18 @@ impl Holding {
         (running.room_bytes() == 0).then_some(Pushback::Lookups).or_else(|| running.pushback())
     }
 
+    /// Puts some more rows among the changes, for a standby that is returning. Returns whether more are left.
+    pub fn resend_until(&mut self, deadline: Instant) -> bool {
+        while let Some((state, keys)) = self.state.as_mut().filter(|it| !it.is_congested()).zip(self.to_resend.last_mut()) {
+            if Instant::now() >= deadline {
+                return true;
+            }
+            state.resend_some(keys).unwrap_or_else(|error| die(error));
+            self.to_resend.pop_if(|keys| keys.is_empty());
+        }
+        false
+    }
+
     /// A slice of the state's upkeep. Returns whether there is more to do at once.
     pub fn maintain(&mut self) -> bool {
         self.state.as_mut().is_some_and(|state| state.maintain().unwrap_or_else(|error| die(error)))
@@ -130,7 +148,9 @@ impl Holding {
 
     fn apply_one(&mut self) {
         let state = self.state.as_mut().expect("changes are applied only once the state is here");
-        let applied = self.unapplied.pop().and_then(|chunk| chunk.map_or(Ok(()), |chunk| state.apply(&chunk)));
+        let Some(chunk) = self.unapplied.pop().unwrap_or_else(|error| die(error)) else { return };
+        let applied = if self.stale_bytes > 0 { state.apply_to_stale(&chunk) } else { state.apply(&chunk) };
+        self.stale_bytes = self.stale_bytes.saturating_sub(chunk.len() as u64);
         applied.unwrap_or_else(|error| die(error));
     }
 }

@@ -34,6 +34,7 @@ mod starting;
 mod steward;
 mod unapplied;
 mod upkeep;
+mod uploads;
 mod watchdog;
 
 pub(crate) use running::{Memo, offsets_read};

@@ -58,6 +58,7 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
         instance: None,
         holdings: Default::default(),
         liaison,
+        uploads: Default::default(),
         ledger_writes: Vec::new(),
         failed_starts: Vec::new(),
         is_step_time: true,
@@ -198,7 +199,8 @@ impl Rounds {
     /// The work that no record waits for. Returns whether there is more.
     fn keep_house(&mut self, started: Instant, spare_until: Instant) -> bool {
         let Rounds { process, worker, hands, upkeep, .. } = self;
-        let has_more = upkeep.run(hands.holdings.values_mut().collect(), started.elapsed(), spare_until);
+        let has_more = upkeep.run(hands.holdings.values_mut().collect(), started.elapsed(), spare_until)
+            | hands.uploads.maintain(&process.leftovers);
         let has_joined = |holding: &mut Holding| holding.is_up_to_date() && std::mem::take(&mut holding.is_joining);
         let caught_up: Vec<Role> =
             hands.holdings.iter_mut().filter_map(|(role, it)| has_joined(it).then_some(*role)).collect();

@@ -353,7 +353,8 @@ impl Running {
 
     pub fn cut(&mut self, state: &mut State, wanted: bool) -> Result<Changed, String> {
         let memo = self.memo(state)?;
-        Ok(Changed { chunks: state.cut(wanted), memo })
+        let chunks = state.cut(wanted);
+        Ok(Changed { chunks, keys: state.take_changed_keys(), memo })
     }
 
     /// Has the stages put into `state` all that belongs there, and gives the rest as an encoded [`Memo`].

@@ -16,6 +16,8 @@ use tarn_protocol::{Mark, Role, TaskId, Tick, Watermark, WorkerId, memo_at_rest}
 
 /// How many bytes of frames a step takes, unless the driver balks.
 pub(super) const ROOM_BYTES: usize = 1000;
+/// How often a round sends a row again. So that often takes several cuts.
+const RESEND_PERMILLE: u32 = 100;
 /// What the protocol counts for a frame beside its records.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 
@@ -38,10 +40,15 @@ pub(crate) struct Holding {
     /// By channel and number.
     pub archive: BTreeMap<(usize, u64), Bytes>,
     is_inheriting: bool,
-    uploading: Tick,
     writer: Option<u64>,
     /// In its place, if the output store has no transactions.
     appender: Option<Appender>,
+}
+
+/// A part that is being sent to the object store, which it reaches only if its worker lives for long enough.
+pub(crate) struct Upload {
+    checkpoint: Tick,
+    call: Option<Call>,
 }
 
 pub(super) struct Hands<'a> {
@@ -50,6 +57,7 @@ pub(super) struct Hands<'a> {
     pub world: &'a mut World,
     pub holdings: &'a mut Holdings,
     pub leftovers: &'a mut BTreeSet<TaskId>,
+    pub uploads: &'a mut BTreeMap<TaskId, Upload>,
 }
 
 impl Hands<'_> {
@@ -60,6 +68,11 @@ impl Hands<'_> {
                 let mut of_task = self.holdings.iter().filter(|(role, _)| role.task == standby.task);
                 let rows = of_task.find_map(|(_, holding)| holding.snapshots.get(&cut)).cloned();
                 self.world.reply(self.me, from, Reply::Fetched(standby, cut, rows));
+                Ok(None)
+            }
+            Cargo::Upload(task, checkpoint) => {
+                let upload = self.uploads.get_mut(&task).filter(|upload| upload.checkpoint == checkpoint);
+                upload.and_then(|it| it.call.take()).into_iter().for_each(|call| self.world.call(self.me, call));
                 Ok(None)
             }
             Cargo::Unarchive { primary, channel, first, limit_bytes } => {
@@ -88,7 +101,8 @@ impl Hands<'_> {
     fn take_reply(&mut self, from: Node, reply: Reply) -> Option<Event> {
         match reply {
             Reply::Event(Event::Uploaded(primary, checkpoint)) => {
-                (self.holdings.get(&primary)?.uploading == checkpoint).then_some(Event::Uploaded(primary, checkpoint))
+                let is_wanted = self.uploads.get(&primary.task)?.checkpoint == checkpoint;
+                is_wanted.then_some(Event::Uploaded(primary, checkpoint))
             }
             Reply::Event(event) => Some(event),
             Reply::Opened { sink, writer, count, frontier } => {
@@ -182,6 +196,23 @@ impl Driver for Hands<'_> {
         if had_state && self.world.setup.leaves_files {
             self.leftovers.insert(role.task);
         }
+    }
+
+    fn set_aside(&mut self, role: Role) -> Option<Bytes> {
+        let holding = self.holding(role);
+        let (rows, keys) = match &mut holding.stages {
+            Some(stages) => (stages.rows.clone(), stages.cut(false).keys),
+            None => (holding.rows.clone()?, Some(Bytes::new())),
+        };
+        *holding = Holding { rows: Some(rows), ..Holding::default() };
+        keys
+    }
+
+    fn reuse(&mut self, former: Role, standby: Role) {
+        let holding = self.holdings.remove(&former).expect("only a state that was set aside is reused");
+        self.leftovers.remove(&standby.task);
+        self.begin(standby, holding);
+        self.later(self.me, Cargo::Reply(Reply::Event(Event::CaughtUp(standby))));
     }
 
     fn restore(&mut self, primary: Role, checkpoint: Tick, _: Option<&tarn_protocol::Waiver>) {
@@ -298,6 +329,8 @@ impl Driver for Hands<'_> {
 
     fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String> {
         let mut changed = self.stages(primary).cut(wanted);
+        changed.keys.take_if(|_| self.world.chance(self.world.setup.balk_permille / 4));
+        self.stages(primary).resend_one();
         if let Some(event_time) = &self.holding(primary).event_time {
             changed.memo = event_time.add_to_memo(&changed.memo);
         }
@@ -306,7 +339,19 @@ impl Driver for Hands<'_> {
 
     fn early_changes(&mut self, primary: Role) -> Vec<Bytes> {
         let is_due = self.holding(primary).is_ready && self.world.chance(self.world.setup.balk_permille);
-        if is_due { self.stages(primary).cut(true).chunks } else { Vec::new() }
+        if self.holding(primary).is_ready && self.world.chance(RESEND_PERMILLE) {
+            self.stages(primary).resend_one();
+        }
+        if is_due { self.stages(primary).take_changes(true) } else { Vec::new() }
+    }
+
+    fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>) {
+        let keys = keys.iter().filter(|keys| !keys.is_empty()).flat_map(|keys| job::decode::<Vec<u32>>(keys));
+        self.stages(primary).to_resend.extend(keys);
+    }
+
+    fn is_resending_rows(&mut self, primary: Role) -> bool {
+        !self.stages(primary).to_resend.is_empty()
     }
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick) {
@@ -320,9 +365,16 @@ impl Driver for Hands<'_> {
 
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes) {
         let holding = self.holding(primary);
-        holding.uploading = checkpoint;
         let rows = holding.snapshots.get(&checkpoint).expect("only a kept snapshot is uploaded").clone();
-        self.world.call(self.me, Call::Upload(primary, checkpoint, rows, part));
+        let call = Some(Call::Upload(primary, checkpoint, rows, part));
+        self.uploads.insert(primary.task, Upload { checkpoint, call });
+        let delay = self.world.up_to(self.world.setup.upload_time);
+        let cargo = Cargo::Upload(primary.task, checkpoint);
+        self.world.schedule(delay, Due::Arrival(Packet { from: self.me, to: self.me, cargo }));
+    }
+
+    fn cancel_upload(&mut self, task: TaskId) {
+        self.uploads.remove(&task).expect("only an upload that has begun is cancelled");
     }
 
     fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick) {
@@ -345,6 +397,10 @@ impl Driver for Hands<'_> {
                 None => holding.unapplied.push(chunk),
             }
         }
+    }
+
+    fn apply_to_stale(&mut self, standby: Role, chunk: Bytes) {
+        job::apply(self.holding(standby).rows.as_mut().expect("a reused state has its rows"), &chunk);
     }
 
     fn forget(&mut self, standby: Role) {

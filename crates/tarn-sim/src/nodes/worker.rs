@@ -1,10 +1,10 @@
 //! A worker process: its rounds and its heartbeats.
 
-use super::driver::{Hands, Holdings, ROOM_BYTES};
+use super::driver::{Hands, Holdings, ROOM_BYTES, Upload};
 use super::{Life, Process};
 use crate::FailureKind;
 use crate::world::{Cargo, Due, Node, Reply, Store, World};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tarn_protocol::message::{Broker, Effort, Hearing, Reach, Report};
 use tarn_protocol::worker::Event;
@@ -21,6 +21,7 @@ pub(crate) struct WorkerNode {
     pub machine: Worker,
     pub holdings: Holdings,
     leftovers: BTreeSet<TaskId>,
+    uploads: BTreeMap<TaskId, Upload>,
     index: usize,
     has_turn_coming: bool,
     heartbeat_is_due: bool,
@@ -45,6 +46,7 @@ impl WorkerNode {
             machine: Worker::new(id, world.setup.config.clone(), world.setup.topology.clone()),
             holdings: Holdings::default(),
             leftovers: BTreeSet::new(),
+            uploads: BTreeMap::new(),
             index,
             has_turn_coming: false,
             heartbeat_is_due: false,
@@ -111,6 +113,7 @@ impl WorkerNode {
             world,
             holdings: &mut self.holdings,
             leftovers: &mut self.leftovers,
+            uploads: &mut self.uploads,
         };
         for (from, cargo) in self.process.inbox.drain(..) {
             match (from, cargo) {

@@ -56,6 +56,8 @@ pub(crate) enum Cargo {
     Reply(Reply),
     /// A new standby asks for its primary's snapshot.
     Fetch(Role, Tick),
+    /// A worker has read a part of a checkpoint from its own disk, and can send it.
+    Upload(TaskId, Tick),
     /// A worker's own disk gets round to reading the archive.
     Unarchive {
         primary: Role,

@@ -5,6 +5,7 @@ mod ahead;
 mod fuzz;
 mod open;
 mod peek;
+mod resend;
 mod scan;
 mod standby;
 mod step;
@@ -143,6 +144,11 @@ impl State {
         let (promise, pending) = PendingSnapshot::new();
         self.start_sweep(if self.are_dumps_stale() { Kind::Rewrite } else { Kind::Changed }, Some(promise), time);
         pending
+    }
+
+    /// Whether a snapshot may be pending, which would be abandoned if the state were dropped.
+    pub fn is_writing(&self) -> bool {
+        !self.sweeps.is_idle() || self.store.jobs_queued() > 0
     }
 
     /// Whether the dumps hold so much that has been overwritten that it is better to start afresh.

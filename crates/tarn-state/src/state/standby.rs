@@ -30,6 +30,25 @@ impl State {
         Ok(())
     }
 
+    /// As [`apply`](State::apply), for a state in which some rows may be stale or missing. Those end up as anything, so
+    /// the primary must [send them whole](State::resend_some) in this chunk or a later one.
+    pub fn apply_to_stale(&mut self, chunk: &[u8]) -> Result<()> {
+        self.end_step();
+        let mut records = records_of(chunk)?;
+        if !self.holds_all {
+            self.load_for_patches(records)?;
+        }
+        while !records.is_empty() {
+            let record = Record::take(&mut records).ok_or_else(cut_short)?;
+            let hash = self.cache.prepare(record.key);
+            if self.fits(self.cache.find(hash, record.key), &record) {
+                self.apply_record(hash, &record, Stored::NotYet)?;
+            }
+        }
+        self.pass(chunk.len());
+        Ok(())
+    }
+
     /// [Reads ahead](State::read_ahead) for a chunk that will be applied after those that it has been shown before.
     pub fn read_ahead_for(&mut self, chunk: &[u8]) {
         // It is checked when it is applied, and until then damage can only make for a wrong guess.
@@ -50,7 +69,7 @@ impl State {
         let mut prefetched = 0;
         loop {
             while coming.len() < 2 * LEAD_KEYS && !records.is_empty() {
-                let record = Record::take(&mut records).ok_or_else(|| Error::transfer("a row is cut short"))?;
+                let record = Record::take(&mut records).ok_or_else(cut_short)?;
                 coming.push_back((self.cache.prepare(record.key), record));
             }
             while prefetched < coming.len().min(LEAD_KEYS) {
@@ -77,11 +96,8 @@ impl State {
     #[inline]
     pub(super) fn apply_record(&mut self, hash: Hash, record: &Record<'_>, stored: Stored) -> Result<()> {
         let found = self.cache.find(hash, record.key);
-        if record.patch.is_some() {
-            let old_bytes = found.map_or(0, |address| self.cache.arena.row(address).header.body_bytes());
-            if old_bytes == 0 || record.body_bytes > old_bytes + record.data.len() {
-                return Err(Error::transfer("a cut changes a row that this standby lacks, so it has missed a chunk"));
-            }
+        if !self.fits(found, record) {
+            return Err(Error::transfer("a cut changes a row that this standby lacks, so it has missed a chunk"));
         }
         let mut address = found.unwrap_or_else(|| self.add_for(hash, record));
         if stored == Stored::NotYet {
@@ -102,12 +118,23 @@ impl State {
         Ok(())
     }
 
+    /// Whether a record is whole, or a patch that could have been made of the row that was `found`.
+    #[inline]
+    fn fits(&self, found: Option<Address>, record: &Record<'_>) -> bool {
+        let old_bytes = || found.map_or(0, |address| self.cache.arena.row(address).header.body_bytes());
+        record.patch.is_none() || old_bytes() > 0 && record.body_bytes <= old_bytes() + record.data.len()
+    }
+
     fn add_for(&mut self, hash: Hash, record: &Record<'_>) -> Address {
         self.ahead.claim(record.key);
         let mut header = Header::new(record.key, room_for(record.body_bytes), self.sweeps.generation());
         header.set(Flag::InStore, !self.holds_all);
         self.cache.insert(Area::Log, hash, header, record.key)
     }
+}
+
+fn cut_short() -> Error {
+    Error::transfer("a row is cut short")
 }
 
 fn patched_keys(mut records: &[u8]) -> Vec<&[u8]> {

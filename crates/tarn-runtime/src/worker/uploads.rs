@@ -1,0 +1,42 @@
+//! A worker's uploads for a checkpoint, which outlive the primaries that began them.
+
+use super::leftovers::Leftovers;
+use crate::threads::{Errand, die};
+use std::collections::BTreeMap;
+use tarn_protocol::TaskId;
+use tarn_state::State;
+
+#[derive(Default)]
+pub(super) struct Uploads {
+    errands: BTreeMap<TaskId, Errand>,
+    /// States that have no role left, but have yet to write the snapshot that an upload waits for.
+    writing: Vec<(TaskId, State)>,
+}
+
+impl Uploads {
+    pub fn start(&mut self, task: TaskId, upload: Errand) {
+        self.errands.insert(task, upload);
+    }
+
+    pub fn cancel(&mut self, task: TaskId) {
+        self.errands.remove(&task);
+    }
+
+    /// Leaves a state's files to `leftovers`, as soon as no upload needs the state itself.
+    pub fn let_go(&mut self, leftovers: &Leftovers, task: TaskId, state: State) {
+        match self.errands.get(&task).is_some_and(|upload| !upload.is_finished()) && state.is_writing() {
+            true => self.writing.push((task, state)),
+            false => leftovers.keep(task, state),
+        }
+    }
+
+    /// A slice of that writing. Returns whether there is more to do at once.
+    pub fn maintain(&mut self, leftovers: &Leftovers) -> bool {
+        let mut has_more = false;
+        for (task, mut state) in std::mem::take(&mut self.writing) {
+            has_more |= state.maintain().unwrap_or_else(|error| die(error));
+            self.let_go(leftovers, task, state);
+        }
+        has_more
+    }
+}
