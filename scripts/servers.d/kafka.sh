@@ -63,6 +63,7 @@ group.initial.rebalance.delay.ms=0
 log.segment.delete.delay.ms=1000
 socket.send.buffer.bytes=-1
 socket.receive.buffer.bytes=-1
+replica.socket.receive.buffer.bytes=-1
 END
     if $secure; then kafka_secure_properties; fi
     printf '%s\n' "${settings[@]}"

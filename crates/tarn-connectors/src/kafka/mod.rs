@@ -37,7 +37,7 @@ pub use renewal::Renewal;
 use crate::{Error, JobIdentity, Result};
 use client::Client;
 use lag::Publisher;
-use ledger::{APPENDS_AT_ONCE_MAX, Pairs, Writes};
+use ledger::{APPENDS_AT_ONCE_MAX, Pairs};
 use output::OPENS_AT_ONCE_MAX;
 use pins::Pins;
 use std::sync::Arc;
@@ -59,7 +59,6 @@ pub struct Kafka {
     pins: Arc<Pins>,
     appends: Semaphore,
     pairs: OnceCell<Pairs>,
-    ledger_writes: Writes,
     opens: Semaphore,
     is_transactional: bool,
     /// How long an idempotent sink stays open, and when the settings behind that were read.
@@ -79,23 +78,11 @@ impl Kafka {
         }
         let group = options.group_id.clone().unwrap_or_else(|| job.name.clone());
         let (is_transactional, lease_length) = (options.is_transactional, Default::default());
-        let ledger_writes = options.ledger_writes;
         let client = Arc::new(Client::new(options));
         let lag = Publisher::new(client.clone(), group);
         let pins = Arc::new(Pins::new(client.clone(), &job, Epoch::default()));
         let (appends, opens) = (Semaphore::new(APPENDS_AT_ONCE_MAX), Semaphore::new(OPENS_AT_ONCE_MAX));
-        Ok(Kafka {
-            client,
-            job,
-            lag,
-            pins,
-            appends,
-            pairs: OnceCell::new(),
-            ledger_writes,
-            opens,
-            is_transactional,
-            lease_length,
-        })
+        Ok(Kafka { client, job, lag, pins, appends, pairs: OnceCell::new(), opens, is_transactional, lease_length })
     }
 
     /// Succeeds once any broker has answered.

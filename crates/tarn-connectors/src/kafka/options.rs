@@ -1,7 +1,6 @@
 //! The `kafka` and `kafka-option` settings. Options have the names that librdkafka gives them.
 
 use super::client::{Credentials, Mechanism, Tls};
-use super::ledger::Writes;
 use super::records::Compression;
 use crate::{Error, Result};
 use std::collections::BTreeMap;
@@ -19,7 +18,6 @@ const KNOWN: &[&str] = &[
     "sasl.password",
     "client.id",
     "group.id",
-    "ledger.writes",
     "request.timeout.ms",
     "transaction.timeout.ms",
     "replication.factor",
@@ -36,7 +34,6 @@ pub struct Options {
     pub(super) credentials: Option<Credentials>,
     pub(super) client_id: String,
     pub(super) group_id: Option<String>,
-    pub(super) ledger_writes: Writes,
     pub(super) request_timeout: Duration,
     pub(super) transaction_timeout_ms: i32,
     pub(super) replication_factor: Option<i16>,
@@ -70,11 +67,6 @@ impl Options {
             credentials: sasl.then(|| given.credentials()).transpose()?,
             client_id: given.get("client.id").unwrap_or("tarn").to_owned(),
             group_id: given.get("group.id").map(str::to_owned),
-            ledger_writes: match given.get("ledger.writes").unwrap_or("hedged") {
-                "both" => Writes::Both,
-                "hedged" => Writes::Hedged,
-                _ => return Err(given.invalid("ledger.writes", "both or hedged")),
-            },
             request_timeout: Duration::from_millis(given.number("request.timeout.ms", 1000)?.unwrap_or(10_000)),
             transaction_timeout_ms: given.number("transaction.timeout.ms", 1000)?.unwrap_or(60_000),
             replication_factor: given.number("replication.factor", 1)?,

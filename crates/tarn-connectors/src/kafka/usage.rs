@@ -47,8 +47,6 @@ totals! {
     LedgerWriteMicroseconds: "kafka_ledger_write_microseconds",
     /// Those of them that took over 100 ms.
     SlowLedgerWrites: "kafka_slow_ledger_writes",
-    /// Times that a ledger partition was late, so that its steps were sent to the other one.
-    LedgerHedges: "kafka_ledger_hedges",
 }
 
 static VALUES: [AtomicU64; TOTALS.len()] = [const { AtomicU64::new(0) }; TOTALS.len()];

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
-use tarn_connectors::kafka::{Kafka, Options};
+use tarn_connectors::kafka::Kafka;
 use tarn_connectors::{Ledger, Output};
 use tarn_protocol::TaskId;
 
@@ -39,41 +39,31 @@ async fn appends_are_confirmed_while_a_broker_is_frozen_or_dead_and_reads_and_tr
     // Kafka never gives up on a broker here, so an append that waited for one would fail.
     let patient = ["--set", "broker.session.timeout.ms=900000", "--set", "replica.lag.time.max.ms=900000"];
     let servers = Servers::start_six("kafka", &[&["--heap", "256m"], &patient[..]].concat());
-    let jobs = ["both", "hedged"].map(|writes| {
-        let job = Job::on(&servers.endpoints);
-        let options = Options::new(&servers.endpoints, [("ledger.writes", writes)]).unwrap();
-        (writes, Kafka::new(options, job.identity.clone()).unwrap(), job)
-    });
-    let append_to_all = async |when: &str, numbers: Range<u32>| {
-        let longest = join_all(jobs.iter().map(|(_, kafka, _)| append(kafka, numbers.clone()))).await;
-        jobs.iter().zip(longest).for_each(|((writes, ..), time)| println!("{writes}, {when}: at most {time:.1?}"));
-    };
-    for (_, kafka, _) in &jobs {
-        kafka.claim(true).await.unwrap();
-    }
-    append_to_all("at first", 0..50).await;
+    let job = Job::on(&servers.endpoints);
+    let kafka = &job.process();
+    let append_timed = async |when: &str, numbers| println!("{when}: at most {:.1?}", append(kafka, numbers).await);
+    kafka.claim(true).await.unwrap();
+    append_timed("at first", 0..50).await;
     // Between them, these are on both sides of most pairs.
     for (broker, numbers) in [("kafka-4", 50..100), ("kafka-6", 100..150)] {
         servers.order("pause", broker).await;
-        append_to_all(&format!("{broker} frozen"), numbers).await;
+        append_timed(&format!("{broker} frozen"), numbers).await;
         servers.order("resume", broker).await;
     }
 
-    for (writes, kafka, job) in &jobs {
-        let reader = job.process();
-        for task in 0..TASKS {
-            assert_eq!(read(&reader, task).await, (0..150).map(|number| entry(task, number)).collect(), "{writes}");
-        }
-        let mark = reader.mark().await.unwrap();
-        assert_eq!(mark.0.len(), 2 * TASKS as usize);
-        append(kafka, 150..151).await;
-        reader.trim(&mark).await.unwrap();
-        for task in 0..TASKS {
-            let left = read(&reader, task).await;
-            assert!(left.contains(&entry(task, 150)) && !left.contains(&entry(task, 25)), "{writes}: {left:?}");
-        }
+    let reader = job.process();
+    for task in 0..TASKS {
+        assert_eq!(read(&reader, task).await, (0..150).map(|number| entry(task, number)).collect());
+    }
+    let mark = reader.mark().await.unwrap();
+    assert_eq!(mark.0.len(), 2 * TASKS as usize);
+    append(kafka, 150..151).await;
+    reader.trim(&mark).await.unwrap();
+    for task in 0..TASKS {
+        let left = read(&reader, task).await;
+        assert!(left.contains(&entry(task, 150)) && !left.contains(&entry(task, 25)), "{left:?}");
     }
 
     servers.order("kill", "kafka-5").await;
-    append_to_all("kafka-5 dead", 151..200).await;
+    append_timed("kafka-5 dead", 151..200).await;
 }

@@ -10,8 +10,9 @@ use crate::{Config, Tick, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A store that makes ticks final sooner than this is coping, and most of the time is the workers' own.
-const QUICK: Duration = Duration::from_millis(20);
+/// A store that makes ticks final within this many of the least intervals is coping. The time is then that of round trips
+/// and replication, which fewer ticks would not shorten.
+const COPING_INTERVALS: u32 = 3;
 /// The time to finality is the median of this many timings, so that a few stalls change nothing.
 const TIMINGS_KEPT: usize = 9;
 /// Each timing moves the interval this share of the way to its aim. A store's queue answers a change only slowly, so a
@@ -59,7 +60,8 @@ impl Pace {
             return;
         }
         // The aim may lie beyond the bounds, so that the interval reaches them instead of creeping towards them.
-        let aim = Some(self.finality()).filter(|it| *it > QUICK).unwrap_or_default().min(config.silence);
+        let is_slow = |finality: &Duration| *finality > config.tick_interval * COPING_INTERVALS;
+        let aim = Some(self.finality()).filter(is_slow).unwrap_or_default().min(config.silence);
         let eased = self.interval(config).mul_f64(1.0 - EASING) + aim.mul_f64(EASING);
         self.stretch = eased.min(config.tick_interval_max()).saturating_sub(config.tick_interval);
     }

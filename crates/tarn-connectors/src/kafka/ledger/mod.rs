@@ -4,7 +4,7 @@
 
 mod pairs;
 
-pub use pairs::{Pairs, Writes};
+pub use pairs::Pairs;
 
 use super::Kafka;
 use super::client::{Client, Partition, ScanEnd, Scanned, Topic};
@@ -34,7 +34,7 @@ impl Ledger for Kafka {
         let pin = self.ledger_pin().await?;
         let called_at = Instant::now();
         if pin.is_paired {
-            let pairs = || Box::pin(Pairs::new(self.client.clone(), &pin, self.ledger_writes));
+            let pairs = || Box::pin(Pairs::new(self.client.clone(), &pin));
             self.pairs.get_or_try_init(pairs).await?.append(entries).await?;
         } else {
             let _turn = self.appends.acquire().await;
