@@ -70,7 +70,7 @@ pub(crate) fn read(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> 
 #[derive(Clone)]
 pub(crate) struct Renewable<T> {
     current: Arc<Mutex<T>>,
-    _files: Arc<Files>,
+    files: Arc<Files>,
 }
 
 impl<T: Clone + Send + 'static> Renewable<T> {
@@ -95,7 +95,12 @@ impl<T: Clone + Send + 'static> Renewable<T> {
         if authorities.is_some() || identity.is_some() {
             watch(&files);
         }
-        Ok(Renewable { current, _files: files })
+        Ok(Renewable { current, files })
+    }
+
+    /// Makes it again now, unless its files cannot be used.
+    pub fn renew(&self) {
+        let _ = (self.files.reload)(&self.files.paths);
     }
 
     /// As of the last files that could be used.

@@ -37,4 +37,7 @@ pub trait ControlStore: Send + Sync {
 
     /// Every coordinator's latest notice, in order of name. Some of them may be dead.
     async fn notices(&self) -> Result<Vec<Bytes>>;
+
+    /// Stops trusting any connections that it has to other machines.
+    fn reconnect(&self) {}
 }

@@ -166,7 +166,8 @@ impl Standby {
             stale_copies.discard(cx, task);
             return Ok(());
         }
-        let former = stale_copies.take(task).ok_or_else(|| format!("task {task} counts on a copy that nobody offered"))?;
+        let former =
+            stale_copies.take(task).ok_or_else(|| format!("task {task} counts on a copy that nobody offered"))?;
         cx.driver.reuse(former, self.role);
         self.is_returning = true;
         Ok(())

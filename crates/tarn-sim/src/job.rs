@@ -13,6 +13,9 @@ use tarn_protocol::{TaskId, Time, Topology};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const KEYS_PER_TASK: u32 = 2;
+/// Rows that come and go at random. They change seldom, so a copy that has one wrong is not put right by the next step.
+const FIRST_COLD_KEY: u32 = 1 << 20;
+const COLD_KEYS: u32 = 16;
 const TIMER_DELAY_MAX_MILLIS: u32 = 60;
 const INPUTS_PER_STEP_MAX: u32 = 3;
 
@@ -143,7 +146,17 @@ impl Stages {
             row.timers.push((clock_millis + hash % TIMER_DELAY_MAX_MILLIS, row.count));
         }
         self.changed.insert(key);
+        if hash.is_multiple_of(4) {
+            self.toggle(FIRST_COLD_KEY + hash / 4 % COLD_KEYS);
+        }
         stamp
+    }
+
+    fn toggle(&mut self, key: u32) {
+        if self.rows.remove(&key).is_none() {
+            self.rows.insert(key, Row::default());
+        }
+        self.changed.insert(key);
     }
 
     fn route(&self, trails: Vec<&Trail>) -> Made {

@@ -78,6 +78,11 @@ impl Gateway {
         Ok(Gateway { http, members, preferred: AtomicUsize::new(0), user: access.user, token: Mutex::default() })
     }
 
+    /// Has later calls use new connections.
+    pub fn reconnect(&self) {
+        self.http.renew();
+    }
+
     /// Tries each member once at most.
     pub async fn call(&self, path: &str, request: &Value, repeat: Repeat) -> Result<Response> {
         let mut index = self.preferred.load(Ordering::Relaxed);

@@ -51,6 +51,10 @@ impl Etcd {
 
 #[async_trait]
 impl ControlStore for Etcd {
+    fn reconnect(&self) {
+        self.gateway.reconnect();
+    }
+
     async fn read(&self) -> Result<Stored> {
         let known = self.assignment.lock().clone();
         let get = |name| json!({ "request_range": { "key": self.key(name) } });

@@ -131,8 +131,8 @@ impl Pulse {
         self.next_beat_at = (self.next_beat_at + interval).max(now + interval / 2);
         let is_awaited =
             progress.course.awaits_checkpoint() || self.checkpoint_wanted_after >= Some(progress.checkpoint);
-        let checkpoint_due =
-            progress.uploading == Tick::ZERO && (is_awaited || now >= self.checkpoint_began_at + config.checkpoint_interval);
+        let checkpoint_due = progress.uploading == Tick::ZERO
+            && (is_awaited || now >= self.checkpoint_began_at + config.checkpoint_interval);
         // Each epoch gets a cut at once: new standbys start from one, and become promotable by another.
         let is_stale = self.has_changes && now >= self.cut_opened_at + config.cut_interval;
         let seeks_rest = progress.course == Course::Stopping && now >= self.cut_opened_at + config.sweep_interval();

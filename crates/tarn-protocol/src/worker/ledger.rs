@@ -41,11 +41,23 @@ impl LedgerWriter {
         }
     }
 
+    /// Stops waiting for the writes of primaries that have all been replaced. They may be stuck on a dead connection.
+    pub fn follow_assignment(&mut self, roles: &mut Roles) {
+        for write in &mut self.outstanding {
+            write.confirmed |= write.ends.iter().all(|(role, _)| roles.primary(*role).is_none());
+        }
+        self.pass_on_confirmed(roles);
+    }
+
     /// Writes may be confirmed in any order, but a log is in the ledger only as far as it has no hole.
     pub fn confirm(&mut self, write: u64, roles: &mut Roles) {
         if let Some(write) = write.checked_sub(self.first).and_then(|index| self.outstanding.get_mut(index as usize)) {
             write.confirmed = true;
         }
+        self.pass_on_confirmed(roles);
+    }
+
+    fn pass_on_confirmed(&mut self, roles: &mut Roles) {
         while let Some(write) = self.outstanding.pop_front_if(|write| write.confirmed) {
             self.first += 1;
             for (role, end) in write.ends {

@@ -20,8 +20,8 @@ mod uploads;
 pub use activity::{Activity, Pushback};
 pub use backlog::Backlog;
 pub(crate) use cx::{Cx, Shared};
-pub(crate) use stale_copies::StaleCopies;
 pub use driver::{Changed, Driver, Event, Made, Offer};
+pub(crate) use stale_copies::StaleCopies;
 
 use crate::message::{Beat, Body, Letter, Message, Order, Report, Standing};
 use crate::primary::Primary;
@@ -148,7 +148,8 @@ impl Worker {
     /// Takes a message from another worker.
     pub fn on_message(&mut self, now: Time, driver: &mut dyn Driver, sender: WorkerId, message: Message) {
         // A letter between primaries may only be passing through its sender, so `open` decides what that shows.
-        let is_answer = matches!(&message, Message::Letter(Letter { body: body @ Body::FromStandby(_), .. }) if body.is_answer());
+        let is_answer =
+            matches!(&message, Message::Letter(Letter { body: body @ Body::FromStandby(_), .. }) if body.is_answer());
         self.post.links.heard_from(now, sender, false, is_answer);
         let me = self.shared.me;
         match message {
@@ -342,6 +343,7 @@ impl Worker {
             cx.post.links.follow_assignment(cx.assignment(), cx.shared.me);
             self.tree = Tree::new(cx.assignment(), cx.shared.me);
             self.roles.follow_assignment(cx, &mut self.stale_copies);
+            self.ledger.follow_assignment(&mut self.roles);
         }
         self.roles.follow_progress(cx);
         if new_epoch {

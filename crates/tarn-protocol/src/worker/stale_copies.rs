@@ -53,7 +53,8 @@ impl StaleCopies {
         let (me, config) = (cx.shared.me, cx.config());
         self.0.retain(|task, kept| {
             let placement = cx.placement(*task);
-            if cx.assignment().member(me).is_none() || placement.promotable(cx.progress().cut).count() < config.tolerate {
+            if cx.assignment().member(me).is_none() || placement.promotable(cx.progress().cut).count() < config.tolerate
+            {
                 kept.needed_at = cx.now;
             }
             let until = (kept.needed_at + config.silence * KEPT_UNNEEDED).min(kept.since + config.silence * KEPT_MAX);

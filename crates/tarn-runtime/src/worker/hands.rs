@@ -77,10 +77,13 @@ impl Hands {
         self.process.snapshots.release(role.task, None);
         self.archive.request(Request::Retire(role));
         let Holding { mut state, mut unapplied, stale_bytes, running, .. } = holding;
-        // The frames that it has read ahead for are now its successor's.
-        state.iter_mut().filter(|_| running.is_some()).for_each(|state| state.pass(usize::MAX));
+        if let Some(state) = state.as_mut().filter(|_| running.is_some()) {
+            // The frames that it has read ahead for are now its successor's, and nobody wants its changes.
+            state.pass(usize::MAX);
+            state.cut(false);
+        }
         unapplied.forget_incomplete();
-        Some(Holding { state, unapplied, stale_bytes, ..Holding::empty(&self.process, role) })
+        Some(Holding { state, stale_bytes, ..Holding::with(unapplied) })
     }
 
     /// Whether the disks are keeping up with this task.
@@ -179,10 +182,7 @@ impl Driver for Hands {
 
     fn set_aside(&mut self, role: Role) -> Option<Bytes> {
         let mut holding = self.end(role)?;
-        let keys = holding.state.as_mut().and_then(|state| {
-            state.cut(false);
-            state.take_changed_keys()
-        });
+        let keys = holding.state.as_mut().and_then(State::take_changed_keys);
         self.holdings.insert(role, holding);
         keys
     }

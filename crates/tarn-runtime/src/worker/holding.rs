@@ -51,16 +51,18 @@ pub(super) fn state_dir(process: &Process, role: Role) -> PathBuf {
 
 impl Holding {
     pub fn new(process: &Process, role: Role, errand: Errand, is_joining: bool) -> Holding {
-        Holding { _errand: Some(errand), is_joining, ..Holding::empty(process, role) }
-    }
-
-    pub fn empty(process: &Process, role: Role) -> Holding {
         let memory_bytes =
             (process.job.usable_memory_bytes() / UNAPPLIED_MEMORY_DIVISOR).min(UNAPPLIED_MEMORY_BYTES_MAX);
+        let unapplied = Unapplied::new(state_dir(process, role), memory_bytes as usize);
+        Holding { _errand: Some(errand), is_joining, ..Holding::with(unapplied) }
+    }
+
+    /// One that has nothing else.
+    pub fn with(unapplied: Unapplied) -> Holding {
         Holding {
             state: None,
             loan: None,
-            unapplied: Unapplied::new(state_dir(process, role), memory_bytes as usize),
+            unapplied,
             stale_bytes: 0,
             to_resend: Vec::new(),
             memo: None,
@@ -131,7 +133,9 @@ impl Holding {
 
     /// Puts some more rows among the changes, for a standby that is returning. Returns whether more are left.
     pub fn resend_until(&mut self, deadline: Instant) -> bool {
-        while let Some((state, keys)) = self.state.as_mut().filter(|it| !it.is_congested()).zip(self.to_resend.last_mut()) {
+        while let Some((state, keys)) =
+            self.state.as_mut().filter(|it| !it.is_congested()).zip(self.to_resend.last_mut())
+        {
             if Instant::now() >= deadline {
                 return true;
             }

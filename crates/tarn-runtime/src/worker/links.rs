@@ -103,6 +103,11 @@ impl Links {
         }
     }
 
+    pub fn close_all(&mut self) {
+        self.links.clear();
+        self.connections.clear();
+    }
+
     /// About how many links are written to all the time, and for how many primaries.
     pub fn size(&self) -> (usize, usize) {
         let for_standbys = 2 * self.primaries * self.process.job.settings.tolerate as usize;

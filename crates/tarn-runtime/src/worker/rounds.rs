@@ -134,7 +134,14 @@ impl Rounds {
             "the control store has been restored from a backup, and has lost records that this worker acted on"
         );
         let generation = record.assignment.generation();
-        if self.hands.instance.as_ref().is_none_or(|old| old.id == id && old.generation < generation) {
+        // Whatever got it evicted may have silently cut its connections, and each would take a timeout to show that.
+        let is_member = |record: &Record| record.assignment.member(self.process.me.id).is_some();
+        let is_evicted = record.version > known.version && is_member(known) && !is_member(record);
+        if is_evicted {
+            job.control.reconnect();
+            self.hands.links.close_all();
+        }
+        if self.hands.instance.as_ref().is_none_or(|old| old.id == id && (is_evicted || old.generation < generation)) {
             let Stores { output, kafka, .. } = self.hands.instance.insert(job.instance(id, generation)?).stores.clone();
             // If it fails, the first sink here only starts more slowly.
             stores.spawn(async move { output.warm_up().await });

@@ -1,6 +1,7 @@
 //! Scripted scenarios. [`Sim::finish`] ends each by checking that all input is committed exactly once.
 
 mod brokers;
+mod checkpoints;
 mod corners;
 mod evictions;
 mod found;
@@ -10,6 +11,7 @@ mod pace;
 mod pairs;
 mod partitions;
 mod resuming;
+mod returning;
 mod rules;
 mod trades;
 

@@ -18,6 +18,8 @@ fn leave_a_partition_behind(sim: &mut Sim) -> BarrierId {
     let stall =
         sim.hold(move |packet| packet.from == sink && packet.committer().is_some() && packet.partition() == Some(0));
     sim.run_until_next(Moment::CommitPartial);
+    let before = sim.committed();
+    sim.run_until(|sim| sim.committed() > before + 1);
     stall
 }
 

@@ -12,6 +12,8 @@ const SLOTS: [u8; 3] = [0, 1, 255];
 
 type Model = BTreeMap<(u16, u8), Vec<u8>>;
 
+type Steps = [Vec<(u16, u8, Edit)>];
+
 #[derive(Clone, Debug)]
 enum Edit {
     Read,
@@ -38,6 +40,9 @@ enum Event {
     CheckOldestSnapshot,
     /// The primary is lost, with whatever it did since the last cut. Its files, if any, become the new standby's.
     Promote,
+    /// The same, but the former primary returns by what has changed. The new one takes some of these steps while it is
+    /// away, and the rest while it sends rows again.
+    Return(usize, Vec<Vec<(u16, u8, Edit)>>),
     /// The two change places at a cut, with whatever snapshots are still pending.
     Trade,
     /// Both start again from a snapshot.
@@ -58,9 +63,11 @@ fn edits() -> impl Strategy<Value = Edit> {
 
 fn events() -> impl Strategy<Value = Event> {
     let key = prop_oneof![0..12u16, 0..KEYS];
+    let step = || vec((key.clone(), prop::sample::select(&SLOTS[..]), edits()), 0..80);
     prop_oneof![
-        30 => vec((key.clone(), prop::sample::select(&SLOTS[..]), edits()), 0..80).prop_map(Event::Step),
-        8 => vec(key, 0..200).prop_map(Event::ReadAhead),
+        30 => step().prop_map(Event::Step),
+        2 => (0..6usize, vec(step(), 0..10)).prop_map(|(away, steps)| Event::Return(away, steps)),
+        8 => vec(key.clone(), 0..200).prop_map(Event::ReadAhead),
         2 => (0..4usize).prop_map(Event::Pass),
         12 => Just(Event::Maintain),
         10 => Just(Event::Relieve),
@@ -158,6 +165,7 @@ impl World {
             Event::Snapshot => self.snapshots.push((self.primary.snapshot(), self.now.clone())),
             Event::CheckOldestSnapshot => self.check_snapshots(1),
             Event::Promote => self.promote(),
+            Event::Return(away, steps) => self.let_return(steps.split_at(steps.len().min(*away))),
             Event::Trade => self.trade(),
             Event::Restore => self.restore(),
         }
@@ -174,6 +182,7 @@ impl World {
         for chunk in self.early_chunks.drain(..).chain(self.primary.cut(true)) {
             self.standby.apply(&chunk).unwrap();
         }
+        self.primary.take_changed_keys();
         self.at_cut = self.now.clone();
     }
 
@@ -201,6 +210,27 @@ impl World {
             None | Some(Err(Error::Transfer(_))) => worker.copy(&snapshot),
             Some(Err(error)) => panic!("{error}"),
         };
+    }
+
+    fn let_return(&mut self, (while_away, meanwhile): (&Steps, &Steps)) {
+        self.check_snapshots(usize::MAX);
+        self.early_chunks.clear();
+        self.now = self.at_cut.clone();
+        self.workers.swap(0, 1);
+        std::mem::swap(&mut self.primary, &mut self.standby);
+        while_away.iter().for_each(|edits| step(&mut self.primary, &mut self.now, edits));
+        let mut lists = [&mut self.primary, &mut self.standby].map(|state| {
+            state.cut(false);
+            state.take_changed_keys().unwrap()
+        });
+        let mut meanwhile = meanwhile.iter();
+        while let Some(list) = lists.iter_mut().find(|list| !list.is_empty()) {
+            self.primary.resend_some(list).unwrap();
+            meanwhile.next().into_iter().for_each(|edits| step(&mut self.primary, &mut self.now, edits));
+            self.primary.cut(true).iter().for_each(|chunk| self.standby.apply_to_stale(chunk).unwrap());
+            self.happen(&Event::Relieve);
+        }
+        self.cut();
     }
 
     fn trade(&mut self) {
