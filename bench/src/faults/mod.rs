@@ -46,6 +46,7 @@ const fn long(name: &'static str, run: fn(&str, Options) -> Result<Report>, prom
 const CASES: &[Case] = &[
     short("kill-each-role", workers::kill_each_role, "a standby takes over, and no other task is restarted"),
     short("pause-each-worker", workers::pause_each, "a worker that wakes after its takeover is fenced"),
+    short("pause-and-return", workers::pause_and_return, "a woken worker is sent what has changed, and runs on from it"),
     short("lose-both-copies", workers::lose_both_copies, "the job rolls back, and what readers saw still stands"),
     short("rescale", operations::rescale, "a stopped job goes on at another parallelism, whatever dies meanwhile"),
     short("rolling-restart", operations::rolling_restart, "SIGTERM to each process in turn never leaves a task unprotected"),

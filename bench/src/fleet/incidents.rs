@@ -29,6 +29,8 @@ pub struct Lookout {
     pub requests: Requests,
     /// Every change in how the job was, and when it was noticed.
     changes: Vec<(u64, Health)>,
+    /// When each checkpoint was seen to be complete.
+    checkpoints_us: Vec<u64>,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -85,6 +87,7 @@ impl Lookout {
         }
         self.evictions += self.status.workers.iter().filter(|it| status.worker(&it.name).is_err()).count() as u64;
         self.requests.note(now_us(), &status);
+        self.checkpoints_us.extend((self.status.checkpoints..status.checkpoints).map(|_| now_us()));
         self.status = status;
         let Status { takeovers, rollbacks, .. } = self.status;
         let leader = self.status.leader().map(|leader| leader.name.clone()).unwrap_or_default();
@@ -100,6 +103,16 @@ impl Lookout {
 
     pub fn evictions_during(&self, span: Span) -> u64 {
         self.health_at(span.until_us).evictions - self.health_at(span.from_us).evictions
+    }
+
+    pub fn checkpoints_during(&self, span: Span) -> usize {
+        self.checkpoints_us.iter().filter(|at_us| span.contains(**at_us)).count()
+    }
+
+    /// The share of `span` in which the job was running and protected.
+    pub fn protected_share(&self, span: Span) -> f64 {
+        let moments_us = (span.from_us..span.until_us).step_by(micros(LOOK_INTERVAL) as usize);
+        moments_us.clone().filter(|at_us| self.health_at(*at_us).is_well).count() as f64 / moments_us.count() as f64
     }
 
     /// The stretches of `run` in which the job was unwell or some payment was long delayed. They do not overlap.

@@ -155,6 +155,8 @@ impl Judge {
                 worst_send_lag_ms: millis(desk.lags.during(span).worst_us()),
                 worst_append_ms: millis(desk.appends.during(span).worst_us()),
                 evictions: lookout.evictions_during(span),
+                checkpoints: lookout.checkpoints_during(span),
+                protected_share: lookout.protected_share(span),
                 kafka_per_second: lookout.requests.per_second(span),
                 payments_per_core_second: per_core as u64,
                 usage,

@@ -64,6 +64,9 @@ pub struct StepReport {
     /// The longest that Kafka then took to acknowledge one. Both are part of the waits.
     pub worst_append_ms: f64,
     pub evictions: u64,
+    pub checkpoints: usize,
+    /// The share of the time in which the job was running and protected.
+    pub protected_share: f64,
     /// How fast the sums of the workers' `kafka_*` counters grew, if the engine has any.
     pub kafka_per_second: BTreeMap<String, u64>,
     pub payments_per_core_second: u64,

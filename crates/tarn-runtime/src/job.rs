@@ -78,8 +78,7 @@ impl Job {
 
     /// Call it inside the Tokio runtime that the stores should use.
     pub fn instance(&self, id: u64, generation: Epoch) -> Result<Instance> {
-        let checkpoints = SpreadCheckpoints::new(&self.checkpoints_url, &self.plan.name, id)?
-            .with_upload_time(self.settings.checkpoint_interval / 5);
+        let checkpoints = SpreadCheckpoints::new(&self.checkpoints_url, &self.plan.name, id)?;
         let checkpoints = checkpoints.with_upload_memory(self.settings.memory_bytes / 16);
         Ok(Instance { id, generation, stores: self.stores(id, generation)?, checkpoints })
     }

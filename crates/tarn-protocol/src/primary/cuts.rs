@@ -81,13 +81,14 @@ impl Primary {
         if cx.placement(self.role.task).is_trading() {
             self.standstill.add(self.describe(cx, &cut));
         }
+        let is_awaited = tick.is_checkpoint() && cx.post.uploads.are_awaited(cx.progress(), tick);
         if seeds || tick.is_checkpoint() {
-            cx.driver.keep_snapshot(self.role, tick);
+            cx.driver.keep_snapshot(self.role, tick, seeds || is_awaited);
             self.cuts.snapshots.push(tick);
         }
         if tick.is_checkpoint() {
             // The upload need not wait for the cut to complete: the coordinator waits for both.
-            cx.driver.upload(self.role, tick, wire::encode(&self.describe(cx, &cut)));
+            cx.driver.upload(self.role, tick, wire::encode(&self.describe(cx, &cut)), is_awaited);
             cx.post.uploads.add(self.role.task, tick);
             self.release_snapshots(cx);
         }

@@ -110,15 +110,16 @@ pub trait Driver {
     /// Whether some of those rows would not be in a cut that was recorded now.
     fn is_resending_rows(&mut self, primary: Role) -> bool;
 
-    /// Keeps a snapshot of the state as of the cut just recorded, until it is released.
-    fn keep_snapshot(&mut self, primary: Role, cut: Tick);
+    /// Keeps a snapshot of the state as of the cut just recorded, until it is released. Unless it `is_awaited`, it may
+    /// be written slowly, and so may its upload.
+    fn keep_snapshot(&mut self, primary: Role, cut: Tick, is_awaited: bool);
 
     /// No standby will ask for this snapshot any more. An upload that has begun goes on.
     fn release_snapshot(&mut self, primary: Role, cut: Tick);
 
     /// Uploads a kept snapshot and `part`, giving up on the task's earlier upload. Ends in [`Event::Uploaded`], even if
     /// the role has ended by then.
-    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes);
+    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool);
 
     /// Gives up on a task's upload.
     fn cancel_upload(&mut self, task: TaskId);

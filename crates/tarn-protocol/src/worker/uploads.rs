@@ -4,20 +4,34 @@
 //! replaced still finishes its part. That needs no fence: a complete cut is the same whoever stores it.
 
 use super::Driver;
-use crate::{Record, TaskId, Tick};
+use crate::{Course, Progress, Record, TaskId, Tick};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
-pub(crate) struct Uploads(BTreeMap<TaskId, Tick>);
+pub(crate) struct Uploads {
+    unfinished: BTreeMap<TaskId, Tick>,
+    /// The last two checkpoints that it has had parts of, the later first.
+    begun: [Tick; 2],
+}
 
 impl Uploads {
     pub fn add(&mut self, task: TaskId, checkpoint: Tick) {
-        self.0.insert(task, checkpoint);
+        self.unfinished.insert(task, checkpoint);
+        if checkpoint > self.begun[0] {
+            self.begun = [checkpoint, self.begun[0]];
+        }
+    }
+
+    /// Whether `checkpoint` should be hurried: the job stands still for it, or the last one was given up. A slow upload
+    /// would be as likely to meet a failure as that was.
+    pub fn are_awaited(&self, progress: &Progress, checkpoint: Tick) -> bool {
+        let was_given_up = |cut: &Tick| progress.checkpoint < *cut && *cut < checkpoint;
+        progress.course != Course::Running || self.begun.iter().any(was_given_up)
     }
 
     pub fn on_uploaded(&mut self, task: TaskId, checkpoint: Tick) {
-        if self.0.get(&task) == Some(&checkpoint) {
-            self.0.remove(&task);
+        if self.unfinished.get(&task) == Some(&checkpoint) {
+            self.unfinished.remove(&task);
         }
     }
 
@@ -25,12 +39,12 @@ impl Uploads {
     pub fn follow(&mut self, driver: &mut dyn Driver, Record { assignment, progress, .. }: &Record) {
         let is_open = |cut: &Tick| cut.epoch == assignment.epoch && *cut > progress.cut;
         let is_void = |_: &TaskId, cut: &mut Tick| progress.has_ended() || *cut != progress.uploading && !is_open(cut);
-        self.0.extract_if(.., is_void).for_each(|(task, _)| driver.cancel_upload(task));
+        self.unfinished.extract_if(.., is_void).for_each(|(task, _)| driver.cancel_upload(task));
     }
 
     /// The checkpoint that is being uploaded, if none of it is left to do here. Its cut is complete, so every part has begun.
     pub fn finished(&self, record: &Record) -> Tick {
         let checkpoint = record.progress.uploading;
-        if self.0.values().any(|cut| *cut == checkpoint) { Tick::ZERO } else { checkpoint }
+        if self.unfinished.values().any(|cut| *cut == checkpoint) { Tick::ZERO } else { checkpoint }
     }
 }

@@ -62,6 +62,8 @@ counters! {
     state_bytes,
     /// Snapshots sent to new standbys, and the digests that those with leftovers sent back.
     copied_bytes,
+    /// Standbys that began with the copy that this worker had kept, and were sent only the rows that had changed.
+    returned_standbys,
     /// Rows that were looked for on disk.
     state_reads,
     /// Writes to links' sockets.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use tarn_connectors::Error;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Role, TaskId, Tick};
-use tarn_state::{State, Transfer};
+use tarn_state::{Checkpoints, State, Transfer};
 
 /// Rule 9: loads the checkpoint and the ledger side by side.
 pub(super) async fn restore(process: Arc<Process>, instance: Instance, primary: Role, checkpoint: Tick, replays: bool) {
@@ -61,7 +61,7 @@ pub(super) async fn load(
 
 pub(super) async fn upload(
     process: Arc<Process>,
-    instance: Instance,
+    store: Checkpoints,
     primary: Role,
     cut: Tick,
     kept: Kept,
@@ -70,8 +70,7 @@ pub(super) async fn upload(
     let Ok(snapshot) = unless_disk(kept.await) else { return };
     // A part in a store that no other worker sees would make the checkpoint seem complete.
     process.job.store_check.await_confirmed(crate::admission::Store::Checkpoints).await;
-    let upload =
-        || async { sort(instance.checkpoints.of(primary.task).upload(primary, cut, &snapshot, part.clone()).await) };
+    let upload = || async { sort(store.upload(primary, cut, &snapshot, part.clone()).await) };
     match persist("upload a checkpoint", upload).await {
         Ok(()) => {
             process.tray.lock().uploaded(cut, snapshot.size_bytes() + part.len() as u64);

@@ -49,8 +49,8 @@ pub(super) struct Hands {
 const RECOVERY_TIME: Duration = Duration::from_millis(8);
 /// The same for the rows that a returning standby needs.
 const RESENDING_TIME: Duration = Duration::from_millis(2);
-/// What a snapshot for a new standby is spread over. The task is unprotected meanwhile.
-const SEED_TIME: Duration = Duration::from_millis(750);
+/// What a snapshot or an upload is spread over if it is awaited, as by a task that is unprotected meanwhile.
+const HURRIED_TIME: Duration = Duration::from_millis(750);
 const NOT_STARTED: &str = "the task's stages could not be started";
 
 impl Hands {
@@ -159,7 +159,7 @@ impl Driver for Hands {
             Mark::OverruledInLedger => return self.process.counters.refused_ledger_logs.add(1),
             Mark::Resent => return self.process.counters.resends.add(1),
             Mark::CheckFailed => return tracing::warn!("task {task} lost decisions that a consumer relies on"),
-            Mark::Returned => return tracing::info!("task {task}'s standby has returned by what had changed"),
+            Mark::Returned => return self.process.counters.returned_standbys.add(1),
             Mark::TooStale => return tracing::info!("task {task}'s new standby is too stale, and copies the state"),
             Mark::Settled => Phase::Gathered,
             Mark::WentLive => Phase::Replayed,
@@ -320,8 +320,8 @@ impl Driver for Hands {
         !self.holding(primary).to_resend.is_empty()
     }
 
-    fn keep_snapshot(&mut self, primary: Role, cut: Tick) {
-        let time = if cut.is_checkpoint() { self.process.job.settings.checkpoint_interval / 8 } else { SEED_TIME };
+    fn keep_snapshot(&mut self, primary: Role, cut: Tick, is_awaited: bool) {
+        let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 4 };
         let snapshot = self.holding(primary).state.as_mut().expect("it has just been cut").snapshot_over(time);
         self.process.snapshots.keep(primary.task, cut, snapshot);
     }
@@ -330,9 +330,11 @@ impl Driver for Hands {
         self.process.snapshots.release(primary.task, Some(cut));
     }
 
-    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes) {
+    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
-        let upload = errands::upload(self.process.clone(), self.instance(), primary, checkpoint, kept, part);
+        let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 2 };
+        let store = self.instance().checkpoints.of(primary.task).clone().with_upload_time(time);
+        let upload = errands::upload(self.process.clone(), store, primary, checkpoint, kept, part);
         self.uploads.start(primary.task, Errand::start(&self.process.bulk, upload));
     }
 

@@ -354,7 +354,7 @@ impl Driver for Hands<'_> {
         !self.stages(primary).to_resend.is_empty()
     }
 
-    fn keep_snapshot(&mut self, primary: Role, cut: Tick) {
+    fn keep_snapshot(&mut self, primary: Role, cut: Tick, _: bool) {
         let rows = self.stages(primary).rows.clone();
         assert!(self.holding(primary).snapshots.insert(cut, rows).is_none(), "a cut is recorded once");
     }
@@ -363,12 +363,12 @@ impl Driver for Hands<'_> {
         self.holding(primary).snapshots.remove(&cut).expect("only a kept snapshot is released");
     }
 
-    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes) {
+    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
         let holding = self.holding(primary);
         let rows = holding.snapshots.get(&checkpoint).expect("only a kept snapshot is uploaded").clone();
         let call = Some(Call::Upload(primary, checkpoint, rows, part));
         self.uploads.insert(primary.task, Upload { checkpoint, call });
-        let delay = self.world.up_to(self.world.setup.upload_time);
+        let delay = self.world.up_to(self.world.setup.upload_time / if is_awaited { 4 } else { 1 });
         let cargo = Cargo::Upload(primary.task, checkpoint);
         self.world.schedule(delay, Due::Arrival(Packet { from: self.me, to: self.me, cargo }));
     }

@@ -25,12 +25,6 @@ impl SpreadCheckpoints {
         SpreadCheckpoints(self.0.iter().map(limit).collect())
     }
 
-    /// Spreads each large upload over this long. Every task uploads at the same moment, and all at once they would take
-    /// the disks and the network from the records.
-    pub fn with_upload_time(self, upload_time: Duration) -> SpreadCheckpoints {
-        SpreadCheckpoints(self.0.iter().map(|store| Checkpoints { upload_time, ..store.clone() }).collect())
-    }
-
     /// The store of a task's parts.
     pub fn of(&self, task: TaskId) -> &Checkpoints {
         &self.0[task.0 as usize % self.0.len()]

@@ -45,6 +45,12 @@ struct Series {
     primary: Role,
 }
 
+impl Known {
+    fn object_of(&self, series: &Series) -> Option<&str> {
+        self.shared.iter().find(|(other, _)| other == series).map(|(_, name)| name.as_str())
+    }
+}
+
 impl Copies {
     /// For a file that came from `object`, if from any.
     pub fn downloaded_from(object: Option<String>) -> Copies {
@@ -54,17 +60,32 @@ impl Copies {
 }
 
 impl Checkpoints {
+    /// Spreads each large upload over this long. Every task uploads at the same moment, and all at once they would take
+    /// the disks and the network from the records.
+    pub fn with_upload_time(self, upload_time: Duration) -> Checkpoints {
+        Checkpoints { upload_time, ..self }
+    }
+
     /// Stores `snapshot` and `meta` as the task's part of checkpoint `tick`, durably. Files that the store already
     /// has are not sent again, so it is safe and cheap to repeat after a failure.
     ///
     /// All of one primary's snapshots must come from one state, with later snapshots at later ticks.
     pub async fn upload(&self, primary: Role, tick: Tick, snapshot: &Snapshot, meta: Bytes) -> Result<()> {
-        let (files, rate) = (snapshot.files().iter(), &Rate::new(snapshot.size_bytes(), self.upload_time));
+        let mut new_bytes = 0;
+        for file in snapshot.files() {
+            let is_stored = file.copies.0.lock().await.object_of(&self.series_of(primary)).is_some();
+            new_bytes += if is_stored { 0 } else { file.listed.size_bytes };
+        }
+        let (files, rate) = (snapshot.files().iter(), &Rate::new(new_bytes, self.upload_time));
         let uploads: Vec<_> = files.map(|file| self.upload_file(primary, tick, snapshot, file, rate)).collect();
         let files = stream::iter(uploads).buffer_unordered(TRANSFERS_MAX).try_collect().await?;
         let part = seal(&Part { task: primary.task, tick, meta, files });
         self.store.put(&self.part_path(primary.task, tick), part.into()).await.map_err(unavailable)?;
         Ok(())
+    }
+
+    fn series_of(&self, primary: Role) -> Series {
+        Series { origin: self.origin.clone(), root: self.root.clone(), primary }
     }
 
     async fn upload_file(
@@ -79,10 +100,9 @@ impl Checkpoints {
         if listed.size_bytes <= INLINE_BYTES_MAX {
             return Ok((listed.clone(), Contents::Inline(read_whole(listed, path).await?)));
         }
-        let series = Series { origin: self.origin.clone(), root: self.root.clone(), primary };
-        let mut known = file.copies.0.lock().await;
-        if let Some((_, name)) = known.shared.iter().find(|(other, _)| *other == series) {
-            return Ok((listed, Contents::Object(name.clone())));
+        let (series, mut known) = (self.series_of(primary), file.copies.0.lock().await);
+        if let Some(name) = known.object_of(&series) {
+            return Ok((listed, Contents::Object(name.to_owned())));
         }
         rate.wait_to_send(listed.size_bytes.min(PIECE_BYTES)).await;
         let _turn = self.uploads.acquire().await;
@@ -166,7 +186,7 @@ struct Rate(parking_lot::Mutex<Pace>);
 
 impl Rate {
     /// Anything this slow disturbs nobody, so a small upload is not drawn out.
-    const BYTES_PER_SECOND_MIN: f64 = 8e6;
+    const BYTES_PER_SECOND_MIN: f64 = 2e6;
     /// A new primary must send gigabytes, and records and heartbeats would queue behind them on the network.
     const BYTES_PER_SECOND_MAX: f64 = 80e6;
 
