@@ -4,6 +4,9 @@
 13 GB a worker and the default rebuild rate that is minutes without protection, although nearly every row is still on
 its disk.
 
+A worker that has not restarted now [returns by what has changed](returning-copies.md), which is a form of the first option
+below. This page describes what is done for one that has, or that was away for too long.
+
 ## Options
 
 Only the third was built. The other two were turned down on paper.

@@ -4,7 +4,6 @@ use super::{Checkpoints, upload_memory};
 use crate::error::Result;
 use futures::future::{join_all, try_join_all};
 use std::sync::Arc;
-use std::time::Duration;
 use tarn_protocol::{TaskId, Tick};
 
 /// One job's checkpoints, in one store or several. A task's parts are all in the same store, so each store can be
