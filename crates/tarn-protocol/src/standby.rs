@@ -56,6 +56,9 @@ impl Standby {
     pub fn follow(&mut self, cx: &mut Cx) {
         while let Some((size_bytes, cut)) = self.feed.held.pop_front_if(|(_, cut)| cut.tick <= cx.progress().cut) {
             cx.driver.apply(self.role, size_bytes);
+            if cut.tick.is_checkpoint() {
+                cx.driver.reach_checkpoint(self.role, cut.tick);
+            }
             self.log.drop_before(cut.offset);
             self.applied.as_mut().expect("a cut is held only after the first").revise(cut);
         }
@@ -215,6 +218,9 @@ impl Standby {
         match take(&mut self.is_returning) {
             true => cx.driver.mark(self.role.task, Mark::Returned),
             false => cx.driver.copy_snapshot(self.role, cx.placement(self.role.task).primary, cut.tick),
+        }
+        if cut.tick.is_checkpoint() {
+            cx.driver.reach_checkpoint(self.role, cut.tick);
         }
         first.revise(cut);
         self.applied = Some(first);

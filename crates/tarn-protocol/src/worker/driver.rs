@@ -134,6 +134,10 @@ pub trait Driver {
     /// Rule 6: the oldest `size_bytes` of held chunks are a complete cut's. Applies them in order, now or later.
     fn apply(&mut self, standby: Role, size_bytes: usize);
 
+    /// All that a standby has been told to apply so far leads exactly to the cut of this checkpoint. Its state is to be
+    /// snapshotted there, before anything later is applied.
+    fn reach_checkpoint(&mut self, _standby: Role, _checkpoint: Tick) {}
+
     /// Applies a chunk to a [reused](Driver::reuse) state, now or later. It may change a part of a row that is stale or
     /// missing here, and such a row will come whole.
     fn apply_to_stale(&mut self, standby: Role, chunk: Bytes);

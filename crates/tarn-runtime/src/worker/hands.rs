@@ -86,6 +86,15 @@ impl Hands {
         Some(Holding { state, stale_bytes, ..Holding::with(unapplied) })
     }
 
+    /// Takes the snapshots that standbys have begun on reaching a checkpoint's cut.
+    pub fn take_standbys_snapshots(&mut self) {
+        for (role, holding) in &mut self.holdings {
+            if let Some((checkpoint, _snapshot)) = holding.reached_checkpoint.take() {
+                tracing::debug!("task {}'s standby has reached checkpoint {checkpoint}", role.task);
+            }
+        }
+    }
+
     /// Whether the disks are keeping up with this task.
     fn may_step(&mut self, role: Role) -> bool {
         self.at_work(role).is_some_and(|(_, state)| !state.is_congested())
@@ -355,6 +364,11 @@ impl Driver for Hands {
 
     fn apply(&mut self, standby: Role, size_bytes: usize) {
         self.holding(standby).unapplied.complete(size_bytes as u64);
+    }
+
+    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
+        let time = self.process.job.settings.checkpoint_interval / 4;
+        self.holding(standby).snapshot_when_applied(checkpoint, time);
     }
 
     fn apply_to_stale(&mut self, standby: Role, chunk: Bytes) {

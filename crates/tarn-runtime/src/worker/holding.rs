@@ -8,10 +8,10 @@ use super::unapplied::Unapplied;
 use crate::threads::{Errand, die};
 use bytes::Bytes;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tarn_protocol::worker::Pushback;
-use tarn_protocol::{Repairs, Role};
-use tarn_state::State;
+use tarn_protocol::{Repairs, Role, Tick};
+use tarn_state::{PendingSnapshot, State};
 
 /// Changes that wait to be applied go to disk beyond this, as they do while a large state is being copied.
 const UNAPPLIED_MEMORY_BYTES_MAX: u64 = 16 << 20;
@@ -29,6 +29,10 @@ pub(super) struct Holding {
     pub unapplied: Unapplied,
     /// How many of its first bytes are for a state that was stale, and may not fit its rows.
     pub stale_bytes: u64,
+    /// The checkpoint whose cut lies among those changes.
+    pub coming_checkpoint: Option<ComingCheckpoint>,
+    /// A standby's snapshot as of the last checkpoint that it has reached, until the round takes it.
+    pub reached_checkpoint: Option<(Tick, PendingSnapshot)>,
     /// Lists of keys whose rows a primary has yet to send whole.
     pub to_resend: Vec<Bytes>,
     /// What a primary will start from, once every change has been applied.
@@ -43,6 +47,14 @@ pub(super) struct Holding {
     pub is_catching_up: bool,
     /// A restore or a copy, which ends when this is dropped.
     pub _errand: Option<Errand>,
+}
+
+pub(super) struct ComingCheckpoint {
+    cut: Tick,
+    /// How much is left to apply before it.
+    after_bytes: u64,
+    /// What its snapshot may be spread over.
+    time: Duration,
 }
 
 pub(super) fn state_dir(process: &Process, role: Role) -> PathBuf {
@@ -64,6 +76,8 @@ impl Holding {
             loan: None,
             unapplied,
             stale_bytes: 0,
+            coming_checkpoint: None,
+            reached_checkpoint: None,
             to_resend: Vec::new(),
             memo: None,
             repairs: Repairs::default(),
@@ -107,10 +121,25 @@ impl Holding {
     }
 
     pub fn apply_until(&mut self, deadline: Instant) {
+        self.snapshot_if_at_checkpoint();
         self.read_ahead();
         while self.can_apply() && Instant::now() < deadline {
             self.apply_one();
+            self.snapshot_if_at_checkpoint();
             self.read_ahead();
+        }
+    }
+
+    /// The complete changes that it has now end at `cut`. An earlier checkpoint that it has yet to reach is skipped.
+    pub fn snapshot_when_applied(&mut self, cut: Tick, time: Duration) {
+        self.coming_checkpoint = Some(ComingCheckpoint { cut, after_bytes: self.unapplied.complete_bytes(), time });
+    }
+
+    fn snapshot_if_at_checkpoint(&mut self) {
+        if let Some(state) = &mut self.state
+            && let Some(coming) = self.coming_checkpoint.take_if(|coming| coming.after_bytes == 0)
+        {
+            self.reached_checkpoint = Some((coming.cut, state.snapshot_over(coming.time)));
         }
     }
 
@@ -155,6 +184,7 @@ impl Holding {
         let Some(chunk) = self.unapplied.pop().unwrap_or_else(|error| die(error)) else { return };
         let applied = if self.stale_bytes > 0 { state.apply_to_stale(&chunk) } else { state.apply(&chunk) };
         self.stale_bytes = self.stale_bytes.saturating_sub(chunk.len() as u64);
+        self.coming_checkpoint.iter_mut().for_each(|coming| coming.after_bytes -= chunk.len() as u64);
         applied.unwrap_or_else(|error| die(error));
     }
 }

@@ -208,6 +208,7 @@ impl Rounds {
         let Rounds { process, worker, hands, upkeep, .. } = self;
         let has_more = upkeep.run(hands.holdings.values_mut().collect(), started.elapsed(), spare_until)
             | hands.uploads.maintain(&process.leftovers);
+        hands.take_standbys_snapshots();
         let has_joined = |holding: &mut Holding| holding.is_up_to_date() && std::mem::take(&mut holding.is_joining);
         let caught_up: Vec<Role> =
             hands.holdings.iter_mut().filter_map(|(role, it)| has_joined(it).then_some(*role)).collect();
