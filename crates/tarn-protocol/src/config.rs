@@ -103,6 +103,8 @@ pub enum Safeguard {
     ResendFirst,
     /// Rule 6: a checkpoint waits for the parts of primaries that have since been replaced.
     FormerParts,
+    /// Rule 6: a part builds on an earlier checkpoint only once no other can complete between the two.
+    KnownBase,
     /// A job stops only at a cut at which nothing is in flight.
     RestBeforeStop,
     /// Rule 10: a new incarnation ends the log that it inherited with a seal.

@@ -7,6 +7,7 @@
 //! sender answers with its own rows for each span that differs.
 
 use crate::error::{Error, Result};
+use crate::key_log::LoggedKeys;
 use crate::pool::Pool;
 use crate::record;
 use crate::sealed;
@@ -72,7 +73,7 @@ impl Snapshot {
             let question: Question = sealed::receive(stream, "a list of digests")?;
             answer(&question, &mut scan, stream)?;
             if question.is_last() {
-                return Ok(());
+                return sealed::send(stream, &self.logged_keys());
             }
             pace(QUESTION_ROW_BYTES);
             // Nearly all of it is only read, and the job is unprotected meanwhile.
@@ -143,6 +144,7 @@ impl State {
                 }
             }
         }
+        state.continue_log(LoggedKeys::receive(stream)?);
         checked.recv().unwrap_or(Err(Error::Abandoned))?;
         state.settle()
     }

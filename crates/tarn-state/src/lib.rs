@@ -41,6 +41,7 @@ mod difference;
 mod disk;
 mod error;
 mod folder;
+mod key_log;
 mod mask;
 mod pace;
 mod pool;
@@ -58,7 +59,7 @@ mod transfer;
 mod varint;
 
 pub use changes::Row;
-pub use checkpoints::{Checkpoints, SpreadCheckpoints};
+pub use checkpoints::{Checkpoints, Materializer, ReadyPart, SpreadCheckpoints, Uploaded};
 pub use error::{Error, Result};
 pub use mask::same_bytes;
 pub use pace::Pace;

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 /// So many bytes a second. Each piece of work may start once those before it have been paid for.
+#[derive(Debug)]
 pub struct Pace {
     bytes_per_second: f64,
     saved_time_max: Duration,

@@ -87,9 +87,8 @@ impl Primary {
             self.cuts.snapshots.push(tick);
         }
         if tick.is_checkpoint() {
-            // The upload need not wait for the cut to complete: the coordinator waits for both.
             cx.driver.upload(self.role, tick, wire::encode(&self.describe(cx, &cut)), is_awaited);
-            cx.post.uploads.add(self.role.task, tick);
+            cx.post.uploads.add(cx.driver, &cx.shared.config, &cx.shared.record.progress, self.role.task, tick);
             self.release_snapshots(cx);
         }
         let of_channels = cut.tails.iter().filter(|(place, _)| *place < self.outlets.len());

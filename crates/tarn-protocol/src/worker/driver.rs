@@ -117,9 +117,15 @@ pub trait Driver {
     /// No standby will ask for this snapshot any more. An upload that has begun goes on.
     fn release_snapshot(&mut self, primary: Role, cut: Tick);
 
-    /// Uploads a kept snapshot and `part`, giving up on the task's earlier upload. Ends in [`Event::Uploaded`], even if
-    /// the role has ended by then.
+    /// Uploads a kept snapshot and `part` once its [base](Driver::name_base) is named, giving up on the task's earlier
+    /// upload. Ends in [`Event::Uploaded`], even if the role has ended by then.
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool);
+
+    /// If the task's upload completes a checkpoint, the one before that is `base`. Its part may use that one's files.
+    fn name_base(&mut self, task: TaskId, base: Tick);
+
+    /// This checkpoint is complete, so no earlier one will be a base again.
+    fn note_checkpoint(&mut self, _complete: Tick) {}
 
     /// Gives up on a task's upload.
     fn cancel_upload(&mut self, task: TaskId);

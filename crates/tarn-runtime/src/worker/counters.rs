@@ -62,6 +62,12 @@ counters! {
     state_bytes,
     /// Snapshots sent to new standbys, and the digests that those with leftovers sent back.
     copied_bytes,
+    /// Sent to the object store while a checkpoint waited.
+    uploaded_bytes,
+    /// Sent to the object store afterwards, to replace chains.
+    materialized_bytes,
+    /// Parts of checkpoints that were the one before and the rows that had changed, instead of the task's own files.
+    chained_parts,
     /// Standbys that began with the copy that this worker had kept, and were sent only the rows that had changed.
     returned_standbys,
     /// Rows that were looked for on disk.

@@ -14,7 +14,8 @@ use std::sync::Arc;
 use tarn_connectors::Error;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Role, TaskId, Tick};
-use tarn_state::{Checkpoints, State, Transfer};
+use tarn_state::{Checkpoints, Materializer, State, Transfer};
+use tokio::sync::oneshot;
 
 /// Rule 9: loads the checkpoint and the ledger side by side.
 pub(super) async fn restore(process: Arc<Process>, instance: Instance, primary: Role, checkpoint: Tick, replays: bool) {
@@ -56,28 +57,44 @@ pub(super) async fn load(
         || async { sort(instance.checkpoints.of(task).download_watched(task, checkpoint, &dir, transfer).await) };
     let part = persist("download a checkpoint", download).await?;
     let opened = tokio::task::spawn_blocking(move || State::open(&pool, dir)).await;
-    Ok((opened.unwrap_or_else(|panic| die(panic)).unwrap_or_else(|error| die(error)), part))
+    let mut state = opened.unwrap_or_else(|panic| die(panic)).unwrap_or_else(|error| die(error));
+    state.begin_at(task, checkpoint);
+    Ok((state, part))
 }
 
-pub(super) async fn upload(
-    process: Arc<Process>,
-    store: Checkpoints,
-    primary: Role,
-    cut: Tick,
-    kept: Kept,
-    part: Bytes,
-) {
-    let Ok(snapshot) = unless_disk(kept.await) else { return };
+/// A primary's part of one checkpoint.
+pub(super) struct Upload {
+    pub primary: Role,
+    pub cut: Tick,
+    pub kept: Kept,
+    pub part: Bytes,
+    pub base: oneshot::Receiver<Tick>,
+    pub materializer: Materializer,
+}
+
+pub(super) async fn upload(process: Arc<Process>, store: Checkpoints, upload: Upload) {
+    let Upload { primary, cut, kept, part, base, materializer } = upload;
+    let (Ok(snapshot), Ok(base)) = (unless_disk(kept.await), base.await) else { return };
     // A part in a store that no other worker sees would make the checkpoint seem complete.
     process.job.store_check.await_confirmed(crate::admission::Store::Checkpoints).await;
-    let upload = || async { sort(store.upload(primary, cut, &snapshot, part.clone()).await) };
-    match persist("upload a checkpoint", upload).await {
+    let uploaded = async {
+        let files = || async { sort(store.upload_files(primary.task, cut, base, &snapshot, part.clone()).await) };
+        let ready = persist("upload a checkpoint", files).await?;
+        persist("upload a checkpoint", || async { sort(store.upload_part(&ready).await) }).await
+    };
+    match uploaded.await {
         Ok(()) => {
             process.tray.lock().uploaded(cut, snapshot.size_bytes() + part.len() as u64);
             process.inbox.done(Event::Uploaded(primary, cut));
+            materializer.follow(snapshot);
         }
         Err(reason) => process.inbox.post(Note::Halt(primary, reason)),
     }
+}
+
+/// Sends the files that a primary's chained parts have done without. If it cannot, its next upload will say why.
+pub(super) async fn materialize(store: Checkpoints, materializer: Materializer) {
+    while persist("upload a task's files", || async { sort(materializer.send_next(&store).await) }).await.is_ok() {}
 }
 
 /// `writers` are the primaries whose steps these are.

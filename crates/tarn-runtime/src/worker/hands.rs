@@ -1,6 +1,7 @@
 //! The protocol's [`Driver`] in a real process: each call goes to the part that does that work.
 
 use super::archive::{Archive, Request};
+use super::errands::Upload;
 use super::gauges::Gauges;
 use super::holding::Holding;
 use super::liaison::Liaison;
@@ -20,7 +21,7 @@ use tarn_connectors::Position;
 use tarn_protocol::message::{Body, Letter, Message, Piece, ToStandby};
 use tarn_protocol::worker::{Changed, Driver, Made, Offer, Pushback};
 use tarn_protocol::{Mark, Role, TaskId, Tick, Waiver, Watermark, WorkerId};
-use tarn_state::State;
+use tarn_state::{Materializer, State};
 
 pub(super) struct Hands {
     pub process: Arc<Process>,
@@ -331,7 +332,8 @@ impl Driver for Hands {
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick, is_awaited: bool) {
         let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 4 };
-        let snapshot = self.holding(primary).state.as_mut().expect("it has just been cut").snapshot_over(time);
+        let state = self.holding(primary).state.as_mut().expect("it has just been cut");
+        let snapshot = state.snapshot_of_cut(primary.task, cut, time);
         self.process.snapshots.keep(primary.task, cut, snapshot);
     }
 
@@ -342,9 +344,24 @@ impl Driver for Hands {
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
         let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 2 };
-        let store = self.instance().checkpoints.of(primary.task).clone().with_upload_time(time);
-        let upload = errands::upload(self.process.clone(), store, primary, checkpoint, kept, part);
-        self.uploads.start(primary.task, Errand::start(&self.process.bulk, upload));
+        let (process, (name_base, base)) = (self.process.clone(), tokio::sync::oneshot::channel());
+        let store = self.instance().checkpoints.of(primary.task).clone().with_counts(process.uploaded.clone());
+        let (materializer, _) = self.holding(primary).materializing.get_or_insert_with(|| {
+            let materializer = Materializer::default();
+            (materializer.clone(), Errand::start(&process.bulk, errands::materialize(store.clone(), materializer)))
+        });
+        let upload = Upload { primary, cut: checkpoint, kept, part, base, materializer: materializer.clone() };
+        let upload = errands::upload(process, store.with_upload_time(time), upload);
+        self.uploads.start(primary.task, Errand::start(&self.process.bulk, upload), name_base);
+    }
+
+    fn name_base(&mut self, task: TaskId, base: Tick) {
+        self.uploads.name_base(task, base);
+    }
+
+    fn note_checkpoint(&mut self, complete: Tick) {
+        let states = self.holdings.values_mut().filter_map(|holding| holding.state.as_mut());
+        states.for_each(|state| state.forget_before(complete));
     }
 
     fn cancel_upload(&mut self, task: TaskId) {
@@ -368,7 +385,7 @@ impl Driver for Hands {
 
     fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
         let time = self.process.job.settings.checkpoint_interval / 4;
-        self.holding(standby).snapshot_when_applied(checkpoint, time);
+        self.holding(standby).snapshot_when_applied(standby.task, checkpoint, time);
     }
 
     fn apply_to_stale(&mut self, standby: Role, chunk: Bytes) {

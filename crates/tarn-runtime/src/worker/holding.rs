@@ -10,8 +10,8 @@ use bytes::Bytes;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tarn_protocol::worker::Pushback;
-use tarn_protocol::{Repairs, Role, Tick};
-use tarn_state::{PendingSnapshot, State};
+use tarn_protocol::{Repairs, Role, TaskId, Tick};
+use tarn_state::{Materializer, PendingSnapshot, State};
 
 /// Changes that wait to be applied go to disk beyond this, as they do while a large state is being copied.
 const UNAPPLIED_MEMORY_BYTES_MAX: u64 = 16 << 20;
@@ -43,6 +43,8 @@ pub(super) struct Holding {
     pub is_joining: bool,
     pub running: Option<Running>,
     pub sink: Option<Sink>,
+    /// What sends a primary's files in the background, from its first checkpoint on.
+    pub materializing: Option<(Materializer, Errand)>,
     /// Whether this primary has yet to clear what queued up while it recovered.
     pub is_catching_up: bool,
     /// A restore or a copy, which ends when this is dropped.
@@ -50,6 +52,7 @@ pub(super) struct Holding {
 }
 
 pub(super) struct ComingCheckpoint {
+    task: TaskId,
     cut: Tick,
     /// How much is left to apply before it.
     after_bytes: u64,
@@ -84,6 +87,7 @@ impl Holding {
             is_joining: false,
             running: None,
             sink: None,
+            materializing: None,
             is_catching_up: false,
             _errand: None,
         }
@@ -131,15 +135,16 @@ impl Holding {
     }
 
     /// The complete changes that it has now end at `cut`. An earlier checkpoint that it has yet to reach is skipped.
-    pub fn snapshot_when_applied(&mut self, cut: Tick, time: Duration) {
-        self.coming_checkpoint = Some(ComingCheckpoint { cut, after_bytes: self.unapplied.complete_bytes(), time });
+    pub fn snapshot_when_applied(&mut self, task: TaskId, cut: Tick, time: Duration) {
+        self.coming_checkpoint =
+            Some(ComingCheckpoint { task, cut, after_bytes: self.unapplied.complete_bytes(), time });
     }
 
     fn snapshot_if_at_checkpoint(&mut self) {
         if let Some(state) = &mut self.state
             && let Some(coming) = self.coming_checkpoint.take_if(|coming| coming.after_bytes == 0)
         {
-            self.reached_checkpoint = Some((coming.cut, state.snapshot_over(coming.time)));
+            self.reached_checkpoint = Some((coming.cut, state.snapshot_of_cut(coming.task, coming.cut, coming.time)));
         }
     }
 

@@ -75,6 +75,7 @@ struct Process {
     /// The stage that the leader has told it not to run.
     ban: Mutex<Option<net::Ban>>,
     snapshots: seeding::Snapshots,
+    uploaded: Arc<tarn_state::Uploaded>,
     leftovers: leftovers::Leftovers,
     /// A thread for each kind of waiting, so that none is held up by another: the stores on a record's way; the job's
     /// own lookups; and checkpoints. Heartbeats have a fourth.
@@ -107,6 +108,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let process = Arc::new(Process {
         pool: Pool::new(job.state_memory_bytes())?,
         snapshots: seeding::Snapshots::new(job.settings.rebuild_bytes_per_second),
+        uploaded: Arc::default(),
         counters: counters::Counters::default(),
         tray: Mutex::default(),
         health: Mutex::default(),

@@ -255,6 +255,9 @@ impl Rounds {
         process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());
         process.counters.standby_lag_bytes.set(hands.holdings.values().map(|it| it.unapplied.complete_bytes()).sum());
         process.counters.copied_bytes.set(process.snapshots.copied_bytes.load(Relaxed));
+        process.counters.uploaded_bytes.set(process.uploaded.awaited_bytes.load(Relaxed));
+        process.counters.materialized_bytes.set(process.uploaded.background_bytes.load(Relaxed));
+        process.counters.chained_parts.set(process.uploaded.chained_parts.load(Relaxed));
         process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
         process.counters.sent_log_disk_bytes.set(hands.archive.sizes.disk_bytes.load(Relaxed));
         process.counters.sent_log_disk_frames.set(hands.archive.sizes.disk_frames.load(Relaxed));

@@ -3,23 +3,32 @@
 use super::leftovers::Leftovers;
 use crate::threads::{Errand, die};
 use std::collections::BTreeMap;
-use tarn_protocol::TaskId;
+use tarn_protocol::{TaskId, Tick};
 use tarn_state::State;
+use tokio::sync::oneshot;
 
 #[derive(Default)]
 pub(super) struct Uploads {
     errands: BTreeMap<TaskId, Errand>,
+    /// For those that wait to hear which checkpoint they follow.
+    bases: BTreeMap<TaskId, oneshot::Sender<Tick>>,
     /// States that have no role left, but have yet to write the snapshot that an upload waits for.
     writing: Vec<(TaskId, State)>,
 }
 
 impl Uploads {
-    pub fn start(&mut self, task: TaskId, upload: Errand) {
+    pub fn start(&mut self, task: TaskId, upload: Errand, base: oneshot::Sender<Tick>) {
         self.errands.insert(task, upload);
+        self.bases.insert(task, base);
+    }
+
+    pub fn name_base(&mut self, task: TaskId, base: Tick) {
+        self.bases.remove(&task).into_iter().for_each(|upload| _ = upload.send(base));
     }
 
     pub fn cancel(&mut self, task: TaskId) {
         self.errands.remove(&task);
+        self.bases.remove(&task);
     }
 
     /// Leaves a state's files to `leftovers`, as soon as no upload needs the state itself.

@@ -48,7 +48,9 @@ pub(crate) struct Holding {
 /// A part that is being sent to the object store, which it reaches only if its worker lives for long enough.
 pub(crate) struct Upload {
     checkpoint: Tick,
-    call: Option<Call>,
+    contents: Option<(Role, Rows, Bytes)>,
+    is_awaited: bool,
+    base: Tick,
 }
 
 pub(super) struct Hands<'a> {
@@ -72,7 +74,11 @@ impl Hands<'_> {
             }
             Cargo::Upload(task, checkpoint) => {
                 let upload = self.uploads.get_mut(&task).filter(|upload| upload.checkpoint == checkpoint);
-                upload.and_then(|it| it.call.take()).into_iter().for_each(|call| self.world.call(self.me, call));
+                if let Some(Upload { contents, base, .. }) = upload
+                    && let Some((primary, rows, part)) = contents.take()
+                {
+                    self.world.call(self.me, Call::Upload { primary, checkpoint, base: *base, rows, part });
+                }
                 Ok(None)
             }
             Cargo::Unarchive { primary, channel, first, limit_bytes } => {
@@ -366,10 +372,15 @@ impl Driver for Hands<'_> {
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
         let holding = self.holding(primary);
         let rows = holding.snapshots.get(&checkpoint).expect("only a kept snapshot is uploaded").clone();
-        let call = Some(Call::Upload(primary, checkpoint, rows, part));
-        self.uploads.insert(primary.task, Upload { checkpoint, call });
-        let delay = self.world.up_to(self.world.setup.upload_time / if is_awaited { 4 } else { 1 });
-        let cargo = Cargo::Upload(primary.task, checkpoint);
+        let contents = Some((primary, rows, part));
+        self.uploads.insert(primary.task, Upload { checkpoint, contents, is_awaited, base: Tick::ZERO });
+    }
+
+    fn name_base(&mut self, task: TaskId, base: Tick) {
+        let upload = self.uploads.get_mut(&task).expect("only an upload that has begun has a base");
+        upload.base = base;
+        let delay = self.world.up_to(self.world.setup.upload_time / if upload.is_awaited { 4 } else { 1 });
+        let cargo = Cargo::Upload(task, upload.checkpoint);
         self.world.schedule(delay, Due::Arrival(Packet { from: self.me, to: self.me, cargo }));
     }
 

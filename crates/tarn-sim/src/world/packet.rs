@@ -94,7 +94,13 @@ pub(crate) enum Call {
     /// These two go to an output store whose partitions advance alone.
     Opening(Opening),
     Write(Write),
-    Upload(Role, Tick, Rows, Bytes),
+    Upload {
+        primary: Role,
+        checkpoint: Tick,
+        base: Tick,
+        rows: Rows,
+        part: Bytes,
+    },
     Download(Role, Tick),
     Prune(Tick),
 }
@@ -215,7 +221,7 @@ impl Call {
             Call::Open(_) | Call::Fence { .. } | Call::Commit { .. } | Call::Opening(_) | Call::Write(_) => {
                 Store::Output
             }
-            Call::Upload(..) | Call::Download(..) | Call::Prune(_) => Store::Checkpoints,
+            Call::Upload { .. } | Call::Download(..) | Call::Prune(_) => Store::Checkpoints,
         }
     }
 }

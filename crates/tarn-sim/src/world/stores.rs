@@ -16,6 +16,9 @@ pub(crate) struct Stores {
     pub ledger: VecDeque<(u64, TaskId, Bytes)>,
     pub ledger_end: u64,
     pub checkpoints: BTreeMap<(Tick, TaskId), (Rows, Bytes)>,
+    /// The checkpoint whose files each part uses. At worst the next uses none of them, and pruning for it takes them all.
+    bases: BTreeMap<(Tick, TaskId), Tick>,
+    pruned: Tick,
 }
 
 impl World {
@@ -71,7 +74,7 @@ impl World {
     }
 
     fn perform(&mut self, caller: Node, call: Call) -> Option<Reply> {
-        let Stores { record, ledger, ledger_end, checkpoints, .. } = &mut self.stores;
+        let Stores { record, ledger, ledger_end, checkpoints, bases, pruned, .. } = &mut self.stores;
         let has_partitions = self.setup.fencing == Fencing::EachPartition;
         match call {
             Call::Read => Some(Reply::Stored(Some(record.clone()))),
@@ -119,14 +122,20 @@ impl World {
                 }
                 Some(Reply::Event(if committed { Event::Committed(sink, count) } else { Event::CommitFailed(sink) }))
             }
-            Call::Upload(primary, checkpoint, rows, part) => {
-                checkpoints.insert((checkpoint, primary.task), (rows, part));
+            Call::Upload { primary, checkpoint, base, rows, part } => {
+                if base >= *pruned || checkpoint <= *pruned {
+                    bases.insert((checkpoint, primary.task), base);
+                    checkpoints.insert((checkpoint, primary.task), (rows, part));
+                }
                 Some(Reply::Event(Event::Uploaded(primary, checkpoint)))
             }
             Call::Download(primary, checkpoint) => {
                 Some(Reply::Downloaded(primary, checkpoints.get(&(checkpoint, primary.task)).cloned()))
             }
             Call::Prune(keep_from) => {
+                *pruned = keep_from.max(*pruned);
+                checkpoints.retain(|part, _| part.0 <= keep_from || bases[part] >= keep_from);
+                bases.retain(|(tick, _), _| *tick >= keep_from);
                 if checkpoints.extract_if(..(keep_from, TaskId(0)), |_, _| true).count() > 0 {
                     self.note(Moment::CheckpointPruned, None);
                 }

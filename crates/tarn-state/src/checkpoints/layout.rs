@@ -20,7 +20,21 @@ pub(super) struct Part {
     pub task: TaskId,
     pub tick: Tick,
     pub meta: Bytes,
+    /// A snapshot's files, and in a chain the [deltas](crate::snapshot::delta) to apply on top of them.
     pub files: Vec<(Listed, Contents)>,
+    /// Objects that pruning must leave, for a later part to use. A restore needs none, and they need not exist yet.
+    pub reserved: Vec<String>,
+}
+
+impl Part {
+    /// All the objects that it names.
+    pub fn objects(&self) -> impl Iterator<Item = &String> {
+        let used = self.files.iter().filter_map(|(_, contents)| match contents {
+            Contents::Object(name) => Some(name),
+            Contents::Inline(_) => None,
+        });
+        used.chain(&self.reserved)
+    }
 }
 
 /// Where a file's bytes are.
@@ -80,7 +94,8 @@ mod fuzz {
     fn parts() {
         let file = |contents| (Listed::of_bytes("1.dump", b"rows"), contents);
         let files = vec![file(Contents::Inline("rows".into())), file(Contents::Object("name".into()))];
-        let part = Part { task: TaskId(1), tick: Tick::ZERO, meta: "meta".into(), files };
+        let part =
+            Part { task: TaskId(1), tick: Tick::ZERO, meta: "meta".into(), files, reserved: vec!["later".into()] };
         let fuzz = Fuzz::new("checkpoint parts and names").value(&part);
         fuzz.examples([fresh_file_name(part.task, part.tick)]).run(|input| {
             parse_name(&String::from_utf8_lossy(input)).is_some() | unseal::<Part>(&crate::sealed::forge(input)).is_ok()

@@ -6,23 +6,42 @@
 //! JOB/INSTANCE/marker-N-of-M            empty; every process of the job must find it
 //! ```
 //!
+//! # Chains
+//!
+//! A checkpoint's *base* is the last one that completes before it. A part usually lists its snapshot's files, most of
+//! which the base has too. A state whose files the store lacks, such as a promoted standby's, makes a *chain* instead:
+//! its part lists the base's files, and *deltas* with the rows that have changed since. It also *reserves* an object for
+//! each of its own files. A [`Materializer`] fills those in the background, and a later part lists them.
+//!
 //! # Why pruning needs no lock
 //!
-//! Parts share an object **only within an incarnation**. Those parts all come from one state, and a file that leaves a
-//! state never comes back. Nor does an incarnation, once a later one has had a part in a complete checkpoint. So if an
-//! object is older than a complete checkpoint and that checkpoint does not use it, no later one ever will, whoever is
-//! uploading and however late the pruning is. Under a new incarnation a file gets a new object, which the store copies
-//! from the old one if that is still there.
+//! Pruning for a complete checkpoint removes the objects that are older than it and that none of its parts names. And
+//! **a part names, or reserves, only objects that its base names or that are newer than its base.**
+//!
+//! Take an object that a complete checkpoint names, and go back from base to base. That passes every earlier complete
+//! checkpoint, and each one names the object, until one is older than the object. So no pruning for an earlier checkpoint
+//! removes it, whoever prunes and however late. A checkpoint that is given up is nobody's base and is never pruned for,
+//! so what a zombie or a replaced primary uploads for one is only litter.
+//!
+//! This needs the true base, which a primary cannot know when it records the cut: the checkpoint before may have
+//! completed or been given up, and the news be on its way. So the protocol names the base later, from the record in
+//! which this checkpoint is the only one that can complete next.
 
+mod chain;
+mod copies;
 mod download;
 mod layout;
 mod marker;
+mod materialize;
 mod prune;
+mod send;
 mod spread;
 mod upload;
 
+pub(crate) use copies::Copies;
+pub use materialize::Materializer;
 pub use spread::SpreadCheckpoints;
-pub(crate) use upload::Copies;
+pub use upload::{ReadyPart, Uploaded};
 
 use crate::error::{Error, Result};
 use object_store::ObjectStore;
@@ -30,6 +49,7 @@ use object_store::ObjectStore;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
+use send::Rate;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +59,8 @@ use tokio::sync::Semaphore;
 const PIECE_BYTES: u64 = 8 << 20;
 /// How many files move at once in each direction, over all tasks. Each has one piece in memory.
 const TRANSFERS_MAX: usize = 8;
+/// How many more are sent in the background.
+const BACKGROUND_TRANSFERS_MAX: usize = 2;
 
 /// One job's checkpoints. Clones share their connections and their limits.
 #[derive(Clone, Debug)]
@@ -56,6 +78,9 @@ pub struct Checkpoints {
     upload_memory: Arc<Semaphore>,
     /// How long a large upload should take, at the least.
     upload_time: Duration,
+    background_uploads: Arc<Semaphore>,
+    background_rate: Arc<Rate>,
+    uploaded: Arc<Uploaded>,
 }
 
 impl Checkpoints {
@@ -119,6 +144,9 @@ impl Checkpoints {
             uploads: limit(),
             downloads: limit(),
             upload_time: Duration::ZERO,
+            background_uploads: Arc::new(Semaphore::new(BACKGROUND_TRANSFERS_MAX)),
+            background_rate: Arc::new(Rate::of_background()),
+            uploaded: Arc::default(),
             upload_memory: upload_memory(PIECE_BYTES * TRANSFERS_MAX as u64),
         }
     }

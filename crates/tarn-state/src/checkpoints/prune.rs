@@ -1,11 +1,11 @@
 //! Removing what no checkpoint that may still be restored can need. The parent module says why that is safe.
 
-use super::layout::{Contents, FILES, PARTS, parse_name};
+use super::layout::{FILES, PARTS, parse_name};
 use super::{Checkpoints, blocking, unavailable};
 use crate::error::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path as ObjectPath;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::fs;
 use std::path::Path;
 use tarn_protocol::{TaskId, Tick};
@@ -13,60 +13,53 @@ use tarn_protocol::{TaskId, Tick};
 const PART_READS_MAX: usize = 32;
 
 impl Checkpoints {
-    /// Removes the checkpoints before `keep_from`, which must be, or have been, a complete checkpoint. It is safe
-    /// beside any upload and any other pruning, however late it is called.
-    pub async fn prune(&self, keep_from: Tick) -> Result<()> {
-        self.prune_to_tasks(keep_from, u32::MAX).await
+    /// Removes the checkpoints before `keep_from`, which must be, or have been, a complete checkpoint. `tasks` are all
+    /// whose parts of it are in this store. It is safe beside any upload and any other pruning, however late it is called.
+    pub async fn prune(&self, keep_from: Tick, tasks: &[TaskId]) -> Result<()> {
+        // Parts go first, so that a part that exists has its files.
+        self.remove_unused(PARTS, keep_from, self.list_before(PARTS, keep_from).await?, HashSet::new()).await?;
+
+        let old_files = self.list_before(FILES, keep_from).await?;
+        if old_files.is_empty() && self.folder.is_none() {
+            return Ok(());
+        }
+        match self.objects_of(keep_from, tasks).await {
+            Ok(used) => self.remove_unused(FILES, keep_from, old_files, used).await,
+            // A later pruning has removed a part, or it is damaged. Either way nothing is proven unused.
+            Err(Error::Checkpoint { .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
-    /// The same, given how many `tasks` that checkpoint has. Files of others are from before the job was scaled down.
-    pub async fn prune_to_tasks(&self, keep_from: Tick, tasks: u32) -> Result<()> {
-        // Parts go first, so that a part that exists has its files.
-        let old_parts = self.list_before(PARTS, keep_from).await?;
-        self.delete(old_parts.into_values().flatten().collect()).await?;
+    async fn list_before(&self, kind: &str, keep_from: Tick) -> Result<Vec<ObjectPath>> {
+        let objects = self.store.list(Some(&self.root.clone().join(kind))).map_ok(|object| object.location);
+        let mut objects: Vec<_> = objects.try_collect().await.map_err(unavailable)?;
+        objects.retain(|object| object.filename().is_some_and(|name| is_before(name, keep_from)));
+        Ok(objects)
+    }
 
-        let mut old_files = self.list_before(FILES, keep_from).await?;
-        self.delete(old_files.split_off(&TaskId(tasks)).into_values().flatten().collect()).await?;
-        let checks: Vec<_> = old_files.into_iter().map(|(task, files)| self.unused(task, keep_from, files)).collect();
-        self.delete(stream::iter(checks).buffer_unordered(PART_READS_MAX).try_concat().await?).await?;
+    /// All that a checkpoint names. After an upgrade, one task's part may name what was stored for another.
+    async fn objects_of(&self, checkpoint: Tick, tasks: &[TaskId]) -> Result<HashSet<String>> {
+        let reads: Vec<_> = tasks.iter().map(|task| self.read_part(*task, checkpoint)).collect();
+        let parts = stream::iter(reads).buffer_unordered(PART_READS_MAX);
+        parts.map_ok(|part| part.objects().cloned().collect()).try_concat().await
+    }
 
+    async fn remove_unused(
+        &self,
+        kind: &'static str,
+        keep_from: Tick,
+        mut old: Vec<ObjectPath>,
+        used: HashSet<String>,
+    ) -> Result<()> {
+        old.retain(|object| object.filename().is_some_and(|name| !used.contains(name)));
+        self.delete(old).await?;
         let Some(folder) = self.folder.clone() else { return Ok(()) };
         blocking(move || {
-            remove_staged(&folder.join(PARTS), keep_from);
-            remove_staged(&folder.join(FILES), keep_from);
+            remove_staged(&folder.join(kind), |name| is_before(name, keep_from) && !used.contains(name));
             Ok(())
         })
         .await
-    }
-
-    async fn list_before(&self, kind: &str, keep_from: Tick) -> Result<BTreeMap<TaskId, Vec<ObjectPath>>> {
-        let mut by_task = BTreeMap::<_, Vec<_>>::new();
-        let mut objects = self.store.list(Some(&self.root.clone().join(kind)));
-        while let Some(object) = objects.try_next().await.map_err(unavailable)? {
-            if let Some((tick, task)) = object.location.filename().and_then(parse_name)
-                && tick < keep_from
-            {
-                by_task.entry(task).or_default().push(object.location);
-            }
-        }
-        Ok(by_task)
-    }
-
-    /// Those of a task's `files` that its part of checkpoint `tick` does not use.
-    async fn unused(&self, task: TaskId, tick: Tick, mut files: Vec<ObjectPath>) -> Result<Vec<ObjectPath>> {
-        let part = match self.read_part(task, tick).await {
-            Ok(part) => part,
-            // A later pruning has removed the part, or it is damaged. Either way nothing is proven unused.
-            Err(Error::Checkpoint { .. }) => return Ok(Vec::new()),
-            Err(error) => return Err(error),
-        };
-        let objects = part.files.iter().filter_map(|(_, contents)| match contents {
-            Contents::Object(name) => Some(self.file_path(name)),
-            Contents::Inline(_) => None,
-        });
-        let used: HashSet<_> = objects.collect();
-        files.retain(|file| !used.contains(file));
-        Ok(files)
     }
 
     async fn delete(&self, objects: Vec<ObjectPath>) -> Result<()> {
@@ -81,12 +74,16 @@ impl Checkpoints {
     }
 }
 
+fn is_before(name: &str, checkpoint: Tick) -> bool {
+    parse_name(name).is_some_and(|(tick, _)| tick < checkpoint)
+}
+
 /// A writer that dies leaves `NAME#N` in a folder, which the store neither lists nor deletes. Failures are left for
 /// the next pruning.
-fn remove_staged(folder: &Path, keep_from: Tick) {
+fn remove_staged(folder: &Path, is_unused: impl Fn(&str) -> bool) {
     for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
         let name = entry.file_name().to_string_lossy().into_owned();
-        if name.contains('#') && parse_name(&name).is_some_and(|(tick, _)| tick < keep_from) {
+        if name.split_once('#').is_some_and(|(name, _)| is_unused(name)) {
             let _ = fs::remove_file(entry.path());
         }
     }

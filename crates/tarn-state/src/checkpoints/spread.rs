@@ -44,8 +44,12 @@ impl SpreadCheckpoints {
         self.0.iter().zip((1..).map(|place| format!("marker-{place}-of-{}", self.0.len())))
     }
 
-    /// Prunes every store, even if one of them fails. See [`Checkpoints::prune_to_tasks`].
+    /// Prunes every store, even if one of them fails. `tasks` is how many that checkpoint has. See
+    /// [`Checkpoints::prune`].
     pub async fn prune(&self, keep_from: Tick, tasks: u32) -> Result<()> {
-        join_all(self.0.iter().map(|store| store.prune_to_tasks(keep_from, tasks))).await.into_iter().collect()
+        let prunings = self.0.iter().zip(0..).map(|(store, first)| async move {
+            store.prune(keep_from, &Vec::from_iter((first..tasks).step_by(self.0.len()).map(TaskId))).await
+        });
+        join_all(prunings).await.into_iter().collect()
     }
 }

@@ -1,62 +1,40 @@
-//! Writing a task's part, and those of its files that the store lacks.
+//! Writing a task's part, and whatever it needs that the store lacks.
 
-use super::layout::{Contents, FILES, Part, fresh_file_name};
-use super::{Checkpoints, PIECE_BYTES, TRANSFERS_MAX, blocking, pieces, unavailable};
-use crate::disk::{BulkWriter, Disk};
-use crate::error::{At, Error, Result};
-use crate::pace::Pace;
+use super::layout::{Contents, Part};
+use super::send::{Lane, Rate};
+use super::{Checkpoints, TRANSFERS_MAX, blocking, chain, unavailable};
+use crate::error::Result;
 use crate::sealed::seal;
 use crate::snapshot::listing::Listed;
 use crate::snapshot::{Snapshot, SnapshotFile};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
 use object_store::path::Path as ObjectPath;
-use object_store::{MultipartUpload, ObjectStoreExt};
-use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::ops::Range;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
-use tarn_protocol::{Role, Tick};
-use tokio::sync::Mutex;
-use tokio::time::sleep_until;
+use tarn_protocol::{TaskId, Tick};
 
 /// Files up to this size go in the part itself, so that a small task's checkpoint is one request.
-const INLINE_BYTES_MAX: u64 = 16 << 10;
+pub(super) const INLINE_BYTES_MAX: u64 = 16 << 10;
 
-/// The objects that have held one file. Locked while another is made, so that a file has one object in an incarnation.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Copies(Arc<Mutex<Known>>);
-
+/// What has been sent to the store, for another thread to read.
 #[derive(Debug, Default)]
-struct Known {
-    /// The object that each series of parts uses.
-    shared: Vec<(Series, String)>,
-    /// The newest object. It may have been pruned since, so it is only ever a source to copy from.
-    latest: Option<ObjectPath>,
+pub struct Uploaded {
+    /// Parts, and what they had to wait for.
+    pub awaited_bytes: AtomicU64,
+    /// What [materializers](crate::Materializer) have sent.
+    pub background_bytes: AtomicU64,
+    /// How many parts were chains.
+    pub chained_parts: AtomicU64,
 }
 
-/// The parts that may share objects.
-#[derive(Debug, PartialEq)]
-struct Series {
-    origin: Arc<str>,
-    root: ObjectPath,
-    primary: Role,
-}
-
-impl Known {
-    fn object_of(&self, series: &Series) -> Option<&str> {
-        self.shared.iter().find(|(other, _)| other == series).map(|(_, name)| name.as_str())
-    }
-}
-
-impl Copies {
-    /// For a file that came from `object`, if from any.
-    pub fn downloaded_from(object: Option<String>) -> Copies {
-        let latest = object.and_then(|object| ObjectPath::parse(object).ok());
-        Copies(Arc::new(Mutex::new(Known { shared: Vec::new(), latest })))
-    }
+/// A part whose files are all in the store.
+#[derive(Debug)]
+pub struct ReadyPart {
+    path: ObjectPath,
+    sealed: Bytes,
 }
 
 impl Checkpoints {
@@ -66,159 +44,80 @@ impl Checkpoints {
         Checkpoints { upload_time, ..self }
     }
 
-    /// Stores `snapshot` and `meta` as the task's part of checkpoint `tick`, durably. Files that the store already
-    /// has are not sent again, so it is safe and cheap to repeat after a failure.
+    /// Counts what it sends there.
+    pub fn with_counts(self, uploaded: Arc<Uploaded>) -> Checkpoints {
+        Checkpoints { uploaded, ..self }
+    }
+
+    /// Stores what is needed to make `snapshot` and `meta` the task's part of checkpoint `tick`. Files that the store
+    /// already has are not sent again, so it is safe and cheap to repeat after a failure.
     ///
-    /// All of one primary's snapshots must come from one state, with later snapshots at later ticks.
-    pub async fn upload(&self, primary: Role, tick: Tick, snapshot: &Snapshot, meta: Bytes) -> Result<()> {
-        let mut new_bytes = 0;
-        for file in snapshot.files() {
-            let is_stored = file.copies.0.lock().await.object_of(&self.series_of(primary)).is_some();
-            new_bytes += if is_stored { 0 } else { file.listed.size_bytes };
-        }
-        let (files, rate) = (snapshot.files().iter(), &Rate::new(new_bytes, self.upload_time));
-        let uploads: Vec<_> = files.map(|file| self.upload_file(primary, tick, snapshot, file, rate)).collect();
-        let files = stream::iter(uploads).buffer_unordered(TRANSFERS_MAX).try_collect().await?;
-        let part = seal(&Part { task: primary.task, tick, meta, files });
-        self.store.put(&self.part_path(primary.task, tick), part.into()).await.map_err(unavailable)?;
+    /// `base` must be the last checkpoint that ever completes before `tick`, or [`Tick::ZERO`] if none does.
+    pub async fn upload_files(
+        &self,
+        task: TaskId,
+        tick: Tick,
+        base: Tick,
+        snapshot: &Snapshot,
+        meta: Bytes,
+    ) -> Result<ReadyPart> {
+        let is_large = |file: &SnapshotFile| file.listed.size_bytes > INLINE_BYTES_MAX;
+        let changed = snapshot.keys_since(base);
+        let former = changed.as_ref().map_or(task, |(keys, _)| keys.task);
+        let base = self.read_base(former, base, snapshot.files().iter().any(is_large)).await?;
+        let choose = |file: &SnapshotFile| is_large(file).then(|| self.choose_object(&file.copies, &base, task, tick));
+        let objects: Vec<_> = snapshot.files().iter().map(choose).collect();
+        let unsent = snapshot.files().iter().filter(|file| file.copies.owed().is_some());
+        let unsent_bytes = unsent.map(|file| file.listed.size_bytes).sum();
+
+        let (files, reserved) = if !Rate::is_slight(unsent_bytes, self.upload_time)
+            && let Some((base, (keys, pool))) = base.part.zip(changed)
+            && let Some(link) = chain::next_link(&base, snapshot, keys.row_bytes(), unsent_bytes)
+        {
+            let deltas = self.upload_deltas((task, tick), link, snapshot, pool, keys).await?;
+            self.uploaded.chained_parts.fetch_add(1, Relaxed);
+            (base.files.into_iter().chain(deltas).collect(), objects.into_iter().flatten().collect())
+        } else {
+            let rate = &Rate::new(unsent_bytes, self.upload_time);
+            let lane = Lane { rate, turns: &self.uploads, sent_bytes: &self.uploaded.awaited_bytes };
+            let files = snapshot.files().iter().zip(objects);
+            let uploads: Vec<_> = files.map(|(file, object)| self.upload_file(snapshot, file, object, lane)).collect();
+            (stream::iter(uploads).buffer_unordered(TRANSFERS_MAX).try_collect().await?, Vec::new())
+        };
+        let sealed = seal(&Part { task, tick, meta, files, reserved }).into();
+        Ok(ReadyPart { path: self.part_path(task, tick), sealed })
+    }
+
+    /// Stores the part itself, durably. After a failure, repeat only this: a write that seemed to fail may yet land,
+    /// and must not then put another list of objects under a pruning's feet.
+    pub async fn upload_part(&self, part: &ReadyPart) -> Result<()> {
+        self.store.put(&part.path, part.sealed.clone().into()).await.map_err(unavailable)?;
+        self.uploaded.awaited_bytes.fetch_add(part.sealed.len() as u64, Relaxed);
         Ok(())
     }
 
-    fn series_of(&self, primary: Role) -> Series {
-        Series { origin: self.origin.clone(), root: self.root.clone(), primary }
+    /// [`upload_files`](Checkpoints::upload_files) and [`upload_part`](Checkpoints::upload_part), for a caller that
+    /// does not try again.
+    pub async fn upload(&self, task: TaskId, tick: Tick, base: Tick, snapshot: &Snapshot, meta: Bytes) -> Result<()> {
+        self.upload_part(&self.upload_files(task, tick, base, snapshot, meta).await?).await
     }
 
     async fn upload_file(
         &self,
-        primary: Role,
-        tick: Tick,
         snapshot: &Snapshot,
         file: &SnapshotFile,
-        rate: &Rate,
+        object: Option<String>,
+        lane: Lane<'_>,
     ) -> Result<(Listed, Contents)> {
-        let (listed, path) = (file.listed.clone(), snapshot.path_of(file));
-        if listed.size_bytes <= INLINE_BYTES_MAX {
-            return Ok((listed.clone(), Contents::Inline(read_whole(listed, path).await?)));
-        }
-        let (series, mut known) = (self.series_of(primary), file.copies.0.lock().await);
-        if let Some(name) = known.object_of(&series) {
-            return Ok((listed, Contents::Object(name.to_owned())));
-        }
-        rate.wait_to_send(listed.size_bytes.min(PIECE_BYTES)).await;
-        let _turn = self.uploads.acquire().await;
-        let name = fresh_file_name(primary.task, tick);
-        let object = self.file_path(&name);
-        let copied = match &known.latest {
-            Some(source) => self.store.copy(source, &object).await.is_ok(),
-            None => false,
-        };
-        match &self.folder {
-            _ if copied => {}
-            Some(folder) => {
-                let (disk, listed, to) = (snapshot.disk.clone(), listed.clone(), folder.join(FILES).join(&name));
-                rate.wait_to_send(listed.size_bytes.saturating_sub(PIECE_BYTES)).await;
-                blocking(move || copy_file(&disk, &listed, &path, &to)).await?;
+        let contents = match object {
+            Some(name) => {
+                self.send(snapshot, file, &self.file_path(&name), lane).await.map(|()| Contents::Object(name))
             }
-            None => self.send_file(&snapshot.disk, &listed, path, &object, rate).await?,
-        }
-        known.shared.push((series, name.clone()));
-        known.latest = Some(object);
-        Ok((listed, Contents::Object(name)))
-    }
-
-    async fn send_file(
-        &self,
-        disk: &Arc<Disk>,
-        listed: &Listed,
-        path: PathBuf,
-        object: &ObjectPath,
-        rate: &Rate,
-    ) -> Result<()> {
-        let _room = self.upload_memory.acquire_many(listed.size_bytes.min(PIECE_BYTES) as u32).await;
-        let mut checksum = 0;
-        let mut read = async |range: Range<u64>| {
-            let (disk, from, is_last) = (disk.clone(), path.clone(), range.end == listed.size_bytes);
-            let piece;
-            (piece, checksum) = blocking(move || read_piece(&disk, &from, range, checksum).at(&from)).await?;
-            if is_last && checksum != listed.checksum { Err(Error::corrupt(&path)) } else { Ok(piece) }
-        };
-        if listed.size_bytes <= PIECE_BYTES {
-            let bytes = read(0..listed.size_bytes).await?;
-            return self.store.put(object, bytes.into()).await.map(drop).map_err(unavailable);
-        }
-        let mut upload = Unfinished(Some(self.store.put_multipart(object).await.map_err(unavailable)?));
-        for range in pieces(listed.size_bytes) {
-            if range.start > 0 {
-                rate.wait_to_send(range.end - range.start).await;
+            None => {
+                let (listed, path) = (file.listed.clone(), snapshot.path_of(file));
+                blocking(move || listed.read(&path).map(|bytes| Contents::Inline(bytes.into()))).await
             }
-            let piece = read(range).await?;
-            upload.get().put_part(piece.into()).await.map_err(unavailable)?;
-        }
-        upload.get().complete().await.map_err(unavailable)?;
-        upload.0 = None;
-        Ok(())
-    }
-}
-
-/// Also carries the file's checksum on past it.
-fn read_piece(disk: &Disk, path: &Path, range: Range<u64>, checksum: u32) -> io::Result<(Vec<u8>, u32)> {
-    let (mut from, mut piece) = (disk.open(path)?, vec![0; (range.end - range.start) as usize]);
-    from.file.seek(SeekFrom::Start(range.start))?;
-    from.read_exact(&mut piece)?;
-    let checksum = crc32c::crc32c_append(checksum, &piece);
-    Ok((piece, checksum))
-}
-
-/// For a store that is a folder, which would itself sync a file only once all of it was in the page cache. A copy that
-/// is broken off is in no part, and so is pruned like any other file that is not used.
-fn copy_file(disk: &Disk, listed: &Listed, from: &Path, to: &Path) -> Result<()> {
-    let failed = |error: io::Error| Error::Unavailable(format!("cannot write {}: {error}", to.display()));
-    let folder = to.parent().expect("files have a folder of their own");
-    let mut copy = fs::create_dir_all(folder).and_then(|()| BulkWriter::create(to)).map_err(failed)?;
-    let copied = listed.forward(disk, from, |piece| copy.write_all(piece).map_err(failed));
-    // The folder above is synced as the part is written.
-    let sync = |()| copy.file.sync_all().and_then(|()| File::open(folder)?.sync_all()).map_err(failed);
-    copied.and_then(sync).inspect_err(|_| drop(fs::remove_file(to)))
-}
-
-/// The rate of one upload.
-struct Rate(parking_lot::Mutex<Pace>);
-
-impl Rate {
-    /// Anything this slow disturbs nobody, so a small upload is not drawn out.
-    const BYTES_PER_SECOND_MIN: f64 = 2e6;
-    /// A new primary must send gigabytes, and records and heartbeats would queue behind them on the network.
-    const BYTES_PER_SECOND_MAX: f64 = 80e6;
-
-    fn new(size_bytes: u64, time: Duration) -> Rate {
-        let wanted = size_bytes as f64 / time.as_secs_f64();
-        let rate = wanted.clamp(Rate::BYTES_PER_SECOND_MIN, Rate::BYTES_PER_SECOND_MAX);
-        Rate(Pace::new(if time.is_zero() { f64::INFINITY } else { rate }, Duration::MAX).into())
-    }
-
-    async fn wait_to_send(&self, size_bytes: u64) {
-        let start = self.0.lock().pay(size_bytes);
-        sleep_until(start.into()).await;
-    }
-}
-
-async fn read_whole(listed: Listed, path: PathBuf) -> Result<Bytes> {
-    blocking(move || listed.read(&path).map(Bytes::from)).await
-}
-
-/// Aborts a multipart upload that fails or is cancelled, since S3 would keep its pieces, unlisted, for ever.
-struct Unfinished(Option<Box<dyn MultipartUpload>>);
-
-impl Unfinished {
-    fn get(&mut self) -> &mut dyn MultipartUpload {
-        self.0.as_deref_mut().expect("the upload is unfinished")
-    }
-}
-
-impl Drop for Unfinished {
-    fn drop(&mut self) {
-        if let (Some(mut upload), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current()) {
-            runtime.spawn(async move { upload.abort().await });
-        }
+        };
+        Ok((file.listed.clone(), contents?))
     }
 }

@@ -3,6 +3,7 @@
 mod ahead;
 #[cfg(test)]
 mod fuzz;
+mod logging;
 mod open;
 mod peek;
 mod resend;
@@ -13,9 +14,10 @@ mod upkeep;
 
 pub use peek::Peek;
 
-use crate::cache::{Address, Area, Cache};
+use crate::cache::{Address, Area, Cache, Flag};
 use crate::changes::{Changes, Row};
 use crate::folder::{self, Folder};
+use crate::key_log::KeyLog;
 use crate::pace::Pace;
 use crate::pool::{Account, Pool};
 use crate::snapshot::{PendingSnapshot, Promise};
@@ -48,6 +50,7 @@ const FREED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
 pub struct State {
     cache: Cache,
     changes: Changes,
+    key_log: KeyLog,
     sweeps: Sweeps,
     store: Store,
     ahead: Ahead,
@@ -94,6 +97,7 @@ impl State {
         State {
             cache: Cache::new(pool.spares()),
             changes: Changes::default(),
+            key_log: KeyLog::default(),
             sweeps: Sweeps::new(false),
             store: Store::new(pool, Folder::own(folder::sibling(&dir, "store"))),
             ahead: Ahead::default(),
@@ -199,13 +203,18 @@ impl State {
     }
 
     fn cached_bytes(&self) -> usize {
-        self.cache.allocated_bytes() + self.changes.allocated_bytes()
+        self.cache.allocated_bytes() + self.changes.allocated_bytes() + self.key_log.size_bytes()
     }
 
     /// Must be called before a row's body changes.
     #[inline]
     fn make_dirty(&mut self, address: Address) {
         self.sweeps.collect(&mut self.cache.arena, address);
+        // A row that is still dirty has changed since the last sweep began, and was logged then.
+        let row = self.cache.arena.row(address);
+        if !row.header.is(Flag::Dirty) {
+            self.key_log.push(row.key(), row.header.body_bytes());
+        }
         self.cache.arena.mark_dirty(address, self.sweeps.generation());
     }
 

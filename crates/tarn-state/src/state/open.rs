@@ -7,7 +7,7 @@ use crate::checkpoints::Copies;
 use crate::error::{At, Result};
 use crate::pool::Pool;
 use crate::record::Record;
-use crate::snapshot::{Arrival, Snapshot, SnapshotFile, listing};
+use crate::snapshot::{Arrival, Snapshot, SnapshotFile, delta, listing};
 use crate::store::{Rocks, is_dump};
 use crate::sweep::Sweeps;
 use std::io::Read;
@@ -24,7 +24,7 @@ impl State {
     pub fn open(pool: &Pool, dir: PathBuf) -> Result<State> {
         let listing = listing::take(&dir)?.into_iter();
         let files = listing.map(|(listed, object)| SnapshotFile { listed, copies: Copies::downloaded_from(object) });
-        let files: Vec<_> = files.collect();
+        let (mut deltas, files): (Vec<_>, Vec<_>) = files.partition(|file| delta::link_of(&file.listed.name).is_some());
         let mut state = State::create(pool, dir.clone());
         fs::rename(&dir, state.store.path()).at(&dir)?;
         if files.iter().all(|file| is_dump(&file.listed.name)) {
@@ -34,21 +34,29 @@ impl State {
             state.sweeps = Sweeps::new(true);
             state.holds_all = state.load_tables()?;
         }
+        deltas.sort_by(|one, other| one.listed.name.cmp(&other.listed.name));
+        for SnapshotFile { listed, .. } in deltas {
+            let path = state.store.path().join(&listed.name);
+            state.overwrite(&listed.read(&path)?)?;
+            fs::remove_file(&path).at(&path)?;
+        }
         state.report_memory();
         Ok(state)
     }
 
     /// Makes a state of what [`Snapshot::send`] wrote, and keeps `transfer` up to date. Blocks.
     ///
-    /// Dumps go straight into memory. Keeping them would only spare the first sweep the rows that have not changed since.
+    /// Dumps go straight into memory, and the first sweep writes their rows afresh.
     pub fn receive(pool: &Pool, dir: PathBuf, from: &mut impl Read, transfer: &Transfer) -> Result<State> {
         let arrival = Arrival::begin(from, transfer)?;
-        if !arrival.has_only_dumps() {
-            let opened = arrival.into_folder(&dir).and_then(|()| State::open(pool, dir.clone()));
-            return opened.inspect_err(|_| drop(fs::remove_dir_all(&dir)));
-        }
-        let mut state = State::create(pool, dir);
-        arrival.for_each(|records| state.overwrite(records))?;
+        let (keys, mut state) = if arrival.has_only_dumps() {
+            let mut state = State::create(pool, dir);
+            (arrival.for_each(|records| state.overwrite(records))?, state)
+        } else {
+            let opened = arrival.into_folder(&dir).and_then(|keys| Ok((keys, State::open(pool, dir.clone())?)));
+            opened.inspect_err(|_| drop(fs::remove_dir_all(&dir)))?
+        };
+        state.continue_log(keys);
         Ok(state)
     }
 

@@ -39,6 +39,7 @@ impl State {
         }
         self.account.pool.restock();
         self.changes.has_spilled = self.sweeps.has_spilled();
+        self.bound_key_log();
         self.report_memory();
         let more = [self.shorten_changes(), self.move_hand(), self.sweep()];
         self.report_memory();

@@ -114,7 +114,7 @@ impl Rocks {
     }
 
     /// A key's body, if it has one. Blocks.
-    pub(super) fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+    pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         let mut options = ReadOptions::default();
         options.fill_cache(self.reads.fetch_add(1, Relaxed).is_multiple_of(READS_PER_FILL));
         self.db.get_opt(key, &options).at(self.db.path())

@@ -7,19 +7,19 @@ use futures::TryStreamExt;
 use object_store::ObjectStore;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Write};
 use std::sync::LazyLock;
-use tarn_protocol::{Epoch, Role, TaskId, Tick};
+use tarn_protocol::{Epoch, TaskId, Tick};
 use tarn_state::{Checkpoints, Error, Result, Snapshot, SpreadCheckpoints, State};
 use tempfile::TempDir;
 
-const TASK: TaskId = TaskId(7);
-const FIRST: Role = Role { task: TASK, since: Epoch(1) };
-const META: Bytes = Bytes::from_static(b"meta");
+pub const TASK: TaskId = TaskId(7);
+pub const META: Bytes = Bytes::from_static(b"meta");
 const BUCKET: &str = "tarn-state-tests";
 
-fn tick(epoch: u32, span: u32) -> Tick {
+pub fn tick(epoch: u32, span: u32) -> Tick {
     Tick { epoch: Epoch(epoch), span, beat: 0 }
 }
 
@@ -28,17 +28,23 @@ fn s3_settings(endpoint: &str) -> AmazonS3Builder {
 }
 
 /// An empty place for checkpoints, with a way to look at it from outside.
-struct Place {
-    checkpoints: Checkpoints,
+pub struct Place {
+    pub checkpoints: Checkpoints,
     outside: Box<dyn ObjectStore>,
     folder: TempDir,
+    complete: RefCell<BTreeSet<Tick>>,
 }
 
 impl Place {
-    fn folder() -> Place {
+    pub fn folder() -> Place {
         let folder = TempDir::new().unwrap();
         let checkpoints = Checkpoints::new(folder.path().to_str().unwrap(), "a job/with odd name", 1).unwrap();
-        Place { checkpoints, outside: Box::new(LocalFileSystem::new_with_prefix(folder.path()).unwrap()), folder }
+        Place {
+            checkpoints,
+            outside: Box::new(LocalFileSystem::new_with_prefix(folder.path()).unwrap()),
+            folder,
+            complete: RefCell::default(),
+        }
     }
 
     fn s3(endpoint: &str) -> Place {
@@ -52,32 +58,44 @@ impl Place {
         let url = format!("s3://{BUCKET}/{prefix}");
         let checkpoints = Checkpoints::with_s3_settings(&url, "a job", 1, s3_settings(endpoint)).unwrap();
         let bucket = s3_settings(endpoint).with_bucket_name(BUCKET).with_allow_http(true).build().unwrap();
-        Place { checkpoints, outside: Box::new(object_store::prefix::PrefixStore::new(bucket, prefix)), folder }
+        Place {
+            checkpoints,
+            outside: Box::new(object_store::prefix::PrefixStore::new(bucket, prefix)),
+            folder,
+            complete: RefCell::default(),
+        }
     }
 
-    fn all() -> impl Iterator<Item = Place> {
+    pub fn all() -> impl Iterator<Item = Place> {
         static S3: LazyLock<Servers> = LazyLock::new(|| Servers::start("s3", &[]));
         [Place::folder(), Place::s3(&format!("http://{}", S3.endpoints.trim_start_matches("http://")))].into_iter()
     }
 
-    async fn objects(&self) -> BTreeMap<String, u64> {
+    pub async fn objects(&self) -> BTreeMap<String, u64> {
         self.outside.list(None).map_ok(|object| (object.location.into(), object.size)).try_collect().await.unwrap()
     }
 
-    async fn size_bytes(&self) -> u64 {
+    pub async fn size_bytes(&self) -> u64 {
         self.objects().await.values().sum()
     }
 
-    /// As a primary that was appointed in that tick's epoch.
-    async fn upload(&self, tick: Tick, snapshot: &Snapshot) {
-        self.checkpoints.upload(Role { since: tick.epoch, ..FIRST }, tick, snapshot, META).await.unwrap();
+    /// For a checkpoint that completes.
+    pub async fn upload(&self, tick: Tick, snapshot: &Snapshot) {
+        self.upload_in_vain(tick, snapshot).await;
+        self.complete.borrow_mut().insert(tick);
     }
 
-    async fn prune(&self, tick: Tick) {
-        self.checkpoints.prune(tick).await.unwrap();
+    /// For one that does not, or has yet to.
+    pub async fn upload_in_vain(&self, tick: Tick, snapshot: &Snapshot) {
+        let base = self.complete.borrow().range(..tick).next_back().copied().unwrap_or(Tick::ZERO);
+        self.checkpoints.upload(TASK, tick, base, snapshot, META).await.unwrap();
     }
 
-    async fn restore(&self, tick: Tick, worker: &Worker) -> Result<State> {
+    pub async fn prune(&self, tick: Tick) {
+        self.checkpoints.prune(tick, &[TASK]).await.unwrap();
+    }
+
+    pub async fn restore(&self, tick: Tick, worker: &Worker) -> Result<State> {
         assert_eq!(self.checkpoints.download(TASK, tick, &worker.dir()).await?, META);
         worker.open()
     }
@@ -159,7 +177,10 @@ async fn late_prunes_harm_neither_later_checkpoints_nor_those_that_use_an_abando
         let mut state = worker.create();
         for (span, keys) in [(1, 0..100), (3, 100..200), (5, 200..300), (7, 300..400)] {
             write(&mut state, keys, 1).unwrap();
-            place.upload(tick(1, span), &snapshot(&mut state)).await;
+            match span {
+                3 | 7 => place.upload_in_vain(tick(1, span), &snapshot(&mut state)).await,
+                _ => place.upload(tick(1, span), &snapshot(&mut state)).await,
+            }
         }
         // Checkpoint 3 was abandoned, 7 is not complete yet, and a deposed coordinator prunes for 1.
         for span in [5, 1, 5] {
@@ -176,7 +197,7 @@ async fn a_primary_that_outlasts_an_epoch_stores_no_file_again() {
         let worker = Worker::new(ROOMY);
         let snapshot = snapshot_of(&mut worker.create(), 400, 1);
         for now in [tick(1, 1), tick(2, 1), tick(3, 1)] {
-            place.checkpoints.upload(FIRST, now, &snapshot, META).await.unwrap();
+            place.upload(now, &snapshot).await;
         }
         assert!(place.size_bytes().await < snapshot.size_bytes() + (32 << 10));
         place.prune(tick(2, 1)).await;
@@ -216,7 +237,7 @@ async fn a_state_that_is_primary_for_a_second_time_does_not_count_on_what_it_upl
 }
 
 #[tokio::test]
-async fn a_restored_state_has_the_store_copy_its_files_instead_of_sending_them() {
+async fn a_restored_state_neither_sends_its_files_again_nor_has_them_copied() {
     for place in Place::all() {
         let (worker, other) = (Worker::new(ROOMY), Worker::new(ROOMY));
         place.upload(tick(1, 1), &snapshot_of(&mut worker.create(), 400, 1)).await;
@@ -224,6 +245,7 @@ async fn a_restored_state_has_the_store_copy_its_files_instead_of_sending_them()
         let snapshot = snapshot(&mut restored);
         files_under(other.disk.path()).iter().for_each(|path| remove(path));
         place.upload(tick(2, 1), &snapshot).await;
+        assert!(place.size_bytes().await < snapshot.size_bytes() + (32 << 10));
         place.prune(tick(2, 1)).await;
         place.verify(tick(2, 1), 400, 1).await;
     }
@@ -239,7 +261,7 @@ async fn what_a_zombie_uploads_does_no_harm_and_is_pruned() {
         place.prune(tick(2, 1)).await;
         let before = place.objects().await;
         let stale = snapshot_of(&mut zombie, 400, 3);
-        tokio::join!(place.upload(tick(1, 3), &stale), place.prune(tick(1, 1)));
+        tokio::join!(place.upload_in_vain(tick(1, 3), &stale), place.prune(tick(1, 1)));
         place.verify(tick(2, 1), 400, 2).await;
         place.prune(tick(2, 1)).await;
         assert_eq!(place.objects().await, before);
@@ -271,7 +293,10 @@ async fn a_damaged_snapshot_makes_no_part() {
         let mut state = worker.create();
         let snapshot = snapshot_of(&mut state, 400, 1);
         flip_middle(&files_under(worker.disk.path())[0]);
-        assert!(matches!(place.checkpoints.upload(FIRST, tick(1, 1), &snapshot, META).await, Err(Error::Disk { .. })));
+        assert!(matches!(
+            place.checkpoints.upload(TASK, tick(1, 1), Tick::ZERO, &snapshot, META).await,
+            Err(Error::Disk { .. })
+        ));
         assert!(matches!(place.restore(tick(1, 1), &worker).await, Err(Error::Checkpoint { .. })));
     }
 }
@@ -308,9 +333,9 @@ fn useless_addresses_are_refused() {
 fn transfers_can_be_spawned() {
     fn is_send(_: impl Send) {}
     let (place, worker) = (Place::folder(), Worker::new(ROOMY));
-    is_send(place.checkpoints.upload(FIRST, tick(1, 1), &snapshot(&mut worker.create()), META));
+    is_send(place.checkpoints.upload(TASK, tick(1, 1), Tick::ZERO, &snapshot(&mut worker.create()), META));
     is_send(place.checkpoints.download(TASK, tick(1, 1), &worker.dir()));
-    is_send(place.checkpoints.prune(tick(1, 1)));
+    is_send(place.checkpoints.prune(tick(1, 1), &[TASK]));
     is_send((worker.create().snapshot().ready(), worker.create(), worker.pool));
 }
 
@@ -321,13 +346,9 @@ async fn tasks_that_are_spread_over_two_stores_are_pruned_in_both() {
     let (spread, snapshot) =
         (SpreadCheckpoints::new(&urls, "job", 1).unwrap(), snapshot_of(&mut worker.create(), 10, 1));
     for (task, span) in [(0, 1), (1, 1), (0, 2), (1, 2)] {
-        spread
-            .of(TaskId(task))
-            .upload(Role { task: TaskId(task), ..FIRST }, tick(1, span), &snapshot, META)
-            .await
-            .unwrap();
+        spread.of(TaskId(task)).upload(TaskId(task), tick(1, span), Tick::ZERO, &snapshot, META).await.unwrap();
     }
-    spread.prune(tick(1, 2), u32::MAX).await.unwrap();
+    spread.prune(tick(1, 2), 2).await.unwrap();
     for place in places {
         assert_eq!(place.objects().await.len(), 1);
     }

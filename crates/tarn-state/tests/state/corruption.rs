@@ -3,7 +3,7 @@
 use crate::support::*;
 use std::fs;
 use std::os::unix::fs::FileExt;
-use tarn_protocol::{Role, Tick};
+use tarn_protocol::{TaskId, Tick};
 use tarn_state::{Checkpoints, Error, Snapshot, State};
 
 fn filled(worker: &Worker) -> State {
@@ -107,7 +107,7 @@ fn a_table_that_is_damaged_before_its_first_snapshot_gets_into_no_copy_and_no_ch
     let store = tempfile::tempdir().unwrap();
     let checkpoints = Checkpoints::new(store.path().to_str().unwrap(), "job", 1).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let uploaded = runtime.block_on(checkpoints.upload(Role::default(), Tick::ZERO, &snapshot, "meta".into()));
+    let uploaded = runtime.block_on(checkpoints.upload(TaskId(0), Tick::ZERO, Tick::ZERO, &snapshot, "meta".into()));
     match (other.receive(&snapshot), uploaded) {
         (Err(sending), Err(uploading)) => [sending, uploading].into_iter().for_each(is_blamed_on_the_disk),
         // Or it had read the table already.

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod cache;
+mod chains;
 mod checkpoints;
 mod corruption;
 mod leftovers;
