@@ -4,6 +4,7 @@
 mod cluster;
 mod garbage;
 mod hidden_clock;
+mod local;
 mod operations;
 mod outages;
 mod tls;
@@ -44,6 +45,7 @@ const fn long(name: &'static str, run: fn(&str, Options) -> Result<Report>, prom
 /// The cases that need only `tarn run`. The slowest come first, so that the suite ends sooner when cases run side by side.
 #[rustfmt::skip]
 const CASES: &[Case] = &[
+    short("local-recovery", local::recovery, "a rollback or a restart downloads only the tasks that have no copy left"),
     short("kill-each-role", workers::kill_each_role, "a standby takes over, and no other task is restarted"),
     short("pause-each-worker", workers::pause_each, "a worker that wakes after its takeover is fenced"),
     short("pause-and-return", workers::pause_and_return, "a woken worker is sent what has changed, and runs on from it"),
@@ -60,6 +62,7 @@ const CASES: &[Case] = &[
     short("garbage", garbage::run, "bad frames and requests are turned away, and nothing dies or is lost"),
     short("tls", tls::run, "under TLS, takeovers and copies work, and strangers learn and change nothing"),
     short("hidden-clock", hidden_clock::run, "a stage that reads the clock itself is named, and nothing wrong commits"),
+    long("damaged-local-copies", local::damage, "a damaged local copy of a checkpoint gives way to the store's"),
     long("kill-during-recovery", workers::kill_during_recovery, "a second death, at any point, gives no wrong answer"),
     long("risk-outage", outages::risk_service, "lookups time out only after the whole timeout, and then resume"),
     long("rescale-through-kafka", operations::rescale_through_kafka, "the same as rescale, with a single broker"),

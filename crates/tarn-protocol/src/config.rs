@@ -103,6 +103,8 @@ pub enum Safeguard {
     ResendFirst,
     /// Rule 6: a checkpoint waits for the parts of primaries that have since been replaced.
     FormerParts,
+    /// Rule 9: a standby's local copy of a checkpoint is made when it has applied all of that cut.
+    StandbyAtCut,
     /// A job stops only at a cut at which nothing is in flight.
     RestBeforeStop,
     /// Rule 10: a new incarnation ends the log that it inherited with a seal.

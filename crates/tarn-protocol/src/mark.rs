@@ -10,6 +10,8 @@ pub enum Mark {
     Demoted,
     /// A stale copy has been brought up to date, and is a standby.
     Returned,
+    /// A new standby began with its worker's local copy of a checkpoint.
+    BeganAtCheckpoint,
     /// A stale copy shared no cut with its primary, and was of no use.
     TooStale,
     /// A part of a checkpoint was uploaded after its primary had been replaced.

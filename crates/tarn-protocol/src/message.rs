@@ -178,6 +178,8 @@ pub struct Report {
     pub caught_up: Vec<Role>,
     /// The tasks for which it has a stale copy or old files, which would spare a new standby there most of the copying.
     pub leftovers: Vec<TaskId>,
+    /// What its disk has of the latest checkpoints, which a rollback need not download.
+    pub local: Vec<LocalCopies>,
     /// A takeover failed rule 8's check, so the job must roll back.
     pub lost_decisions: bool,
     /// Why the job must stop, if it must.
@@ -188,6 +190,25 @@ pub struct Report {
     pub orphaned: bool,
     /// It asks to be relieved of its roles, and to be given no others.
     pub leaving: bool,
+}
+
+/// The tasks whose state as of one checkpoint is on a worker's own disk (rule 9).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LocalCopies {
+    /// Of the job that made it. A worker that has just started does not know whether that is the present one.
+    pub instance: u64,
+    /// The checkpoint, which need not be complete.
+    pub checkpoint: Tick,
+    /// Each task, and whether the copy was its primary's.
+    pub tasks: Vec<(TaskId, bool)>,
+}
+
+impl LocalCopies {
+    /// Those of `all` that are of the last complete checkpoint.
+    pub(crate) fn restorable<'a>(all: &'a [LocalCopies], record: &Record) -> &'a [(TaskId, bool)] {
+        let wanted = (record.assignment.instance, record.progress.checkpoint);
+        all.iter().find(|copies| (copies.instance, copies.checkpoint) == wanted).map_or(&[], |copies| &copies.tasks)
+    }
 }
 
 /// One of the servers that keep the job's input, output and ledger.

@@ -4,9 +4,9 @@
 use crate::cut::{Cut, Piece, Revision};
 use crate::flow::{Inflow, Receipt};
 use crate::log::Fragments;
-use crate::message::{Body, FromStandby, Seed, StaleCopy, ToStandby};
+use crate::message::{Body, FromStandby, LocalCopies, Seed, StaleCopy, ToStandby};
 use crate::worker::{Backlog, Cx, StaleCopies};
-use crate::{Epoch, Mark, Role, Tick, Time};
+use crate::{Epoch, Mark, Role, Safeguard, Tick, Time};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::mem::take;
@@ -19,6 +19,8 @@ pub(crate) struct Standby {
     applied: Option<Cut>,
     /// Whether the driver is bringing a stale copy up to date, which is at no cut meanwhile.
     is_returning: bool,
+    /// The checkpoint whose local copy it has offered to begin with, for want of a stale copy, until it has a state.
+    pub offered_checkpoint: Option<Tick>,
     /// When it last told its primary that it joins.
     joined_at: Option<Time>,
     log: Fragments,
@@ -43,8 +45,17 @@ struct Feed {
 
 impl Standby {
     pub fn new(role: Role) -> Standby {
-        let (log, feed) = Default::default();
-        Standby { role, caught_up: false, applied: None, is_returning: false, joined_at: None, log, feed }
+        let (offered_checkpoint, log, feed) = Default::default();
+        Standby {
+            role,
+            caught_up: false,
+            applied: None,
+            is_returning: false,
+            offered_checkpoint,
+            joined_at: None,
+            log,
+            feed,
+        }
     }
 
     /// One that was the primary until a trade, and whose driver's state is still at `cut`.
@@ -55,9 +66,13 @@ impl Standby {
     /// Rule 6: applies what has become complete. If the primary has been replaced, the rest never will be.
     pub fn follow(&mut self, cx: &mut Cx) {
         while let Some((size_bytes, cut)) = self.feed.held.pop_front_if(|(_, cut)| cut.tick <= cx.progress().cut) {
+            let is_exact = cx.config().keeps(Safeguard::StandbyAtCut);
+            if cut.tick.is_checkpoint() && !is_exact {
+                self.reach_checkpoint(cx, cut.tick);
+            }
             cx.driver.apply(self.role, size_bytes);
-            if cut.tick.is_checkpoint() {
-                cx.driver.reach_checkpoint(self.role, cut.tick);
+            if cut.tick.is_checkpoint() && is_exact {
+                self.reach_checkpoint(cx, cut.tick);
             }
             self.log.drop_before(cut.offset);
             self.applied.as_mut().expect("a cut is held only after the first").revise(cut);
@@ -71,6 +86,10 @@ impl Standby {
         }
     }
 
+    fn reach_checkpoint(&self, cx: &mut Cx, cut: Tick) {
+        cx.driver.reach_checkpoint(self.role, cut, cx.post.uploads.are_awaited(cx.progress(), cut));
+    }
+
     pub fn has_caught_up(&self) -> bool {
         self.caught_up && self.applied.is_some()
     }
@@ -78,10 +97,16 @@ impl Standby {
     /// Asks to be fed until it is, and confirms the pieces that came while the driver was behind, once it no longer is.
     pub fn poll(&mut self, cx: &mut Cx, stale_copies: &StaleCopies) {
         if !self.has_state() && self.joined_at.is_none_or(|at| cx.now >= at + cx.config().probe_after()) {
+            let (task, record) = (self.role.task, &cx.shared.record);
             if self.joined_at.replace(cx.now).is_some() {
-                cx.doubt_copy(cx.placement(self.role.task).primary);
+                cx.doubt_copy(cx.placement(task).primary);
+            } else if stale_copies.get(task).is_none() {
+                // It chooses once, since it cannot know which of its offers the primary hears.
+                let has_copy = LocalCopies::restorable(&cx.shared.local, record).iter().any(|(own, _)| *own == task);
+                self.offered_checkpoint = has_copy.then_some(record.progress.checkpoint);
             }
-            self.reply(cx, FromStandby::Joins(stale_copies.get(self.role.task).cloned()));
+            let local = self.offered_checkpoint.map(|cut| StaleCopy { cuts: vec![cut], keys: Vec::new() });
+            self.reply(cx, FromStandby::Joins(local.or_else(|| stale_copies.get(task).cloned())));
         }
         if self.feed.confirmed < self.feed.pieces.received && !self.is_behind(cx) {
             let receipt = self.confirm_pieces(cx);
@@ -164,14 +189,19 @@ impl Standby {
 
     /// Reuses its stale copy or discards it, as the primary has chosen.
     fn begin(&mut self, cx: &mut Cx, seed: Seed, stale_copies: &mut StaleCopies) -> Result<(), String> {
-        let task = self.role.task;
+        let (task, offered_checkpoint) = (self.role.task, self.offered_checkpoint.take());
         if seed == Seed::Snapshot {
             stale_copies.discard(cx, task);
             return Ok(());
         }
-        let former =
-            stale_copies.take(task).ok_or_else(|| format!("task {task} counts on a copy that nobody offered"))?;
-        cx.driver.reuse(former, self.role);
+        if let Some(checkpoint) = offered_checkpoint {
+            cx.driver.reuse_checkpoint(self.role, checkpoint);
+            cx.driver.mark(task, Mark::BeganAtCheckpoint);
+        } else {
+            let former =
+                stale_copies.take(task).ok_or_else(|| format!("task {task} counts on a copy that nobody offered"))?;
+            cx.driver.reuse(former, self.role);
+        }
         self.is_returning = true;
         Ok(())
     }
@@ -220,7 +250,7 @@ impl Standby {
             false => cx.driver.copy_snapshot(self.role, cx.placement(self.role.task).primary, cut.tick),
         }
         if cut.tick.is_checkpoint() {
-            cx.driver.reach_checkpoint(self.role, cut.tick);
+            self.reach_checkpoint(cx, cut.tick);
         }
         first.revise(cut);
         self.applied = Some(first);

@@ -75,6 +75,8 @@ pub enum Moment {
     LedgerTrimmed,
     /// Parts of old checkpoints were deleted.
     CheckpointPruned,
+    /// A primary's state came from its worker's own disk, and not from the object store.
+    RestoredLocally,
     /// A protected job lost as many hosts as it tolerates, or fewer, and became protected again.
     Tolerated,
 }

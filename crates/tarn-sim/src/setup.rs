@@ -33,7 +33,8 @@ pub struct Setup {
     pub input_interval: Duration,
     /// How often, in a thousand, a task's driver is not ready for a step.
     pub balk_permille: u32,
-    /// Whether a role that ends leaves files for a later standby, as one with a large state does.
+    /// Whether a role that ends leaves files for a later standby, as one with a large state does, and
+    /// workers keep local copies of checkpoints.
     pub leaves_files: bool,
     /// The thousandths of a core that each task is said to cost. Empty if workers say nothing of that.
     pub costs_permille: Vec<u16>,

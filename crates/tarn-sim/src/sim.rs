@@ -45,7 +45,14 @@ impl Sim {
         &self.world.stores.record
     }
 
-    /// Kills a process, whose disk is lost. Its peers see their connections reset.
+    /// Takes away the local copies of checkpoints that a dead worker has left for its successor.
+    pub fn lose_disk(&mut self, node: Node) {
+        if let Node::Worker(index) = node {
+            self.workers[index].local.clear();
+        }
+    }
+
+    /// Kills a process. Its peers see their connections reset.
     pub fn crash(&mut self, node: Node) {
         if self.process(node).life != Life::Dead {
             self.vanish(node);
@@ -129,6 +136,9 @@ impl Sim {
     fn start_worker(&mut self, slot: usize) -> Node {
         let index = self.workers.len();
         self.workers.push(WorkerNode::start(&mut self.world, index, slot));
+        if let Some(former) = self.workers[..index].iter().rposition(|worker| worker.process.slot == slot) {
+            self.workers[index].local = std::mem::take(&mut self.workers[former].local);
+        }
         self.worker_ids.push(self.workers[index].member.id);
         Node::Worker(index)
     }

@@ -64,7 +64,7 @@ pub use mask::same_bytes;
 pub use pace::Pace;
 pub use pool::Pool;
 pub use priority::{Usher, give_way};
-pub use snapshot::{PendingSnapshot, Snapshot};
+pub use snapshot::{CheckpointId, LocalCheckpoint, PendingSnapshot, Snapshot};
 pub use spool::Spool;
 pub use state::{Peek, State, Stats};
 pub use transfer::Transfer;

@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 pub struct Transfer {
     /// What has arrived.
     pub done_bytes: AtomicU64,
+    /// What has come from the object store, over all attempts.
+    pub downloaded_bytes: AtomicU64,
     /// Its size, or 0 until that is known.
     pub total_bytes: AtomicU64,
 }

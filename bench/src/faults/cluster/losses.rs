@@ -47,8 +47,10 @@ pub fn checkpoint(name: &str, mut options: Options) -> Result<Report> {
             [("/files/", Damage::Flipped), ("/parts/", Damage::Truncated), ("/files/", Damage::Deleted)]
         {
             run.engine.await_checkpoint()?;
-            run.strike(&format!("objects in {folder} are {damage:?}, and every worker loses power"), |run| {
+            run.strike(&format!("objects in {folder} are {damage:?}, and every worker loses its disk"), |run| {
                 site.cluster.power_off(&site.cluster.workers())?;
+                // Or else they would restore their own copies, and never read the damaged objects.
+                site.cluster.workers().iter().try_for_each(|machine| machine.disk.replace())?;
                 // The coordinator may be removing old ones just now.
                 let keys = bucket.list()?.into_iter().map(|(key, _)| key).filter(|key| key.contains(folder));
                 let saved: Vec<_> = keys.filter_map(|key| Some((bucket.get(&key).ok()?, key))).collect();

@@ -121,6 +121,10 @@ impl Coordinator {
             next.epoch.0 += UNCLAIMED_EPOCHS_MAX;
         }
         roles::roll_back(&mut next, &mut progress, &self.topology, self.contacts.available(now).cloned().collect());
+        let holders = self.holders(&next.members);
+        if !holders.is_empty() {
+            holders.place(&self.record, &mut next, &self.topology);
+        }
         self.troubles = Troubles::default();
         Change { assignment: Some(next.into()), progress, cause: Some(cause) }
     }

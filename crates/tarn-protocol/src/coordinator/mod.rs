@@ -18,6 +18,7 @@ mod election;
 mod failures;
 mod leading;
 mod load;
+mod local;
 mod pace;
 mod pairs;
 mod pulse;

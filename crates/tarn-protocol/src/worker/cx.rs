@@ -19,6 +19,8 @@ pub(crate) struct Shared {
     pub frontier: Tick,
     /// Those that came with `heard`, unless a rollback has begun since.
     pub watermarks: Watermarks,
+    /// What its disk has of checkpoints.
+    pub local: Vec<crate::message::LocalCopies>,
 }
 
 impl Shared {

@@ -3,7 +3,7 @@
 //! No call may block. One that starts slow work says which [`Event`] ends it. The driver keeps trying until that work
 //! succeeds or its role is retired, and calls [`Worker::halt`](super::Worker::halt) if it never can.
 
-use crate::message::Message;
+use crate::message::{LocalCopies, Message};
 use crate::{Mark, Record, Role, TaskId, Tick, Waiver, Watermark, Watermarks, WorkerId};
 use bytes::Bytes;
 use std::time::Duration;
@@ -30,6 +30,9 @@ pub trait Driver {
 
     /// The state that was set aside for the role `former` now belongs to a new standby. Ends in [`Event::CaughtUp`].
     fn reuse(&mut self, former: Role, standby: Role);
+
+    /// As [`reuse`](Driver::reuse), for the state of a checkpoint of which it has a [local copy](Event::LocalCopies).
+    fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick);
 
     /// Rule 9: loads a primary's part of a checkpoint, and reads its ledger. Ends in [`Event::Restored`].
     /// [`Tick::ZERO`] is the empty checkpoint. With a `waiver` the ledger is not needed, and the task must
@@ -135,8 +138,9 @@ pub trait Driver {
     fn apply(&mut self, standby: Role, size_bytes: usize);
 
     /// All that a standby has been told to apply so far leads exactly to the cut of this checkpoint. Its state is to be
-    /// snapshotted there, before anything later is applied.
-    fn reach_checkpoint(&mut self, _standby: Role, _checkpoint: Tick) {}
+    /// snapshotted there, before anything later is applied, and kept as a [local copy](Event::LocalCopies). Unless it
+    /// `is_awaited`, it may be written slowly.
+    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, is_awaited: bool);
 
     /// Applies a chunk to a [reused](Driver::reuse) state, now or later. It may change a part of a row that is stale or
     /// missing here, and such a row will come whole.
@@ -240,6 +244,9 @@ pub enum Event {
     CaughtUp(Role),
     /// These are now the tasks whose [snapshots](Driver::copy_snapshot) it could copy cheaply, from old files.
     Leftovers(Vec<TaskId>),
+    /// These are now the checkpoints' states that are on its disk. Each should stay for as long as the worker
+    /// [needs it](super::Worker::needs_local_copy).
+    LocalCopies(Vec<LocalCopies>),
     /// Frames have come back from the archive.
     Unarchived {
         /// Whose.

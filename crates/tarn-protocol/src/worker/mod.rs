@@ -23,7 +23,7 @@ pub(crate) use cx::{Cx, Shared};
 pub use driver::{Changed, Driver, Event, Made, Offer};
 pub(crate) use stale_copies::StaleCopies;
 
-use crate::message::{Beat, Body, Letter, Message, Order, Report, Standing};
+use crate::message::{Beat, Body, Letter, LocalCopies, Message, Order, Report, Standing};
 use crate::primary::Primary;
 use crate::{Config, CoordinatorId, Mark, Record, Role, Safeguard, TaskId, Tick, Time, Topology, Watermarks, WorkerId};
 use cx::Post;
@@ -53,8 +53,9 @@ impl Worker {
     /// A worker that has no roles and has read no assignment.
     pub fn new(me: WorkerId, config: Config, topology: Topology) -> Worker {
         let (record, heard, frontier) = (Record::default(), Tick::ZERO, Tick::ZERO);
+        let (watermarks, local) = Default::default();
         Worker {
-            shared: Shared { me, config, topology, record, heard, frontier, watermarks: Watermarks::default() },
+            shared: Shared { me, config, topology, record, heard, frontier, watermarks, local },
             post: Post::default(),
             roles: Roles::default(),
             stale_copies: StaleCopies::default(),
@@ -112,6 +113,17 @@ impl Worker {
     pub fn uncut_steps(&self, primary: Role) -> Option<std::ops::Range<u64>> {
         let Duty::Primary(held) = self.roles.0.get(&primary.task)? else { return None };
         held.uncut_steps().filter(|_| held.role == primary)
+    }
+
+    /// Rule 9: whether the local copy of a task's state at `checkpoint` could yet be restored. It could if that is the last
+    /// complete one or may become so, or if a new standby has offered it to its primary.
+    pub fn needs_local_copy(&self, instance: u64, checkpoint: Tick, task: TaskId) -> bool {
+        let Record { version, assignment, progress } = self.record();
+        let may_complete = checkpoint > progress.cut && checkpoint.epoch >= assignment.epoch;
+        let is_offered =
+            matches!(self.roles.0.get(&task), Some(Duty::Standby(it)) if it.offered_checkpoint == Some(checkpoint));
+        let is_current = [progress.checkpoint, progress.uploading].contains(&checkpoint);
+        *version == 0 || instance == assignment.instance && (is_current || may_complete || is_offered)
     }
 
     /// Whether the last [`poll`](Worker::poll) left frames waiting for a standby's word (rule 2).
@@ -174,6 +186,7 @@ impl Worker {
         match event {
             Event::InLedger(write) => self.ledger.confirm(write, roles),
             Event::Leftovers(tasks) => self.leftovers = tasks,
+            Event::LocalCopies(local) => self.shared.local = local,
             Event::CaughtUp(role) => {
                 if let Some(Duty::Standby(standby)) = roles.0.get_mut(&role.task) {
                     standby.caught_up |= standby.role == role;
@@ -240,14 +253,17 @@ impl Worker {
 
     /// What the coordinators should know now.
     pub fn report(&self, now: Time) -> Report {
-        let Shared { config, record, .. } = &self.shared;
+        let Shared { config, record, local, .. } = &self.shared;
+        let restorable = LocalCopies::restorable(local, record).iter().map(|(task, _)| *task);
+        let unused = restorable.filter(|task| !self.roles.0.contains_key(task));
         let mut report = Report {
             epoch: record.assignment.epoch,
             standing: self.standing(),
             row: self.tree.row_standing(),
             unreachable: self.post.links.unreachable(now, config.silence),
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
-            leftovers: self.stale_copies.tasks().chain(self.leftovers.iter().copied()).collect(),
+            leftovers: self.stale_copies.tasks().chain(self.leftovers.iter().copied()).chain(unused).collect(),
+            local: local.clone(),
             leaving: self.departure.is_some(),
             ..Report::default()
         };

@@ -64,6 +64,10 @@ counters! {
     copied_bytes,
     /// Standbys that began with the copy that this worker had kept, and were sent only the rows that had changed.
     returned_standbys,
+    /// Checkpoints' files that came from the object store, because this worker had no local copy.
+    downloaded_bytes,
+    /// States that were restored from this worker's local copy of a checkpoint.
+    local_restores,
     /// Rows that were looked for on disk.
     state_reads,
     /// Writes to links' sockets.

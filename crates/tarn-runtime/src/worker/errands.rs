@@ -1,9 +1,9 @@
 //! A primary's dealings with the object store and the ledger. Each is tried until it works, or its role ends.
 
-use super::Process;
 use super::holding::state_dir;
 use super::inbox::Note;
 use super::seeding::{Kept, unless_disk};
+use super::{Process, local};
 use crate::job::Instance;
 use crate::retry::persist;
 use crate::status::Work;
@@ -11,10 +11,11 @@ use crate::threads::{die, run_on};
 use bytes::Bytes;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use tarn_connectors::Error;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Role, TaskId, Tick};
-use tarn_state::{Checkpoints, State, Transfer};
+use tarn_state::{CheckpointId, Checkpoints, State, Transfer};
 
 /// Rule 9: loads the checkpoint and the ledger side by side.
 pub(super) async fn restore(process: Arc<Process>, instance: Instance, primary: Role, checkpoint: Tick, replays: bool) {
@@ -29,9 +30,10 @@ pub(super) async fn restore(process: Arc<Process>, instance: Instance, primary: 
         if checkpoint == Tick::ZERO {
             return Ok((State::create(&process.pool, dir), None));
         }
-        load(&process, &instance, primary.task, checkpoint, dir, &transfer)
-            .await
-            .map(|(state, part)| (state, Some(part)))
+        let id = CheckpointId { instance: instance.id, tick: checkpoint, task: primary.task };
+        let (state, part) =
+            tokio::try_join!(open(&process, &instance, id, dir, &transfer, true), read_part(&instance, id))?;
+        Ok((state, Some(part)))
     };
     match tokio::try_join!(loaded, ledger) {
         Ok(((state, part), ledger)) => {
@@ -51,12 +53,89 @@ pub(super) async fn load(
     dir: PathBuf,
     transfer: &Transfer,
 ) -> Result<(State, Bytes), String> {
-    let pool = process.pool.clone();
-    let download =
-        || async { sort(instance.checkpoints.of(task).download_watched(task, checkpoint, &dir, transfer).await) };
-    let part = persist("download a checkpoint", download).await?;
-    let opened = tokio::task::spawn_blocking(move || State::open(&pool, dir)).await;
-    Ok((opened.unwrap_or_else(|panic| die(panic)).unwrap_or_else(|error| die(error)), part))
+    // A task may take its share of many others, and its disk could not keep them all.
+    let (id, keeps) = (CheckpointId { instance: instance.id, tick: checkpoint, task }, false);
+    tokio::try_join!(open(process, instance, id, dir, transfer, keeps), read_part(instance, id))
+}
+
+/// Rule 11: gives a new standby the local copy that it has offered, which is in `kept` unless it was found to be damaged.
+pub(super) async fn reuse(
+    process: Arc<Process>,
+    instance: Instance,
+    standby: Role,
+    id: CheckpointId,
+    kept: Option<local::Kept>,
+) {
+    let (dir, transfer) = (state_dir(&process, standby), process.tray.lock().begin(Work::Restore));
+    let state = match open_local(&process, kept, dir.clone()).await {
+        Some(state) => state,
+        // The primary is sending only what has changed since. If the checkpoint has been pruned, the seat must be given up.
+        None => open(&process, &instance, id, dir, &transfer, true).await.unwrap_or_else(|reason| die(reason)),
+    };
+    process.inbox.post(Note::Loaded(standby, Box::new(state)));
+}
+
+async fn read_part(instance: &Instance, id: CheckpointId) -> Result<Bytes, String> {
+    persist("read a checkpoint", || async { sort(instance.checkpoints.of(id.task).meta(id.task, id.tick).await) }).await
+}
+
+/// Opens the local copy, or failing that downloads one, which it `keeps` or not.
+async fn open(
+    process: &Process,
+    instance: &Instance,
+    id: CheckpointId,
+    dir: PathBuf,
+    transfer: &Transfer,
+    keeps: bool,
+) -> Result<State, String> {
+    let turn = process.local.await_turn(id).await;
+    if let Some(state) = open_local(process, process.local.get(id), dir.clone()).await {
+        return Ok(state);
+    }
+    tracing::info!("task {}'s checkpoint is not on this disk, and is downloaded", id.task);
+    let (store, download_dir) = (instance.checkpoints.of(id.task), process.local.download_dir(id));
+    let tally = Tally(process, transfer);
+    let download = || async { sort(store.download_watched(id.task, id.tick, &download_dir, transfer).await) };
+    persist("download a checkpoint", download).await?;
+    drop(tally);
+    let (local, pool) = (process.local.clone(), process.pool.clone());
+    let opened = off_the_loop(process, move || {
+        // It is held until this is done, even if the role ends meanwhile.
+        let _turn = turn;
+        let opened = local.open(local.keep_download(id)?, &pool, dir);
+        local.discard(|other| *other == id && !keeps);
+        opened
+    });
+    Ok(opened.await.unwrap_or_else(|error| die(error)))
+}
+
+async fn open_local(process: &Process, kept: Option<local::Kept>, dir: PathBuf) -> Option<State> {
+    let (local, pool, kept) = (process.local.clone(), process.pool.clone(), kept?);
+    let opened = off_the_loop(process, move || local.open(kept, &pool, dir)).await;
+    process.counters.local_restores.add(opened.is_ok().into());
+    opened.inspect_err(|error| tracing::warn!("a local copy of a checkpoint is of no use: {error}")).ok()
+}
+
+/// Does blocking work that the job may be waiting for, and so at ordinary priority.
+async fn off_the_loop<T: Send + 'static>(process: &Process, work: impl FnOnce() -> T + Send + 'static) -> T {
+    let stores = process.stores.clone();
+    run_on(&process.stores, async move { stores.spawn_blocking(work).await.unwrap_or_else(|panic| die(panic)) }).await
+}
+
+/// Counts what a download has fetched, however it ends.
+struct Tally<'a>(&'a Process, &'a Transfer);
+
+impl Drop for Tally<'_> {
+    fn drop(&mut self) {
+        self.0.counters.downloaded_bytes.add(self.1.downloaded_bytes.swap(0, Relaxed) as usize);
+    }
+}
+
+/// Rule 9: keeps a snapshot as this worker's local copy of a checkpoint.
+pub(super) async fn keep_locally(process: Arc<Process>, id: CheckpointId, is_primarys: bool, kept: Kept) {
+    let Ok(snapshot) = unless_disk(kept.await) else { return };
+    let local = process.local.clone();
+    off_the_loop(&process, move || local.keep(id, is_primarys, &snapshot)).await.unwrap_or_else(|error| die(error));
 }
 
 pub(super) async fn upload(

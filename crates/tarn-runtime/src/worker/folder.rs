@@ -1,4 +1,5 @@
-//! A worker's folder. A restarted worker is a new worker (rule 11), so nothing that it finds there is believed.
+//! A worker's folder. A restarted worker is a new worker (rule 11), so nothing that it finds there is believed
+//! without its checksum.
 
 use super::leftovers::Leftovers;
 use anyhow::{Context, Result, bail, ensure};
@@ -25,6 +26,7 @@ pub(super) fn claim(dir: &Path) -> Result<(PathBuf, Leftovers, File)> {
     let remove = |old: &[PathBuf]| old.iter().for_each(|old| drop(fs::remove_dir_all(old)));
     if free_bytes(dir).with_context(context)? < FREE_BYTES_MIN {
         remove(&old);
+        remove(&[dir.join(super::local::FOLDER)]);
         let free = free_bytes(dir).with_context(context)?;
         ensure!(free >= FREE_BYTES_MIN, "the disk of {} is full, with {free} bytes free; make room", dir.display());
     }

@@ -13,6 +13,7 @@ use crate::job::Instance;
 use crate::net::{FromWorker, Phase};
 use crate::threads::{Errand, die};
 use bytes::Bytes;
+use futures::FutureExt;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,7 +21,7 @@ use tarn_connectors::Position;
 use tarn_protocol::message::{Body, Letter, Message, Piece, ToStandby};
 use tarn_protocol::worker::{Changed, Driver, Made, Offer, Pushback};
 use tarn_protocol::{Mark, Role, TaskId, Tick, Waiver, Watermark, WorkerId};
-use tarn_state::State;
+use tarn_state::{CheckpointId, State};
 
 pub(super) struct Hands {
     pub process: Arc<Process>,
@@ -72,8 +73,13 @@ impl Hands {
 
     /// Ends all that a role does, and gives what is left: its state, with the complete changes that are yet to be applied.
     fn end(&mut self, role: Role) -> Option<Holding> {
-        let mut holding = self.holdings.remove(&role)?;
-        holding.end_loan();
+        if let Some(holding) = self.holdings.get_mut(&role) {
+            holding.end_loan();
+            // A stop ends the role a moment after the stopping point's cut is complete.
+            holding.apply_to_checkpoint(Instant::now() + RECOVERY_TIME);
+            self.take_standbys_snapshots();
+        }
+        let holding = self.holdings.remove(&role)?;
         self.process.snapshots.release(role.task, None);
         self.archive.request(Request::Retire(role));
         let Holding { mut state, mut unapplied, stale_bytes, running, .. } = holding;
@@ -89,8 +95,10 @@ impl Hands {
     /// Takes the snapshots that standbys have begun on reaching a checkpoint's cut.
     pub fn take_standbys_snapshots(&mut self) {
         for (role, holding) in &mut self.holdings {
-            if let Some((checkpoint, _snapshot)) = holding.reached_checkpoint.take() {
-                tracing::debug!("task {}'s standby has reached checkpoint {checkpoint}", role.task);
+            if let Some(((tick, snapshot), instance)) = holding.reached_checkpoint.take().zip(self.instance.as_ref()) {
+                let id = CheckpointId { instance: instance.id, tick, task: role.task };
+                let keeping = errands::keep_locally(self.process.clone(), id, false, snapshot.ready().boxed().shared());
+                self.uploads.start_keeping(role.task, Errand::start(&self.process.bulk, keeping));
             }
         }
     }
@@ -199,6 +207,13 @@ impl Driver for Hands {
     fn reuse(&mut self, former: Role, standby: Role) {
         let holding = self.holdings.remove(&former).expect("it has been set aside");
         self.holdings.insert(standby, Holding { is_joining: true, ..holding });
+    }
+
+    fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
+        let id = CheckpointId { instance: self.instance().id, tick: checkpoint, task: standby.task };
+        let work = errands::reuse(self.process.clone(), self.instance(), standby, id, self.process.local.get(id));
+        let errand = Errand::start(&self.process.bulk, work);
+        self.holdings.insert(standby, Holding::new(&self.process, standby, errand, true));
     }
 
     fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>) {
@@ -343,7 +358,11 @@ impl Driver for Hands {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
         let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 2 };
         let store = self.instance().checkpoints.of(primary.task).clone().with_upload_time(time);
+        let id = CheckpointId { instance: self.instance().id, tick: checkpoint, task: primary.task };
+        // The local copy comes first, so that it is on the disk before the checkpoint can complete and a stop end the process.
+        let keeping = errands::keep_locally(self.process.clone(), id, true, kept.clone());
         let upload = errands::upload(self.process.clone(), store, primary, checkpoint, kept, part);
+        let upload = keeping.then(|()| upload);
         self.uploads.start(primary.task, Errand::start(&self.process.bulk, upload));
     }
 
@@ -366,8 +385,8 @@ impl Driver for Hands {
         self.holding(standby).unapplied.complete(size_bytes as u64);
     }
 
-    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
-        let time = self.process.job.settings.checkpoint_interval / 4;
+    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, is_awaited: bool) {
+        let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 4 };
         self.holding(standby).snapshot_when_applied(checkpoint, time);
     }
 

@@ -135,6 +135,13 @@ impl Holding {
         self.coming_checkpoint = Some(ComingCheckpoint { cut, after_bytes: self.unapplied.complete_bytes(), time });
     }
 
+    /// Applies changes only if a checkpoint's cut is among them.
+    pub fn apply_to_checkpoint(&mut self, deadline: Instant) {
+        if self.coming_checkpoint.is_some() {
+            self.apply_until(deadline);
+        }
+    }
+
     fn snapshot_if_at_checkpoint(&mut self) {
         if let Some(state) = &mut self.state
             && let Some(coming) = self.coming_checkpoint.take_if(|coming| coming.after_bytes == 0)

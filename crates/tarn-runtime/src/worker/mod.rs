@@ -23,6 +23,7 @@ mod leftovers;
 mod liaison;
 mod links;
 mod listener;
+mod local;
 mod queries;
 mod rounds;
 mod running;
@@ -76,6 +77,7 @@ struct Process {
     ban: Mutex<Option<net::Ban>>,
     snapshots: seeding::Snapshots,
     leftovers: leftovers::Leftovers,
+    local: Arc<local::LocalCheckpoints>,
     /// A thread for each kind of waiting, so that none is held up by another: the stores on a record's way; the job's
     /// own lookups; and checkpoints. Heartbeats have a fourth.
     stores: Handle,
@@ -106,6 +108,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let (inbox, notes) = inbox::Inbox::new(&poll)?;
     let process = Arc::new(Process {
         pool: Pool::new(job.state_memory_bytes())?,
+        local: Arc::new(local::LocalCheckpoints::find(job.settings.dir.join(local::FOLDER))),
         snapshots: seeding::Snapshots::new(job.settings.rebuild_bytes_per_second),
         counters: counters::Counters::default(),
         tray: Mutex::default(),
@@ -122,6 +125,8 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         lookups,
         bulk,
     });
+    let local = process.local.clone();
+    threads::before_dying(move || local.warn_successor());
     let woken = process.clone();
     process.pool.wake_with(move || woken.inbox.wake());
     steward::start(process.clone())?;

@@ -90,7 +90,7 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
                 .for_each(|(peer, message)| rounds.worker.on_message(now, &mut rounds.hands, peer, message));
         }
         wait = rounds.finish(started, now);
-        if rounds.is_exiting && rounds.worker.may_exit(now) {
+        if rounds.is_exiting && rounds.worker.may_exit(now) && !rounds.hands.uploads.is_keeping() {
             exit("it was asked to");
         }
     }
@@ -165,6 +165,7 @@ impl Rounds {
 
     /// Does the round's work. Returns how long the next may wait for something to happen.
     fn finish(&mut self, started: Instant, heard_until: Time) -> Duration {
+        self.tell_of_local_copies();
         let Rounds { process, worker, hands, cadence, .. } = self;
         hands.is_step_time = cadence.may_step(started);
         let busy = worker.poll(process.clock.now(), hands) | std::mem::take(&mut hands.has_backlog);
@@ -220,6 +221,7 @@ impl Rounds {
         if self.meter.elapsed() >= process.job.settings.silence / 2 {
             self.take_readings();
             self.review_leftovers();
+            self.process.local.review(&self.worker, &self.process.pool, &self.process.bulk);
         }
         has_more | self.queries.tend(&self.worker, &mut self.hands.holdings)
     }
@@ -232,6 +234,12 @@ impl Rounds {
             && record.is_protected(process.job.settings.tolerate as usize);
         let tasks = process.leftovers.review(!is_whole);
         worker.on_event(process.clock.now(), hands, Event::Leftovers(tasks));
+    }
+
+    fn tell_of_local_copies(&mut self) {
+        if let Some(copies) = self.process.local.take_news() {
+            self.worker.on_event(self.process.clock.now(), &mut self.hands, Event::LocalCopies(copies));
+        }
     }
 
     fn take_readings(&mut self) {

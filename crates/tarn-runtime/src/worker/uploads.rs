@@ -9,7 +9,9 @@ use tarn_state::State;
 #[derive(Default)]
 pub(super) struct Uploads {
     errands: BTreeMap<TaskId, Errand>,
-    /// States that have no role left, but have yet to write the snapshot that an upload waits for.
+    /// Those that only keep a standby's snapshot as a local copy.
+    keeping: Vec<(TaskId, Errand)>,
+    /// States that have no role left, but have yet to write the snapshot that one of those errands waits for.
     writing: Vec<(TaskId, State)>,
 }
 
@@ -18,13 +20,24 @@ impl Uploads {
         self.errands.insert(task, upload);
     }
 
+    pub fn start_keeping(&mut self, task: TaskId, errand: Errand) {
+        self.keeping.retain(|(_, errand)| !errand.is_finished());
+        self.keeping.push((task, errand));
+    }
+
+    /// Whether a standby's local copy is still being written.
+    pub fn is_keeping(&self) -> bool {
+        self.keeping.iter().any(|(_, errand)| !errand.is_finished())
+    }
+
     pub fn cancel(&mut self, task: TaskId) {
         self.errands.remove(&task);
     }
 
     /// Leaves a state's files to `leftovers`, as soon as no upload needs the state itself.
     pub fn let_go(&mut self, leftovers: &Leftovers, task: TaskId, state: State) {
-        match self.errands.get(&task).is_some_and(|upload| !upload.is_finished()) && state.is_writing() {
+        let keeping = self.keeping.iter().filter(|(own, _)| *own == task).map(|(_, errand)| errand);
+        match keeping.chain(self.errands.get(&task)).any(|errand| !errand.is_finished()) && state.is_writing() {
             true => self.writing.push((task, state)),
             false => leftovers.keep(task, state),
         }

@@ -127,7 +127,12 @@ impl Sim {
 
     pub(crate) fn apply(&mut self, remedy: Remedy) {
         match remedy {
-            Remedy::Restart(node) => self.restart(node),
+            Remedy::Restart(node) => {
+                if self.world.setup.leaves_files && self.world.rng.bool() {
+                    self.lose_disk(node);
+                }
+                self.restart(node);
+            }
             Remedy::Resume(node) => self.resume(node),
             Remedy::Relieve(node) => self.process_mut(node).is_starved = false,
             Remedy::Lift(barrier) => {

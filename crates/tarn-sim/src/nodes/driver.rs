@@ -40,9 +40,17 @@ pub(crate) struct Holding {
     /// By channel and number.
     pub archive: BTreeMap<(usize, u64), Bytes>,
     is_inheriting: bool,
+    /// What a restore found on the worker's disk. Only the rest of the part then comes from the store.
+    local_rows: Option<Rows>,
     writer: Option<u64>,
     /// In its place, if the output store has no transactions.
     appender: Option<Appender>,
+}
+
+impl Holding {
+    fn restore(&mut self, downloaded: Rows) {
+        self.rows = self.local_rows.take().or(Some(downloaded));
+    }
 }
 
 /// A part that is being sent to the object store, which it reaches only if its worker lives for long enough.
@@ -51,12 +59,16 @@ pub(crate) struct Upload {
     call: Option<Call>,
 }
 
+/// The states of checkpoints on a worker's disk, and whether each was a primary's.
+pub(crate) type LocalCheckpoints = BTreeMap<(Tick, TaskId), (Rows, bool)>;
+
 pub(super) struct Hands<'a> {
     pub me: Node,
     pub version: u64,
     pub world: &'a mut World,
     pub holdings: &'a mut Holdings,
     pub leftovers: &'a mut BTreeSet<TaskId>,
+    pub local: &'a mut LocalCheckpoints,
     pub uploads: &'a mut BTreeMap<TaskId, Upload>,
 }
 
@@ -90,7 +102,7 @@ impl Hands<'_> {
             Cargo::Reply(Reply::Downloaded(primary, Some((rows, part))))
                 if self.holdings.get(&primary).is_some_and(|holding| holding.is_inheriting) =>
             {
-                self.holding(primary).rows = Some(rows);
+                self.holding(primary).restore(rows);
                 Ok(Some(Event::Inherited(primary, memo_at_rest(&part).map_err(|reason| (primary, reason))?)))
             }
             Cargo::Reply(reply) => Ok(self.take_reply(from, reply)),
@@ -122,7 +134,7 @@ impl Hands<'_> {
                 appender(self.holdings, sink, writer)?.on_waited(self.world, order)
             }
             Reply::Downloaded(primary, Some((rows, part))) => {
-                self.holdings.get_mut(&primary)?.rows = Some(rows);
+                self.holdings.get_mut(&primary)?.restore(rows);
                 self.world.call(self.me, Call::ReadLedger(primary, Some(part)));
                 None
             }
@@ -156,6 +168,18 @@ impl Hands<'_> {
 
     fn begin(&mut self, role: Role, holding: Holding) {
         assert!(self.holdings.insert(role, holding).is_none(), "a role starts once");
+    }
+
+    fn keep_locally(&mut self, task: TaskId, checkpoint: Tick, rows: Rows, is_primarys: bool) {
+        if self.world.setup.leaves_files {
+            self.local.insert((checkpoint, task), (rows, is_primarys));
+        }
+    }
+
+    fn open_local(&mut self, task: TaskId, checkpoint: Tick) -> Option<Rows> {
+        let (rows, _) = self.local.get(&(checkpoint, task))?;
+        self.world.note(Moment::RestoredLocally, Some(task));
+        Some(rows.clone())
     }
 
     fn check_split(&mut self, what: &str, frames: &[Bytes], limit_bytes: usize) {
@@ -215,16 +239,30 @@ impl Driver for Hands<'_> {
         self.later(self.me, Cargo::Reply(Reply::Event(Event::CaughtUp(standby))));
     }
 
+    fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
+        let (rows, _) = self.local.get(&(checkpoint, standby.task)).expect("a copy that was offered is needed").clone();
+        self.leftovers.remove(&standby.task);
+        self.begin(standby, Holding { rows: Some(rows), ..Holding::default() });
+        self.later(self.me, Cargo::Reply(Reply::Event(Event::CaughtUp(standby))));
+    }
+
+    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, _: bool) {
+        if let Some(rows) = self.holding(standby).rows.clone() {
+            self.keep_locally(standby.task, checkpoint, rows, false);
+        }
+    }
+
     fn restore(&mut self, primary: Role, checkpoint: Tick, _: Option<&tarn_protocol::Waiver>) {
-        let is_empty = checkpoint == Tick::ZERO;
-        self.begin(primary, Holding { rows: is_empty.then(Rows::new), ..Holding::default() });
+        let (is_empty, local_rows) = (checkpoint == Tick::ZERO, self.open_local(primary.task, checkpoint));
+        self.begin(primary, Holding { rows: is_empty.then(Rows::new), local_rows, ..Holding::default() });
         let call = if is_empty { Call::ReadLedger(primary, None) } else { Call::Download(primary, checkpoint) };
         self.world.call(self.me, call);
     }
 
     /// Every version of the simulated job has the same tasks, so each inherits from its namesake.
     fn inherit(&mut self, primary: Role, _: &str, checkpoint: Tick) {
-        self.begin(primary, Holding { is_inheriting: true, ..Holding::default() });
+        let local_rows = self.open_local(primary.task, checkpoint);
+        self.begin(primary, Holding { is_inheriting: true, local_rows, ..Holding::default() });
         self.world.call(self.me, Call::Download(primary, checkpoint));
     }
 
@@ -366,6 +404,7 @@ impl Driver for Hands<'_> {
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
         let holding = self.holding(primary);
         let rows = holding.snapshots.get(&checkpoint).expect("only a kept snapshot is uploaded").clone();
+        self.keep_locally(primary.task, checkpoint, rows.clone(), true);
         let call = Some(Call::Upload(primary, checkpoint, rows, part));
         self.uploads.insert(primary.task, Upload { checkpoint, call });
         let delay = self.world.up_to(self.world.setup.upload_time / if is_awaited { 4 } else { 1 });

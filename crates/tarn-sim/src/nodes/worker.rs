@@ -1,12 +1,12 @@
 //! A worker process: its rounds and its heartbeats.
 
-use super::driver::{Hands, Holdings, ROOM_BYTES, Upload};
+use super::driver::{Hands, Holdings, LocalCheckpoints, ROOM_BYTES, Upload};
 use super::{Life, Process};
 use crate::FailureKind;
 use crate::world::{Cargo, Due, Node, Reply, Store, World};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tarn_protocol::message::{Broker, Effort, Hearing, Reach, Report};
+use tarn_protocol::message::{Broker, Effort, Hearing, LocalCopies, Reach, Report};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{CoordinatorId, Member, TaskId, Time, Worker, WorkerId};
 
@@ -21,6 +21,7 @@ pub(crate) struct WorkerNode {
     pub machine: Worker,
     pub holdings: Holdings,
     leftovers: BTreeSet<TaskId>,
+    pub local: LocalCheckpoints,
     uploads: BTreeMap<TaskId, Upload>,
     index: usize,
     has_turn_coming: bool,
@@ -46,6 +47,7 @@ impl WorkerNode {
             machine: Worker::new(id, world.setup.config.clone(), world.setup.topology.clone()),
             holdings: Holdings::default(),
             leftovers: BTreeSet::new(),
+            local: LocalCheckpoints::new(),
             uploads: BTreeMap::new(),
             index,
             has_turn_coming: false,
@@ -113,6 +115,7 @@ impl WorkerNode {
             world,
             holdings: &mut self.holdings,
             leftovers: &mut self.leftovers,
+            local: &mut self.local,
             uploads: &mut self.uploads,
         };
         for (from, cargo) in self.process.inbox.drain(..) {
@@ -133,6 +136,10 @@ impl WorkerNode {
         }
         let leftovers = Event::Leftovers(hands.leftovers.iter().copied().collect());
         machine.on_event(now, &mut hands, leftovers);
+        let instance = hands.world.stores.record.assignment.instance;
+        hands.local.retain(|(checkpoint, task), _| machine.needs_local_copy(instance, *checkpoint, *task));
+        let local = Event::LocalCopies(describe(hands.local, instance));
+        machine.on_event(now, &mut hands, local);
         let busy = machine.poll(now, &mut hands);
         let (report, leader) = (machine.report(now), Node::Coordinator(machine.record().assignment.leader.0 as usize));
         let to_all = std::mem::take(&mut self.heartbeat_is_due);
@@ -182,4 +189,12 @@ impl WorkerNode {
             tasks: primaries.filter_map(cost).collect(),
         }
     }
+}
+
+fn describe(local: &LocalCheckpoints, instance: u64) -> Vec<LocalCopies> {
+    let mut by_checkpoint = BTreeMap::<_, Vec<_>>::new();
+    for ((checkpoint, task), (_, is_primarys)) in local {
+        by_checkpoint.entry(*checkpoint).or_default().push((*task, *is_primarys));
+    }
+    by_checkpoint.into_iter().map(|(checkpoint, tasks)| LocalCopies { instance, checkpoint, tasks }).collect()
 }

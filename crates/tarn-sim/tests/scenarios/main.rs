@@ -6,6 +6,7 @@ mod corners;
 mod evictions;
 mod found;
 mod links;
+mod local;
 mod operations;
 mod pace;
 mod pairs;

@@ -59,7 +59,7 @@ pub(crate) fn take(dir: &Path) -> Result<Listing> {
 }
 
 /// Passes exactly `size_bytes` to `sink`, a piece at a time, and returns their checksum.
-pub(super) fn pump(
+pub(crate) fn pump(
     from: &mut impl Read,
     size_bytes: u64,
     blame: impl Fn(io::Error) -> Error,

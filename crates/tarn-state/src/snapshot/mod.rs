@@ -1,8 +1,10 @@
 //! A task's whole state at one moment, as a folder of immutable files.
 
 pub(crate) mod listing;
+mod local;
 mod transfer;
 
+pub use local::{CheckpointId, LocalCheckpoint};
 pub(crate) use transfer::Arrival;
 
 use crate::checkpoints::Copies;

@@ -22,6 +22,16 @@ impl State {
     ///
     /// If the rows fit in memory they are all loaded. If not they are left on disk, since nothing tells which are hot.
     pub fn open(pool: &Pool, dir: PathBuf) -> Result<State> {
+        let mut state = State::open_cold(pool, dir)?;
+        if !state.holds_all && state.cache.rows() == 0 {
+            state.holds_all = state.load_tables()?;
+            state.report_memory();
+        }
+        Ok(state)
+    }
+
+    /// The same, but the rows of a state that has spilled are left on disk even if they would fit.
+    pub(crate) fn open_cold(pool: &Pool, dir: PathBuf) -> Result<State> {
         let listing = listing::take(&dir)?.into_iter();
         let files = listing.map(|(listed, object)| SnapshotFile { listed, copies: Copies::downloaded_from(object) });
         let files: Vec<_> = files.collect();
@@ -31,8 +41,7 @@ impl State {
             state.load_dumps(files)?;
         } else {
             state.store.adopt_rocks(files)?;
-            state.sweeps = Sweeps::new(true);
-            state.holds_all = state.load_tables()?;
+            (state.sweeps, state.holds_all) = (Sweeps::new(true), false);
         }
         state.report_memory();
         Ok(state)

@@ -22,6 +22,10 @@ pub(crate) fn is_dump(name: &str) -> bool {
     name.ends_with(DUMP_SUFFIX)
 }
 
+pub(crate) fn is_table(name: &str) -> bool {
+    name.ends_with(TABLE_SUFFIX)
+}
+
 pub(super) fn snapshot_folder(dir: &Path) -> Folder {
     Folder::own(folder::sibling(dir, "snapshot"))
 }

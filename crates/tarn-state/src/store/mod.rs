@@ -5,7 +5,7 @@ mod manifest;
 mod reading;
 mod rocks;
 
-pub(crate) use files::is_dump;
+pub(crate) use files::{is_dump, is_table};
 pub(crate) use reading::Reading;
 pub(crate) use rocks::{Rocks, Scan};
 

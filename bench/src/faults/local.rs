@@ -1,0 +1,144 @@
+//! Cases in which a rollback should find its checkpoint on the workers' own disks.
+
+use super::RUN_UP;
+use crate::rig::{Status, Worker};
+use crate::run::{Options, Report, Run};
+use anyhow::{Result, ensure};
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// What a worker logs for each task that it downloads.
+const DOWNLOADS: &str = "is not on this disk";
+/// Where in its folder it keeps its local copies.
+const FOLDER: &str = "local-checkpoints";
+
+/// Four workers whose cards do not fit in their memory, unless the options ask for a size of their own.
+fn spilling(mut options: Options) -> Options {
+    options.engine.workers.get_or_insert(4);
+    if options.preload.is_none() {
+        (options.parameters.profile_bytes, options.shape.cards, options.preload) = (2048, 70_000, Some(10_000));
+        options.engine.checkpoint_interval = Duration::from_secs(5);
+        options.engine.extra_flags.push("--memory=96MiB".to_owned());
+    }
+    options
+}
+
+/// Waits until every copy of every task has been in its place for the whole of the last checkpoint.
+fn await_copies(run: &Run) -> Result<Status> {
+    loop {
+        let epoch = run.engine.await_settled()?.epoch;
+        run.engine.await_checkpoint()?;
+        run.engine.await_checkpoint()?;
+        run.hold(RUN_UP)?;
+        let status = run.engine.status()?;
+        if status.epoch == epoch {
+            return Ok(status);
+        }
+    }
+}
+
+pub fn recovery(name: &str, options: Options) -> Result<Report> {
+    Run::conduct(name, &spilling(options), |run| {
+        let before = await_copies(run)?;
+        run.kill_everything()?;
+        expect_nothing_moved(run, &before)?;
+
+        let before = await_copies(run)?;
+        let parallelism = before.primaries().map(|(_, task)| task.index + 1).max().unwrap_or(1);
+        run.strike("tarn stop, and a new start", |run| {
+            run.engine.command("stop")?;
+            run.engine.relaunch(parallelism)?;
+            run.engine.await_status("the job to run again", Status::is_running)
+        })?;
+        expect_nothing_moved(run, &before)?;
+
+        let before = await_copies(run)?;
+        let victims = before.holders_of("score")?;
+        let is_victim = |worker: &&Worker| victims.iter().any(|victim| victim.name == worker.name);
+        let survivors = || before.workers.iter().filter(|worker| !is_victim(worker)).flat_map(|worker| &worker.tasks);
+        let lost = before.primaries().filter(|(_, task)| !survivors().any(|copy| copy.is(task))).count();
+        ensure!(run.destroy(&victims)?.rollbacks() > 0, "a task lost every copy, yet the job did not roll back");
+        run.engine.await_checkpoint()?;
+        let (downloads, size_bytes) =
+            (run.engine.count_in_logs(DOWNLOADS), run.engine.watch().counter("downloaded_bytes"));
+        ensure!(downloads == lost && size_bytes > 0, "{lost} tasks were lost, and {downloads} downloaded");
+        run.note(format!(
+            "{lost} of {} tasks had no copy left, and downloaded {size_bytes} bytes",
+            before.primaries().count()
+        ));
+        Ok(())
+    })
+}
+
+/// After a start of new processes: no primary has downloaded anything, and no standby has been sent a snapshot.
+fn expect_nothing_moved(run: &Run, before: &Status) -> Result<()> {
+    let status = run.engine.await_checkpoint()?;
+    let sum = |name| status.workers.iter().map(|worker| worker.counter(name)).sum::<u64>();
+    let [restores, downloaded, copied] = ["local_restores", "downloaded_bytes", "copied_bytes"].map(sum);
+    let copies: usize = before.workers.iter().map(|worker| worker.tasks.len()).sum();
+    ensure!(
+        (restores, downloaded, copied) == (copies as u64, 0, 0),
+        "{restores} of {copies} copies came from local disks; {downloaded} bytes were downloaded and {copied} copied"
+    );
+    Ok(())
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    /// Nothing shows it until that block is read.
+    OneBitOfEachTable,
+    TruncatedTables,
+    OneBitOfEachOtherFile,
+}
+
+pub fn damage(name: &str, options: Options) -> Result<Report> {
+    Run::conduct(name, &spilling(options), |run| {
+        for damage in [Damage::OneBitOfEachTable, Damage::TruncatedTables, Damage::OneBitOfEachOtherFile] {
+            let before = await_copies(run)?;
+            let folders = before.workers.iter().map(|worker| Ok(run.engine.folder(worker)?.join(FOLDER)));
+            let (folders, watch) = (folders.collect::<Result<Vec<_>>>()?, run.engine.watch());
+            let (downloads, exits) = (run.engine.count_in_logs(DOWNLOADS), run.engine.count_in_logs("exiting: "));
+            run.strike(&format!("SIGKILL to everything, and {damage:?} in every local copy"), |run| {
+                run.engine.kill_everything()?;
+                folders.iter().try_for_each(|folder| inflict(damage, folder))?;
+                run.engine.launch()?;
+                let has_downloaded = |_: &Status| run.engine.count_in_logs(DOWNLOADS) > downloads;
+                run.engine.await_status("a checkpoint to be downloaded", has_downloaded)
+            })?;
+            await_copies(run)?;
+            let exits = run.engine.count_in_logs("exiting: ") - exits;
+            let allowed = if matches!(damage, Damage::OneBitOfEachTable) { folders.len() } else { 0 };
+            ensure!(exits <= allowed, "{damage:?} made workers exit {exits} times");
+            let has_counted = run.engine.watch().counter("downloaded_bytes") > watch.counter("downloaded_bytes");
+            ensure!(has_counted, "no worker counted its download");
+        }
+        Ok(())
+    })
+}
+
+fn inflict(damage: Damage, folder: &Path) -> Result<()> {
+    // A second flip, through another name, would mend it.
+    let mut files = BTreeMap::<u64, PathBuf>::new();
+    for copy in fs::read_dir(folder)?.flatten().filter_map(|entry| fs::read_dir(entry.path()).ok()) {
+        files.extend(copy.flatten().filter_map(|file| Some((file.metadata().ok()?.ino(), file.path()))));
+    }
+    let is_target = |path: &&PathBuf| {
+        let is_table = path.extension().is_some_and(|it| it == "sst");
+        let is_manifest = path.ends_with("checkpoint.manifest");
+        path.is_file() && !is_manifest && is_table != matches!(damage, Damage::OneBitOfEachOtherFile)
+    };
+    ensure!(files.values().any(|path| is_target(&path)), "{} has nothing for {damage:?}", folder.display());
+    for path in files.values().filter(is_target) {
+        let file = File::options().read(true).write(true).open(path)?;
+        let (middle, mut byte) = (file.metadata()?.len() / 2, [0]);
+        file.read_exact_at(&mut byte, middle)?;
+        match damage {
+            Damage::TruncatedTables => file.set_len(middle)?,
+            _ => file.write_all_at(&[byte[0] ^ 1], middle)?,
+        }
+    }
+    Ok(())
+}

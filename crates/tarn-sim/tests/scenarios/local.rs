@@ -1,0 +1,63 @@
+//! Rule 9: a rollback restores from workers' own disks what they have.
+
+use super::*;
+use tarn_protocol::Mark;
+use tarn_sim::Moment;
+
+const TASKS: [TaskId; 3] = [SOURCE, MIDDLE, SINK];
+
+/// One in which every copy of every task has the last checkpoint.
+fn checkpointed() -> Sim {
+    let mut sim = Sim::protected(Setup { leaves_files: true, ..chain(1) });
+    (0..2).for_each(|_| sim.run_until_next(Moment::Checkpoint));
+    sim
+}
+
+fn names_of_copies(sim: &Sim, task: TaskId) -> Vec<String> {
+    let assignment = &sim.record().assignment;
+    assignment.tasks[task.index()].workers().map(|worker| assignment.member(worker).unwrap().name.clone()).collect()
+}
+
+#[test]
+fn after_every_worker_has_restarted_each_copy_is_where_it_was_and_needs_no_snapshot() {
+    let mut sim = checkpointed();
+    let before = TASKS.map(|task| names_of_copies(&sim, task));
+    sim.hold(Packet::fetches_snapshot);
+    let workers: Vec<Node> = sim.living().into_iter().filter(|node| node.is_worker()).collect();
+    workers.iter().for_each(|worker| sim.crash(*worker));
+    workers.iter().for_each(|worker| sim.restart(*worker));
+    sim.run_until_next(Moment::Rollback);
+    sim.run_until_protected();
+    assert_eq!(TASKS.map(|task| names_of_copies(&sim, task)), before);
+    assert_eq!((sim.count(Moment::RestoredLocally), sim.count(Mark::BeganAtCheckpoint)), (3, 3));
+    sim.crash(sim.primary(MIDDLE));
+    sim.run_until_task(MIDDLE, Mark::WentLive);
+}
+
+#[test]
+fn only_a_task_that_has_lost_every_disk_is_downloaded() {
+    let mut sim = checkpointed();
+    let heir = sim.standbys(SINK)[0];
+    sim.crash(sim.primary(SINK));
+    sim.crash_every_copy(MIDDLE);
+    sim.run_until_next(Moment::Rollback);
+    assert_eq!(sim.primary(SINK), heir);
+    sim.run_until_task(MIDDLE, Mark::WentLive);
+    assert_eq!(sim.count(Moment::RestoredLocally), 2);
+    sim.finish();
+}
+
+#[test]
+fn a_standby_that_has_restarted_returns_from_its_checkpoint() {
+    let mut sim = checkpointed();
+    let standby = sim.standbys(MIDDLE)[0];
+    let copies = sim.hold(Packet::fetches_snapshot);
+    sim.crash(standby);
+    sim.restart(standby);
+    sim.run_until_task(MIDDLE, Mark::BeganAtCheckpoint);
+    sim.run_until_protected();
+    sim.lift(copies);
+    sim.crash(sim.primary(MIDDLE));
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
