@@ -105,6 +105,8 @@ pub enum Safeguard {
     FormerParts,
     /// Rule 6: a part builds on an earlier checkpoint only once no other can complete between the two.
     KnownBase,
+    /// Rule 9: a standby's local copy of a checkpoint is made when it has applied all of that cut.
+    StandbyAtCut,
     /// A job stops only at a cut at which nothing is in flight.
     RestBeforeStop,
     /// Rule 10: a new incarnation ends the log that it inherited with a seal.

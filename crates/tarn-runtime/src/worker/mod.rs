@@ -23,6 +23,7 @@ mod leftovers;
 mod liaison;
 mod links;
 mod listener;
+mod local;
 mod queries;
 mod rounds;
 mod running;
@@ -77,6 +78,7 @@ struct Process {
     snapshots: seeding::Snapshots,
     uploaded: Arc<tarn_state::Uploaded>,
     leftovers: leftovers::Leftovers,
+    local: Arc<local::LocalCheckpoints>,
     /// A thread for each kind of waiting, so that none is held up by another: the stores on a record's way; the job's
     /// own lookups; and checkpoints. Heartbeats have a fourth.
     stores: Handle,
@@ -107,6 +109,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let (inbox, notes) = inbox::Inbox::new(&poll)?;
     let process = Arc::new(Process {
         pool: Pool::new(job.state_memory_bytes())?,
+        local: Arc::new(local::LocalCheckpoints::find(job.settings.dir.join(local::FOLDER))),
         snapshots: seeding::Snapshots::new(job.settings.rebuild_bytes_per_second),
         uploaded: Arc::default(),
         counters: counters::Counters::default(),
@@ -124,6 +127,8 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         lookups,
         bulk,
     });
+    let local = process.local.clone();
+    threads::before_dying(move || local.warn_successor());
     let woken = process.clone();
     process.pool.wake_with(move || woken.inbox.wake());
     steward::start(process.clone())?;

@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 
 /// A chain sends the changed rows twice, now and later in the state's own files. So it is used only if the files that
 /// the store lacks are this many times as large.
-const SAVING_MIN: u64 = 4;
+const SAVING_MIN: u64 = 2;
 /// How many checkpoints may add to one chain.
 const LINKS_MAX: usize = 64;
 

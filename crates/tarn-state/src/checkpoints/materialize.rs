@@ -6,6 +6,7 @@ use crate::error::Result;
 use crate::snapshot::Snapshot;
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio::sync::Notify;
 
 /// The files that a primary's last part did without. Clones are the same.
@@ -18,6 +19,7 @@ pub struct Materializer(Arc<Shared>);
 struct Shared {
     /// Only for as long as the store lacks some of it, since it keeps files on the disk.
     latest: Mutex<Option<Snapshot>>,
+    has_begun: AtomicBool,
     news: Notify,
 }
 
@@ -25,12 +27,13 @@ impl Materializer {
     /// Turns to a snapshot whose part has been uploaded, once it has finished the file that it is sending.
     pub fn follow(&self, snapshot: Snapshot) {
         *self.0.latest.lock() = Some(snapshot);
+        self.0.has_begun.store(true, Relaxed);
         self.0.news.notify_one();
     }
 
-    /// Whether the store has all the files.
-    pub fn is_idle(&self) -> bool {
-        self.unfinished().is_none()
+    /// Whether the store has all the files of this primary's last snapshot. It has none at first.
+    pub fn has_caught_up(&self) -> bool {
+        self.0.has_begun.load(Relaxed) && self.unfinished().is_none()
     }
 
     fn unfinished(&self) -> Option<Snapshot> {
@@ -59,8 +62,8 @@ impl Materializer {
 }
 
 impl Rate {
-    /// For all of a worker's files together: 5 GB take two minutes.
+    /// For all of a worker's files together: well above what a busy worker's compactions write, or it would never catch up.
     pub(super) fn of_background() -> Rate {
-        Rate::steady(40e6)
+        Rate::steady(80e6)
     }
 }

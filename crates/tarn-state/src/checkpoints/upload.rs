@@ -2,7 +2,7 @@
 
 use super::layout::{Contents, Part};
 use super::send::{Lane, Rate};
-use super::{Checkpoints, TRANSFERS_MAX, blocking, chain, unavailable};
+use super::{Checkpoints, Materializer, TRANSFERS_MAX, blocking, chain, unavailable};
 use crate::error::Result;
 use crate::sealed::seal;
 use crate::snapshot::listing::Listed;
@@ -24,7 +24,7 @@ pub(super) const INLINE_BYTES_MAX: u64 = 16 << 10;
 pub struct Uploaded {
     /// Parts, and what they had to wait for.
     pub awaited_bytes: AtomicU64,
-    /// What [materializers](crate::Materializer) have sent.
+    /// What [materializers](Materializer) have sent.
     pub background_bytes: AtomicU64,
     /// How many parts were chains.
     pub chained_parts: AtomicU64,
@@ -52,7 +52,8 @@ impl Checkpoints {
     /// Stores what is needed to make `snapshot` and `meta` the task's part of checkpoint `tick`. Files that the store
     /// already has are not sent again, so it is safe and cheap to repeat after a failure.
     ///
-    /// `base` must be the last checkpoint that ever completes before `tick`, or [`Tick::ZERO`] if none does.
+    /// `base` must be the last checkpoint that ever completes before `tick`, or [`Tick::ZERO`] if none does. The part may
+    /// be a chain until the primary's `materializer` has caught up. From then on the store lacks only one interval's files.
     pub async fn upload_files(
         &self,
         task: TaskId,
@@ -60,7 +61,9 @@ impl Checkpoints {
         base: Tick,
         snapshot: &Snapshot,
         meta: Bytes,
+        materializer: &Materializer,
     ) -> Result<ReadyPart> {
+        let may_chain = !materializer.has_caught_up();
         let is_large = |file: &SnapshotFile| file.listed.size_bytes > INLINE_BYTES_MAX;
         let changed = snapshot.keys_since(base);
         let former = changed.as_ref().map_or(task, |(keys, _)| keys.task);
@@ -70,7 +73,8 @@ impl Checkpoints {
         let unsent = snapshot.files().iter().filter(|file| file.copies.owed().is_some());
         let unsent_bytes = unsent.map(|file| file.listed.size_bytes).sum();
 
-        let (files, reserved) = if !Rate::is_slight(unsent_bytes, self.upload_time)
+        let (files, reserved) = if may_chain
+            && !Rate::is_slight(unsent_bytes, self.upload_time)
             && let Some((base, (keys, pool))) = base.part.zip(changed)
             && let Some(link) = chain::next_link(&base, snapshot, keys.row_bytes(), unsent_bytes)
         {
@@ -96,10 +100,10 @@ impl Checkpoints {
         Ok(())
     }
 
-    /// [`upload_files`](Checkpoints::upload_files) and [`upload_part`](Checkpoints::upload_part), for a caller that
-    /// does not try again.
+    /// [`upload_files`](Checkpoints::upload_files) and [`upload_part`](Checkpoints::upload_part), for a new primary
+    /// that does not try again.
     pub async fn upload(&self, task: TaskId, tick: Tick, base: Tick, snapshot: &Snapshot, meta: Bytes) -> Result<()> {
-        self.upload_part(&self.upload_files(task, tick, base, snapshot, meta).await?).await
+        self.upload_part(&self.upload_files(task, tick, base, snapshot, meta, &Materializer::default()).await?).await
     }
 
     async fn upload_file(

@@ -2,8 +2,10 @@
 
 pub(crate) mod delta;
 pub(crate) mod listing;
+mod local;
 mod transfer;
 
+pub use local::{CheckpointId, LocalCheckpoint};
 pub(crate) use transfer::Arrival;
 
 use crate::checkpoints::Copies;
@@ -12,7 +14,7 @@ use crate::error::{Error, Result};
 use crate::folder::Folder;
 use crate::key_log::{KeysSince, LoggedKeys};
 use crate::pool::Pool;
-use listing::Listed;
+use listing::{Listed, Listing};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tarn_protocol::Tick;
@@ -73,6 +75,11 @@ impl Snapshot {
 
     pub(crate) fn files(&self) -> &[SnapshotFile] {
         &self.files
+    }
+
+    /// Its files, each with the object that last held it.
+    fn listing(&self) -> Listing {
+        self.files.iter().map(|file| (file.listed.clone(), file.copies.stored().map(String::from))).collect()
     }
 
     pub(crate) fn path(&self) -> &Path {

@@ -1,7 +1,7 @@
 //! A snapshot as a stream: the sealed list of its files, their bytes in that order, and then its sealed log of keys.
 
+use super::Snapshot;
 use super::listing::{self, Listed, Listing, pump};
-use super::{Snapshot, SnapshotFile};
 use crate::disk::BulkWriter;
 use crate::error::{At, Error, Result};
 use crate::key_log::LoggedKeys;
@@ -13,8 +13,7 @@ use std::path::Path;
 impl Snapshot {
     /// Writes the snapshot to a stream, to seed a new standby. Blocks.
     pub fn send(&self, to: &mut impl Write) -> Result<()> {
-        let with_object = |file: &SnapshotFile| (file.listed.clone(), file.copies.stored().map(String::from));
-        sealed::send(to, &self.files().iter().map(with_object).collect::<Listing>())?;
+        sealed::send(to, &self.listing())?;
         for file in self.files() {
             file.listed
                 .forward(&self.disk, &self.path_of(file), |piece| to.write_all(piece).map_err(Error::transfer))?;

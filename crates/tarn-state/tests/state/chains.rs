@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tarn_protocol::{TaskId, Tick};
-use tarn_state::{Checkpoints, Materializer, Snapshot, State, Uploaded};
+use tarn_state::{CheckpointId, Checkpoints, LocalCheckpoint, Materializer, Snapshot, State, Uploaded};
 
 const KEYS: u32 = 4000;
 /// Half of what those keys take.
@@ -140,7 +140,7 @@ impl Task {
         let materializer = Materializer::default();
         materializer.follow(snapshot.clone());
         for _ in 0..files {
-            if materializer.is_idle() {
+            if materializer.has_caught_up() {
                 return;
             }
             materializer.send_next(&self.store).await.unwrap();
@@ -247,6 +247,35 @@ async fn a_task_that_an_upgrade_has_renumbered_uses_the_files_that_it_had() {
     let worker = Worker::new(ROOMY);
     task.store.download(heir, cut, &worker.dir()).await.unwrap();
     verify(&mut worker.open().unwrap(), 0..KEYS, 1).unwrap();
+}
+
+#[tokio::test]
+async fn a_state_from_a_local_copy_sends_no_file_again_if_it_was_the_primarys_and_is_a_chain_if_not() {
+    for (memory_bytes, is_primarys) in [(ROOMY, true), (ROOMY, false), (SPILLING, true), (SPILLING, false)] {
+        let (mut task, worker) = (Task::new(Place::folder(), memory_bytes).await, Worker::new(memory_bytes));
+        let id = CheckpointId { instance: 1, tick: task.next_cut(), task: TASK };
+        let [standbys, primarys] = [&mut task.standby, &mut task.primary].map(|state| snapshot_at(state, id.tick));
+        let kept = if is_primarys { &primarys } else { &standbys };
+        let copy = LocalCheckpoint::of_snapshot(worker.disk.path(), id, is_primarys, kept).unwrap();
+        task.store.upload_files(TASK, id.tick, task.complete[0].0, &primarys, META, &caught_up()).await.unwrap();
+        task.complete(id.tick, &primarys).await;
+        copy.note_objects(kept);
+
+        task.primary = copy.open(&worker.pool, worker.dir()).unwrap();
+        task.change(0..20, 2);
+        let chained_parts = task.uploaded.chained_parts.load(Relaxed);
+        let (snapshot, uploaded_bytes) = task.checkpoint().await;
+        assert!(uploaded_bytes < snapshot.size_bytes() / 10);
+        assert_eq!(task.uploaded.chained_parts.load(Relaxed) == chained_parts, is_primarys);
+        task.restore().await.unwrap();
+    }
+}
+
+/// One for a primary that has been checkpointing for a while, and so makes no chain.
+fn caught_up() -> Materializer {
+    let (materializer, worker) = (Materializer::default(), Worker::new(ROOMY));
+    materializer.follow(snapshot(&mut worker.create()));
+    materializer
 }
 
 /// Anything may happen between checkpoints, uploads and prunings may be late, and the last complete checkpoint must
