@@ -14,6 +14,7 @@ use std::time::Duration;
 const DOWNLOADS: &str = "is not on this disk";
 /// Where in its folder it keeps its local copies.
 const FOLDER: &str = "local-checkpoints";
+const MANIFEST: &str = "checkpoint.manifest";
 
 /// Four workers whose cards do not fit in their memory, unless the options ask for a size of their own.
 fn spilling(mut options: Options) -> Options {
@@ -119,6 +120,16 @@ pub fn damage(name: &str, options: Options) -> Result<Report> {
     })
 }
 
+/// Removes the files of a running worker's local copies, but for those that it is still making.
+pub fn empty_copies(run: &Run, worker: &Worker) -> Result<()> {
+    let copies = fs::read_dir(run.engine.folder(worker)?.join(FOLDER)).into_iter().flatten().flatten();
+    for copy in copies.map(|entry| entry.path()).filter(|copy| copy.join(MANIFEST).exists()) {
+        // The worker may be removing them too.
+        fs::read_dir(copy).into_iter().flatten().flatten().for_each(|file| _ = fs::remove_file(file.path()));
+    }
+    Ok(())
+}
+
 fn inflict(damage: Damage, folder: &Path) -> Result<()> {
     // A second flip, through another name, would mend it.
     let mut files = BTreeMap::<u64, PathBuf>::new();
@@ -127,7 +138,7 @@ fn inflict(damage: Damage, folder: &Path) -> Result<()> {
     }
     let is_target = |path: &&PathBuf| {
         let is_table = path.extension().is_some_and(|it| it == "sst");
-        let is_manifest = path.ends_with("checkpoint.manifest");
+        let is_manifest = path.ends_with(MANIFEST);
         path.is_file() && !is_manifest && is_table != matches!(damage, Damage::OneBitOfEachOtherFile)
     };
     ensure!(files.values().any(|path| is_target(&path)), "{} has nothing for {damage:?}", folder.display());

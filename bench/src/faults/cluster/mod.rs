@@ -120,9 +120,11 @@ fn expect_no_recovery(aftermath: &Aftermath) -> Result<()> {
     Ok(())
 }
 
-/// Destroys every copy of a task, so that the job must restore its checkpoint and replay its ledger.
+/// Destroys every copy of a task, and empties the other workers' local copies of checkpoints, so that the job must
+/// restore its whole checkpoint from the store and replay its ledger.
 fn force_rollback(run: &mut Run) -> Result<()> {
     let status = run.engine.await_settled()?;
+    status.workers.iter().try_for_each(|worker| super::local::empty_copies(run, worker))?;
     let aftermath = run.destroy(&status.holders_of("merchant")?)?;
     ensure!(aftermath.rollbacks() > 0, "every copy of a task was destroyed, yet the job did not roll back");
     Ok(())
