@@ -14,8 +14,10 @@ pub struct Step {
     pub by: Epoch,
     /// When, in logical time.
     pub tick: Tick,
-    /// For each frame that it consumed, in order, the input that it came from.
+    /// For each frame that it read, in order, the input that it came from.
     pub inputs: Vec<u32>,
+    /// See [`Made::leaves_frame`](crate::worker::Made::leaves_frame).
+    pub leaves_frame: bool,
     /// The driver's own decisions: the clock, the seed, source offsets and lookup answers. Empty only in a seal.
     pub choices: Bytes,
     /// Of its output.
@@ -35,9 +37,14 @@ impl Step {
         self.choices.is_empty()
     }
 
+    /// The inputs of the frames that it read to their ends.
+    pub(crate) fn consumed(&self) -> &[u32] {
+        if self.leaves_frame { &[] } else { &self.inputs }
+    }
+
     /// Roughly its size on the wire.
     pub(crate) fn size_bytes(&self) -> usize {
-        12 + self.inputs.len() + self.choices.len() + self.witnesses.len()
+        13 + self.inputs.len() + self.choices.len() + self.witnesses.len()
     }
 }
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tarn_connectors::{Message, StartingOffsets, StreamId, Table, TokenProvider};
 use tarn_protocol::{Topology, Vertex, VertexId, Watermark, Watermarks};
@@ -191,7 +191,8 @@ pub trait Stages {
     fn event_progress(&self) -> EventProgress;
 
     /// Replay is over: start the lookups that are still unanswered. Until now no service may be called.
-    fn go_live(&mut self);
+    /// `now_us` is what a step's clock would read.
+    fn go_live(&mut self, now_us: u64);
 
     /// Whether it can take a live step at all. False while a sink waits for a schema registry.
     fn can_step(&self) -> bool;
@@ -225,6 +226,13 @@ pub trait Stages {
     /// The keys of the rows that a step would probably resolve for this frame of [`StepInput::frames`]. Those that
     /// are not in the frame itself are kept in `made`, which starts empty.
     fn keys_of<'a>(&self, from: VertexId, frame: &'a [u8], made: &'a mut Vec<Vec<u8>>) -> Vec<&'a [u8]>;
+
+    /// The frame with its records in the order in which a step processes them, unless they are so already.
+    fn sorted(&self, from: VertexId, frame: &[u8]) -> Option<Vec<u8>>;
+
+    /// The length of the fewest whole records, at the start of what is left of a [sorted](Stages::sorted) frame, that
+    /// have `least_bytes`. Those records are a frame too, and so is the rest.
+    fn part_bytes(&self, from: VertexId, rest: &[u8], least_bytes: usize) -> usize;
 
     /// Takes one step. Given the same state and input, it must write the same bytes to `output`.
     fn run(&mut self, input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure>;
@@ -311,8 +319,8 @@ pub struct StepInput<'a> {
     pub answers: &'a [u8],
     /// For a source, the messages to process, in order.
     pub messages: &'a [Fetched<'a>],
-    /// For any other task, the frames to process, in order, each with the vertex that sent it. A frame is exactly
-    /// what one step of one upstream task put in its channel to this task.
+    /// For any other task, the frames to process, in order, each with the vertex that sent it. A frame is what
+    /// one step of one upstream task put in its channel to this task, or a [part](Stages::part_bytes) of that.
     pub frames: &'a [(VertexId, &'a [u8])],
     /// For a source that goes by event time: all its partitions, when they are first known and whenever they change.
     pub shares: Option<&'a [Share]>,
@@ -321,6 +329,11 @@ pub struct StepInput<'a> {
     pub watermark: Watermark,
     /// Whether to check a few of its records for stages that are not repeatable. That must change nothing it makes.
     pub is_sampled: bool,
+    /// How many timers each stage may fire, if that is fewer than it would by itself.
+    pub timers_max: Option<u32>,
+    /// To be called between two records if the [round is long](LongRound), with the time that the task has ever waited for
+    /// its disk. It changes nothing that the step makes.
+    pub keep_alive: Option<&'a dyn Fn(Duration)>,
 }
 
 /// A source's message, with its place in the stream.
@@ -352,6 +365,8 @@ pub struct StepOutput {
     pub witnesses: Vec<u8>,
     /// How many records came in, for the metrics.
     pub records: u64,
+    /// The most timers that any one stage fired.
+    pub timers: usize,
     /// How many records the running stage has found late. The stages empty it as each one ends.
     pub late_records: u64,
     /// What the checks of a [sampled](StepInput::is_sampled) step found.
@@ -414,6 +429,23 @@ impl StageMarker {
 
     pub(crate) fn running() -> Option<String> {
         MARKED.lock().get(RUNNING.load(Relaxed).checked_sub(1)?).cloned()
+    }
+}
+
+/// Tells a step that the worker's event loop has not run for a while, without the cost of a clock reading for each record.
+pub struct LongRound;
+
+static IS_LONG_ROUND: AtomicBool = AtomicBool::new(false);
+
+impl LongRound {
+    /// Whether [`StepInput::keep_alive`] is due. It costs one load.
+    #[inline]
+    pub fn is_flagged() -> bool {
+        IS_LONG_ROUND.load(Relaxed)
+    }
+
+    pub(crate) fn flag(is_long: bool) {
+        IS_LONG_ROUND.store(is_long, Relaxed);
     }
 }
 

@@ -63,6 +63,8 @@ struct Choices {
     clock_millis: u32,
     seed: u32,
     inputs: u32,
+    /// Whether it reads only one record of its frame.
+    leaves_frame: bool,
 }
 
 /// One running task.
@@ -72,6 +74,8 @@ pub(crate) struct Stages {
     changed: BTreeSet<u32>,
     /// The next offset of its partition, if it is a source.
     offset: u32,
+    /// How many records it has read of each producer's next frame, where that is any.
+    begun: BTreeMap<TaskId, usize>,
     parallelism: u32,
     downstream_parallelisms: Vec<u32>,
     is_sink: bool,
@@ -86,11 +90,14 @@ impl Stamp {
 impl Stages {
     pub fn start(topology: &Topology, task: TaskId, rows: Rows, memo: &[u8]) -> Stages {
         let (vertex, vertices) = (topology.locate(task).0, topology.vertices());
+        let (offset, begun) =
+            if memo.is_empty() { (0, memo) } else { postcard::take_from_bytes(memo).expect("it is a memo") };
         Stages {
             task,
             rows,
             changed: BTreeSet::new(),
-            offset: if memo.is_empty() { 0 } else { decode(memo) },
+            offset,
+            begun: if begun.is_empty() { BTreeMap::new() } else { decode(begun) },
             parallelism: vertices[vertex.0].parallelism,
             downstream_parallelisms: topology.downstreams(vertex).map(|next| vertices[next.0].parallelism).collect(),
             is_sink: topology.is_sink(task),
@@ -102,13 +109,17 @@ impl Stages {
         let (clock_millis, inputs) = (now.as_millis() as u32, (input_end - self.offset).min(INPUTS_PER_STEP_MAX));
         let timer_is_due = self.rows.values().flat_map(|row| &row.timers).any(|(due, _)| *due <= clock_millis);
         let (inputs, timer_is_due) = if offer.is_stopping { (0, false) } else { (inputs, timer_is_due) };
-        (offer.has_frames || inputs > 0 || timer_is_due)
-            .then(|| encode(&Choices { clock_millis, seed: rng.u32(..), inputs }))
+        let seed = (offer.has_frames || inputs > 0 || timer_is_due).then(|| rng.u32(..))?;
+        let has_several = |(producer, frame): (TaskId, &Bytes)| {
+            decode::<Vec<Trail>>(frame).len() > self.begun.get(&producer).unwrap_or(&0) + 1
+        };
+        let leaves_frame = seed.is_multiple_of(2) && offer.lone_frame.is_some_and(has_several);
+        Some(encode(&Choices { clock_millis, seed, inputs, leaves_frame }))
     }
 
     /// Runs a step. `noise` stands for whatever the code reads behind Tarn's back, and is 0 if it reads nothing.
     pub fn run(&mut self, choices: &[u8], frames: &[(TaskId, Bytes)], noise: u64) -> Made {
-        let Choices { clock_millis, seed, inputs } = decode(choices);
+        let Choices { clock_millis, seed, inputs, leaves_frame } = decode(choices);
         let mut work: Vec<(u32, Cause, Trail)> = Vec::new();
         for (&key, row) in &mut self.rows {
             let due = row.timers.extract_if(.., |(due, _)| *due <= clock_millis);
@@ -118,7 +129,12 @@ impl Stages {
             work.push((offset % KEYS_PER_TASK, Cause::Input(self.task, offset), Trail::new()));
         }
         self.offset += inputs;
-        for trail in frames.iter().flat_map(|(_, frame)| decode::<Vec<Trail>>(frame)) {
+        let unread = |(producer, frame): &(TaskId, Bytes)| {
+            let read = self.begun.remove(producer).unwrap_or(0);
+            self.begun.extend(leaves_frame.then_some((*producer, read + 1)));
+            decode::<Vec<Trail>>(frame).into_iter().skip(read).take(if leaves_frame { 1 } else { usize::MAX })
+        };
+        for trail in frames.iter().flat_map(unread) {
             let last = trail.last().expect("a record has its sender's stamp");
             work.push((last.hash % (KEYS_PER_TASK * self.parallelism), Cause::Record(last.link), trail));
         }
@@ -127,7 +143,7 @@ impl Stages {
             let draw = draws.u64(..) ^ trail.last().map_or(0, |last| u64::from(last.hash));
             trail.push(self.stamp(*key, *cause, draw, clock_millis));
         }
-        self.route(work.iter().map(|(_, _, trail)| trail).collect())
+        Made { leaves_frame, ..self.route(work.iter().map(|(_, _, trail)| trail).collect()) }
     }
 
     fn stamp(&mut self, key: u32, cause: Cause, draw: u64, clock_millis: u32) -> Stamp {
@@ -154,15 +170,15 @@ impl Stages {
         Made {
             frames: channels.into_iter().map(|(channel, trails)| (channel, encode(&trails))).collect(),
             sink: if self.is_sink { encode(&trails) } else { Bytes::new() },
-            sink_parts: Vec::new(),
-            witnesses: Vec::new(),
+            ..Made::default()
         }
     }
 
     /// The rows that changed since the last cut, one to a chunk.
     pub fn cut(&mut self, wanted: bool) -> Changed {
         let changed = std::mem::take(&mut self.changed).into_iter().filter(|_| wanted);
-        Changed { chunks: changed.map(|key| encode(&(key, &self.rows[&key]))).collect(), memo: encode(&self.offset) }
+        let memo = if self.begun.is_empty() { encode(&self.offset) } else { encode(&(self.offset, &self.begun)) };
+        Changed { chunks: changed.map(|key| encode(&(key, &self.rows[&key]))).collect(), memo }
     }
 }
 

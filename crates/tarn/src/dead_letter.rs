@@ -8,6 +8,7 @@ use crate::pipe::{Tag, Writer};
 use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
 use tarn_connectors::{Message, Written};
+use tarn_runtime::program::LongRound;
 
 /// A longer record is truncated. With the next two, it keeps a letter far below the megabyte that Kafka takes by default.
 const RECORD_BYTES_MAX: usize = 256 << 10;
@@ -89,6 +90,9 @@ impl Step<'_> {
         let (mut records, mut at_hand) = (records.into_iter(), None);
         while let Err(fault) = catch(|| {
             for (beside, record) in &mut records {
+                if LongRound::is_flagged() {
+                    self.keep_alive();
+                }
                 if self.dead_letters.is_some() {
                     self.rows.start_undo();
                     at_hand = Some((beside.key(), record.clone(), output.len()));

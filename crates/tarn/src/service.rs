@@ -90,7 +90,10 @@ impl<S: Service> Lookup<S> {
         Lookup { service: Arc::new(service), limits }
     }
 
-    /// How long a call may take, from its first attempt. It starts again at a takeover. The default is 10 s.
+    /// How long a call may take, from its first attempt. The default is 10 s.
+    ///
+    /// It goes on through a takeover, counted from the step that took the record. But the new primary gives each call
+    /// at least a tenth of it, so that a service which had answered the old one can answer again.
     pub fn timeout(mut self, timeout: Duration) -> Self {
         self.limits.timeout = timeout;
         self

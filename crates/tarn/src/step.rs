@@ -2,6 +2,7 @@
 
 use crate::context::Context;
 use crate::fault::Result;
+use crate::operators::timers::STEP_TIMERS_MAX;
 use crate::rows::Rows;
 use crate::spot_check::SpotChecks;
 use foldhash::HashMap;
@@ -39,6 +40,23 @@ impl Step<'_> {
     pub fn resolve_keys(&mut self) -> Result<()> {
         // Only what has been written can be undone, so with dead letters no value stays decoded.
         self.keys.resolve(&mut self.rows, self.dead_letters.is_none())
+    }
+
+    /// How many timers the running stage may fire. `set_count` is how many the step may set.
+    pub fn timers_max(&self, set_count: usize) -> usize {
+        self.input.timers_max.map_or(STEP_TIMERS_MAX + set_count, |most| most as usize)
+    }
+
+    /// Notes how many timers the running stage has fired.
+    pub fn count_timers(&mut self, count: usize) {
+        self.output.timers = self.output.timers.max(count);
+    }
+
+    #[cold]
+    pub fn keep_alive(&mut self) {
+        if let Some(keep_alive) = self.input.keep_alive {
+            keep_alive(self.rows.unwatched().reads().1);
+        }
     }
 
     /// Counts a record that came too late for the running stage, for the status and the metrics.

@@ -21,6 +21,7 @@ mod security;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;
 mod sinks;
+mod slow;
 mod tables;
 #[path = "../../../tarn-connectors/tests/servers/tokens.rs"]
 mod tokens;

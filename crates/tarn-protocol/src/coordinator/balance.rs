@@ -99,16 +99,17 @@ fn plan_standbys(next: &mut Assignment, load: &mut Load, must_spread_vertex: boo
         if must_spread_vertex && load.siblings(task, load.index(to)) >= load.siblings(task, from_index) {
             continue;
         }
-        // Counts must not undo what was done for the sake of measured work.
-        let is_no_worse = load.could_promote(task, load.index(to)) || !load.could_promote(task, from_index);
+        let is_no_worse = load.is_no_worse(task, placement, from_index, load.index(to));
         if is_no_worse && load.standbys[from_index] >= load.standbys[load.index(to)] + STANDBY_SLACK {
+            move_standby(next, load, task, from, to);
             let follows = |partner: &TaskId| {
                 let (other, to) = (&next.tasks[partner.index()], load.index(to));
                 let is_beside = other.moving.is_none() && other.seat(from).is_some();
-                is_beside && load.is_free_for(other, to) && load.could_promote(*partner, to)
+                is_beside && load.is_free_for(other, to) && load.is_no_worse(*partner, other, from_index, to)
             };
-            let partner = load.partner_beside(task).filter(follows);
-            [task].into_iter().chain(partner).for_each(|task| move_standby(next, load, task, from, to));
+            if let Some(partner) = load.partner_beside(task).filter(follows) {
+                move_standby(next, load, partner, from, to);
+            }
             planned = true;
         }
     }
@@ -120,7 +121,7 @@ pub(super) fn move_standby(next: &mut Assignment, load: &mut Load, task: TaskId,
     let (placement, from_index) = (&mut next.tasks[task.index()], load.index(from));
     placement.moving = Some(Move::StandbyFrom(from));
     placement.standbys.push(Seat::joining(to, next.epoch));
-    load.standbys[from_index] -= 1;
+    load.remove_standby(task, placement.primary, from_index);
     load.add_standby(task, placement.primary, to);
 }
 

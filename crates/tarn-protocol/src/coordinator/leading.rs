@@ -8,7 +8,7 @@ use crate::{Assignment, Config, Member, Placement, Progress, Record, Role, Tick,
 use std::sync::Arc;
 
 /// How long an assignment must have stood before tasks are moved for the sake of their measured work.
-const STEADY_SILENCES: u32 = 40;
+pub(super) const STEADY_SILENCES: u32 = 40;
 
 impl Coordinator {
     pub(super) fn lead(&mut self, now: Time) {

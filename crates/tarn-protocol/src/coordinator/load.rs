@@ -1,6 +1,7 @@
 //! How roles are spread over the members, for choosing where the next one goes.
 
 use super::effort::Efforts;
+use super::groups;
 use crate::{Assignment, Placement, TaskId, Topology, VertexId, WorkerId};
 use std::collections::BTreeMap;
 
@@ -8,6 +9,10 @@ use std::collections::BTreeMap;
 const HEAVY_WORK: f32 = 0.6;
 const HEAVY_RATIO: f32 = 1.25;
 const SHORT_OF_HEAVY: f32 = 0.9;
+/// No host's failure should leave a worker with more than this share of its core to do, since it must also catch up.
+pub(super) const TAKEOVER_WORK_MAX: f32 = 0.85;
+/// A standby is moved only to where it would stay this far below that, so that noise does not move it back.
+const TAKEOVER_WORK_SLACK: f32 = 0.05;
 
 /// Counts of roles, and measured work, by each member's place in the assignment.
 pub(super) struct Load<'a> {
@@ -19,6 +24,7 @@ pub(super) struct Load<'a> {
     workers: Vec<WorkerId>,
     /// Members on one host have the same number here.
     hosts: Vec<usize>,
+    groups: Option<Vec<usize>>,
     is_leaving: Vec<bool>,
     pub primaries: Vec<usize>,
     pub standbys: Vec<usize>,
@@ -27,9 +33,18 @@ pub(super) struct Load<'a> {
     seats: Vec<Vec<usize>>,
     /// How many standbys the second member holds for the first.
     pairs: BTreeMap<(usize, usize), usize>,
+    /// What a member holds standbys for, by the host of their primaries and then the member.
+    covers: BTreeMap<(usize, usize), Cover>,
     /// For each vertex, how many copies of its tasks each member holds. Sizes of state are not reported, but those
     /// of one vertex's tasks are alike.
     copies: BTreeMap<VertexId, Vec<usize>>,
+}
+
+/// The tasks that one member may have to take over if one host fails.
+#[derive(Clone, Copy, Default)]
+struct Cover {
+    tasks: usize,
+    work: f32,
 }
 
 impl Load<'_> {
@@ -43,12 +58,14 @@ impl Load<'_> {
             heavy: HEAVY_WORK,
             workers: members.iter().map(|member| member.id).collect(),
             hosts: members.iter().enumerate().map(|(i, member)| *numbers.entry(&member.host).or_insert(i)).collect(),
+            groups: groups::of(members),
             is_leaving: members.iter().map(|member| assignment.leaving.contains(&member.id)).collect(),
             primaries: vec![0; members.len()],
             standbys: vec![0; members.len()],
             homes: vec![None; assignment.tasks.len()],
             seats: vec![Vec::new(); assignment.tasks.len()],
             pairs: BTreeMap::new(),
+            covers: BTreeMap::new(),
             copies: BTreeMap::new(),
         };
         for (task, placement) in assignment.placements() {
@@ -84,6 +101,30 @@ impl Load<'_> {
         self.work[index] + self.weight(task) < 1.0
     }
 
+    /// The work of the member at `index` if the task's host failed, and it took over this task and all others that it could.
+    pub fn work_after_takeover(&self, task: TaskId, placement: &Placement, index: usize) -> f32 {
+        let cover = self.covers.get(&(self.hosts[self.index(placement.primary)], index));
+        let added = if self.seats[task.index()].contains(&index) { 0.0 } else { self.weight(task) };
+        self.work[index] + cover.map_or(0.0, |cover| cover.work) + added
+    }
+
+    /// Whether the task's standby could overload the member at `index`.
+    pub fn overloads(&self, task: TaskId, placement: &Placement, index: usize) -> bool {
+        self.work_after_takeover(task, placement, index) > TAKEOVER_WORK_MAX
+    }
+
+    /// Whether it would be well clear of that.
+    pub fn fits_easily(&self, task: TaskId, placement: &Placement, index: usize) -> bool {
+        self.work_after_takeover(task, placement, index) <= TAKEOVER_WORK_MAX - TAKEOVER_WORK_SLACK
+    }
+
+    /// Whether moving the task's standby would leave standing what was done for the sake of measured work.
+    pub fn is_no_worse(&self, task: TaskId, placement: &Placement, from: usize, to: usize) -> bool {
+        self.fits_easily(task, placement, to)
+            || self.overloads(task, placement, from)
+                && (self.could_promote(task, to) || !self.could_promote(task, from))
+    }
+
     /// Whether the member at `index` would stay clear of being heavy with this much more work.
     pub fn has_room(&self, index: usize, work: f32) -> bool {
         self.work[index] + work <= self.heavy * SHORT_OF_HEAVY
@@ -92,7 +133,8 @@ impl Load<'_> {
     /// Ranks the members that a task could go to when its own is lost or leaves. The lowest is the best.
     pub fn cost_of_primary(&self, task: TaskId, index: usize) -> impl Ord + use<> {
         let runs_partner = self.topology.partner(task).is_some_and(|it| self.homes[it.index()] == Some(index));
-        (!self.could_promote(task, index), !runs_partner, self.primaries[index])
+        let is_overloaded = self.work[index] + self.weight(task) > TAKEOVER_WORK_MAX;
+        (!self.could_promote(task, index), is_overloaded, !runs_partner, self.primaries[index])
     }
 
     /// The task's partner, if one member runs both.
@@ -118,6 +160,17 @@ impl Load<'_> {
         self.seats[task.index()].push(pair.1);
         *self.pairs.entry(pair).or_default() += 1;
         self.add_copy(task, pair.1);
+        let weight = self.weight(task);
+        let cover = self.covers.entry((self.hosts[pair.0], pair.1)).or_default();
+        (cover.tasks, cover.work) = (cover.tasks + 1, cover.work + weight);
+    }
+
+    /// Notes that a standby is to be replaced. Its copy takes room until then, so it still counts among its siblings.
+    pub fn remove_standby(&mut self, task: TaskId, primary: WorkerId, index: usize) {
+        self.standbys[index] -= 1;
+        let (host, weight) = (self.hosts[self.index(primary)], self.weight(task));
+        let cover = self.covers.entry((host, index)).or_default();
+        (cover.tasks, cover.work) = (cover.tasks.saturating_sub(1), cover.work - weight);
     }
 
     fn add_copy(&mut self, task: TaskId, index: usize) {
@@ -139,33 +192,66 @@ impl Load<'_> {
         placement.seat(self.workers[index]).is_some() || self.is_free_for(placement, index)
     }
 
-    /// The best place for one more standby. One worker's standbys are scattered, so that when it fails the replay, the
-    /// extra load and the rebuilding are shared by many. But first each vertex is spread evenly: one of them may have
-    /// nearly all the state, and a worker with twice its share of that would outgrow its memory. Partners
-    /// share their standbys' workers, so that a takeover does not part them.
-    pub fn best_for_standby(&self, task: TaskId, placement: &Placement) -> Option<WorkerId> {
-        let partner = self.partner_beside(task);
-        self.choose_seat(task, placement, |index| match partner {
-            Some(partner) if self.seats[partner.index()].contains(&index) => 0,
-            Some(partner) => 1 + self.siblings(task, index) + self.siblings(partner, index),
-            None => self.siblings(task, index),
+    /// The best place for one more of the task's `tolerate` standbys. It is one that no host's failure overloads.
+    /// Partners share their standbys' workers, so that a takeover does not part them. Then the primary's group of hosts is
+    /// preferred, as long as that leaves no worker with more than its share. Otherwise one worker's standbys are
+    /// scattered, so that when it fails the replay, the extra load and the rebuilding are shared by many. But first each
+    /// vertex is spread evenly: one of them may have nearly all the state, and a worker with twice its share of that
+    /// would outgrow its memory.
+    pub fn best_for_standby(&self, task: TaskId, placement: &Placement, tolerate: usize) -> Option<WorkerId> {
+        let (partner, is_near) = (self.partner_beside(task), self.room_in_group(task, placement, tolerate));
+        self.choose_seat(task, placement, |index| {
+            let joins_partner = partner.is_some_and(|partner| self.seats[partner.index()].contains(&index));
+            let siblings = [task].into_iter().chain(partner).map(|task| self.siblings(task, index));
+            (!joins_partner).then(|| (!is_near(index), siblings.sum::<usize>()))
         })
     }
 
-    /// The same, by counts of standbys alone.
+    /// The same, by counts of standbys and then by group.
     pub fn emptiest_for_standby(&self, task: TaskId, placement: &Placement) -> Option<WorkerId> {
-        self.choose_seat(task, placement, |_| 0)
+        let fewest = self.standbys.iter().copied().min().unwrap_or(0);
+        let primary = self.index(placement.primary);
+        self.choose_seat(task, placement, |index| !(self.share_group(primary, index) && self.standbys[index] == fewest))
     }
 
-    fn choose_seat(&self, task: TaskId, placement: &Placement, cost: impl Fn(usize) -> usize) -> Option<WorkerId> {
+    /// The same, where the task's standby would [fit easily](Load::fits_easily).
+    pub fn easy_for_standby(&self, task: TaskId, placement: &Placement) -> Option<WorkerId> {
+        let primary = self.index(placement.primary);
+        let cost = |i| (!self.fits_easily(task, placement, i), !self.share_group(primary, i), self.siblings(task, i));
+        self.choose_seat(task, placement, cost).filter(|worker| self.fits_easily(task, placement, self.index(*worker)))
+    }
+
+    fn share_group(&self, one: usize, other: usize) -> bool {
+        self.groups.as_ref().is_some_and(|groups| groups[one] == groups[other])
+    }
+
+    /// Tells whether a member is in the primary's group, and has less than its share of all standbys, of this vertex's
+    /// copies, and of the standbys for the primary's host.
+    fn room_in_group(&self, task: TaskId, placement: &Placement, tolerate: usize) -> impl Fn(usize) -> bool {
+        let primary = self.index(placement.primary);
+        let on_host = || (0..self.len()).filter(|index| self.hosts[*index] == self.hosts[primary]);
+        let host_tasks: usize = on_host().map(|index| self.primaries[index]).sum();
+        let host_share = (host_tasks * tolerate).div_ceil((self.len() - on_host().count()).max(1));
+        let parallelism = self.topology.vertices()[self.topology.locate(task).0.0].parallelism as usize;
+        let vertex_share = (parallelism * (tolerate + 1)).div_ceil(self.len());
+        let share = (self.homes.len() * tolerate).div_ceil(self.len());
+        move |index| {
+            self.share_group(primary, index)
+                && self.standbys[index] < share
+                && self.siblings(task, index) < vertex_share
+                && self.covers.get(&(self.hosts[primary], index)).is_none_or(|cover| cover.tasks < host_share)
+        }
+    }
+
+    fn choose_seat<C: Ord>(&self, task: TaskId, placement: &Placement, cost: impl Fn(usize) -> C) -> Option<WorkerId> {
         let primary = self.index(placement.primary);
         let taken: Vec<usize> = placement.workers().map(|worker| self.hosts[self.index(worker)]).collect();
         let mut shared = vec![0; self.len()];
         self.pairs.range((primary, 0)..(primary + 1, 0)).for_each(|((_, standby), count)| shared[*standby] = *count);
         let free =
             (1..self.len()).map(|step| (primary + step) % self.len()).filter(|i| !taken.contains(&self.hosts[*i]));
+        let strain = |i: usize| (!self.could_promote(task, i), self.overloads(task, placement, i));
         let crowding = |i: usize| (self.standbys[i] + 2 * shared[i], shared[i]);
-        free.min_by_key(|i| (self.is_leaving[*i], !self.could_promote(task, *i), cost(*i), crowding(*i)))
-            .map(|i| self.workers[i])
+        free.min_by_key(|i| (self.is_leaving[*i], strain(*i), cost(*i), crowding(*i))).map(|i| self.workers[i])
     }
 }

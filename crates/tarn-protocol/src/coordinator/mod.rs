@@ -15,10 +15,13 @@ mod drain;
 mod effort;
 mod election;
 mod failures;
+mod groups;
 mod leading;
 mod load;
 mod pace;
 mod pairs;
+#[cfg(test)]
+mod placement_tests;
 mod pulse;
 mod relief;
 mod resuming;
@@ -27,6 +30,7 @@ mod standbys;
 mod stopping;
 
 pub use election::LAPSE_SILENCES;
+pub use relief::Overload;
 pub(crate) use roles::survives;
 pub use stopping::Ending;
 

@@ -46,7 +46,12 @@ pub(super) fn plan_standbys(next: &mut Assignment, topology: &Topology, load: &m
         };
         let from = lone_seats(own, other).into_iter().max_by_key(|from| load.standbys[*from]);
         let Some(from) = from.filter(|_| own.primary == other.primary) else { continue };
-        let fits = |to: &usize| load.is_free_for(own, *to) && load.could_promote(source, *to) && stays_even(from, *to);
+        let fits = |to: &usize| {
+            load.is_free_for(own, *to)
+                && load.could_promote(source, *to)
+                && load.is_no_worse(source, own, from, *to)
+                && stays_even(from, *to)
+        };
         if let Some(to) = lone_seats(other, own).into_iter().find(fits) {
             move_standby(next, load, source, load.worker(from), load.worker(to));
             planned = true;

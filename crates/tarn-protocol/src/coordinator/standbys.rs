@@ -21,7 +21,7 @@ pub(super) fn fill(next: &mut Assignment, topology: &Topology, efforts: &Efforts
         while placement.standbys.len() < placement.standbys_wanted(tolerate) {
             let chosen = match placement.moving {
                 Some(Move::PrimaryTo(worker)) if placement.seat(worker).is_none() => Some(worker),
-                _ => load.best_for_standby(task, placement),
+                _ => load.best_for_standby(task, placement, tolerate),
             };
             let Some(worker) = chosen else { break };
             load.add_standby(task, placement.primary, worker);

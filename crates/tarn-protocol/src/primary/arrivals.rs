@@ -71,6 +71,16 @@ impl Arrivals {
         (chosen.inspect(|frame| highest = highest.max(frame.tick)).map(|frame| frame.input).collect(), highest)
     }
 
+    /// The tick of the frame that a live step would take first.
+    pub fn first_tick(&self) -> Option<Tick> {
+        self.in_order.frames.front().map(|frame| frame.tick)
+    }
+
+    /// A step's first frame, which is known to be here.
+    pub fn next_of(&self, input: u32) -> &Bytes {
+        &self.by_input.get(input as usize).unwrap_or(&self.in_order).frames[0].payload
+    }
+
     /// Takes a step's next frame, which is known to be here.
     pub fn take(&mut self, input: u32) -> Bytes {
         let frame = self.queue_of(Some(input)).take();

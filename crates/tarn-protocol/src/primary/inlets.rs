@@ -3,11 +3,11 @@
 use super::arrivals::{Arrival, Arrivals};
 use super::sent_log::FRAME_OVERHEAD_BYTES;
 use crate::flow::Inflow;
-use crate::log::Fragments;
+use crate::log::{Fragments, Step};
 use crate::message::{Ack, Body, Frames};
 use crate::topology::place_of;
 use crate::worker::Cx;
-use crate::{Epoch, Mark, TaskId};
+use crate::{Epoch, Mark, Safeguard, TaskId};
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use std::collections::BTreeSet;
@@ -46,6 +46,8 @@ struct Inlet {
     /// How many the inherited log consumes, and how many its next step needs.
     log_needs: u64,
     step_needs: u64,
+    /// Whether the inherited log also reads a part of one more frame.
+    log_begins_another: bool,
     /// The producer's decisions that are not yet final (rule 2).
     carried: Fragments,
     /// Whether the producer has news coming, and how many bytes were taken since it last had any.
@@ -127,10 +129,11 @@ impl Inlets {
     }
 
     /// Notes what an inherited step consumes.
-    pub fn count_inherited(&mut self, inputs: &[u32]) {
-        for input in inputs {
+    pub fn count_inherited(&mut self, step: &Step) {
+        for input in &step.inputs {
             let inlet = &mut self.inlets[*input as usize];
-            inlet.log_needs = inlet.log_needs.max(inlet.taken) + 1;
+            inlet.log_needs = inlet.log_needs.max(inlet.taken) + u64::from(!step.leaves_frame);
+            inlet.log_begins_another = step.leaves_frame;
         }
     }
 
@@ -160,6 +163,12 @@ impl Inlets {
     /// The earliest frame that has not been previewed, with its producer. A replay names the input.
     pub fn preview(&mut self, input: Option<u32>) -> Option<(TaskId, &[u8])> {
         self.arrivals.preview(input).map(|frame| (self.inlets[frame.input as usize].producer, &frame.payload[..]))
+    }
+
+    /// A step's frame with its producer, if it has just one. It stays where it is.
+    pub fn lone_frame(&self, inputs: &[u32]) -> Option<(TaskId, &Bytes)> {
+        let &[input] = inputs else { return None };
+        Some((self.inlets[input as usize].producer, self.arrivals.next_of(input)))
     }
 
     /// Takes the frames of a step, which [`has`](Inlets::has) or [`offer`](Arrivals::offer) has vouched for.
@@ -201,10 +210,12 @@ impl Inlets {
     /// Rule 7. The steps stay here too, in case the one that asked is replaced in its turn.
     pub fn answer_all_who_asked(&mut self, cx: &mut Cx) {
         for inlet in std::mem::take(&mut self.asked).into_iter().map(|input| &self.inlets[input]) {
-            if inlet.log_needs > inlet.flow.received {
+            let has_begun = inlet.log_begins_another && cx.config().keeps(Safeguard::BegunFrame);
+            let log_needs = inlet.log_needs + u64::from(has_begun);
+            if log_needs > inlet.flow.received {
                 cx.driver.mark(self.task, Mark::LogNeedsMore);
             }
-            let needs = inlet.log_needs.max(inlet.flow.received);
+            let needs = log_needs.max(inlet.flow.received);
             cx.tell(self.task, inlet.producer, Body::Answer { carried: inlet.carried.clone(), needs });
         }
     }

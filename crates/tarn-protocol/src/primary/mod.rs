@@ -207,13 +207,13 @@ impl Primary {
         }
     }
 
-    /// Takes a step or a few, and sends what is ready. Returns whether there is more to do at once, or else why the
+    /// Takes a step or a few if it `has_turn`, and sends what is ready. Returns whether there is more to do at once, or else why the
     /// job must stop.
-    pub fn poll(&mut self, cx: &mut Cx) -> Result<bool, String> {
+    pub fn poll(&mut self, cx: &mut Cx, has_turn: bool) -> Result<bool, String> {
         self.finish_gathering(cx);
         let busy = match self.phase {
-            Phase::Replaying { .. } => cx.driver.is_ready(self.role) && self.replay(cx)?,
-            Phase::Live => self.work(cx)?,
+            Phase::Replaying { .. } => has_turn && cx.driver.is_ready(self.role) && self.replay(cx)?,
+            Phase::Live => self.work(cx, has_turn)?,
             Phase::Gathering(_) => false,
             Phase::LostDecisions => return Ok(false),
             Phase::LostLedger(consumer) => {
@@ -250,7 +250,7 @@ impl Primary {
     /// Rule 5: a consumer acknowledges only what final steps consumed, so it never takes that back.
     fn count_final(&mut self, frontier: Tick) {
         for step in self.log.range(self.final_offset, self.offset).take_while(|step| step.tick <= frontier) {
-            self.inlets.count_final(&step.inputs);
+            self.inlets.count_final(step.consumed());
             self.final_offset += 1;
         }
     }

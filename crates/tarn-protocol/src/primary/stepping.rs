@@ -3,7 +3,7 @@
 use super::{Phase, Primary};
 use crate::log::Step;
 use crate::worker::{Activity, Cx, Made, Offer, Pushback, Shared};
-use crate::{Course, Limits};
+use crate::{Course, Limits, Tick};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A replay yields to the worker's other tasks after this many steps, or this many messages' worth of output.
@@ -15,7 +15,7 @@ const REPLAY_BACKLOG_FACTOR: usize = 2;
 
 impl Primary {
     /// Takes one live step, if there is anything to do and room for the result. Returns whether frames are left over.
-    pub(super) fn work(&mut self, cx: &mut Cx) -> Result<bool, String> {
+    pub(super) fn work(&mut self, cx: &mut Cx, has_turn: bool) -> Result<bool, String> {
         // Even a task that is idle or pushed back follows the ticks, so that the frontier never waits for it.
         self.advance(cx, cx.shared.heard)?;
         let course = cx.progress().course;
@@ -23,7 +23,7 @@ impl Primary {
             return Ok(false);
         }
         self.preview_arrivals(cx);
-        if !cx.driver.is_step_time() {
+        if !has_turn || !cx.driver.is_step_time() {
             return Ok(false);
         }
         let room_bytes = cx.driver.room_bytes(self.role);
@@ -35,12 +35,14 @@ impl Primary {
         }
         let (watermarks, is_stopping) = (&cx.shared.watermarks, course == Course::Stopping);
         let watermark = watermarks.before(&cx.shared.topology, self.role.task);
-        let offer = Offer { has_frames: !inputs.is_empty(), watermark, watermarks, is_stopping };
+        let lone_frame = self.inlets.lone_frame(&inputs);
+        let offer = Offer { has_frames: !inputs.is_empty(), lone_frame, watermark, watermarks, is_stopping };
         let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
         self.standstill.clear();
-        let mut made = cx.driver.run(self.role, &choices, &self.inlets.take(&inputs))?;
+        let mut made = self.run(cx, &choices, &inputs)?;
         let (checksum, witnesses) = (checksum(&made), std::mem::take(&mut made.witnesses));
-        let step = Step { by: self.role.since, tick: self.clock, inputs, choices, checksum, witnesses };
+        let leaves_frame = made.leaves_frame;
+        let step = Step { by: self.role.since, tick: self.clock, inputs, leaves_frame, choices, checksum, witnesses };
         assert!(!step.is_seal(), "a live step has decisions");
         self.finish_step(cx, &step, made);
         self.log.push(step);
@@ -69,7 +71,7 @@ impl Primary {
             {
                 return Ok(false);
             }
-            let made = cx.driver.run(self.role, &step.choices, &self.inlets.take(&step.inputs))?;
+            let made = self.run(cx, &step.choices, &step.inputs)?;
             // Rule 12. The output has not left yet, and now never will.
             if checksum(&made) != step.checksum {
                 return Err(cx.driver.blame(self.role, &step.witnesses, &made.witnesses));
@@ -84,6 +86,29 @@ impl Primary {
             }
         }
         Ok(true)
+    }
+
+    /// A frame that is read only in part is not taken. So its credit is not returned, its producer's cuts keep it, and
+    /// no watermark passes it.
+    fn run(&mut self, cx: &mut Cx, choices: &[u8], inputs: &[u32]) -> Result<Made, String> {
+        let Some((producer, frame)) = self.inlets.lone_frame(inputs) else {
+            return cx.driver.run(self.role, choices, &self.inlets.take(inputs));
+        };
+        let made = cx.driver.run(self.role, choices, &[(producer, frame.clone())])?;
+        if !made.leaves_frame {
+            self.inlets.take(inputs);
+        }
+        Ok(made)
+    }
+
+    /// How many steps it has run.
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
+    /// The tick of its oldest frame, if it is live and has any.
+    pub fn oldest_frame(&self) -> Option<Tick> {
+        self.inlets.arrivals.first_tick()
     }
 
     fn preview_arrivals(&mut self, cx: &mut Cx) {
@@ -101,7 +126,7 @@ impl Primary {
         *previewed = (*previewed).max((self.offset, 0));
         let (offset, place) = previewed;
         while let Some(step) = self.log.get(*offset).filter(|_| cx.driver.wants_preview(self.role)) {
-            let Some(&input) = step.inputs.get(*place) else {
+            let Some(&input) = step.consumed().get(*place) else {
                 (*offset, *place) = (*offset + 1, 0);
                 continue;
             };

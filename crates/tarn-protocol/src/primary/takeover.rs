@@ -111,7 +111,7 @@ impl Primary {
         if self.log.range(0, end).any(|step| step.is_seal()) {
             cx.driver.mark(task, Mark::InheritedSeal);
         }
-        self.log.range(0, end).for_each(|step| self.inlets.count_inherited(&step.inputs));
+        self.log.range(0, end).for_each(|step| self.inlets.count_inherited(step));
         if cx.config().keeps(Safeguard::Seal) {
             self.log.push(Step::seal(self.role.since));
         }

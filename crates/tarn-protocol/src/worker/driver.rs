@@ -63,6 +63,16 @@ pub trait Driver {
         true
     }
 
+    /// Whether this round has time for another task's steps. It must have, until some task has taken one.
+    fn has_time(&mut self) -> bool {
+        true
+    }
+
+    /// If a source has more to read than its last step could take, how long ago the next message was written.
+    fn unread_age(&mut self, _primary: Role) -> Option<Duration> {
+        None
+    }
+
     /// How many bytes of frames a live step could take now. One frame is given if this is not zero.
     fn room_bytes(&mut self, primary: Role) -> usize;
 
@@ -159,6 +169,8 @@ pub trait Driver {
 pub struct Offer<'a> {
     /// Whether it will be given frames.
     pub has_frames: bool,
+    /// Its frame and that frame's producer, if it has just one. It may then choose to [read only a part](Made::leaves_frame).
+    pub lone_frame: Option<(TaskId, &'a Bytes)>,
     /// The task has consumed every frame that came before this. To act on it is a decision like any other.
     pub watermark: Option<Watermark>,
     /// Those of every vertex, or none. By these a source knows when to read.
@@ -178,6 +190,9 @@ pub struct Made {
     pub sink_parts: Vec<usize>,
     /// A few bytes, to be logged, by which [`Driver::blame`] can tell which stage differs.
     pub witnesses: Vec<u8>,
+    /// Whether the step had a single frame and did not read to its end. The next step that takes a frame of that producer
+    /// is then given the same one, also after a takeover. The driver's memo must say how much of it has been read.
+    pub leaves_frame: bool,
 }
 
 /// The driver's share of a cut.

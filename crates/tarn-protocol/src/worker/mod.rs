@@ -14,6 +14,7 @@ mod ledger;
 mod links;
 mod roles;
 mod tree;
+mod turns;
 
 pub use activity::{Activity, Pushback};
 pub use backlog::Backlog;
@@ -29,6 +30,7 @@ use gate::Gate;
 use ledger::LedgerWriter;
 use roles::{Duty, Roles};
 use tree::Tree;
+use turns::Turns;
 
 /// One worker's share of the protocol.
 pub struct Worker {
@@ -37,6 +39,7 @@ pub struct Worker {
     roles: Roles,
     gate: Gate,
     tree: Tree,
+    turns: Turns,
     ledger: LedgerWriter,
     leftovers: Vec<TaskId>,
     /// When the leader last spoke. `None` if it never has, or its connection has been reset since.
@@ -55,6 +58,7 @@ impl Worker {
             roles: Roles::default(),
             gate: Gate::default(),
             tree: Tree::default(),
+            turns: Turns::default(),
             ledger: LedgerWriter::default(),
             leftovers: Vec::new(),
             led_at: None,
@@ -197,17 +201,16 @@ impl Worker {
         }
     }
 
-    /// Lets every primary take a step, and sends what is ready. Returns whether another round would find work at once.
+    /// Lets the primaries whose turn it is take a step, and sends what is ready. Returns whether another round would find work at once.
     pub fn poll(&mut self, now: Time, driver: &mut dyn Driver) -> bool {
         if now >= self.swept_at + self.shared.config.sweep_interval() {
             self.sweep(now, driver);
         }
         let mut busy = false;
-        let mut next = self.roles.0.keys().next().copied();
-        while let Some(task) = next {
+        for task in self.turns.start_round(self.roles.0.keys().copied()) {
             if let Some(Duty::Primary(primary)) = self.roles.0.get_mut(&task) {
                 let role = primary.role;
-                match primary.poll(&mut Cx { now, shared: &self.shared, post: &mut self.post, driver }) {
+                match self.turns.poll(primary, &mut Cx { now, shared: &self.shared, post: &mut self.post, driver }) {
                     Ok(has_more) => busy |= has_more,
                     Err(reason) => self.halt(role, reason),
                 }
@@ -218,7 +221,6 @@ impl Worker {
             while let Some(letter) = self.post.local.pop_front() {
                 self.open(now, driver, self.shared.me, letter);
             }
-            next = self.roles.0.range(task..).nth(1).map(|(task, _)| *task);
         }
         self.ledger.poll(self.shared.heard, &mut self.roles, driver);
         if self.tree.has_head() {
@@ -328,6 +330,7 @@ impl Worker {
             cx.post.links.follow_assignment(cx.assignment(), cx.shared.me);
             self.tree = Tree::new(cx.assignment(), cx.shared.me);
             self.roles.follow_assignment(cx);
+            self.turns.forget_tasks();
         }
         self.roles.follow_progress(cx);
         if new_epoch {
@@ -374,6 +377,7 @@ impl Worker {
             self.post.links.forgive_all();
         }
         (self.swept_at, self.post.probes) = (now, 0);
+        self.turns.note_tick(now, self.shared.heard);
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         self.roles.primaries_mut().for_each(|primary| primary.sweep(cx));
         self.post.links.ping(driver, &self.shared.record.assignment, self.shared.me);

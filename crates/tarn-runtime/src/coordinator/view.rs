@@ -11,6 +11,7 @@ use crate::status::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_connectors::certificates;
+use tarn_protocol::coordinator::Overload;
 use tarn_protocol::{Course, Epoch, Member, Record, TaskId, VertexId, WorkerId};
 
 const WARNINGS_MAX: usize = 16;
@@ -57,7 +58,13 @@ impl Desk {
             (Some(name), 1) => format!("{name} {warning}"),
             _ => format!("several processes {warning}"),
         };
-        self.culprits.warnings().chain(sufferers.into_iter().map(describe)).take(WARNINGS_MAX).collect()
+        let overload = self.coordinator.overload(self.process.clock.now()).map(|Overload { host, worker, percent }| {
+            format!(
+                "if host {host} fails, {worker} may need {percent}% of a core and be slow to catch up, and no other worker \
+                 has room for those standbys; add workers, or raise the parallelism"
+            )
+        });
+        self.culprits.warnings().chain(overload).chain(sufferers.into_iter().map(describe)).take(WARNINGS_MAX).collect()
     }
 
     pub(super) fn state(&self, record: &Record) -> JobState {

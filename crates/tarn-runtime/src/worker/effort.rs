@@ -53,14 +53,16 @@ impl Meter {
         self.idle += READ_TIME.mul_f64(rows as f64);
     }
 
-    /// Ends the period. The thread's processor time is shared out by how long each task's steps took.
-    pub fn take(&mut self, stepping: Vec<(TaskId, Duration)>, is_behind: bool) -> Effort {
+    /// Ends the period. The thread's processor time is shared out by how long each task's steps took. So is the time
+    /// that stages `slept`: they would sleep on any other worker too, and keep its thread from other tasks.
+    pub fn take(&mut self, stepping: Vec<(TaskId, Duration)>, slept: Duration, is_behind: bool) -> Effort {
         let ended = std::mem::replace(self, Meter::start());
-        let (period, cpu) = (self.since - ended.since, self.cpu_then - ended.cpu_then);
+        let period = self.since - ended.since;
+        let used = (self.cpu_then - ended.cpu_then + slept).min(period);
         let all_steps = stepping.iter().map(|(_, time)| *time).sum::<Duration>().max(Duration::from_nanos(1));
         let permille =
-            |time: Duration| (1000.0 * cpu.div_duration_f32(period) * time.div_duration_f32(all_steps)) as u16;
-        let loss = period.saturating_sub(cpu + ended.idle).div_duration_f32(period);
+            |time: Duration| (1000.0 * used.div_duration_f32(period) * time.div_duration_f32(all_steps)) as u16;
+        let loss = period.saturating_sub(used + ended.idle).div_duration_f32(period);
         self.usual_loss = (ended.usual_loss * 3.0 + loss) / 4.0;
         Effort {
             lost_percent: (100.0 * loss) as u8,

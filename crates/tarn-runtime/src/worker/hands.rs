@@ -1,8 +1,10 @@
 //! The protocol's [`Driver`] in a real process: each call goes to the part that does that work.
 
 use super::archive::{Archive, Request};
+use super::budget::ROUND_TIME;
 use super::gauges::Gauges;
 use super::holding::Holding;
+use super::intake::Intake;
 use super::liaison::Liaison;
 use super::links::Links;
 use super::running::Running;
@@ -12,6 +14,7 @@ use crate::job::Instance;
 use crate::net::{FromWorker, Phase};
 use crate::threads::{Errand, die};
 use bytes::Bytes;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -28,6 +31,7 @@ pub(super) struct Hands {
     pub holdings: BTreeMap<Role, Holding>,
     pub links: Links,
     pub liaison: Liaison,
+    pub intake: Intake,
     pub archive: Archive,
     pub gauges: Gauges,
     pub ledger_writes: Vec<Errand>,
@@ -36,7 +40,7 @@ pub(super) struct Hands {
     /// Whether this round may take live steps.
     pub is_step_time: bool,
     /// What this round has done, which decides when the next one starts.
-    pub stepped: bool,
+    pub first_step_at: Option<Instant>,
     pub has_backlog: bool,
     /// Whether so many changes and decisions wait for a cut, as when the control store is away, that no more may be made.
     pub needs_cut: bool,
@@ -228,6 +232,14 @@ impl Driver for Hands {
         self.is_step_time
     }
 
+    fn has_time(&mut self) -> bool {
+        self.first_step_at.is_none_or(|at| at.elapsed() < ROUND_TIME)
+    }
+
+    fn unread_age(&mut self, primary: Role) -> Option<Duration> {
+        self.at_work(primary)?.0.unread_age()
+    }
+
     fn room_bytes(&mut self, primary: Role) -> usize {
         let may_step = self.may_step_live(primary);
         self.at_work(primary).filter(|_| may_step).map_or(0, |(running, state)| state.ready_bytes(running.room_bytes()))
@@ -245,10 +257,12 @@ impl Driver for Hands {
     }
 
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
-        let (running, state) = self.at_work(primary).ok_or(NOT_STARTED)?;
-        let made = running.run(state, choices, frames)?;
+        self.first_step_at.get_or_insert_with(Instant::now);
+        let (running, state) = self.holdings.get_mut(&primary).and_then(Holding::at_work).ok_or(NOT_STARTED)?;
+        let (intake, links) = (&mut self.intake, &mut self.links);
+        let answer_pings = RefCell::new(|| intake.answer_pings(links, self.process.me.id));
+        let made = running.run(state, choices, frames, &|| answer_pings.borrow_mut()())?;
         let (is_live, was_full) = (running.is_live, running.was_full);
-        self.stepped = true;
         self.has_backlog |= was_full;
         if is_live && !was_full && std::mem::take(&mut self.holding(primary).is_catching_up) {
             self.liaison.mention(FromWorker::Reached(primary.since, Phase::CaughtUp));

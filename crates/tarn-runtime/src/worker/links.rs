@@ -213,6 +213,20 @@ impl Links {
         }
     }
 
+    /// Does for every socket what its events would, at a time when those cannot be asked for.
+    pub fn read_all(&mut self) -> Vec<(WorkerId, Message)> {
+        let mut messages = Vec::new();
+        for token in self.connections.keys().copied().collect::<Vec<_>>() {
+            let Some(&mut (peer, ref mut connection)) = self.connections.get_mut(&token) else { continue };
+            let read = connection.read(&mut self.scratch, false, &mut |message| messages.push((peer, message)));
+            match read.and_then(|()| connection.write_held_back()) {
+                Ok(()) => self.mark_dirty(peer),
+                Err(why) => self.close(token, why),
+            }
+        }
+        messages
+    }
+
     fn mark_dirty(&mut self, peer: WorkerId) {
         if let Some(link) = self.links.get_mut(&peer).filter(|link| !link.dirty && !link.outgoing.is_empty()) {
             link.dirty = true;

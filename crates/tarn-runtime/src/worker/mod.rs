@@ -5,6 +5,7 @@
 //! [`inbox`]. To use more cores, run more workers with the same host label.
 
 mod archive;
+mod budget;
 mod cadence;
 mod connection;
 pub(crate) mod counters;
@@ -19,10 +20,12 @@ mod holding;
 mod http;
 mod inbox;
 mod inheritance;
+mod intake;
 mod leftovers;
 mod liaison;
 mod links;
 mod listener;
+mod parts;
 mod queries;
 mod rounds;
 mod running;
@@ -73,6 +76,7 @@ struct Process {
     fetch_interval: Mutex<Duration>,
     /// The stage that the leader has told it not to run.
     ban: Mutex<Option<net::Ban>>,
+    activity: watchdog::Activity,
     snapshots: seeding::Snapshots,
     leftovers: leftovers::Leftovers,
     /// A thread for each kind of waiting, so that none is held up by another: the stores on a record's way; the job's
@@ -111,6 +115,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         health: Mutex::default(),
         fetch_interval: Mutex::new(job.settings.flush_interval),
         ban: Mutex::default(),
+        activity: watchdog::Activity::default(),
         clock: Clock::start(),
         stores: stores.clone(),
         job,

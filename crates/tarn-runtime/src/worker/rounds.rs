@@ -13,6 +13,7 @@ use super::hands::Hands;
 use super::headroom::{Headroom, resident_bytes};
 use super::holding::Holding;
 use super::inbox::{Note, WAKER};
+use super::intake::Intake;
 use super::liaison::Liaison;
 use super::links::Links;
 use super::queries::Queries;
@@ -58,10 +59,11 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
         instance: None,
         holdings: Default::default(),
         liaison,
+        intake: Intake::new(notes),
+        first_step_at: None,
         ledger_writes: Vec::new(),
         failed_starts: Vec::new(),
         is_step_time: true,
-        stepped: false,
         has_backlog: false,
         needs_cut: false,
     };
@@ -79,8 +81,12 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
         }
         let (started, now) = (Instant::now(), rounds.process.clock.now());
         rounds.process.inbox.start_round();
-        for note in notes.try_iter() {
+        rounds.process.activity.note_progress();
+        for note in rounds.hands.intake.take_notes() {
             rounds.take(note).unwrap_or_else(|error| die(error));
+        }
+        for (peer, message) in rounds.hands.intake.take_kept_messages() {
+            rounds.worker.on_message(now, &mut rounds.hands, peer, message);
         }
         for event in events.iter().filter(|event| event.token() != WAKER) {
             rounds.hands.links.on_ready(event, &mut messages);
@@ -160,8 +166,9 @@ impl Rounds {
         let Rounds { process, worker, hands, cadence, .. } = self;
         hands.is_step_time = cadence.may_step(started);
         let busy = worker.poll(process.clock.now(), hands) | std::mem::take(&mut hands.has_backlog);
+        let busy = busy || hands.intake.has_kept_any();
         hands.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
-        let stepped = std::mem::take(&mut hands.stepped);
+        let stepped = hands.first_step_at.take().is_some();
         // A replay steps at any time, and must not keep putting off the live tasks' turn.
         if stepped && hands.is_step_time {
             cadence.on_stepped(started, busy);
@@ -238,8 +245,14 @@ impl Rounds {
         let is_behind = primaries().any(Running::is_behind);
         let running =
             hands.holdings.iter_mut().filter_map(|(role, holding)| Some((role.task, holding.running.as_mut()?)));
-        let stepping = running.map(|(task, running)| (task, std::mem::take(&mut running.stepping))).collect();
-        hands.liaison.mention(FromWorker::Effort(meter.take(stepping, is_behind)));
+        // A step that waits for the threads that read its rows is asleep too, but that is the disk's doing.
+        let mut slept = process.activity.take_sleep(process.job.settings.silence);
+        let account = |(task, running): (_, &mut Running)| {
+            slept = slept.saturating_sub(std::mem::take(&mut running.reading));
+            (task, std::mem::take(&mut running.stepping))
+        };
+        let stepping = running.map(account).collect();
+        hands.liaison.mention(FromWorker::Effort(meter.take(stepping, slept, is_behind)));
         hands.links.shrink_now_and_then();
         let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
         process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());

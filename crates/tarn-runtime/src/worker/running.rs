@@ -1,7 +1,9 @@
 //! A primary's code at work: making a step's decisions, and running the stages on them.
 
 use super::Process;
+use super::budget::{Budget, STEP_BYTES_MAX};
 use super::connection::PACKET_BYTES_MAX;
+use super::parts::{Begun, Parts};
 use super::sampling::Sampling;
 use super::source::{Positions, Read, Source};
 use super::starting::{Began, Starting};
@@ -22,15 +24,6 @@ use tarn_protocol::{Repairs, Role, TaskId, VertexId, Watermark};
 use tarn_state::State;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A step should take about this long at most, since the worker's links and other tasks wait for it.
-const STEP_TIME: Duration = Duration::from_millis(4);
-/// On a worker with more primaries than this, steps are shorter, so that its rounds are no longer.
-const PRIMARIES_AT_FULL_STEP: u32 = 8;
-const STEP_BYTES_MIN: usize = 256;
-/// Small enough that a step's records stay in the processor's cache, and less for a source, so that in a backlog the
-/// tasks downstream drain faster than it fills them.
-const STEP_BYTES_MAX: usize = 192 << 10;
-const SOURCE_STEP_BYTES_MAX: usize = 80 << 10;
 const COPIED_BYTES_MAX: usize = 4 << 10;
 /// One record may give rise to millions. Its output is committed in frames of this size, which any store can take.
 const SINK_FRAME_BYTES: usize = 8 << 20;
@@ -50,6 +43,10 @@ struct Choices<'a> {
     seed: Option<[u8; 8]>,
     reads: Vec<Read>,
     answers: &'a [u8],
+    /// How much it reads of its one frame, if not all that is left.
+    part_bytes: Option<usize>,
+    /// Its [`StepInput::timers_max`], a power of two, as the number of its bits, which takes one byte. Zero stands for none.
+    timers_bits: u8,
 }
 
 /// More decisions, which follow the [`Choices`] of a task that goes by event time.
@@ -67,6 +64,7 @@ pub(crate) struct Memo {
     pub clock_us: u64,
     pub seed: u64,
     pub stages: Bytes,
+    pub begun: Begun,
 }
 
 pub(super) struct Running {
@@ -76,7 +74,8 @@ pub(super) struct Running {
     source: Option<Source>,
     began: Began,
     output: StepOutput,
-    budget_bytes: usize,
+    budget: Budget,
+    parts: Parts,
     /// Those of the last step.
     clock_us: u64,
     seed: u64,
@@ -88,6 +87,8 @@ pub(super) struct Running {
     pub was_full: bool,
     /// How long its steps have taken since this was last emptied.
     pub stepping: Duration,
+    /// How much of that they waited for rows.
+    pub reading: Duration,
     /// How many records its steps have taken in.
     pub records: u64,
     replaying: Duration,
@@ -125,7 +126,10 @@ impl Running {
         stages.restore(&memo.stages, state).map_err(stop_job)?;
         state.end_step();
         let channels = vec![Vec::new(); job.topology.consumers(role.task).len()];
+        let primaries = job.topology.task_count() as u32 / job.settings.workers;
         Ok(Running {
+            budget: Budget::new(Instant::now(), source.is_some(), primaries),
+            parts: Parts::new(memo.begun),
             process: process.clone(),
             vertex,
             timing: stages.event_time().map(|event_time| (event_time, Timing::default())),
@@ -133,13 +137,13 @@ impl Running {
             source,
             began: memo.began,
             output: StepOutput { channels, ..StepOutput::default() },
-            budget_bytes: 16 << 10,
             clock_us: memo.clock_us,
             seed: memo.seed,
             has_drawn_seed: false,
             is_live: false,
             was_full: false,
             stepping: Duration::ZERO,
+            reading: Duration::ZERO,
             records: 0,
             replaying: Duration::ZERO,
             sampling: Sampling::new(),
@@ -148,11 +152,11 @@ impl Running {
 
     pub fn go_live(&mut self) {
         self.is_live = true;
-        self.stages.go_live();
+        self.stages.go_live(self.process.clock.unix_us());
     }
 
     pub fn room_bytes(&self) -> usize {
-        if self.stages.has_room() { self.budget_bytes } else { 0 }
+        if self.stages.has_room() { self.budget.bytes(Instant::now()) } else { 0 }
     }
 
     pub fn read_ahead(&self, state: &mut State, producer: TaskId, frame: &[u8]) {
@@ -187,6 +191,12 @@ impl Running {
         self.source.as_ref().is_some_and(Source::is_behind)
     }
 
+    /// How long ago a source's next message was written, if its last step could not take all that it had.
+    pub fn unread_age(&self) -> Option<Duration> {
+        let written_ms = self.source.as_ref().filter(|_| self.was_full)?.oldest_unread_ms()?;
+        Some(Duration::from_millis((self.clock_us / 1000).saturating_sub(written_ms)))
+    }
+
     /// What keeps a source from reading any of its partitions.
     pub fn pushback(&self) -> Option<Pushback> {
         self.source.as_ref()?.pushback()
@@ -196,7 +206,8 @@ impl Running {
         self.stages.awaits_answers()
     }
 
-    pub fn choose(&mut self, Offer { has_frames, mut watermark, watermarks, is_stopping }: Offer) -> Option<Bytes> {
+    pub fn choose(&mut self, offer: Offer) -> Option<Bytes> {
+        let Offer { has_frames, lone_frame, mut watermark, watermarks, is_stopping } = offer;
         if !self.stages.can_step() || is_stopping && !has_frames && !self.stages.has_answers() {
             return None;
         }
@@ -220,7 +231,14 @@ impl Running {
         }
         let elapsed_us = clock_us.wrapping_sub(self.clock_us).cast_signed();
         let seed = (!std::mem::replace(&mut self.has_drawn_seed, true)).then(rand::random);
-        let choices = Choices { elapsed_us, seed, reads, answers: &self.stages.take_answers() };
+        let now = Instant::now();
+        let part_bytes = lone_frame.and_then(|(producer, frame)| {
+            let sender = (producer, self.process.job.topology.locate(producer).0);
+            self.parts.choose(&*self.stages, sender, frame, self.budget.part_bytes(now, frame.len())?)
+        });
+        let timers_bits = self.budget.timers(now).map_or(0, |most| most.ilog2() as u8 + 1);
+        let choices =
+            Choices { elapsed_us, seed, reads, answers: &self.stages.take_answers(), part_bytes, timers_bits };
         let encoded =
             timing.map_or_else(|| postcard::to_stdvec(&choices), |timing| postcard::to_stdvec(&(&choices, timing)));
         Some(encoded.expect("choices can always be encoded").into())
@@ -254,17 +272,41 @@ impl Running {
         self.source.as_mut().is_none_or(|source| decode(choices).map_or(true, |(made, _)| source.has(&made.reads)))
     }
 
-    pub fn run(&mut self, state: &mut State, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
+    pub fn run(
+        &mut self,
+        state: &mut State,
+        choices: &[u8],
+        frames: &[(TaskId, Bytes)],
+        answer_pings: &dyn Fn(),
+    ) -> Result<Made, String> {
         if let Some(ban) = self.process.ban.lock().as_ref().filter(|ban| self.stage_names().contains(&ban.stage)) {
             return Err(ban.reason.clone());
         }
-        let ((Choices { elapsed_us, seed, reads, answers }, timing), started) = (decode(choices)?, Instant::now());
+        let (Choices { elapsed_us, seed, reads, answers, part_bytes, timers_bits }, timing) = decode(choices)?;
+        let (started, reads_before) = (Instant::now(), state.reads());
         self.clock_us = self.clock_us.wrapping_add_signed(elapsed_us);
         self.seed = seed.map_or(self.seed.wrapping_add(1), u64::from_le_bytes);
         assert!(self.source.as_mut().is_none_or(|source| source.has(&reads)), "a step's messages have been fetched");
         let topology = &self.process.job.topology;
-        let frames: Vec<_> =
-            frames.iter().map(|(producer, frame)| (topology.locate(*producer).0, &frame[..])).collect();
+        let consumed_bytes = if part_bytes.is_some() { 0 } else { frames.iter().map(|(_, frame)| frame.len()).sum() };
+        let take = |(producer, frame): &(TaskId, Bytes)| {
+            let from = topology.locate(*producer).0;
+            (from, self.parts.take(&*self.stages, (*producer, from), frame, part_bytes))
+        };
+        let parts: Vec<_> = frames.iter().map(take).collect();
+        let frames: Vec<_> = parts
+            .iter()
+            .zip(frames)
+            .map(|((from, part), (_, frame))| (*from, &part.as_ref().unwrap_or(frame)[..]))
+            .collect();
+        let keep_alive = |read_time: Duration| {
+            // If it is the disk that is slow, a standby would do better.
+            if (read_time - reads_before.1) * 2 < started.elapsed() {
+                self.process.activity.note_progress();
+                answer_pings();
+            }
+        };
+        let timers_max = timers_bits.checked_sub(1).and_then(|bits| 1u32.checked_shl(bits.into()));
         let messages = self.source.as_ref().map_or(Vec::new(), |source| source.messages(&reads));
         let input = StepInput {
             clock_us: self.clock_us,
@@ -275,8 +317,9 @@ impl Running {
             shares: timing.shares.as_deref(),
             watermark: timing.watermark,
             is_sampled: self.is_live && self.sampling.is_due(started),
+            timers_max,
+            keep_alive: Some(&keep_alive),
         };
-        let reads_before = state.reads();
         let outcome = self.stages.run(input, state, &mut self.output);
         StageMarker::leave();
         outcome.map_err(stop_job)?;
@@ -285,19 +328,21 @@ impl Running {
             self.sampling.finish(checking, std::mem::take(&mut self.output.unrepeatable));
         }
         state.end_step();
-        state.pass(frames.iter().map(|(_, frame)| frame.len()).sum());
+        state.pass(consumed_bytes);
         let sizes =
             frames.iter().map(|(_, frame)| frame.len()).chain(messages.iter().map(|m| m.message.value.len() + 16));
         let taken_bytes = sizes.sum();
         self.source.iter_mut().for_each(|source| source.advance(&reads));
-        self.was_full = taken_bytes >= self.budget_bytes / 4 * 3;
         let (took, (reads, read_time)) = (started.elapsed(), state.reads());
         (self.stepping, self.replaying) = (self.stepping + took, self.replaying + took);
+        self.reading += read_time - reads_before.1;
         let is_few = reads - reads_before.0 <= OVERLAPPED_READS;
         let excused = checking + if is_few { read_time - reads_before.1 } else { Duration::ZERO };
-        self.adjust_budget(taken_bytes, took.saturating_sub(excused));
+        let timers = std::mem::take(&mut self.output.timers);
+        let has_timers_left = timers_max.is_some_and(|most| timers >= most as usize);
+        self.was_full = self.budget.note(started, took.saturating_sub(excused), taken_bytes, timers) || has_timers_left;
         self.check_frame_sizes()?;
-        Ok(self.take_output())
+        Ok(Made { leaves_frame: part_bytes.is_some(), ..self.take_output() })
     }
 
     fn stage_names(&self) -> &[String] {
@@ -314,20 +359,6 @@ impl Running {
             size_bytes >> 20,
             FRAME_BYTES_MAX >> 20
         ))
-    }
-
-    /// A step's cost for each byte depends on the job, and a thousandfold on whether its state is in memory.
-    fn adjust_budget(&mut self, taken_bytes: usize, took: Duration) {
-        let most = if self.source.is_some() { SOURCE_STEP_BYTES_MAX } else { STEP_BYTES_MAX };
-        let job = &self.process.job;
-        let primaries = (job.topology.task_count() as u32 / job.settings.workers).max(PRIMARIES_AT_FULL_STEP);
-        let allowed = STEP_TIME * PRIMARIES_AT_FULL_STEP / primaries;
-        let affordable = (taken_bytes as f64 * allowed.div_duration_f64(took)) as usize;
-        if took > allowed * 2 && taken_bytes > 0 {
-            self.budget_bytes = affordable.max(self.budget_bytes / 2).min(self.budget_bytes).max(STEP_BYTES_MIN);
-        } else {
-            self.budget_bytes = affordable.min(self.budget_bytes * 2).max(self.budget_bytes).min(most);
-        }
     }
 
     fn take_output(&mut self) -> Made {
@@ -348,7 +379,13 @@ impl Running {
         self.records += *records;
         counters.records.add(std::mem::take(records) as usize);
         counters.payload_bytes.add(frames.iter().map(|(_, frame)| frame.len()).sum());
-        Made { frames, sink_parts: divide(sink), sink: take_frame(sink), witnesses: std::mem::take(witnesses) }
+        Made {
+            frames,
+            sink_parts: divide(sink),
+            sink: take_frame(sink),
+            witnesses: std::mem::take(witnesses),
+            leaves_frame: false,
+        }
     }
 
     pub fn cut(&mut self, state: &mut State, wanted: bool) -> Result<Changed, String> {
@@ -367,6 +404,7 @@ impl Running {
             clock_us: self.clock_us,
             seed: self.seed,
             stages,
+            begun: self.parts.begun.clone(),
         });
         Ok(memo.expect("a memo can always be encoded").into())
     }

@@ -138,6 +138,12 @@ impl Source {
         allowed.any(|(_, it)| it.fetched.capacity() == 0 || unread_bytes(it) >= AHEAD_BYTES)
     }
 
+    /// The earliest timestamp among the next messages of the partitions that it may read.
+    pub fn oldest_unread_ms(&self) -> Option<u64> {
+        let allowed = self.partitions.iter().filter(|(number, _)| self.pace.allows(**number));
+        allowed.filter_map(|(_, partition)| partition.unread().next()?.1.timestamp_ms).min()
+    }
+
     pub fn pushback(&self) -> Option<Pushback> {
         match &self.pace {
             Pace::Waiting(_) => Some(Pushback::Loading),

@@ -2,15 +2,18 @@
 //!
 //! Neither can be caught as a panic can, and the worker is lost either way. So all that it does is tell the leader
 //! before it goes, which stops the job if the same stage does it again (`coordinator/culprits.rs`).
+//!
+//! It also samples the event loop, to tell a step when its round is long, and to learn how long stages sleep.
 
 use super::Process;
 use crate::net::{FromWorker, Offence};
-use crate::program::StageMarker;
+use crate::program::{LongRound, StageMarker};
 use crate::retry;
 use crate::threads::die;
 use anyhow::Result;
 use rustix::thread::{Pid, gettid};
 use std::io::{PipeWriter, Read, Write};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::sleep;
 use std::time::Duration;
@@ -23,6 +26,30 @@ const WARNING_SILENCES: u32 = 4;
 const SENDING_TIME: Duration = Duration::from_millis(200);
 /// The stack that Rust gives its handler of stack overflows has no room for a second signal.
 const SIGNAL_STACK_BYTES: usize = 128 << 10;
+
+const SAMPLES_PER_SILENCE: u32 = 32;
+
+/// What the event loop and its watchdog tell each other.
+#[derive(Default)]
+pub(super) struct Activity {
+    /// Rises with each round, and as a long step gets on with its records.
+    progress: AtomicU64,
+    /// How many samples have found the thread asleep in a stage.
+    asleep: AtomicU32,
+}
+
+impl Activity {
+    pub fn note_progress(&self) {
+        self.progress.fetch_add(1, Relaxed);
+        LongRound::flag(false);
+    }
+
+    /// About how long stages have slept or blocked since this was last asked. A wait for a core is not counted, nor is a
+    /// pause of the process, in which no sample is taken.
+    pub fn take_sleep(&self, silence: Duration) -> Duration {
+        silence / SAMPLES_PER_SILENCE * self.asleep.swap(0, Relaxed)
+    }
+}
 
 /// The event loop's thread, and the way for a signal handler to wake a thread that may allocate.
 static ALARM: OnceLock<(Pid, PipeWriter)> = OnceLock::new();
@@ -44,11 +71,11 @@ pub(super) fn start(process: Arc<Process>, news: Sender<FromWorker>) -> Result<(
 /// Counts wake-ups rather than time, so that a pause of the whole process is not taken for being stuck.
 fn watch_rounds(process: &Process, event_loop: Pid, news: &Sender<FromWorker>) {
     let silence = process.job.settings.silence;
-    let (mut rounds, mut stuck, mut _warning) = (0, 0, None);
+    let (mut stuck, mut _warning) = (0, None);
     while stuck < STUCK_SILENCES {
-        sleep(silence);
-        let now = process.counters.rounds.get();
-        stuck = if std::mem::replace(&mut rounds, now) == now { stuck + 1 } else { 0 };
+        let before = process.activity.progress.load(Relaxed);
+        (0..SAMPLES_PER_SILENCE).for_each(|_| sample(&process.activity, event_loop, silence / SAMPLES_PER_SILENCE));
+        stuck = if process.activity.progress.load(Relaxed) == before { stuck + 1 } else { 0 };
         if stuck == 0 {
             _warning = None;
         } else if stuck == WARNING_SILENCES
@@ -59,7 +86,8 @@ fn watch_rounds(process: &Process, event_loop: Pid, news: &Sender<FromWorker>) {
             _warning = Some(retry::warn_while_kept(warning));
         }
     }
-    let Some(stage) = StageMarker::running().filter(|_| !waits_for_disk(event_loop)) else {
+    // A stage whose state is on a disk that has stopped is not to blame.
+    let Some(stage) = StageMarker::running().filter(|_| !is_in_state(event_loop, WAITING_FOR_DISK)) else {
         die("a step or the disk has held this worker up for too long")
     };
     let offence = Offence::Hung(silence * STUCK_SILENCES);
@@ -68,10 +96,22 @@ fn watch_rounds(process: &Process, event_loop: Pid, news: &Sender<FromWorker>) {
     die(format_args!("stage \"{stage}\" {offence}"));
 }
 
-/// A stage whose state is on a disk that has stopped is not to blame.
-fn waits_for_disk(thread: Pid) -> bool {
+fn sample(activity: &Activity, event_loop: Pid, interval: Duration) {
+    let before = activity.progress.load(Relaxed);
+    sleep(interval);
+    if StageMarker::is_any_running() {
+        LongRound::flag(activity.progress.load(Relaxed) == before);
+        activity.asleep.fetch_add(u32::from(is_in_state(event_loop, ASLEEP)), Relaxed);
+    }
+}
+
+/// Two of the kernel's letters for what a thread is doing.
+const ASLEEP: char = 'S';
+const WAITING_FOR_DISK: char = 'D';
+
+fn is_in_state(thread: Pid, state: char) -> bool {
     let stat = std::fs::read_to_string(format!("/proc/self/task/{}/stat", thread.as_raw_nonzero()));
-    stat.is_ok_and(|stat| stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('D')))
+    stat.is_ok_and(|stat| stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(state)))
 }
 
 /// Rust ends a process that overflows its stack, or cannot allocate, with `abort`, which goes on once this has returned.

@@ -50,6 +50,7 @@ pub(super) struct Hands<'a> {
     pub world: &'a mut World,
     pub holdings: &'a mut Holdings,
     pub leftovers: &'a mut BTreeSet<TaskId>,
+    pub has_stepped: bool,
 }
 
 impl Hands<'_> {
@@ -237,6 +238,10 @@ impl Driver for Hands<'_> {
         self.holding(primary).is_live = true;
     }
 
+    fn has_time(&mut self) -> bool {
+        !self.has_stepped || !self.world.chance(self.world.setup.balk_permille / 4)
+    }
+
     fn room_bytes(&mut self, _: Role) -> usize {
         // No room at all, or room for a frame or two.
         if self.world.chance(self.world.setup.balk_permille) { self.world.rng.usize(..2) * 100 } else { ROOM_BYTES }
@@ -261,6 +266,7 @@ impl Driver for Hands<'_> {
     }
 
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
+        self.has_stepped = true;
         let noise = if self.world.setup.nondeterministic == Some(primary.task) { self.world.rng.u64(..) } else { 0 };
         // Other code makes other output of the same decisions.
         let noise = noise ^ (self.version % FIX);

@@ -111,6 +111,7 @@ impl WorkerNode {
             world,
             holdings: &mut self.holdings,
             leftovers: &mut self.leftovers,
+            has_stepped: false,
         };
         for (from, cargo) in self.process.inbox.drain(..) {
             match (from, cargo) {

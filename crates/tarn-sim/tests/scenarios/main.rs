@@ -9,6 +9,7 @@ mod operations;
 mod pace;
 mod pairs;
 mod partitions;
+mod placement;
 mod resuming;
 mod rules;
 mod trades;

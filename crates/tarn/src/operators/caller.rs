@@ -1,7 +1,7 @@
 //! The half of a lookup that calls the service, on the Tokio runtime, and gathers replies for the decision log.
 
 use crate::fault::{Result, panic_message};
-use crate::service::{CallId, Lookup, Service};
+use crate::service::{CallId, Limits, Lookup, Service};
 use futures::channel::mpsc;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
@@ -16,10 +16,15 @@ use tokio::task::JoinHandle;
 /// A service that is down makes every call time out. One line this often is enough to say so.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
+/// A call that is made again after a takeover gets at least one in this many parts of its timeout.
+const LAST_CHANCE_DIVISOR: u32 = 10;
+
 pub(super) struct Call<R> {
     pub number: u64,
     pub id: CallId,
     pub request: R,
+    /// If it has less than a whole timeout, because an earlier primary began it.
+    pub time_left: Option<Duration>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,6 +109,16 @@ impl<S: Service> Caller<S> {
         self.live = Some(Live { queued: Vec::new(), batches, driver });
     }
 
+    /// The time left to an unanswered call that a new primary finds, which has `place` others before it.
+    pub fn time_left(&self, place: usize, since_us: u64, now_us: u64) -> Option<Duration> {
+        let Limits { timeout, concurrency, .. } = self.shared.lookup.limits;
+        // This host's clock may be a little behind the one that was logged.
+        let ahead = Duration::from_micros(since_us.saturating_sub(now_us)).min(timeout);
+        let left = timeout.saturating_add(ahead).saturating_sub(Duration::from_micros(now_us.saturating_sub(since_us)));
+        // The later calls were still waiting for their turn.
+        (place < concurrency).then(|| left.max(timeout / LAST_CHANCE_DIVISOR))
+    }
+
     pub fn queue(&mut self, call: Call<S::Request>) {
         if let Some(live) = &mut self.live {
             live.queued.push(call);
@@ -140,7 +155,7 @@ impl<S: Service> Shared<S> {
     async fn see_through(&self, call: Call<S::Request>) {
         let mut last_error = None;
         let attempts = AssertUnwindSafe(self.attempt_until_answered(&call, &mut last_error)).catch_unwind();
-        let reply = match tokio::time::timeout(self.lookup.limits.timeout, attempts).await {
+        let reply = match tokio::time::timeout(call.time_left.unwrap_or(self.lookup.limits.timeout), attempts).await {
             Ok(Ok(Some(answer))) => Reply::Answered(answer),
             Ok(Err(panic)) => Reply::Panicked(format!("its service panicked: {}", panic_message(&*panic))),
             Ok(Ok(None)) | Err(_) => {

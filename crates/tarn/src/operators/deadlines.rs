@@ -2,7 +2,7 @@
 //!
 //! A step's records are judged by the watermark that the stage had before the step, and only then does it move.
 
-use super::timers::{Purpose, STEP_TIMERS_MAX, Timers};
+use super::timers::{Purpose, Timers};
 use super::{Bequest, Restore};
 use crate::fault::Result;
 use crate::queryable::Inspection;
@@ -47,7 +47,8 @@ impl Deadlines {
     pub fn advance(&mut self, step: &mut Step<'_>, set_count: usize) -> Vec<Vec<u8>> {
         let mut due = Vec::new();
         let watermark_us = self.follow(step);
-        self.timers.fire(watermark_us, STEP_TIMERS_MAX + set_count, |key| due.push(key.to_vec()));
+        self.timers.fire(watermark_us, step.timers_max(set_count), |key| due.push(key.to_vec()));
+        step.count_timers(due.len());
         self.hold_back(step);
         due
     }

@@ -58,7 +58,8 @@ struct Waiting<T, A> {
 
 #[derive(Serialize, Deserialize)]
 enum Progress<A> {
-    Asking,
+    /// Since this reading of the step's clock.
+    Asking(u64),
     Done(Ending<A>),
 }
 
@@ -90,7 +91,7 @@ impl<T, U, S: Service, F, G> LookupStage<T, U, S, F, G> {
 
 impl<T, A> Lanes<T, A> {
     fn join(&mut self, key: &[u8], waiting: Waiting<T, A>) {
-        if let Progress::Asking = waiting.progress {
+        if let Progress::Asking(_) = waiting.progress {
             self.unanswered.insert(waiting.call, key.into());
         }
         self.by_key.entry(key.into()).or_default().push_back(waiting);
@@ -172,8 +173,9 @@ where
             let (key, lineage) = (step.keys.bytes(tag.key), tag.lineage);
             if let Some(request) = ask(&record) {
                 let record = as_stored(&record, &mut self.buffer)?;
-                self.caller.queue(Call { number: lanes.next_call, id: lineage.call_id(self.salt, key), request });
-                lanes.join(key, Waiting { record, lineage, call: lanes.next_call, progress: Progress::Asking });
+                let (id, progress) = (lineage.call_id(self.salt, key), Progress::Asking(step.input.clock_us));
+                self.caller.queue(Call { number: lanes.next_call, id, request, time_left: None });
+                lanes.join(key, Waiting { record, lineage, call: lanes.next_call, progress });
                 lanes.next_call += 1;
             } else if lanes.by_key.contains_key(key) {
                 let (record, progress) = (as_stored(&record, &mut self.buffer)?, Progress::Done(Ok(Outcome::NotAsked)));
@@ -219,16 +221,19 @@ where
         Ok(bytes)
     }
 
-    fn go_live(&mut self) {
+    fn go_live(&mut self, now_us: u64) {
         let lanes = self.lanes.by_key.iter();
         let mut waiting: Vec<_> = lanes.flat_map(|(key, lane)| lane.iter().map(move |one| (key, one))).collect();
         waiting.sort_unstable_by_key(|(_, waiting)| waiting.call);
         self.caller.start();
+        let mut place = 0;
         for (key, Waiting { record, lineage, call, progress }) in waiting {
-            let Progress::Asking = progress else { continue };
+            let Progress::Asking(since_us) = *progress else { continue };
+            let time_left = self.caller.time_left(place, since_us, now_us);
+            place += 1;
             let id = lineage.call_id(self.salt, key);
             match catch_unwind(AssertUnwindSafe(|| (self.functions.0)(record))) {
-                Ok(Some(request)) => self.caller.queue(Call { number: *call, id, request }),
+                Ok(Some(request)) => self.caller.queue(Call { number: *call, id, request, time_left }),
                 Ok(None) => self.caller.fail(*call, "it asked about a record once, but not the second time".to_owned()),
                 Err(panic) => self.caller.fail(*call, format!("it panicked: {}", panic_message(&*panic))),
             }

@@ -48,6 +48,14 @@ pub(crate) trait Operator {
         Vec::new()
     }
 
+    fn sorted(&self, _from: VertexId, _frame: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
+    fn part_bytes(&self, _from: VertexId, rest: &[u8], _least_bytes: usize) -> usize {
+        rest.len()
+    }
+
     /// Adds the rows, other than their own, that it would probably use for records with these keys. Queued records are
     /// not decoded for this, so a stage that goes by their times takes them to be close to the last that it saw.
     fn guess_rows(&self, _keys: &[&[u8]], _rows: &mut Vec<Vec<u8>>) {}
@@ -85,7 +93,7 @@ pub(crate) trait Operator {
         false
     }
 
-    fn go_live(&mut self) {}
+    fn go_live(&mut self, _now_us: u64) {}
 
     fn has_room(&self) -> bool {
         true

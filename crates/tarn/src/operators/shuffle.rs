@@ -223,6 +223,17 @@ impl Entry {
         Some(())
     }
 
+    fn has_edges(&self, from: VertexId) -> bool {
+        self.edges.get(&from).is_some_and(|inlets| inlets.len() > 1)
+    }
+
+    /// Takes a record with its rank, which is 0 in a frame that has no edges.
+    #[inline(always)]
+    fn take_ranked<'a>(&self, has_edges: bool, frame: &mut &'a [u8]) -> Option<(u64, Packed<'a>)> {
+        let rank = if has_edges { take_number(frame).and(take_number(frame))? } else { 0 };
+        Some((rank, self.take(frame)?))
+    }
+
     #[inline(always)]
     fn take<'a>(&self, frame: &mut &'a [u8]) -> Option<Packed<'a>> {
         let mut packed = Packed { key: take_field(frame)?, record: take_field(frame)?, lineage: Lineage::default() };
@@ -235,14 +246,32 @@ impl Entry {
 
 impl Operator for Entry {
     fn keys_of<'a>(&self, from: VertexId, mut frame: &'a [u8]) -> Vec<&'a [u8]> {
-        let has_edges = self.edges.get(&from).is_some_and(|inlets| inlets.len() > 1);
-        let next_key = || {
-            if has_edges {
-                take_number(&mut frame).and(take_number(&mut frame))?;
+        let has_edges = self.has_edges(from);
+        std::iter::from_fn(|| Some(self.take_ranked(has_edges, &mut frame)?.1.key)).collect()
+    }
+
+    fn sorted(&self, from: VertexId, mut frame: &[u8]) -> Option<Vec<u8>> {
+        if !self.has_edges(from) {
+            return None;
+        }
+        let mut records = Vec::new();
+        while let start @ [_, ..] = frame {
+            let (rank, _) = self.take_ranked(true, &mut frame)?;
+            records.push((rank, &start[..start.len() - frame.len()]));
+        }
+        records.sort_by_key(|(rank, _)| *rank);
+        Some(records.into_iter().flat_map(|(_, record)| record).copied().collect())
+    }
+
+    fn part_bytes(&self, from: VertexId, rest: &[u8], least_bytes: usize) -> usize {
+        let (has_edges, mut after) = (self.has_edges(from), rest);
+        while rest.len() - after.len() < least_bytes {
+            // What cannot be read goes whole to the step, which says so.
+            if self.take_ranked(has_edges, &mut after).is_none() {
+                return rest.len();
             }
-            Some(self.take(&mut frame)?.key)
-        };
-        std::iter::from_fn(next_key).collect()
+        }
+        rest.len() - after.len()
     }
 
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {

@@ -1,7 +1,7 @@
 //! A stage with a value for each key, and collections and timers.
 
 use super::deadlines::Deadlines;
-use super::timers::{Purpose, STEP_TIMERS_MAX, Timers};
+use super::timers::{Purpose, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Restore};
 use crate::collections::{Purges, Store};
@@ -183,8 +183,9 @@ where
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let ((on_record, _), memory) = (&*self.functions, &mut self.memory);
         let (records, mut output) = (self.input.read(), self.output.write());
-        let mut limit = STEP_TIMERS_MAX + records.len();
-        memory.take_due(step, limit, &mut self.due);
+        let most = step.timers_max(records.len());
+        memory.take_due(step, most, &mut self.due);
+        step.count_timers(self.due.len());
         memory.fire(step, &mut self.due, &self.functions, &mut output)?;
         step.attempt_each(records, &mut output, |step, output, tag, record| {
             if step.wants_spot_check() {
@@ -197,12 +198,14 @@ where
         })?;
         // The step's watermark comes after its records.
         memory.deadlines.iter_mut().for_each(|deadlines| _ = deadlines.follow(step));
+        let mut limit = most;
         memory.take_overdue(step, limit, &mut self.due);
         while !self.due.is_empty() {
             limit -= self.due.len();
             memory.fire(step, &mut self.due, &self.functions, &mut output)?;
             memory.take_overdue(step, limit, &mut self.due);
         }
+        step.count_timers(most - limit);
         memory.deadlines.iter().for_each(|deadlines| deadlines.hold_back(step));
         memory.values.end_step(&mut step.rows)?;
         memory.purges.end_step(&mut step.rows, step.input.clock_us)

@@ -24,8 +24,8 @@ const RUN_BYTES: usize = 32 * 1024;
 const VACANT: &[u8] = &[0];
 
 /// A step fires this many timers at most, and one more for each of its records, so that firing keeps up with setting.
-/// It keeps a step short when a great many timers fall due together.
-pub(super) const STEP_TIMERS_MAX: usize = 16_384;
+/// It keeps a step short when a great many timers fall due together. The runtime lowers it for timers that are slow.
+pub(crate) const STEP_TIMERS_MAX: usize = 16_384;
 
 /// Which of a stage's sets of timers.
 #[derive(Clone, Copy)]

@@ -215,8 +215,8 @@ impl Stages for Task {
         }
     }
 
-    fn go_live(&mut self) {
-        self.members.iter_mut().for_each(|member| member.operator.go_live());
+    fn go_live(&mut self, now_us: u64) {
+        self.members.iter_mut().for_each(|member| member.operator.go_live(now_us));
         self.schemas.iter_mut().for_each(Schemas::go_live);
     }
 
@@ -266,6 +266,14 @@ impl Stages for Task {
         self.operators().for_each(|operator| operator.guess_rows(&keys, made));
         keys.extend(made.iter().map(Vec::as_slice));
         keys
+    }
+
+    fn sorted(&self, from: VertexId, frame: &[u8]) -> Option<Vec<u8>> {
+        self.members[0].operator.sorted(from, frame)
+    }
+
+    fn part_bytes(&self, from: VertexId, rest: &[u8], least_bytes: usize) -> usize {
+        self.members[0].operator.part_bytes(from, rest, least_bytes)
     }
 
     fn run(&mut self, mut input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure> {

@@ -24,6 +24,8 @@ pub(super) struct Replicated {
     /// The steps since the last cut, each with its output.
     log: Vec<(Logged, StepOutput)>,
     has_stepped: bool,
+    /// That of its last step.
+    clock_us: u64,
 }
 
 struct Recipe {
@@ -63,8 +65,16 @@ impl Replicated {
     ) -> Result<Replicated, Error> {
         let mut recipe = Recipe { program, setting, consumers, pool, dir, incarnation: 0 };
         let mut primary = recipe.promote(&[], &[])?;
-        primary.stages.go_live();
-        Ok(Replicated { recipe, primary, changes: Vec::new(), memo: Vec::new(), log: Vec::new(), has_stepped: false })
+        primary.stages.go_live(0);
+        Ok(Replicated {
+            recipe,
+            primary,
+            changes: Vec::new(),
+            memo: Vec::new(),
+            log: Vec::new(),
+            has_stepped: false,
+            clock_us: 0,
+        })
     }
 
     /// Adds its share of what `former` had at its last cut, and goes on as a new primary would.
@@ -103,6 +113,7 @@ impl Replicated {
         if !inbox.has_records() && !has_news && answers.is_empty() && !timer_is_due {
             return Ok(None);
         }
+        self.clock_us = clock_us;
         let step = Logged { clock_us, seed, answers, inbox };
         let output = self.primary.run(&step)?;
         let frames = self.recipe.consumers.iter().copied().zip(output.channels.iter().cloned());
@@ -152,7 +163,7 @@ impl Replicated {
 
     pub fn crash(&mut self) -> Result<(), Error> {
         self.primary = self.replay()?;
-        self.primary.stages.go_live();
+        self.primary.stages.go_live(self.clock_us);
         Ok(())
     }
 
@@ -214,7 +225,6 @@ impl Primary {
         let messages: Vec<_> = messages.collect();
         let frames: Vec<_> = inbox.frames.iter().map(|(from, frame)| (*from, &frame[..])).collect();
         let input = StepInput {
-            is_sampled: false,
             clock_us,
             seed,
             answers,
@@ -222,6 +232,7 @@ impl Primary {
             frames: &frames,
             shares: inbox.share.as_ref().map(std::slice::from_ref),
             watermark: inbox.watermark,
+            ..StepInput::default()
         };
         self.output.written.clear();
         self.output.channels.iter_mut().chain([&mut self.output.sink]).for_each(Vec::clear);

@@ -111,6 +111,29 @@ fn an_error_is_retried_under_the_same_id() -> Outcome {
 }
 
 #[test]
+fn a_timeout_goes_on_through_a_takeover_and_never_ends_early() -> Outcome {
+    // The timeout is 6 s, of which so much has passed, and at least a tenth is left.
+    for (passed_ms, left_ms) in [(5000, 1000), (60_000, 600)] {
+        let (mut run, gate) = start(|lookup| lookup.timeout(Duration::from_secs(6)))?;
+        send(&mut run, "in", [('a', 1)]);
+        run.step_until(|_| gate.attempts().len() == 1)?;
+        run.cut()?;
+        run.advance(Duration::from_millis(passed_ms));
+        send(&mut run, "in", [('b', 2)]);
+        run.step_until(|_| gate.attempts().len() == 2)?;
+        let crashed = Instant::now();
+        run.crash()?;
+        assert_eq!(next_numbers(&mut run, 1)?, [1]);
+        assert!(crashed.elapsed() >= Duration::from_millis(left_ms));
+        // Had the first call's timeout begun again, the second's would have ended with it.
+        gate.release([2]);
+        run.step_until(|run| run.written("out") == 1)?;
+        assert!(matches!(take::<Finished>(&mut run, "out")[..], [(2, tarn::Outcome::Answered(_))]));
+    }
+    Ok(())
+}
+
+#[test]
 fn each_call_gets_its_whole_timeout_even_after_waiting_for_its_turn() -> Outcome {
     let (mut run, _gate) = start(|lookup| lookup.timeout(Duration::from_millis(50)).concurrency(2))?;
     let sent = Instant::now();

@@ -1,0 +1,57 @@
+//! What reaches a worker from outside, and how it stays in touch during a step that is far longer than was foreseen.
+//!
+//! A stage can turn slow in the middle of a step, and a step cannot be ended early. Its peers would then report the
+//! worker as unreachable, and its standby would only replay the same slow records. So between two records the worker
+//! answers pings, and keeps all else for its next round. A stage that never returns does not come here.
+
+use super::inbox::Note;
+use super::links::Links;
+use std::sync::mpsc::Receiver;
+use tarn_protocol::WorkerId;
+use tarn_protocol::message::{Message, Path};
+
+/// What is kept needs no bound of its own: frames have credit, and ticks and probes come a hundred times a second.
+pub(super) struct Intake {
+    notes: Receiver<Note>,
+    kept_notes: Vec<Note>,
+    kept_messages: Vec<(WorkerId, Message)>,
+}
+
+impl Intake {
+    pub fn new(notes: Receiver<Note>) -> Intake {
+        Intake { notes, kept_notes: Vec::new(), kept_messages: Vec::new() }
+    }
+
+    pub fn take_notes(&mut self) -> Vec<Note> {
+        self.kept_notes.extend(self.notes.try_iter());
+        std::mem::take(&mut self.kept_notes)
+    }
+
+    pub fn take_kept_messages(&mut self) -> Vec<(WorkerId, Message)> {
+        std::mem::take(&mut self.kept_messages)
+    }
+
+    /// If so, the next round must not wait for an event.
+    pub fn has_kept_any(&self) -> bool {
+        !self.kept_notes.is_empty() || !self.kept_messages.is_empty()
+    }
+
+    pub fn answer_pings(&mut self, links: &mut Links, me: WorkerId) {
+        for note in self.notes.try_iter() {
+            match note {
+                Note::Connected { peer, stream, dialed } => links.on_connected(peer, stream, dialed),
+                note => self.kept_notes.push(note),
+            }
+        }
+        for (peer, message) in links.read_all() {
+            match message {
+                // Only a neighbour is ever accused, so a ping by way of a relay can wait.
+                Message::Ping(Path { from, to, relayed: false }) if to == me => {
+                    links.send(from, &Message::Pong(Path { from: me, to: from, relayed: false }));
+                }
+                message => self.kept_messages.push((peer, message)),
+            }
+        }
+        links.flush(true);
+    }
+}
