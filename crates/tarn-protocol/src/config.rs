@@ -99,8 +99,6 @@ pub enum Safeguard {
     Seal,
     /// A watermark is reported only once its step is final and the frames before it are consumed.
     WatermarkWait,
-    /// Rule 8: a consumer needs a frame of which its log has read only a part.
-    BegunFrame,
 }
 
 impl Config {

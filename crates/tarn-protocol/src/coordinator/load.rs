@@ -235,9 +235,10 @@ impl Load<'_> {
         let parallelism = self.topology.vertices()[self.topology.locate(task).0.0].parallelism as usize;
         let vertex_share = (parallelism * (tolerate + 1)).div_ceil(self.len());
         let share = (self.homes.len() * tolerate).div_ceil(self.len());
+        let seats = 1 + usize::from(self.partner_beside(task).is_some());
         move |index| {
             self.share_group(primary, index)
-                && self.standbys[index] < share
+                && self.standbys[index] + seats <= share
                 && self.siblings(task, index) < vertex_share
                 && self.covers.get(&(self.hosts[primary], index)).is_none_or(|cover| cover.tasks < host_share)
         }

@@ -97,9 +97,16 @@ impl<'a> Layout<'a> {
                     let has_room = added == 0.0 || load.has_room(if added > 0.0 { to } else { from }, added.abs());
                     has_room && other.is_none_or(|other| other != partner && can_go(load, other, from))
                 };
-                let Some(other) = self.exchanges(mover, from, to).find(is_allowed) else { continue };
+                let exchange = self.exchanges(mover, from, to).find(is_allowed).map(|other| other.map(|it| (it, from)));
+                let has_room = |task, index| load.weight(task) == 0.0 || load.has_room(index, load.weight(task));
+                let is_open = |(other, home): &(TaskId, usize)| {
+                    *other != partner && has_room(mover, to) && has_room(*other, *home) && can_go(load, *other, *home)
+                };
+                let Some(other) = exchange.or_else(|| self.detours(mover, from, to).find(is_open).map(Some)) else {
+                    continue;
+                };
                 self.shift(load, mover, to);
-                other.into_iter().for_each(|other| self.shift(load, other, from));
+                other.into_iter().for_each(|(other, home)| self.shift(load, other, home));
                 has_joined = true;
             }
         }
@@ -118,6 +125,23 @@ impl<'a> Layout<'a> {
         let siblings = lone().filter(move |other| vertex(*other) == vertex(mover));
         let others = lone().filter(move |other| is_spare && has_more(*other, to, from));
         nothing.into_iter().chain(siblings.chain(others).map(Some))
+    }
+
+    /// If no exchange will do, a third member may even the counts, by taking a task from `to` or giving one to `from`.
+    /// These are such tasks, each with where it would go.
+    fn detours(&self, mover: TaskId, from: usize, to: usize) -> impl Iterator<Item = (TaskId, usize)> {
+        let count = |task: TaskId, index: usize| self.counts[self.topology.locate(task).0.0][index];
+        let total = |index: usize| self.tasks[index].len();
+        let is_spare = count(mover, from) > count(mover, to);
+        let thirds = (0..self.tasks.len()).filter(move |third| is_spare && ![from, to].contains(third));
+        let takers = thirds.clone().filter(move |third| total(*third) < total(from)).map(move |third| (to, third));
+        let givers = thirds.filter(move |third| total(*third) > total(to)).map(move |third| (third, from));
+        takers.chain(givers).flat_map(move |(old, new)| {
+            let is_lone =
+                move |task: TaskId| self.topology.partner(task).is_none_or(|it| self.homes[it.index()] != old);
+            let is_free = move |task: &TaskId| is_lone(*task) && count(*task, old) > count(*task, new);
+            self.tasks[old].iter().copied().filter(is_free).map(move |task| (task, new))
+        })
     }
 
     fn shift(&mut self, load: &mut Load, task: TaskId, to: usize) {

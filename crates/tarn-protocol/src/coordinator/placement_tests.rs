@@ -94,8 +94,9 @@ fn copies_stay_within_groups_and_are_spread_evenly() {
         let (assignment, efforts) = (protected(hosts, workers_each, &topology), Efforts::default());
         let counts = Load::of(&assignment, &topology, &efforts).standbys;
         let spread = counts.iter().max().unwrap() - counts.iter().min().unwrap();
-        println!("{hosts} hosts: {} peers, spread {spread}", peers(&assignment));
-        assert!(peers(&assignment) < 10.0 && spread <= 3);
+        let peers = peers(&assignment);
+        println!("{hosts} hosts: {peers} peers, and counts differ by {spread}");
+        assert!(peers < 10.0 && spread <= 3);
     }
 }
 
@@ -110,7 +111,8 @@ fn so_they_do_as_hosts_come_and_go() {
         let is_away = |worker: WorkerId| whole.iter().any(|it| it.id == worker && it.host == host);
         let homes = Vec::from_iter(assignment.tasks.iter().map(|task| task.primary));
         for task in assignment.tasks.iter_mut().filter(|task| task.workers().any(is_away)) {
-            task.primary = task.workers().find(|worker| !is_away(*worker)).unwrap();
+            let survivor = task.workers().find(|worker| !is_away(*worker));
+            task.primary = survivor.unwrap();
             task.standbys.clear();
         }
         assignment.members.retain(|member| member.host != host);

@@ -7,7 +7,7 @@ use crate::log::{Fragments, Step};
 use crate::message::{Ack, Body, Frames};
 use crate::topology::place_of;
 use crate::worker::Cx;
-use crate::{Epoch, Mark, Safeguard, TaskId};
+use crate::{Epoch, Mark, TaskId};
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use std::collections::BTreeSet;
@@ -56,6 +56,13 @@ struct Inlet {
     /// How many sweeps that news has waited for.
     put_off: u8,
     urgent: bool,
+}
+
+impl Inlet {
+    /// Rule 8: a frame of which the log has read only a part is needed as much as any other.
+    fn frames_in_log(&self) -> u64 {
+        self.log_needs + u64::from(self.log_begins_another)
+    }
 }
 
 impl Inlets {
@@ -210,8 +217,7 @@ impl Inlets {
     /// Rule 7. The steps stay here too, in case the one that asked is replaced in its turn.
     pub fn answer_all_who_asked(&mut self, cx: &mut Cx) {
         for inlet in std::mem::take(&mut self.asked).into_iter().map(|input| &self.inlets[input]) {
-            let has_begun = inlet.log_begins_another && cx.config().keeps(Safeguard::BegunFrame);
-            let log_needs = inlet.log_needs + u64::from(has_begun);
+            let log_needs = inlet.frames_in_log();
             if log_needs > inlet.flow.received {
                 cx.driver.mark(self.task, Mark::LogNeedsMore);
             }
@@ -255,5 +261,20 @@ impl Inlets {
 
     fn input_from(&self, producer: TaskId) -> Option<usize> {
         place_of(&self.inlets, producer, |inlet| inlet.producer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_needs_each_frame_that_it_has_begun_and_needs_it_once() {
+        let mut inlets = Inlets { inlets: vec![Inlet { taken: 5, ..Inlet::default() }], ..Inlets::default() };
+        let needs = [true, true, false, false, true].map(|leaves_frame| {
+            inlets.count_inherited(&Step { inputs: vec![0], leaves_frame, ..Step::default() });
+            inlets.inlets[0].frames_in_log()
+        });
+        assert_eq!(needs, [6, 6, 6, 7, 8]);
     }
 }
