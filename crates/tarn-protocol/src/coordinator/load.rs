@@ -3,6 +3,7 @@
 use super::effort::Efforts;
 use super::groups;
 use crate::{Assignment, Placement, TaskId, Topology, VertexId, WorkerId};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 /// A worker is heavy if it uses more than this share of its core, and this many times the average.
@@ -200,10 +201,22 @@ impl Load<'_> {
     /// would outgrow its memory.
     pub fn best_for_standby(&self, task: TaskId, placement: &Placement, tolerate: usize) -> Option<WorkerId> {
         let (partner, is_near) = (self.partner_beside(task), self.room_in_group(task, placement, tolerate));
+        // A host cannot hold its own standbys, so one that has many still to place is given others' first.
+        let mut unseated = vec![0; self.len()];
+        let of_vertex = self.topology.tasks_of(self.topology.locate(task).0);
+        let homes =
+            of_vertex.filter(|it| self.seats[it.index()].len() < tolerate).filter_map(|it| self.homes[it.index()]);
+        homes.for_each(|home| unseated[self.hosts[home]] += 1);
         self.choose_seat(task, placement, |index| {
             let joins_partner = partner.is_some_and(|partner| self.seats[partner.index()].contains(&index));
             let siblings = [task].into_iter().chain(partner).map(|task| self.siblings(task, index));
-            (!joins_partner).then(|| (!is_near(index), siblings.sum::<usize>()))
+            (!joins_partner).then(|| {
+                (
+                    !is_near(index),
+                    siblings.sum::<usize>(),
+                    is_near(index).then_some(Reverse(unseated[self.hosts[index]])),
+                )
+            })
         })
     }
 

@@ -131,5 +131,5 @@ fn so_they_do_as_hosts_come_and_go() {
         }
     }
     println!("{} peers", peers(&assignment));
-    assert!(peers(&assignment) < 13.0);
+    assert!(peers(&assignment) < 10.5);
 }

@@ -101,6 +101,10 @@ impl Primary {
         Ok(made)
     }
 
+    pub fn is_live(&self) -> bool {
+        matches!(self.phase, Phase::Live)
+    }
+
     /// How many steps it has run.
     pub fn offset(&self) -> u64 {
         self.offset

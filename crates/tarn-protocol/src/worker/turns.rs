@@ -62,7 +62,8 @@ impl Turns {
         if !cx.driver.is_step_time() {
             return primary.poll(cx, true);
         }
-        let oldest = (!self.behind.is_empty()).then(|| self.oldest_input(primary, cx));
+        // All output waits for a replay, so a replay waits for nobody.
+        let oldest = (!self.behind.is_empty() && primary.is_live()).then(|| self.oldest_input(primary, cx));
         if oldest.is_some_and(|input| self.must_wait(cx.now, cx.config(), task, input)) {
             return primary.poll(cx, false).map(|_| true);
         }

@@ -90,3 +90,25 @@ fn timers_are_counted_from_when_they_are_set_until_they_fire() {
     subject.step(&[], 2000);
     assert!(set_bytes - subject.task.timer_bytes() >= 10_000 * 28);
 }
+
+#[test]
+fn a_frame_of_two_edges_gives_the_same_output_in_parts_as_whole() {
+    let job = Job::new("test");
+    let numbers = job.source("read", "in", Json).flat_map("count", |end: u32, _| 0..end);
+    let evens = numbers.clone().flat_map("evens", |number, _| (number % 2 == 0).then_some(number)).key_by(|_| 0u8);
+    let odds = numbers.flat_map("odds", |number, _| (number % 2 == 1).then_some(number)).key_by(|_| 0u8);
+    evens.union(odds).sink("out", Json);
+    let (bench, from) = (Bench::of(job), VertexId(0));
+    let (frame, mut state) = (bench.frame(b"20"), bench.state());
+    let mut task = bench.task(1, &[], &mut state).unwrap();
+    let (mut whole, mut in_parts) = (StepOutput::default(), StepOutput::default());
+    task.run(StepInput { frames: &[(from, &frame)], ..nothing() }, &mut state, &mut whole).unwrap();
+    let sorted = task.sorted(from, &frame).unwrap();
+    let (mut rest, mut steps) = (&sorted[..], 0);
+    while !rest.is_empty() {
+        let part = rest.split_off(..task.part_bytes(from, rest, 1)).unwrap();
+        task.run(StepInput { frames: &[(from, part)], ..nothing() }, &mut state, &mut in_parts).unwrap();
+        steps += 1;
+    }
+    assert_eq!((steps, in_parts.sink), (20, whole.sink));
+}
