@@ -12,10 +12,21 @@ const READ_TIME: Duration = Duration::from_micros(500);
 /// Between these shares of lost time, a worker goes from having a core of its own to being crowded.
 const CROWDED_LOSS: Range<f32> = 0.15..0.3;
 
+/// A period has only a few samples, so stages may have slept this many times as long as those suggest.
+const SAMPLING_ERROR: u32 = 4;
+
+/// What is known of a period's waits inside steps.
+pub(super) struct Waits {
+    pub sampled_sleep: Duration,
+    /// A step that waits for its rows is asleep too, but that is the disk's doing.
+    pub for_rows: Duration,
+}
+
 /// Measures the thread that made it.
 pub(super) struct Meter {
     since: Instant,
     cpu_then: Duration,
+    queued_then: Duration,
     /// Time spent waiting by choice. Oversleeping is not.
     idle: Duration,
     /// The share of recent periods that was lost.
@@ -24,7 +35,13 @@ pub(super) struct Meter {
 
 impl Meter {
     pub fn start() -> Meter {
-        Meter { since: Instant::now(), cpu_then: thread_cpu(), idle: Duration::ZERO, usual_loss: 0.0 }
+        Meter {
+            since: Instant::now(),
+            cpu_then: thread_cpu(),
+            queued_then: time_queued(),
+            idle: Duration::ZERO,
+            usual_loss: 0.0,
+        }
     }
 
     pub fn elapsed(&self) -> Duration {
@@ -54,11 +71,14 @@ impl Meter {
     }
 
     /// Ends the period. The thread's processor time is shared out by how long each task's steps took. So is the time
-    /// that stages `slept`: they would sleep on any other worker too, and keep its thread from other tasks.
-    pub fn take(&mut self, stepping: Vec<(TaskId, Duration)>, slept: Duration, is_behind: bool) -> Effort {
+    /// that stages slept: they would sleep on any other worker too, and keep its thread from other tasks.
+    pub fn take(&mut self, stepping: Vec<(TaskId, Duration)>, waits: Waits, is_behind: bool) -> Effort {
         let ended = std::mem::replace(self, Meter::start());
         let period = self.since - ended.since;
-        let used = (self.cpu_then - ended.cpu_then + slept).min(period);
+        let (cpu, queued) = (self.cpu_then - ended.cpu_then, self.queued_then.saturating_sub(ended.queued_then));
+        // Only the samples tell a stage's sleep from a pause of the process, and only the clocks say how long it was.
+        let unexplained = period.saturating_sub(cpu + queued + ended.idle + waits.for_rows);
+        let used = cpu + unexplained.min(waits.sampled_sleep * SAMPLING_ERROR);
         let all_steps = stepping.iter().map(|(_, time)| *time).sum::<Duration>().max(Duration::from_nanos(1));
         let permille =
             |time: Duration| (1000.0 * used.div_duration_f32(period) * time.div_duration_f32(all_steps)) as u16;
@@ -70,6 +90,12 @@ impl Meter {
             tasks: stepping.into_iter().map(|(task, time)| (task, permille(time))).collect(),
         }
     }
+}
+
+/// How long this thread has ever waited for a core, or zero if the kernel does not say.
+fn time_queued() -> Duration {
+    let stat = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(stat.split(' ').nth(1).and_then(|nanos| nanos.parse().ok()).unwrap_or(0))
 }
 
 fn thread_cpu() -> Duration {

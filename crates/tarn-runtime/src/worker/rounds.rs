@@ -7,7 +7,7 @@
 use super::Process;
 use super::archive::Archive;
 use super::cadence::Cadence;
-use super::effort::Meter;
+use super::effort::{Meter, Waits};
 use super::gauges::Gauges;
 use super::hands::Hands;
 use super::headroom::{Headroom, resident_bytes};
@@ -245,14 +245,13 @@ impl Rounds {
         let is_behind = primaries().any(Running::is_behind);
         let running =
             hands.holdings.iter_mut().filter_map(|(role, holding)| Some((role.task, holding.running.as_mut()?)));
-        // A step that waits for the threads that read its rows is asleep too, but that is the disk's doing.
-        let mut slept = process.activity.take_sleep(process.job.settings.silence);
+        let mut waits = Waits { sampled_sleep: process.activity.take_sleep(), for_rows: Duration::ZERO };
         let account = |(task, running): (_, &mut Running)| {
-            slept = slept.saturating_sub(std::mem::take(&mut running.reading));
+            waits.for_rows += std::mem::take(&mut running.reading);
             (task, std::mem::take(&mut running.stepping))
         };
         let stepping = running.map(account).collect();
-        hands.liaison.mention(FromWorker::Effort(meter.take(stepping, slept, is_behind)));
+        hands.liaison.mention(FromWorker::Effort(meter.take(stepping, waits, is_behind)));
         hands.links.shrink_now_and_then();
         let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
         process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());

@@ -13,10 +13,10 @@ use crate::threads::die;
 use anyhow::Result;
 use rustix::thread::{Pid, gettid};
 use std::io::{PipeWriter, Read, Write};
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::broadcast::Sender;
 
 /// An event loop that has stopped for this many silences, while the process's other threads ran, is stuck for good.
@@ -34,8 +34,8 @@ const SAMPLES_PER_SILENCE: u32 = 32;
 pub(super) struct Activity {
     /// Rises with each round, and as a long step gets on with its records.
     progress: AtomicU64,
-    /// How many samples have found the thread asleep in a stage.
-    asleep: AtomicU32,
+    /// The time that the samples stand for which found the thread asleep in a stage.
+    asleep_us: AtomicU64,
 }
 
 impl Activity {
@@ -44,10 +44,9 @@ impl Activity {
         LongRound::flag(false);
     }
 
-    /// About how long stages have slept or blocked since this was last asked. A wait for a core is not counted, nor is a
-    /// pause of the process, in which no sample is taken.
-    pub fn take_sleep(&self, silence: Duration) -> Duration {
-        silence / SAMPLES_PER_SILENCE * self.asleep.swap(0, Relaxed)
+    /// Roughly how long stages have slept or blocked since this was last asked.
+    pub fn take_sleep(&self) -> Duration {
+        Duration::from_micros(self.asleep_us.swap(0, Relaxed))
     }
 }
 
@@ -97,11 +96,13 @@ fn watch_rounds(process: &Process, event_loop: Pid, news: &Sender<FromWorker>) {
 }
 
 fn sample(activity: &Activity, event_loop: Pid, interval: Duration) {
-    let before = activity.progress.load(Relaxed);
+    let (before, started) = (activity.progress.load(Relaxed), Instant::now());
     sleep(interval);
     if StageMarker::is_any_running() {
         LongRound::flag(activity.progress.load(Relaxed) == before);
-        activity.asleep.fetch_add(u32::from(is_in_state(event_loop, ASLEEP)), Relaxed);
+        if is_in_state(event_loop, ASLEEP) {
+            activity.asleep_us.fetch_add(started.elapsed().as_micros() as u64, Relaxed);
+        }
     }
 }
 
