@@ -15,6 +15,7 @@ mod links;
 mod roles;
 mod stale_copies;
 mod tree;
+mod turns;
 mod uploads;
 
 pub use activity::{Activity, Pushback};
@@ -32,6 +33,7 @@ use gate::Gate;
 use ledger::LedgerWriter;
 use roles::{Duty, Roles};
 use tree::Tree;
+use turns::Turns;
 
 /// One worker's share of the protocol.
 pub struct Worker {
@@ -41,6 +43,7 @@ pub struct Worker {
     stale_copies: StaleCopies,
     gate: Gate,
     tree: Tree,
+    turns: Turns,
     ledger: LedgerWriter,
     leftovers: Vec<TaskId>,
     /// When the leader last spoke. `None` if it never has, or its connection has been reset since.
@@ -60,6 +63,7 @@ impl Worker {
             stale_copies: StaleCopies::default(),
             gate: Gate::default(),
             tree: Tree::default(),
+            turns: Turns::default(),
             ledger: LedgerWriter::default(),
             leftovers: Vec::new(),
             led_at: None,
@@ -208,17 +212,16 @@ impl Worker {
         }
     }
 
-    /// Lets every primary take a step, and sends what is ready. Returns whether another round would find work at once.
+    /// Lets the primaries whose turn it is take a step, and sends what is ready. Returns whether another round would find work at once.
     pub fn poll(&mut self, now: Time, driver: &mut dyn Driver) -> bool {
         if now >= self.swept_at + self.shared.config.sweep_interval() {
             self.sweep(now, driver);
         }
         let mut busy = false;
-        let mut next = self.roles.0.keys().next().copied();
-        while let Some(task) = next {
+        for task in self.turns.start_round(self.roles.0.keys().copied()) {
             if let Some(Duty::Primary(primary)) = self.roles.0.get_mut(&task) {
                 let role = primary.role;
-                match primary.poll(&mut Cx { now, shared: &self.shared, post: &mut self.post, driver }) {
+                match self.turns.poll(primary, &mut Cx { now, shared: &self.shared, post: &mut self.post, driver }) {
                     Ok(has_more) => busy |= has_more,
                     Err(reason) => self.halt(role, reason),
                 }
@@ -229,7 +232,6 @@ impl Worker {
             while let Some(letter) = self.post.local.pop_front() {
                 self.open(now, driver, self.shared.me, letter);
             }
-            next = self.roles.0.range(task..).nth(1).map(|(task, _)| *task);
         }
         self.ledger.poll(self.shared.heard, &mut self.roles, driver);
         if self.tree.has_head() {
@@ -344,6 +346,7 @@ impl Worker {
             self.tree = Tree::new(cx.assignment(), cx.shared.me);
             self.roles.follow_assignment(cx, &mut self.stale_copies);
             self.ledger.follow_assignment(&mut self.roles);
+            self.turns.forget_tasks();
         }
         self.roles.follow_progress(cx);
         if new_epoch {
@@ -390,6 +393,7 @@ impl Worker {
             self.post.links.forgive_all();
         }
         (self.swept_at, self.post.probes) = (now, 0);
+        self.turns.note_tick(now, self.shared.heard);
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         self.roles.primaries_mut().for_each(|primary| primary.sweep(cx));
         self.stale_copies.sweep(cx);

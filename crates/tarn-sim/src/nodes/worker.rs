@@ -114,6 +114,7 @@ impl WorkerNode {
             holdings: &mut self.holdings,
             leftovers: &mut self.leftovers,
             uploads: &mut self.uploads,
+            has_stepped: false,
         };
         for (from, cargo) in self.process.inbox.drain(..) {
             match (from, cargo) {
