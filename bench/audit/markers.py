@@ -1,11 +1,24 @@
-"""Reads a broker's files, to show that the faults of `tears.py` did what they are for."""
+"""Reads a broker's files, to show that the faults of `tears.py` and `brokers.py` did what they are for."""
 
 import struct
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, namedtuple
 
 BATCH = struct.Struct(">qiibIhiqqqhii")
 IS_TRANSACTIONAL, IS_MARKER = 0x10, 0x20
 LATE_MS = 2000
+COMPRESSIONS = ("none", "gzip", "snappy", "lz4", "zstd")
+Batch = namedtuple("Batch", "partition offset leader_epoch producer epoch compression")
+
+
+def plain_batches(partition):
+    """Yields each batch that is not a marker."""
+    for segment in sorted(partition.glob("*.log")):
+        data, start = segment.read_bytes(), 0
+        while start + BATCH.size <= len(data):
+            offset, length, leader_epoch, _, _, attributes, _, _, _, producer, epoch, *_ = BATCH.unpack_from(data, start)
+            start += 12 + length
+            if not attributes & IS_MARKER:
+                yield Batch(partition.name, offset, leader_epoch, producer, epoch, COMPRESSIONS[attributes & 7])
 
 
 def batches(partition):

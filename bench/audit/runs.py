@@ -34,7 +34,8 @@ class Run:
         self.service, prefix = self.Service(address, port + 1), f"{name}-"
         self.disk = Disk(folder / name) if scenario.own_disk else None
         if scenario.kafka:
-            servers.make_topics([prefix + stream for stream in self.Clients.INPUTS + self.Clients.OUTPUTS], scenario.partitions)
+            servers.make_topics([prefix + stream for stream in self.Clients.INPUTS], scenario.partitions)
+            servers.make_topics([prefix + stream for stream in self.Clients.OUTPUTS], scenario.partitions, scenario.output_settings)
             self.log = Kafka(servers.brokers, prefix, TEXT_DELIMITERS if scenario.job == "loom" else BINARY_DELIMITERS)
         else:
             self.log = Embedded(port, scenario.partitions)

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+import brokers
 import faults
 import outages
 import tears
@@ -29,6 +30,8 @@ class Scenario:
     tolerate: int = 1
     kafka: bool = False
     broker_settings: list = field(default_factory=list)
+    output_settings: dict = field(default_factory=dict)
+    kafka_version: str = ""  # If given, the output has all the readers of `readers.py`.
     partitions: int = 3
     hosts: int = 0  # If any, the job is started by hand, and writes tables too.
     own_disk: bool = False
@@ -46,6 +49,17 @@ class Scenario:
         return ([*settings, "--postgres", servers.postgres], [*arguments, "--tables"]) if self.hosts else (settings, arguments)
 
 
+def with_readers(version, partitions, option, faults=brokers.MIXED, broker_settings=(), **more):
+    """With four partitions, each sink of `links` and `cloth` writes one. With nine, every sink with keys writes all."""
+    settings = f"--workers 3 --parallelism 4 --checkpoint-interval 5s --kafka-option {option}"
+    more |= dict(kafka=True, kafka_version=version, broker_settings=[*brokers.BROKER_SETTINGS, *broker_settings])
+    return Scenario(settings, faults, partitions=partitions, **more)
+
+
+FOR_EXPIRIES = dict(faults=brokers.EXPIRIES, broker_settings=brokers.SHORT_EXPIRIES, output_settings=brokers.AGE_LIMIT)
+FOR_IDLENESS = dict(faults=[brokers.stay_idle_after_an_outage], broker_settings=brokers.PROMPT_RETENTION)
+FOR_IDLENESS |= dict(output_settings=brokers.SHORT_RETENTION)
+
 # The longest come first, so that lanes end together.
 SCENARIOS = {
     "three-hosts": Scenario("--workers 3 --parallelism 3 --checkpoint-interval 5s", OUTAGES, kafka=True, hosts=3),
@@ -53,6 +67,15 @@ SCENARIOS = {
     "four-hosts": Scenario("--workers 4 --parallelism 2 --checkpoint-interval 5s", OUTAGES, kafka=True, hosts=4, tolerate=2),
     "torn": Scenario("--workers 3 --parallelism 6 --checkpoint-interval 5s", TEARS, **FOR_TEARS, partitions=8, rate=3000),
     "torn-narrow": Scenario("--workers 3 --parallelism 4 --checkpoint-interval 40s", TEARS, **FOR_TEARS, partitions=2, rate=3000),
+    "readers-39-one": with_readers("3.9.1", 4, "compression.type=none"),
+    "readers-42-many": with_readers("4.2.0", 9, "compression.type=none"),
+    "readers-44-many": with_readers("4.4.0", 9, "compression.type=zstd"),
+    "readers-39-many": with_readers("3.9.1", 9, "compression.type=lz4"),
+    "readers-42-one": with_readers("4.2.0", 4, "compression.type=snappy"),
+    "readers-44-one": with_readers("4.4.0", 4, "compression.type=gzip"),
+    "readers-transactional": with_readers("4.2.0", 9, "sink=transactional"),
+    "readers-expiries": with_readers("4.2.0", 9, "compression.type=none", **FOR_EXPIRIES),
+    "readers-idle": with_readers("4.2.0", 9, "compression.type=none", **FOR_IDLENESS),
     "kestrel-kafka": Scenario("--workers 3 --checkpoint-interval 5s", KESTREL_FAULTS + SERVERS, **FOR_KESTREL, kafka=True),
     "kestrel": Scenario("--workers 3 --checkpoint-interval 5s", KESTREL_FAULTS + [faults.stop_and_rescale], **FOR_KESTREL),
     "kafka": Scenario("--workers 3 --parallelism 2 --checkpoint-interval 5s", faults=USUAL + SERVERS, kafka=True),

@@ -32,8 +32,8 @@ class Brokers:
             broker.recv(65536)
         time.sleep(1)
 
-    def make_topics(self, topics, partitions=3):
-        shape = struct.pack(">ihii", partitions, self.count, 0, 0)
+    def make_topics(self, topics, partitions=3, settings={}):
+        shape = struct.pack(">ihi", partitions, self.count, 0) + listed([counted(key) + counted(settings[key]) for key in settings])
         self.administer(CREATE_TOPICS, listed([counted(topic) + shape for topic in topics]), ending=b"\0")
 
     def delete_topics(self, topics):
@@ -76,8 +76,8 @@ class Servers(Brokers):
         self.do("kill", f"kafka-{member}")
         self.do("start", f"kafka-{member}")
 
-    def broker_files(self):
-        return self.folder / "kafka-1/data"
+    def broker_files(self, member=1):
+        return self.folder / f"kafka-{member}/data"
 
     def stop(self):
         for server in ("kafka", "etcd", "s3"):
