@@ -149,14 +149,17 @@ def pause_every_worker_beyond_the_expiry(run):
         time.sleep(1.5)
 
 
-def stay_idle_after_an_outage(run):
+def stay_idle_after_an_outage(run, outage_seconds=OUTAGE_SECONDS):
     """The input ends just before Kafka goes away, and comes back once retention has deleted the output."""
     rate, run.record.rate = run.record.rate, 0
     time.sleep(2.5)
     with killed(run, members(run)):
-        time.sleep(OUTAGE_SECONDS)
-    time.sleep(RETENTION_SECONDS - OUTAGE_SECONDS + 15)
+        time.sleep(outage_seconds)
+    time.sleep(RETENTION_SECONDS - outage_seconds + 15)
     run.record.rate = rate
+
+
+def stay_idle_after_a_restart(run): stay_idle_after_an_outage(run, outage_seconds=0)
 
 
 TRUNCATIONS = [truncate, truncate_and_kill_a_worker, truncate_and_roll_back, truncate_behind_a_zombie]

@@ -81,6 +81,9 @@ class ReadersRun(Run):
 
     def judge(self):
         """The first reader's record is checked in full, and every other must equal it, partition by partition."""
+        if "retention.ms" in self.scenario.output_settings:  # Then it cannot be read again.
+            yield from self.judge_output({it: [value for value, _ in self.record.arrivals(it)] for it in OUTPUTS})
+            return
         yield from super().judge()
         seen = self.record.seen
         first = {(self.log.prefix + it, index): [hash(value) for value, _ in seen[it][index]] for it in seen for index in seen[it]}
@@ -96,7 +99,8 @@ class ReadersRun(Run):
 
     def describe_log(self):
         """Shows from the brokers' files that the run tested what it is for."""
-        batches, partitions = self.output_batches(1), defaultdict(set)
+        batches = set().union(*map(self.output_batches, range(1, self.servers.count + 1)))
+        partitions = defaultdict(set)
         for batch in batches:
             partitions[batch.partition.split("-")[-2], batch.producer].add(batch.partition)
         spreads = {stream: sorted({len(of) for (it, _), of in partitions.items() if it == stream}) for stream in OUTPUTS}

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 
 import brokers
+import copies
 import faults
 import outages
 import tears
@@ -32,6 +33,8 @@ class Scenario:
     broker_settings: list = field(default_factory=list)
     output_settings: dict = field(default_factory=dict)
     kafka_version: str = ""  # If given, the output has all the readers of `readers.py`.
+    brokers: int = 0  # By default, as many as `--servers`.
+    shared_stores: bool = True  # Without them, the launcher's folder holds the control store and the checkpoints.
     partitions: int = 3
     hosts: int = 0  # If any, the job is started by hand, and writes tables too.
     own_disk: bool = False
@@ -44,7 +47,8 @@ class Scenario:
         arguments = [*self.arguments.split(), "--oracle" if self.job == "loom" else "--risk", service]
         if not self.kafka:
             return [*settings, "--partitions", str(self.partitions)], arguments
-        settings += ["--kafka", servers.brokers, "--etcd", servers.etcd, "--checkpoints", f"{servers.bucket}/{prefix}"]
+        settings += ["--kafka", servers.brokers]
+        settings += ["--etcd", servers.etcd, "--checkpoints", f"{servers.bucket}/{prefix}"] if self.shared_stores else []
         arguments += ["--prefix", prefix]
         return ([*settings, "--postgres", servers.postgres], [*arguments, "--tables"]) if self.hosts else (settings, arguments)
 
@@ -57,8 +61,7 @@ def with_readers(version, partitions, option, faults=brokers.MIXED, broker_setti
 
 
 FOR_EXPIRIES = dict(faults=brokers.EXPIRIES, broker_settings=brokers.SHORT_EXPIRIES, output_settings=brokers.AGE_LIMIT)
-FOR_IDLENESS = dict(faults=[brokers.stay_idle_after_an_outage], broker_settings=brokers.PROMPT_RETENTION)
-FOR_IDLENESS |= dict(output_settings=brokers.SHORT_RETENTION)
+FOR_IDLENESS = dict(broker_settings=brokers.PROMPT_RETENTION, output_settings=brokers.SHORT_RETENTION)
 
 # The longest come first, so that lanes end together.
 SCENARIOS = {
@@ -75,7 +78,10 @@ SCENARIOS = {
     "readers-44-one": with_readers("4.4.0", 4, "compression.type=gzip"),
     "readers-transactional": with_readers("4.2.0", 9, "sink=transactional"),
     "readers-expiries": with_readers("4.2.0", 9, "compression.type=none", **FOR_EXPIRIES),
-    "readers-idle": with_readers("4.2.0", 9, "compression.type=none", **FOR_IDLENESS),
+    "readers-six-brokers": with_readers("4.2.0", 9, "compression.type=none", brokers=6),
+    "readers-copies": with_readers("4.2.0", 9, "compression.type=none", copies.COPIES, shared_stores=False),
+    "idle-after-restart": with_readers("4.2.0", 9, "compression.type=none", [brokers.stay_idle_after_a_restart], **FOR_IDLENESS),
+    "idle-after-outage": with_readers("4.2.0", 9, "compression.type=none", [brokers.stay_idle_after_an_outage], **FOR_IDLENESS),
     "kestrel-kafka": Scenario("--workers 3 --checkpoint-interval 5s", KESTREL_FAULTS + SERVERS, **FOR_KESTREL, kafka=True),
     "kestrel": Scenario("--workers 3 --checkpoint-interval 5s", KESTREL_FAULTS + [faults.stop_and_rescale], **FOR_KESTREL),
     "kafka": Scenario("--workers 3 --parallelism 2 --checkpoint-interval 5s", faults=USUAL + SERVERS, kafka=True),

@@ -33,7 +33,7 @@ class Brokers:
         time.sleep(1)
 
     def make_topics(self, topics, partitions=3, settings={}):
-        shape = struct.pack(">ihi", partitions, self.count, 0) + listed([counted(key) + counted(settings[key]) for key in settings])
+        shape = struct.pack(">ihi", partitions, min(self.count, 3), 0) + listed([counted(key) + counted(settings[key]) for key in settings])
         self.administer(CREATE_TOPICS, listed([counted(topic) + shape for topic in topics]), ending=b"\0")
 
     def delete_topics(self, topics):
@@ -58,8 +58,10 @@ class Servers(Brokers):
     def __init__(self, folder, port, count, broker_settings=()):
         self.folder, self.count, self.bucket = folder, count, "s3://audit"
         settings = [word for setting in broker_settings for word in ("--set", setting)]
+        if count > 3:
+            settings += ["--address", ",".join(f"127.0.0.{member}" for member in range(1, count + 1))]
         self.brokers = self.do("start", "kafka", "--port", port, "--count", count, "--heap", "512m", *settings)
-        self.etcd = self.do("start", "etcd", "--port", port + 10, "--count", count)
+        self.etcd = self.do("start", "etcd", "--port", port + 10, "--count", min(count, 3))
         os.environ.update(AWS_ENDPOINT=f"http://{self.do('start', 's3', '--port', port + 20)}", AWS_REGION="us-east-1")
         os.environ.update(AWS_ACCESS_KEY_ID="audit", AWS_SECRET_ACCESS_KEY="audit")
         request(port + 20, "PUT", "/audit").read()
