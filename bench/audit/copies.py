@@ -1,6 +1,7 @@
-"""Faults of an operator who copies a job's folder, and runs the copy too. The folder is the job's control store."""
+"""Faults of an operator who starts a job twice, copies its folder, or changes its sink. The folder is the control store."""
 
 import copy
+import shutil
 import subprocess
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP
@@ -8,7 +9,8 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 import brokers
 from rig import Stuck, until
 
-REFUSAL = "another copy of job"
+COPY_REFUSED, RUN_REFUSED, SINK_REFUSED = "another copy of job", "another run of job", "stop"
+SINKS = {"sink=idempotent": "sink=transactional", "sink=transactional": "sink=idempotent"}
 
 
 def processes(job):
@@ -26,17 +28,17 @@ def copy_of(job):
     return twin
 
 
-def await_refusal(job):
+def await_refusal(job, words=COPY_REFUSED):
     def is_refused():
         try:
             job.status()
         except Stuck as stuck:
-            if REFUSAL not in str(stuck):
+            if words not in str(stuck):
                 raise
             return True
 
     try:
-        until(is_refused, "one of two copies to be refused")
+        until(is_refused, "a refusal")
     finally:
         job.stop()
 
@@ -74,5 +76,50 @@ def take_over_from_a_paused_original(run, seconds=0):
 def take_over_and_wake_late(run): take_over_from_a_paused_original(run, seconds=3)
 
 
-COPIES = [start_an_old_copy, take_over_from_a_paused_original, take_over_from_a_paused_original, take_over_and_wake_late]
+def start_twice(run):
+    twin = copy_of(run.job)
+    shutil.rmtree(twin.folder)
+    for _ in range(2):
+        twin.start()
+        await_refusal(twin, RUN_REFUSED)
+
+
+def restore_a_backup(run):
+    """The backup is of a stopped job, and is tried while the job is stopped again."""
+    run.job.stop_gracefully()
+    backup = copy_of(run.job)
+    run.job.start()
+    run.catch_up()
+    run.job.stop_gracefully()
+    for _ in range(3):
+        backup.start()
+        await_refusal(backup)
+    run.job.start()
+
+
+def swap_sinks(job):
+    job.command = [SINKS.get(word, word) for word in job.command]
+
+
+def change_the_sink(run):
+    """And the parallelism. The new sinks are then rolled back, with the old ones' output still just behind theirs."""
+    swap_sinks(run.job)
+    run.job.stop_and_start_at(next(run.parallelisms))
+    run.job.settle()
+    brokers.truncate_and_roll_back(run)
+
+
+def change_the_sink_without_a_stop(run):
+    run.job.kill(processes(run.job), number=SIGKILL)
+    run.job.process.wait()
+    swap_sinks(run.job)
+    run.job.start()
+    await_refusal(run.job, SINK_REFUSED)
+    swap_sinks(run.job)
+    run.job.start()
+
+
+CHANGES = [change_the_sink] * 4 + [change_the_sink_without_a_stop] * 2
+COPIES = [start_twice, restore_a_backup, start_an_old_copy]
+COPIES += [take_over_from_a_paused_original, take_over_from_a_paused_original, take_over_and_wake_late]
 COPIES += [brokers.truncate_and_roll_back, brokers.freeze_broker_and_roll_back]

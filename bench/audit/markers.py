@@ -21,6 +21,16 @@ def plain_batches(partition):
                 yield Batch(partition.name, offset, leader_epoch, producer, epoch, COMPRESSIONS[attributes & 7])
 
 
+def batch_starts(segment):
+    """Yields where in its file each batch of messages starts, and its time."""
+    data, start = segment.read_bytes(), 0
+    while start + BATCH.size <= len(data):
+        _, length, _, _, _, attributes, _, _, at_ms, *_ = BATCH.unpack_from(data, start)
+        if not attributes & IS_MARKER:
+            yield start, at_ms
+        start += 12 + length
+
+
 def batches(partition):
     """Yields the producer and time of each transactional batch, and a marker's outcome and coordinator's epoch."""
     for segment in sorted(partition.glob("*.log")):

@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from clients import OUTPUTS, background
+from copies import CHANGES
 from machines import together
 from markers import plain_batches
 from rig import ROOT, Stuck, until
@@ -57,6 +58,7 @@ class ReadersRun(Run):
     def __init__(self, name, scenario, folder, *arguments):
         super().__init__(name, scenario, folder, *arguments)
         self.folder, self.batches_of_the_dead = folder, set()
+        self.has_transactions = "sink=transactional" in scenario.settings or scenario.faults == CHANGES
         self.live = self.start_readers(follows=True)
 
     def start_readers(self, follows):
@@ -65,6 +67,7 @@ class ReadersRun(Run):
     def strike_all(self):
         for fault in random.sample(self.scenario.faults, len(self.scenario.faults)):
             self.struck.append((fault, time.time()))
+            print(f"{self.name}: {time.strftime('%T')} {fault.__name__}", flush=True)
             fault(self)
             self.catch_up()
             self.servers.spread_leaders()
@@ -93,7 +96,7 @@ class ReadersRun(Run):
         for reader in self.live + again:
             is_same = reader.hashes == first
             print(f"    {reader.name}: {reader.count()}, {'the same' if is_same else 'NOT the same'}")
-            if not is_same and (reader.level == "read_committed" or "sink=transactional" not in self.scenario.settings):
+            if not is_same and (reader.level == "read_committed" or not self.has_transactions):
                 yield f"readers: {reader.name} read something else"
         yield from self.describe_log()
 

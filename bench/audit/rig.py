@@ -121,9 +121,12 @@ class Launcher(Job):
         for folder in folders:
             shutil.rmtree(folder.with_suffix(".new"), ignore_errors=True)
 
-    def stop_and_start_at(self, parallelism):
+    def stop_gracefully(self):
         subprocess.run([TARN, "stop", "--url", f"http://127.0.0.1:{self.port}"], stdout=subprocess.DEVNULL, timeout=60)
         until(lambda: self.process.poll() is not None, "the job to stop")
+
+    def stop_and_start_at(self, parallelism):
+        self.stop_gracefully()
         if "--parallelism" not in self.command:
             self.command[2:2] = ["--parallelism", None]
         self.command[self.command.index("--parallelism") + 1] = str(parallelism)

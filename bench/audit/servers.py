@@ -10,7 +10,7 @@ import time
 from clients import request
 from rig import ROOT, send_signal, until
 
-CREATE_TOPICS, DELETE_TOPICS, ELECT_LEADERS = (19, 2), (20, 2), (43, 0)
+CREATE_TOPICS, DELETE_TOPICS, DELETE_RECORDS, ELECT_LEADERS = (19, 2), (20, 2), (21, 1), (43, 0)
 
 
 def counted(text):
@@ -38,6 +38,11 @@ class Brokers:
 
     def delete_topics(self, topics):
         self.administer(DELETE_TOPICS, listed([counted(topic) for topic in topics]))
+
+    def delete_messages(self, topics, partitions):
+        """All of them, where the first broker leads."""
+        ends = listed([struct.pack(">iq", partition, -1) for partition in range(partitions)])
+        self.administer(DELETE_RECORDS, listed([counted(topic) + ends for topic in topics]))
 
     def are_whole(self):
         """Whether every broker is up, and every replica in sync."""

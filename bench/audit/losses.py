@@ -1,0 +1,99 @@
+"""Kafka loses output that it had confirmed, or deletes it, which the guarantees assume away. This shows what Tarn notices."""
+
+import itertools
+import shutil
+import time
+from contextlib import contextmanager
+from signal import SIGKILL
+
+import check
+from clients import OUTPUTS
+from copies import processes
+from markers import batch_starts
+from rig import Stuck
+from runs import Run
+from scenarios import Scenario
+
+SETTINGS = "--workers 2 --parallelism 4 --checkpoint-interval 60s --kafka-option sink="
+BUSY_SECONDS, QUIET_SECONDS, LONG_LOSS_MS = 4, 3, 2500
+
+
+@contextmanager
+def runs_on(run):
+    yield
+
+
+@contextmanager
+def crashes(run):
+    run.job.kill(processes(run.job), number=SIGKILL)
+    run.job.process.wait()
+    yield
+    run.job.start()
+
+
+@contextmanager
+def is_idle_and_crashes(run):
+    rate, run.record.rate = run.record.rate, 0
+    time.sleep(QUIET_SECONDS)
+    with crashes(run):
+        yield
+    run.record.rate = rate
+
+
+def cut_off(run, span_ms):
+    """As an unclean election does: one partition of `cloth` loses its last messages, and every other keeps all."""
+    run.servers.do("kill", "kafka")
+    segment = max((run.servers.broker_files() / f"{run.log.prefix}cloth-0").glob("*.log"))
+    batches = list(batch_starts(segment))
+    with open(segment, "r+b") as file:
+        file.truncate(next(start for start, at_ms in batches if at_ms >= batches[-1][1] - span_ms))
+    run.servers.do("start", "kafka")
+
+
+def lose_a_batch(run): cut_off(run, 0)
+def lose_seconds(run): cut_off(run, LONG_LOSS_MS)
+
+
+def delete_all(run):
+    """As retention does, once the live readers have had it."""
+    time.sleep(1.5)
+    run.servers.delete_messages([run.log.prefix + stream for stream in OUTPUTS], run.scenario.partitions)
+
+
+def outcome(run, meanwhile, damage):
+    """What the job said, if it stopped, and otherwise the breaches in its output."""
+    try:
+        run.job.settle()
+        run.catch_up()
+        time.sleep(BUSY_SECONDS)
+        with meanwhile(run):
+            damage(run)
+        run.job.settle()
+        time.sleep(BUSY_SECONDS)
+        run.drain()
+        run.job.settle()
+        live = {stream: [value for value, _ in run.record.arrivals(stream)] for stream in OUTPUTS}
+        kept = {stream: sum(run.log.read(stream).values(), []) for stream in OUTPUTS}
+        evidence = run.record.acknowledged, run.record.junk, run.service.calls, live if damage is delete_all else kept
+        return None, list(check.judge(*evidence))
+    except Stuck as stuck:
+        return str(stuck), []
+    finally:
+        run.record.stopped = True
+        run.log.close()
+        run.job.stop()
+        run.service.shutdown()
+        run.service.server_close()
+        shutil.rmtree(run.job.folder)
+
+
+def breaches(folder, port, servers, sink, partitions):
+    """A loss may go unnoticed. A deletion may stop the job, but must not make its output wrong."""
+    cases = itertools.product([crashes, is_idle_and_crashes, runs_on], [lose_a_batch, lose_seconds, delete_all])
+    for index, (meanwhile, damage) in enumerate(cases):
+        scenario = Scenario(SETTINGS + sink, kafka=True, shared_stores=False, partitions=partitions, large_share=0)
+        said, found = outcome(Run(f"loss{index}", scenario, folder, port, servers), meanwhile, damage)
+        verdict = said or (f"UNNOTICED, with {len(found)} breaches, such as {found[0]}" if found else "the output is whole")
+        print(f"{sink}, {partitions} partitions, the job {meanwhile.__name__}, {damage.__name__}: {verdict}", flush=True)
+        if found and damage is delete_all or said and said.startswith("waited"):
+            yield f"losses: the job {meanwhile.__name__}, {damage.__name__}: {verdict}"
