@@ -14,8 +14,7 @@ from rig import Stuck
 from runs import Run
 from scenarios import Scenario
 
-SETTINGS = "--workers 2 --parallelism 4 --checkpoint-interval 60s --kafka-option sink="
-BUSY_SECONDS, QUIET_SECONDS, LONG_LOSS_MS = 4, 3, 2500
+BUSY_SECONDS, QUIET_SECONDS, SHORT_LOSS_MS, LONG_LOSS_MS = 4, 3, 400, 2500
 
 
 @contextmanager
@@ -32,12 +31,35 @@ def crashes(run):
 
 
 @contextmanager
-def is_idle_and_crashes(run):
+def loses_a_worker(run):
+    """Kafka goes first, so that no standby opens before the loss."""
+    workers = run.job.workers(1)
+    run.servers.signal_brokers([1], SIGKILL)
+    run.job.kill(workers)
+    yield
+
+
+@contextmanager
+def is_idle(run):
     rate, run.record.rate = run.record.rate, 0
     time.sleep(QUIET_SECONDS)
-    with crashes(run):
-        yield
+    yield
     run.record.rate = rate
+
+
+@contextmanager
+def is_idle_and_crashes(run):
+    with is_idle(run), crashes(run):
+        yield
+
+
+@contextmanager
+def is_idle_and_is_stopped(run):
+    with is_idle(run):
+        yield
+        time.sleep(QUIET_SECONDS)
+        run.job.stop_gracefully()
+        run.job.start()
 
 
 def cut_off(run, span_ms):
@@ -51,6 +73,7 @@ def cut_off(run, span_ms):
 
 
 def lose_a_batch(run): cut_off(run, 0)
+def lose_a_moment(run): cut_off(run, SHORT_LOSS_MS)
 def lose_seconds(run): cut_off(run, LONG_LOSS_MS)
 
 
@@ -87,13 +110,28 @@ def outcome(run, meanwhile, damage):
         shutil.rmtree(run.job.folder)
 
 
-def breaches(folder, port, servers, sink, partitions):
+EVERY_LOSS = list(itertools.product([crashes, is_idle_and_crashes, runs_on], [lose_a_batch, lose_seconds, delete_all]))
+# A sink's bookmark is up to a second old, so these fall after it, though not every time.
+BRIEF_LOSSES = [(crashes, lose_a_moment), (loses_a_worker, lose_a_moment)] * 4 + [(is_idle_and_is_stopped, lose_a_batch)]
+RARELY, OFTEN = "--checkpoint-interval 60s", "--checkpoint-interval 200ms --cut-interval 100ms"
+TRANSACTIONAL = " --kafka-option sink=transactional"
+
+LOSSES = {
+    "losses-one": (RARELY, 4, EVERY_LOSS),
+    "losses-many": (RARELY, 9, EVERY_LOSS),
+    "losses-brief": (RARELY, 9, BRIEF_LOSSES),
+    "losses-checkpointed": (OFTEN, 9, BRIEF_LOSSES),
+    "losses-transactional": (RARELY + TRANSACTIONAL, 9, EVERY_LOSS),
+}
+
+
+def breaches(folder, port, servers, settings, partitions, cases):
     """A loss may go unnoticed. A deletion may stop the job, but must not make its output wrong."""
-    cases = itertools.product([crashes, is_idle_and_crashes, runs_on], [lose_a_batch, lose_seconds, delete_all])
+    settings = f"--workers 2 --parallelism 4 {settings}"
+    scenario = Scenario(settings, kafka=True, shared_stores=False, partitions=partitions, large_share=0)
     for index, (meanwhile, damage) in enumerate(cases):
-        scenario = Scenario(SETTINGS + sink, kafka=True, shared_stores=False, partitions=partitions, large_share=0)
         said, found = outcome(Run(f"loss{index}", scenario, folder, port, servers), meanwhile, damage)
         verdict = said or (f"UNNOTICED, with {len(found)} breaches, such as {found[0]}" if found else "the output is whole")
-        print(f"{sink}, {partitions} partitions, the job {meanwhile.__name__}, {damage.__name__}: {verdict}", flush=True)
+        print(f"    the job {meanwhile.__name__}, {damage.__name__}: {verdict}", flush=True)
         if found and damage is delete_all or said and said.startswith("waited"):
             yield f"losses: the job {meanwhile.__name__}, {damage.__name__}: {verdict}"

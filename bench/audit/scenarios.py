@@ -56,7 +56,7 @@ class Scenario:
 def with_readers(version, partitions, option, faults=brokers.MIXED, broker_settings=(), **more):
     """With four partitions, each sink of `links` and `cloth` writes one. With nine, every sink with keys writes all."""
     settings = f"--workers 3 --parallelism 4 --checkpoint-interval 5s --kafka-option {option}"
-    more |= dict(kafka=True, kafka_version=version, broker_settings=[*brokers.BROKER_SETTINGS, *broker_settings])
+    more |= dict(rate=2400, kafka=True, kafka_version=version, broker_settings=[*brokers.BROKER_SETTINGS, *broker_settings])
     return Scenario(settings, faults, partitions=partitions, **more)
 
 
