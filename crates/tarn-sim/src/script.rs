@@ -5,7 +5,7 @@ use crate::world::Effect;
 use crate::{BarrierId, Moment, Node, Packet, Setup, Sim, Traffic};
 use std::ops::Range;
 use std::time::Duration;
-use tarn_protocol::TaskId;
+use tarn_protocol::{TaskId, Tick};
 
 /// How long a script waits for something to happen.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -43,6 +43,12 @@ impl Sim {
     /// How many frames of output have been committed.
     pub fn committed(&self) -> usize {
         self.world.output.transactions.iter().map(|transaction| transaction.frames.len()).sum()
+    }
+
+    /// The frontier that a task's primary knows.
+    pub fn frontier_at(&self, task: TaskId) -> Tick {
+        let Node::Worker(index) = self.primary(task) else { unreachable!("only workers run tasks") };
+        self.workers[index].machine.frontier()
     }
 
     /// The traffic since this was last called.

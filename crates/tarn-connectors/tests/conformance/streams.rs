@@ -158,11 +158,15 @@ pub async fn sinks_and_instances_do_not_share_positions(subject: &impl Streams) 
     let (job, clients) = start(subject).await;
     let stranger = subject.connect(elsewhere(another_instance(&job)));
     stranger.output.claim(true).await.unwrap();
+    // Only a job of another name may have the same outputs.
+    let neighbour = subject.connect(JobIdentity { name: format!("{}-neighbour", job.name), ..another_instance(&job) });
+    neighbour.output.claim(true).await.unwrap();
     let (mut writer, _) = clients.output.open(role(0, 1)).await.unwrap();
     commit(&mut writer, "first", 1).await.unwrap();
 
     assert_eq!(clients.output.open(role(1, 5)).await.unwrap().1, Position::default());
     assert_eq!(stranger.output.open(role(0, 5)).await.unwrap().1, Position::default());
+    assert_eq!(neighbour.output.open(role(0, 5)).await.unwrap().1, Position::default());
     writer.commit(&[], position(2)).await.unwrap();
     assert_eq!(clients.output.open(role(0, 2)).await.unwrap().1, position(2));
 }
@@ -172,10 +176,16 @@ fn elsewhere(job: JobIdentity) -> JobIdentity {
 }
 
 pub async fn a_new_instance_is_refused_once_another_has_the_output(subject: &impl Streams) {
-    let (job, _) = start(subject).await;
-    let second = subject.connect(another_instance(&job)).output;
-    assert!(matches!(second.vet_new().await, Err(Error::Fatal(_))));
-    assert!(matches!(second.claim(true).await, Err(Error::Fatal(_))));
+    let (job, clients) = start(subject).await;
+    let assert_refused = async || {
+        let second = subject.connect(another_instance(&job)).output;
+        assert!(matches!(second.vet_new().await, Err(Error::Fatal(_))));
+        assert!(matches!(second.claim(true).await, Err(Error::Fatal(_))));
+    };
+    assert_refused().await;
+    let (mut writer, _) = clients.output.open(role(0, 1)).await.unwrap();
+    commit(&mut writer, "first", 1).await.unwrap();
+    assert_refused().await;
     assert_eq!(subject.connect(job).output.claim(false).await, Ok(()));
 }
 

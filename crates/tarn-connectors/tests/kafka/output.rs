@@ -170,8 +170,11 @@ async fn a_job_starts_afresh_on_other_topics_on_emptied_ones_or_when_told_as_the
         (rerun.identity.instance, rerun.identity.outputs) = (instance, outputs.to_vec());
         rerun
     };
-    let run =
-        async |job: &Job| commit(&mut job.claim().await.open(role(0, 1)).await.unwrap().0, "one", 1).await.unwrap();
+    let run = async |job: &Job| {
+        let (mut writer, at) = job.claim().await.open(role(0, 1)).await.unwrap();
+        assert_eq!(at, Position::default(), "it found an earlier run's position");
+        commit(&mut writer, "one", 1).await.unwrap();
+    };
     let outputs = &job.identity.outputs;
     run(&job).await;
     run(&rerun(1, &[format!("{}-other", job.identity.name)])).await;

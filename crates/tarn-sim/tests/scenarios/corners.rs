@@ -58,6 +58,7 @@ fn a_rollback_forgets_a_frontier_that_no_reader_saw() {
     sim.run_for_millis(100);
     sim.lose(move |packet| packet.committer() == Some(ahead));
     sim.run_for_millis(100);
+    let unseen = sim.frontier_at(behind);
     sim.crash_every_copy(SOURCE);
     sim.run_until_next(Moment::TargetStored);
     // Only the source's seal reaches the ledger, so no task reports a tick, and the replay is not yet to be trusted.
@@ -70,6 +71,9 @@ fn a_rollback_forgets_a_frontier_that_no_reader_saw() {
     sim.run_for_millis(50);
     assert_eq!(sim.count(Mark::FirstCommit), commits);
     let target = sim.record().progress.target;
+    // With no commit, a frontier that was kept could not move the next target, so look at the frontier itself.
+    assert!(target < Some(unseen));
+    assert_eq!(Some(sim.frontier_at(behind)), target);
     sim.crash(sim.primary(SOURCE));
     sim.run_until_next(Moment::TargetStored);
     assert_eq!(sim.record().progress.target, target);
