@@ -40,6 +40,13 @@ def loses_a_worker(run):
 
 
 @contextmanager
+def is_stopped(run):
+    run.job.stop_gracefully()
+    yield
+    run.job.start()
+
+
+@contextmanager
 def is_idle(run):
     rate, run.record.rate = run.record.rate, 0
     time.sleep(QUIET_SECONDS)
@@ -78,9 +85,11 @@ def lose_seconds(run): cut_off(run, LONG_LOSS_MS)
 
 
 def delete_all(run):
-    """As retention does, once the live readers have had it."""
+    """All that has been written by now, as retention does, once the live readers have had it."""
+    topics = [run.log.prefix + stream for stream in OUTPUTS]
+    ends = {topic: run.servers.ends(topic, run.scenario.partitions) for topic in topics}
     time.sleep(1.5)
-    run.servers.delete_messages([run.log.prefix + stream for stream in OUTPUTS], run.scenario.partitions)
+    run.servers.delete_messages(ends)
 
 
 def outcome(run, meanwhile, damage):
@@ -110,25 +119,26 @@ def outcome(run, meanwhile, damage):
         shutil.rmtree(run.job.folder)
 
 
-EVERY_LOSS = list(itertools.product([crashes, is_idle_and_crashes, runs_on], [lose_a_batch, lose_seconds, delete_all]))
+EVERY_LOSS = list(itertools.product([crashes, is_idle_and_crashes, runs_on], [lose_a_batch, lose_seconds]))
+DELETIONS = [(meanwhile, delete_all) for meanwhile in (runs_on, is_idle, is_stopped, crashes, is_idle_and_crashes)]
 # A sink's bookmark is up to a second old, so these fall after it, though not every time.
 BRIEF_LOSSES = [(crashes, lose_a_moment), (loses_a_worker, lose_a_moment)] * 4 + [(is_idle_and_is_stopped, lose_a_batch)]
 RARELY, OFTEN = "--checkpoint-interval 60s", "--checkpoint-interval 200ms --cut-interval 100ms"
-TRANSACTIONAL = " --kafka-option sink=transactional"
 
 LOSSES = {
     "losses-one": (RARELY, 4, EVERY_LOSS),
     "losses-many": (RARELY, 9, EVERY_LOSS),
+    "losses-deleted": (RARELY, 4, DELETIONS),
     "losses-brief": (RARELY, 9, BRIEF_LOSSES),
     "losses-checkpointed": (OFTEN, 9, BRIEF_LOSSES),
-    "losses-transactional": (RARELY + TRANSACTIONAL, 9, EVERY_LOSS),
+    "losses-transactional": (RARELY, 9, BRIEF_LOSSES, "transactional"),
 }
 
 
-def breaches(folder, port, servers, settings, partitions, cases):
+def breaches(folder, port, servers, settings, partitions, cases, sink="idempotent"):
     """A loss may go unnoticed. A deletion may stop the job, but must not make its output wrong."""
     settings = f"--workers 2 --parallelism 4 {settings}"
-    scenario = Scenario(settings, kafka=True, shared_stores=False, partitions=partitions, large_share=0)
+    scenario = Scenario(settings, kafka=True, sink=sink, shared_stores=False, partitions=partitions, large_share=0)
     for index, (meanwhile, damage) in enumerate(cases):
         said, found = outcome(Run(f"loss{index}", scenario, folder, port, servers), meanwhile, damage)
         verdict = said or (f"UNNOTICED, with {len(found)} breaches, such as {found[0]}" if found else "the output is whole")

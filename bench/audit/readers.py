@@ -58,7 +58,7 @@ class ReadersRun(Run):
     def __init__(self, name, scenario, folder, *arguments):
         super().__init__(name, scenario, folder, *arguments)
         self.folder, self.batches_of_the_dead = folder, set()
-        self.has_transactions = "sink=transactional" in scenario.settings or scenario.faults == CHANGES
+        self.has_transactions = scenario.sink == "transactional" or scenario.faults == CHANGES
         self.live = self.start_readers(follows=True)
 
     def start_readers(self, follows):
@@ -111,6 +111,7 @@ class ReadersRun(Run):
         print(f"    partitions that one sink wrote: {spreads}")
         print(f"    batches by compression: {dict(Counter(batch.compression for batch in batches))}")
         print(f"    {len({producer for producer, _ in writers})} producer ids wrote in {len(writers)} epochs")
+        print(f"    brokers refused {self.servers.count_in_logs('InvalidProducerEpochException:')} batches for an old epoch")
         print(f"    {len(truncated)} batches of output were truncated; the job rolled back {self.rollbacks} times")
         if self.batches_of_the_dead and not truncated:
             yield "the rig: no output was truncated, so this run shows nothing about that"

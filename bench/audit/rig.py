@@ -122,7 +122,7 @@ class Launcher(Job):
             shutil.rmtree(folder.with_suffix(".new"), ignore_errors=True)
 
     def stop_gracefully(self):
-        subprocess.run([TARN, "stop", "--url", f"http://127.0.0.1:{self.port}"], stdout=subprocess.DEVNULL, timeout=60)
+        subprocess.run([TARN, "stop", "--url", f"http://127.0.0.1:{self.port}"], capture_output=True, timeout=60)
         until(lambda: self.process.poll() is not None, "the job to stop")
 
     def stop_and_start_at(self, parallelism):

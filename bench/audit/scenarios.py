@@ -18,7 +18,7 @@ USUAL = faults.TOLERATED + faults.BEYOND
 ROLLBACKS = [faults.power_launcher] * 4 + [faults.wipe_too_many]
 ROLLBACKS += [faults.kill_everything, faults.storm, faults.power_after_a_deletion]
 OUTAGES = outages.TOLERATED + outages.WAITED_OUT + outages.BEYOND + [faults.kill_during_a_trade, faults.wipe_too_many]
-FOR_TEARS = dict(kafka=True, broker_settings=tears.BROKER_SETTINGS)
+FOR_TEARS = dict(kafka=True, broker_settings=tears.BROKER_SETTINGS, sink="transactional")
 FOR_KESTREL, KESTREL_FAULTS = dict(job="kestrel", rate=2000), USUAL + LATE_ANSWERS
 
 
@@ -30,6 +30,7 @@ class Scenario:
     job: str = "loom"
     tolerate: int = 1
     kafka: bool = False
+    sink: str = "idempotent"
     broker_settings: list = field(default_factory=list)
     output_settings: dict = field(default_factory=dict)
     kafka_version: str = ""  # If given, the output has all the readers of `readers.py`.
@@ -47,15 +48,15 @@ class Scenario:
         arguments = [*self.arguments.split(), "--oracle" if self.job == "loom" else "--risk", service]
         if not self.kafka:
             return [*settings, "--partitions", str(self.partitions)], arguments
-        settings += ["--kafka", servers.brokers]
+        settings += ["--kafka", servers.brokers, "--kafka-option", f"sink={self.sink}"]
         settings += ["--etcd", servers.etcd, "--checkpoints", f"{servers.bucket}/{prefix}"] if self.shared_stores else []
         arguments += ["--prefix", prefix]
         return ([*settings, "--postgres", servers.postgres], [*arguments, "--tables"]) if self.hosts else (settings, arguments)
 
 
-def with_readers(version, partitions, option, faults=brokers.MIXED, broker_settings=(), **more):
+def with_readers(version, partitions, compression="none", faults=brokers.MIXED, broker_settings=(), **more):
     """With four partitions, each sink of `links` and `cloth` writes one. With nine, every sink with keys writes all."""
-    settings = f"--workers 3 --parallelism 4 --checkpoint-interval 5s --kafka-option {option}"
+    settings = f"--workers 3 --parallelism 4 --checkpoint-interval 5s --kafka-option compression.type={compression}"
     more |= dict(rate=2400, kafka=True, kafka_version=version, broker_settings=[*brokers.BROKER_SETTINGS, *broker_settings])
     return Scenario(settings, faults, partitions=partitions, **more)
 
@@ -70,21 +71,22 @@ SCENARIOS = {
     "four-hosts": Scenario("--workers 4 --parallelism 2 --checkpoint-interval 5s", OUTAGES, kafka=True, hosts=4, tolerate=2),
     "torn": Scenario("--workers 3 --parallelism 6 --checkpoint-interval 5s", TEARS, **FOR_TEARS, partitions=8, rate=3000),
     "torn-narrow": Scenario("--workers 3 --parallelism 4 --checkpoint-interval 40s", TEARS, **FOR_TEARS, partitions=2, rate=3000),
-    "readers-39-one": with_readers("3.9.1", 4, "compression.type=none"),
-    "readers-42-many": with_readers("4.2.0", 9, "compression.type=none"),
-    "readers-44-many": with_readers("4.4.0", 9, "compression.type=zstd"),
-    "readers-39-many": with_readers("3.9.1", 9, "compression.type=lz4"),
-    "readers-42-one": with_readers("4.2.0", 4, "compression.type=snappy"),
-    "readers-44-one": with_readers("4.4.0", 4, "compression.type=gzip"),
-    "readers-39-transactional": with_readers("3.9.1", 9, "sink=transactional"),
-    "readers-42-transactional": with_readers("4.2.0", 9, "sink=transactional"),
-    "readers-44-transactional": with_readers("4.4.0", 9, "sink=transactional"),
-    "readers-expiries": with_readers("4.2.0", 9, "compression.type=none", **FOR_EXPIRIES),
-    "readers-six-brokers": with_readers("4.2.0", 9, "compression.type=none", brokers=6),
-    "readers-copies": with_readers("4.2.0", 9, "compression.type=none", copies.COPIES, shared_stores=False),
-    "readers-changes": with_readers("4.2.0", 9, "sink=idempotent", copies.CHANGES, shared_stores=False),
-    "idle-after-restart": with_readers("4.2.0", 9, "compression.type=none", [brokers.stay_idle_after_a_restart], **FOR_IDLENESS),
-    "idle-after-outage": with_readers("4.2.0", 9, "compression.type=none", [brokers.stay_idle_after_an_outage], **FOR_IDLENESS),
+    "readers-39-one": with_readers("3.9.1", 4),
+    "readers-42-many": with_readers("4.2.0", 9),
+    "readers-44-many": with_readers("4.4.0", 9, "zstd"),
+    "readers-39-many": with_readers("3.9.1", 9, "lz4"),
+    "readers-42-one": with_readers("4.2.0", 4, "snappy"),
+    "readers-44-one": with_readers("4.4.0", 4, "gzip"),
+    "readers-39-transactional": with_readers("3.9.1", 9, sink="transactional"),
+    "readers-42-transactional": with_readers("4.2.0", 9, sink="transactional"),
+    "readers-44-transactional": with_readers("4.4.0", 9, sink="transactional"),
+    "readers-expiries": with_readers("4.2.0", 9, **FOR_EXPIRIES),
+    "readers-six-brokers": with_readers("4.2.0", 9, brokers=6),
+    "readers-copies": with_readers("4.2.0", 9, faults=copies.COPIES, shared_stores=False),
+    "readers-copies-transactional": with_readers("4.2.0", 9, faults=copies.COPIES, shared_stores=False, sink="transactional"),
+    "readers-changes": with_readers("4.2.0", 9, faults=copies.CHANGES, shared_stores=False),
+    "idle-after-restart": with_readers("4.2.0", 9, faults=[brokers.stay_idle_after_a_restart], **FOR_IDLENESS),
+    "idle-after-outage": with_readers("4.2.0", 9, faults=[brokers.stay_idle_after_an_outage], **FOR_IDLENESS),
     "kestrel-kafka": Scenario("--workers 3 --checkpoint-interval 5s", KESTREL_FAULTS + SERVERS, **FOR_KESTREL, kafka=True),
     "kestrel": Scenario("--workers 3 --checkpoint-interval 5s", KESTREL_FAULTS + [faults.stop_and_rescale], **FOR_KESTREL),
     "kafka": Scenario("--workers 3 --parallelism 2 --checkpoint-interval 5s", faults=USUAL + SERVERS, kafka=True),

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import socket
 import struct
 import subprocess
@@ -11,6 +12,7 @@ from clients import request
 from rig import ROOT, send_signal, until
 
 CREATE_TOPICS, DELETE_TOPICS, DELETE_RECORDS, ELECT_LEADERS = (19, 2), (20, 2), (21, 1), (43, 0)
+LOG_REFUSALS = {"JDK_JAVA_OPTIONS": "-Dorg.slf4j.simpleLogger.log.kafka.server.ReplicaManager=info"}
 
 
 def counted(text):
@@ -39,10 +41,15 @@ class Brokers:
     def delete_topics(self, topics):
         self.administer(DELETE_TOPICS, listed([counted(topic) for topic in topics]))
 
-    def delete_messages(self, topics, partitions):
-        """All of them, where the first broker leads."""
-        ends = listed([struct.pack(">iq", partition, -1) for partition in range(partitions)])
-        self.administer(DELETE_RECORDS, listed([counted(topic) + ends for topic in topics]))
+    def ends(self, topic, partitions):
+        asked = [word for partition in range(partitions) for word in ("-t", f"{topic}:{partition}:-1")]
+        lines = subprocess.run(["kcat", "-Q", "-b", self.brokers, *asked], capture_output=True, text=True, check=True).stdout
+        return {int(partition): int(end) for partition, end in re.findall(r"\[(\d+)\] offset (\d+)", lines)}
+
+    def delete_messages(self, ends):
+        """Those before each topic's `ends`, where the first broker leads."""
+        before = lambda topic: listed([struct.pack(">iq", *end) for end in ends[topic].items()])
+        self.administer(DELETE_RECORDS, listed([counted(topic) + before(topic) for topic in ends]))
 
     def are_whole(self):
         """Whether every broker is up, and every replica in sync."""
@@ -73,7 +80,11 @@ class Servers(Brokers):
 
     def do(self, verb, server, *options):
         command = [ROOT / "scripts/servers", verb, server, "--dir", self.folder, *map(str, options)]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, env=os.environ | LOG_REFUSALS).stdout.strip()
+
+    def count_in_logs(self, words):
+        """Of every broker, since its first start."""
+        return sum(log.read_text().count(words) for log in self.folder.glob("kafka-*/log*"))
 
     def signal_brokers(self, members, number):
         for member in members:
