@@ -1,12 +1,15 @@
 """Faults of Kafka's brokers, mixed with those of workers. Each returns once all have been started or resumed again."""
 
 import random
+import re
 import time
 from contextlib import contextmanager
+from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import faults
 import tears
+from machines import shell
 
 # The cluster drops a broker after three seconds, so that a run has room for many faults.
 BROKER_SETTINGS = [*tears.BROKER_SETTINGS, "broker.session.timeout.ms=3000", "broker.heartbeat.interval.ms=500"]
@@ -127,6 +130,41 @@ def truncate_behind_a_zombie(run):
         time.sleep(random.uniform(3, DROPPED_SECONDS + 2))
 
 
+@contextmanager
+def held_in_the_network(run, worker):
+    """Drops what a worker sends to the brokers on its present connections. TCP delivers it once the rule has gone."""
+    peers = " or ".join(f"dst {broker}" for broker in run.servers.brokers.split(","))
+    sockets = [line for line in shell(f"ss -Htnp state established '( {peers} )'").splitlines() if f"pid={worker['pid']}," in line]
+    ports = ", ".join({re.search(r":(\d+) ", line)[1] for line in sockets})
+    with paused(run, run.job.leaders()):  # As in `truncated`, so that the sinks have output to write next.
+        time.sleep(tears.ANSWER_SECONDS)
+        shell(f"nft 'table ip late {{ chain input {{ type filter hook input priority 0; tcp sport {{ {ports} }} drop; }}; }}'")
+    try:
+        yield
+    finally:
+        shell("nft delete table ip late")
+
+
+def delay_a_zombies_batches(run, meanwhile=lambda run: None):
+    """A paused worker mostly learns that it was replaced before it writes. These batches had been sent already."""
+    workers = run.job.workers(1)
+    with held_in_the_network(run, workers[0]):
+        time.sleep(tears.DECISION_SECONDS)
+        run.job.kill(workers, number=SIGSTOP)
+        meanwhile(run)
+        time.sleep(random.uniform(0.5, 2.5))
+    time.sleep(4)  # TCP's next attempt.
+    run.job.kill(workers, number=SIGCONT)
+
+
+def delay_them_past_a_rollback(run):
+    delay_a_zombies_batches(run, lambda run: run.job.kill([it for it in run.job.workers(99) if not is_stopped(it)], wipe=True))
+
+
+def is_stopped(process):
+    return ") T " in Path(f"/proc/{process['pid']}/stat").read_text()
+
+
 def pause_beyond_the_expiry(run):
     """The worker has batches in flight. The input falls silent, so that nothing renews its successor's fence."""
     rate, workers = run.record.rate, run.job.workers(1)
@@ -165,5 +203,6 @@ def stay_idle_after_a_restart(run): stay_idle_after_an_outage(run, outage_second
 TRUNCATIONS = [truncate, truncate_and_kill_a_worker, truncate_and_roll_back, truncate_behind_a_zombie]
 MIXED = [*TRUNCATIONS, kill_broker_and_worker, kill_all_brokers_behind_a_zombie]
 MIXED += [freeze_broker, freeze_broker_and_worker, freeze_broker_and_roll_back, faults.storm]
+LATE_BATCHES = [delay_a_zombies_batches] * 5 + [delay_them_past_a_rollback] * 3
 EXPIRIES = [pause_beyond_the_expiry, pause_every_worker_beyond_the_expiry] * 2
 EXPIRIES += [truncate_behind_a_zombie, truncate_and_roll_back, kill_all_brokers_behind_a_zombie]

@@ -7,6 +7,7 @@ import time
 from collections import Counter, defaultdict
 from pathlib import Path
 
+from brokers import LATE_BATCHES
 from clients import OUTPUTS, background
 from copies import CHANGES
 from machines import together
@@ -111,7 +112,10 @@ class ReadersRun(Run):
         print(f"    partitions that one sink wrote: {spreads}")
         print(f"    batches by compression: {dict(Counter(batch.compression for batch in batches))}")
         print(f"    {len({producer for producer, _ in writers})} producer ids wrote in {len(writers)} epochs")
-        print(f"    brokers refused {self.servers.count_in_logs('InvalidProducerEpochException:')} batches for an old epoch")
+        refused = self.servers.count_in_logs("InvalidProducerEpochException:")
+        print(f"    brokers refused {refused} batches for an old epoch")
         print(f"    {len(truncated)} batches of output were truncated; the job rolled back {self.rollbacks} times")
         if self.batches_of_the_dead and not truncated:
             yield "the rig: no output was truncated, so this run shows nothing about that"
+        if self.scenario.faults == LATE_BATCHES and not refused:
+            yield "the rig: no batch came late, so this run shows nothing about that"

@@ -37,6 +37,12 @@ class Brokers:
     def make_topics(self, topics, partitions=3, settings={}):
         shape = struct.pack(">ihi", partitions, min(self.count, 3), 0) + listed([counted(key) + counted(settings[key]) for key in settings])
         self.administer(CREATE_TOPICS, listed([counted(topic) + shape for topic in topics]), ending=b"\0")
+        until(lambda: all(self.knows(broker, topics) for broker in self.brokers.split(",")), "every broker to know the topics")
+
+    def knows(self, broker, topics):
+        """A reader that is told that its topic does not exist gives up."""
+        listing = subprocess.run(["kcat", "-LJ", "-m", "1", "-b", broker], capture_output=True).stdout
+        return set(topics) <= {topic["topic"] for topic in json.loads(listing or '{"topics": []}')["topics"]}
 
     def delete_topics(self, topics):
         self.administer(DELETE_TOPICS, listed([counted(topic) for topic in topics]))
