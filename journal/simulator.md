@@ -154,3 +154,5 @@ it that the loss laid bare a step of an earlier incarnation. Whether older code 
 Now a sink commits nothing while `frontier.epoch < assignment.rollback`, since only a new frontier shows that every task has passed its check.
 The fix was held back for a while by the scenario `a_rollback_forgets_a_frontier_that_no_reader_saw`, and **the scenario was wrong**: it kept the sinks'
 seals out of the ledger and then waited for a commit, which is just what must not happen. It now asserts that nothing is committed, and so fails without the fix.
+With no commit, though, a frontier that was kept over the rollback could no longer move the next target, and the scenario passed with that bug put back. So it also
+compares the sink's frontier with the target.
