@@ -8,7 +8,9 @@ const [PARTITIONS_IN_SIGHT, PARTITIONS_SHOWN] = [5, 100];
 
 export function showInput({ status: { vertices } }) {
   show(byId("partitions"), partitions(vertices));
-  const stages = vertices.flatMap((vertex) => vertex.event_time.map((stage) => ({ ...stage, heldBackBy: vertex.held_back_by })));
+  // An untimed source counts as idle, and never has a watermark.
+  const timed = (vertex) => vertex.event_time.filter((stage) => stage.watermark_us || !stage.idle);
+  const stages = vertices.flatMap((vertex) => timed(vertex).map((stage) => ({ ...stage, heldBackBy: vertex.held_back_by })));
   byId("stages").parentElement.hidden = !vertices.some((vertex) => vertex.awaits_watermark);
   const columns = {
     Stage: ({ stage, idle }) => [stage, idle && html("span.tag", "idle")],

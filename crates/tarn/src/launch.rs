@@ -1,5 +1,6 @@
 //! The `main` of a job's binary: `JOB-BINARY [job's arguments] worker|coordinator|describe [settings]`.
 
+use crate::Error;
 use crate::job::Job;
 use clap::error::ErrorKind;
 use clap::{Arg, ArgMatches, Args, FromArgMatches, Parser, Subcommand};
@@ -35,8 +36,16 @@ pub struct NoArguments;
 /// }
 /// ```
 pub fn main<A: Parser + Args>(describe: impl FnOnce(A) -> Job) -> ExitCode {
+    try_main(|arguments| Ok(describe(arguments)))
+}
+
+/// Like [`main`], for a description that may fail, as reading a schema or a variable may. The error is printed.
+pub fn try_main<A: Parser + Args>(describe: impl FnOnce(A) -> Result<Job, Error>) -> ExitCode {
     let (arguments, command, matches) = parse(std::env::args_os().collect()).unwrap_or_else(|error| error.exit());
-    let job = describe(arguments);
+    let job = match describe(arguments) {
+        Ok(job) => job,
+        Err(error) => return tarn_runtime::exit_code(Err(anyhow::Error::from_boxed(error))),
+    };
     let shared = job.shared_arguments(&A::command(), &matches);
     match job.build() {
         Ok(program) => tarn_runtime::run(command, program, shared),

@@ -83,13 +83,12 @@ pub use dead_letter::DeadLetter;
 pub use either::Either;
 pub use encoding::{Data, SelfDescribing};
 pub use job::{Job, PlanError};
-pub use launch::{NoArguments, main};
+pub use launch::{NoArguments, main, try_main};
 pub use service::{CallId, Lookup, Outcome, Service};
 pub use sorted::{Accumulator, Rolling, Totals};
 pub use stream::{Stream, Unkeyed};
 pub use table::Table;
-pub use tarn_connectors::OAuthToken;
-pub use tarn_connectors::StartingOffsets;
+pub use tarn_connectors::{OAuthToken, StartingOffsets};
 pub use time::{Timed, Watermarks};
 pub use windowed::{Joined, Window, Windows, WithLate};
 

@@ -90,7 +90,9 @@ fn print_vertex(out: &mut impl Write, vertex: &VertexStatus) -> io::Result<()> {
         }
     }
     writeln!(out)?;
-    for StageTime { stage, watermark_us, idle, late_records } in &vertex.event_time {
+    // An untimed source counts as idle, and never has a watermark.
+    let timed = vertex.event_time.iter().filter(|it| it.watermark_us.is_some() || !it.idle);
+    for StageTime { stage, watermark_us, idle, late_records } in timed {
         let watermark = watermark_us.map_or("no watermark".into(), |us| format!("watermark {}", timestamp(us / 1000)));
         let late =
             if *late_records > 0 { format!(", {}", counted(*late_records, "late record")) } else { String::new() };

@@ -225,3 +225,18 @@ fn a_refused_login_delays_the_job_and_its_password_stays_secret() {
     assert!(logs.contains("401 Unauthorized"), "the logs were not found");
     assert!(!(logs + &status.to_string()).contains("hunter2"));
 }
+
+#[test]
+fn envelopes_hold_avro_and_a_job_without_a_registry_says_so() {
+    let (kafka, registry, dir) = (Broker::with_topic("numbers", 1), Registry::start(), TempDir::new().unwrap());
+    let mut command = tarn_run_job(dir.path(), &format!("--kafka {}", kafka.0.endpoints), &example("stamps"), "");
+    assert_refused(&mut command, "set SCHEMA_REGISTRY_URL");
+    let _launcher = Launcher::start_as(&dir, command.env("SCHEMA_REGISTRY_URL", registry.url()));
+    let mut producer = registry.avro_producer(&kafka, "numbers", r#""int""#);
+    [10, 20].iter().for_each(|number| producer.send("key", &json!(number)));
+    producer.flush();
+    wait_for_text(&dir.path().join("said"), "the job is running");
+    let stamped =
+        eventually("both are out", || Some(registry.read("avro", &kafka, "stamped")).filter(|it| it.len() > 1));
+    assert_eq!(Vec::from_iter(stamped.into_iter().map(|(_, number)| number)), [10, 21]);
+}

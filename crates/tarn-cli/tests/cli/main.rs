@@ -6,6 +6,7 @@ mod certificates;
 mod features;
 mod floods;
 mod formats;
+mod fraud;
 mod histories;
 mod http;
 mod inside;

@@ -52,5 +52,5 @@ fn sales() -> Result<Job, Error> {
 }
 
 fn main() -> ExitCode {
-    tarn::main(|NoArguments| sales().unwrap())
+    tarn::try_main(|NoArguments| sales())
 }

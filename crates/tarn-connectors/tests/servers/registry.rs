@@ -62,12 +62,18 @@ impl Registry {
     }
 
     fn client(&self, command: &str, kafka: &Broker, topic: &str) -> Command {
-        let home = std::env::var("TARN_SERVERS").unwrap_or_else(|_| format!("{HERE}/../../../../.servers"));
-        let mut python = Command::new("python3");
-        python.env("PYTHONPATH", format!("{home}/confluent")).arg(format!("{HERE}/confluent.py"));
+        let mut python = python(&format!("{HERE}/confluent.py"));
         python.args([command, &kafka.0.endpoints, &self.url(), topic]);
         python
     }
+}
+
+/// Runs a script that uses Confluent's client.
+pub fn python(script: &str) -> Command {
+    let home = std::env::var("TARN_SERVERS").unwrap_or_else(|_| format!("{HERE}/../../../../.servers"));
+    let mut python = Command::new("python3");
+    python.env("PYTHONPATH", format!("{home}/confluent")).arg(script);
+    python
 }
 
 impl Producer {

@@ -159,7 +159,7 @@ pub(crate) fn stalled_watermarks(vertices: &[VertexStatus]) -> Vec<String> {
         let highest_us = feeders.iter().map(|it| it.watermark_us).max().unwrap_or(0);
         let is_stalled = |it: &&Feeder| {
             let is_behind = highest_us - it.watermark_us >= STALLED_BEHIND_US || it.watermark_us == 0 && highest_us > 0;
-            is_behind && it.partition.quiet && !it.source.outline.has_idle_timeout
+            is_behind && it.partition.quiet && !it.partition.idle && !it.source.outline.has_idle_timeout
         };
         if slowest(&feeders).filter(is_stalled).is_some() {
             for Feeder { source, stream, partition, .. } in feeders.iter().filter(is_stalled) {
@@ -173,7 +173,7 @@ pub(crate) fn stalled_watermarks(vertices: &[VertexStatus]) -> Vec<String> {
         let (noun, has, holds) =
             if partitions.len() == 1 { ("partition", "has", "holds") } else { ("partitions", "have", "hold") };
         format!(
-            "{noun} {} of \"{stream}\" {has} no new messages and {holds} back the watermark, so windows cannot close. \
+            "{noun} {} of \"{stream}\" {has} no new messages and {holds} back the watermark, so windows and sorts wait. \
              Write to every partition, or give source \"{source}\" an idle timeout with Watermarks::idle_after",
             numbers.join(", "),
         )

@@ -240,6 +240,21 @@ fn rule_9_output_that_readers_saw_stands_when_every_process_dies() {
 }
 
 #[test]
+fn rule_9_a_complete_cut_stands_though_no_sink_has_committed_up_to_it() {
+    let mut sim = Sim::protected(chain(1));
+    sim.run_until_next(Moment::Checkpoint);
+    let uncommitted = sim.lose(|packet| packet.committer().is_some());
+    (0..2).for_each(|_| sim.run_until_cut());
+    let shown = sim.record().progress.cut;
+    assert!(shown > sim.record().progress.checkpoint);
+    sim.crash_every_copy(SINK);
+    sim.run_until_next(Moment::TargetStored);
+    assert!(sim.record().progress.target >= Some(shown));
+    sim.lift(uncommitted);
+    sim.finish();
+}
+
+#[test]
 fn rule_9_a_spare_finishes_the_rollback_that_its_leader_began() {
     let mut sim = Sim::protected(chain(1));
     sim.crash_every_copy(MIDDLE);

@@ -5,7 +5,7 @@ use super::allowance::Allowance;
 use super::chain::{Chain, NEVER, chain_name};
 use super::purges::Purges;
 use crate::context::StateContext;
-use crate::encoding::{Data, check_once, decode, encode};
+use crate::encoding::{Data, decode_element, encode_element};
 use crate::fault::Result;
 use crate::rows::Rows;
 use crate::time::micros;
@@ -90,7 +90,7 @@ impl<V: Data> List<'_, V> {
 
     /// The elements, each read when it is asked for.
     pub fn iter(&mut self) -> impl Iterator<Item = V> {
-        self.0.entries(|_, value| decode(value))
+        self.0.entries(|_, value| decode_element(value))
     }
 
     /// How many elements it has.
@@ -127,7 +127,7 @@ impl<K: Data, V: Data> Map<'_, K, V> {
 
     /// The entries, in the order in which they were added or, with a time to live, last written.
     pub fn iter(&mut self) -> impl Iterator<Item = (K, V)> {
-        self.0.entries(|key, value| Ok((decode(key)?, decode(value)?)))
+        self.0.entries(|key, value| Ok((decode_element(key)?, decode_element(value)?)))
     }
 
     /// How many entries it has.
@@ -148,7 +148,7 @@ impl<K: Data, V: Data> Map<'_, K, V> {
 
 impl Opened<'_> {
     fn get<V: Data>(&mut self, id: &[u8]) -> Option<V> {
-        sure(self.chain.get(id)).map(|(_, value)| sure(decode(value)))
+        sure(self.chain.get(id)).map(|(_, value)| sure(decode_element(value)))
     }
 
     fn remove<V: Data>(&mut self, id: &[u8]) -> Option<V> {
@@ -173,7 +173,7 @@ impl Opened<'_> {
 
 fn encoded<V: Data>(value: &V) -> Vec<u8> {
     let mut bytes = Vec::new();
-    sure(check_once::<V>().and_then(|()| encode(value, &mut bytes)));
+    sure(encode_element(value, &mut bytes));
     bytes
 }
 

@@ -2,7 +2,7 @@
 
 use super::chain::chain_name;
 use super::{ListState, MapState, ValueState};
-use crate::encoding::{Data, decode};
+use crate::encoding::{Data, decode_element};
 use crate::queryable::{Json, json};
 use crate::stream::Stream;
 use serde::Serialize;
@@ -23,7 +23,7 @@ impl<V: Data> Collection for ValueState<V> {
     fn show_in<T: Data, K: Data>(self, stream: &Stream<T, K>, stage: &str) {
         stream.show_state(stage, move |it| {
             let name = chain_name(it.slot, it.key, &[b"value ", self.name.as_bytes()]);
-            let (_, values) = it.chain(&name, 1, |_, value| decode::<V>(value))?;
+            let (_, values) = it.chain(&name, 1, |_, value| decode_element::<V>(value))?;
             it.add_to("values", self.name, &values.first());
             Ok(())
         });
@@ -34,7 +34,7 @@ impl<V: Data> Collection for ListState<V> {
     fn show_in<T: Data, K: Data>(self, stream: &Stream<T, K>, stage: &str) {
         stream.show_state(stage, move |it| {
             let name = chain_name(it.slot, it.key, &[b"list ", self.name.as_bytes()]);
-            let (length, elements) = it.chain(&name, it.limit, |_, value| Ok(json(&decode::<V>(value)?)))?;
+            let (length, elements) = it.chain(&name, it.limit, |_, value| Ok(json(&decode_element::<V>(value)?)))?;
             it.add_to("lists", self.name, &Elements { length, elements });
             Ok(())
         });
@@ -45,7 +45,7 @@ impl<J: Data, V: Data> Collection for MapState<J, V> {
     fn show_in<T: Data, K: Data>(self, stream: &Stream<T, K>, stage: &str) {
         stream.show_state(stage, move |it| {
             let name = chain_name(it.slot, it.key, &[b"map ", self.name.as_bytes()]);
-            let entry = |key: &[u8], value: &[u8]| Ok(json(&(decode::<J>(key)?, decode::<V>(value)?)));
+            let entry = |key: &[u8], value: &[u8]| Ok(json(&(decode_element::<J>(key)?, decode_element::<V>(value)?)));
             let (length, elements): (_, Vec<Json>) = it.chain(&name, it.limit, entry)?;
             it.add_to("maps", self.name, &Elements { length, elements });
             Ok(())

@@ -2,12 +2,14 @@
 //! The engine's own small values, such as lookups' answers and the links of a collection, use postcard.
 
 mod cursors;
+mod elements;
 mod fields;
 mod probe;
 mod self_describing;
 
+pub(crate) use elements::{decode_element, encode_element};
 pub(crate) use fields::{append, put_field, put_number, take_field, take_number};
-pub(crate) use probe::{check_once, find_flaw};
+pub(crate) use probe::find_flaw;
 pub use self_describing::SelfDescribing;
 
 use crate::fault::{Fault, Result};

@@ -4,13 +4,12 @@
 //! that asks such a decoder what comes next needs field names. So does one whose samples do not survive being encoded
 //! and decoded. A type that accepts no sample, because it checks its input, passes.
 
-use super::{Data, options, unfit};
-use crate::fault::{Fault, catch};
+use super::{Data, options};
+use crate::fault::catch;
 use bincode::Options;
 use serde::de::value::{Error, U32Deserializer};
 use serde::de::{self, DeserializeSeed, Error as _, Visitor};
-use std::any::{TypeId, type_name};
-use std::cell::RefCell;
+use std::any::type_name;
 use std::collections::BTreeMap;
 
 const SAMPLES: usize = 256;
@@ -38,16 +37,6 @@ pub(crate) fn find_flaw<T: Data>() -> Option<String> {
         }
     }
     None
-}
-
-/// For a type that is first seen while the job runs. It fails before anything unreadable has been stored.
-pub(crate) fn check_once<T: Data>() -> Result<(), Fault> {
-    thread_local!(static FIT: RefCell<Vec<TypeId>> = const { RefCell::new(Vec::new()) });
-    if !FIT.with_borrow(|fit| fit.contains(&TypeId::of::<T>())) {
-        find_flaw::<T>().map_or(Ok(()), |flaw| Err(unfit::<T>("encode", &flaw)))?;
-        FIT.with_borrow_mut(|fit| fit.push(TypeId::of::<T>()));
-    }
-    Ok(())
 }
 
 fn is_lost_in_encoding<T: Data>(sample: &T) -> bool {

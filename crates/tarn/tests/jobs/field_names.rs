@@ -6,10 +6,11 @@ use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
-use tarn::collections::ListState;
-use tarn::format::Json;
+use std::time::Duration;
+use tarn::collections::{ListState, MapState};
+use tarn::format::{Envelope, Json, WithMetadata};
 use tarn::testing::TestRun;
-use tarn::{Data, Job, SelfDescribing};
+use tarn::{Data, Job, SelfDescribing, Watermarks};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Skips {
@@ -80,19 +81,39 @@ fn so_are_keys_and_state() {
 }
 
 #[test]
-fn a_collection_is_refused_at_its_first_write_whatever_the_value() -> Outcome {
+fn so_is_what_sorts_and_broadcast_state_keep() {
+    let job = Job::new("test");
+    let rules = job.source::<(u32, Option<Value>)>("read-rules", "rules", Json).broadcast("rules");
+    let sales = job.timed_source("read", "in", WithMetadata(Json), Watermarks::lagging(Duration::ZERO)).key_by(|_| 0);
+    let (sorted, _) =
+        sales.map("note", |it: Envelope<u32>, _| it.map(|_| Skips::default())).sort_by_time("sort", |_| ());
+    sorted.process_with_broadcast("check", rules, |_, (): &mut (), _, _| Some(0)).sink("out", Json);
+    let refusal = job.build().err().map(|error| error.to_string());
+    assert_mentions(refusal, &["a record that waits in stage \"sort\"", "the state of stage \"rules\""]);
+}
+
+#[test]
+fn collections_need_no_wrapper() -> Outcome {
     const NOTES: ListState<Skips> = ListState::new("notes");
+    const SEEN: MapState<Value, Value> = MapState::new("seen");
     let job = Job::new("test");
     job.source::<u64>("read", "in", Json)
         .key_by(|_| 0)
         .process("keep", |cents, (): &mut (), cx| {
-            cx.list(NOTES).push(&Skips { note: Some("a".into()), cents });
-            Some(cents)
+            cx.list(NOTES).push(&Skips { note: (cents == 2).then(|| "two".into()), cents });
+            let previous = cx.map(SEEN).get(&json!([cents - 1]));
+            cx.map(SEEN).insert(&json!([cents]), &json!({"cents": cents}));
+            Some((Vec::from_iter(cx.list(NOTES).iter()), previous))
         })
         .sink("out", Json);
-    let mut run = TestRun::new(job, 1)?;
-    run.send("in", None, b"1");
-    assert_mentions(run.step().err().map(|error| error.to_string()), &["stage \"keep\"", "::Skips", "SelfDescribing"]);
+    let mut run = TestRun::with_faults(job, 1, 1)?;
+    for cents in [b"1", b"2"] {
+        run.send("in", None, cents);
+        run.step()?;
+        run.cut()?;
+        run.crash()?;
+    }
+    assert_eq!(run.take_text("out")[1], r#"[[{"cents":1},{"note":"two","cents":2}],{"cents":1}]"#);
     Ok(())
 }
 
