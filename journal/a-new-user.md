@@ -23,5 +23,5 @@ The job compiled the first time. On Kafka, 3,000 parcels gave 2,997 pickups and 
 | `JOB-BINARY check --dir DIR` was refused, for a job of `tarn run` | The guide says that it is for clusters; `tarn run` checks by itself |
 | Lines without a key, from one `tarn send`, all went to one partition | Nothing: that keeps their order, and [is documented](../docs/http.md) |
 
-Still missing, for someone who comes from Flink: there is no `tarn list`, since a coordinator has one job; neither the status
-nor the console shows a watermark; and `tarn send` and `tarn tail` do not speak to Kafka.
+Still missing, for someone who comes from Flink: there is no `tarn list`, since a coordinator has one job,
+and `tarn send` and `tarn tail` do not speak to Kafka.

@@ -70,7 +70,7 @@ script.write("COPY messages FROM STDIN (FORMAT csv);\n")
 for topic in ["features", "history", "payments", "profiles", "rules"]:
     rows = ([topic, it.partition(), it.offset(), *decoded(topic, it)] for it in committed_messages(topic))
     csv.writer(script, lineterminator="\n").writerows(rows)
-script.write("\\.\n" + (Path(__file__).parent / "features.sql").read_text() + COMPARE)
+script.write("\\.\nANALYZE messages;\n" + (Path(__file__).parent / "features.sql").read_text() + COMPARE)
 
 psql = ["psql", postgres_url, "--no-psqlrc", "-qAt", "-v", "ON_ERROR_STOP=1"]
 report = json.loads(subprocess.run(psql, input=script.getvalue(), stdout=subprocess.PIPE, text=True, check=True).stdout)

@@ -24,8 +24,8 @@ use std::fmt::Display;
 ///
 /// Between tasks, in state and while they wait for a lookup, values are kept in a compact form that has no field names.
 /// Some types need those: `serde_json::Value`, and any that use serde's `flatten`, `tag`, `untagged` or
-/// `skip_serializing_if`. Wrap them in [`SelfDescribing`], or the job is refused before it starts. Only the entries of
-/// [collections](crate::collections) are checked later, at the first write. Records that stay in their task need no wrapper.
+/// `skip_serializing_if`. Wrap them in [`SelfDescribing`], or the job is refused before it starts. Records that stay in
+/// their task need no wrapper, and nor do the elements of [collections](crate::collections).
 pub trait Data: Clone + Serialize + DeserializeOwned + 'static {}
 
 impl<T: Clone + Serialize + DeserializeOwned + 'static> Data for T {}
