@@ -27,8 +27,19 @@ The critical path is `bindgen`, then the six units side by side (about 100 s eac
   flags. It takes 26 MB, and may be deleted at any time.
 - Kafka, PostgreSQL, S3, Avro and Protobuf are features. etcd is not, since it needs no library of its own.
 
-**What it costs.** RocksDB is now compiled at `-O2`, its own default, and no longer at Cargo's `-O3`. The effect on speed has
-not been measured. Each unit needs up to 2 GiB of memory. A project must have the line in `.cargo/config.toml` that
+**What a user waits**, on four cores of that VM while its other 28 were overloaded. Each was run once.
+
+| build of a project from `tarn new` | seconds | processor seconds |
+| --- | --- | --- |
+| The first, with RocksDB in the cache, where building the `tarn` command leaves it | 182 | 655 |
+| The first, with nothing compiled on the machine | **327** | 1,073 |
+| After adding `kafka`, `s3` and `avro`. RocksDB is not compiled again, but most Rust crates are | 178 | 647 |
+
+So the aim of five minutes is missed with an empty cache, and that of two minutes is missed either way. Of the 182 s, the
+largest parts were `aws-lc-sys` (77 s of one core), `tarn-runtime` (52 s) and `tarn-protocol` (32 s).
+
+**What it costs.** RocksDB is now compiled at `-O2`, its own default, and no longer at Cargo's `-O3`. The effect on a job
+with large state has not been measured. Each unit needs up to 2 GiB of memory. A project must have the line in `.cargo/config.toml` that
 `tarn new` writes, and cannot use the `rocksdb` crate's transactions or compression features unless it removes that line.
 
 **Turned down.** `-O1` would save 29% of RocksDB's share, at a cost to every job with large state that was not measured.
