@@ -27,4 +27,11 @@ test therefore takes no checkpoint: each of its two rollbacks replays the loadin
 - The status warned that the history held back the watermark, long after it had handed event time on.
 - A job's description could not fail, so a missing `SCHEMA_REGISTRY_URL` was a panic. There is now `try_main`.
 
-**Cost to Kestrel.** COSTS
+**Cost to Kestrel.** None was found, but the measure is rough. `saturate` ran through Kafka on four cores of an overloaded EPYC
+VM, at `1d50ed8` and with all these features, in turn ([the runs](../bench/results/cost-of-features.jsonl)). The host's load moved both
+by a factor of two, so a loss of a few per cent would not show.
+
+| thousands of payments for each core-second | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 106 | 128 | 138 | 88 | 92 | 184 | 213 |
+| after | 107 | 128 | 128 | 128 | 86 | 207 | 210 |
