@@ -97,6 +97,11 @@ pub trait Writer: Send {
         Ok(())
     }
 
+    /// Waits until what it does between calls has failed. The next call then says how.
+    async fn await_failure(&mut self) {
+        std::future::pending().await
+    }
+
     /// Whether it was opened so long ago that it must be opened again before it commits.
     fn has_expired(&self) -> bool {
         false

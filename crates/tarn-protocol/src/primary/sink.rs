@@ -187,7 +187,8 @@ impl Sink {
     fn flush(&mut self, cx: &mut Cx, counts: Counts, has_more: bool) {
         let is_done = counts.confirmed == counts.begun && !has_more;
         let closes = is_done && !counts.is_closed && cx.progress().course == Course::Stopping;
-        if closes || !counts.is_told || counts.confirmed < counts.given {
+        // An idle writer still keeps its position from being lost to retention, so one that has failed is opened again now.
+        if closes || !counts.is_told || counts.confirmed < counts.given || cx.driver.has_writer_failed(self.role) {
             let counts = Counts { is_told: true, is_closed: closes, ..counts };
             let is_asked = cx.driver.flush_sink(self.role, counts.given, closes);
             self.phase = if is_asked { Phase::Committing(counts) } else { Phase::Idle(counts) };

@@ -181,6 +181,11 @@ pub trait Driver {
     /// Ends in [`Event::Committed`] or [`Event::CommitFailed`].
     fn commit(&mut self, primary: Role, frames: Vec<Bytes>, count: u64, frontier: Tick);
 
+    /// Whether a sink's writer has failed while it had nothing to commit. A [flush](Driver::flush_sink) would then fail.
+    fn has_writer_failed(&mut self, _primary: Role) -> bool {
+        false
+    }
+
     /// Tells a writer whose partitions advance alone that it needs no more of the first `count` frames, and waits a
     /// little for those that it has not confirmed. If it `closes`, it records that it has written no others.
     /// Ends as a commit does, unless it returns false because the store takes each commit whole.

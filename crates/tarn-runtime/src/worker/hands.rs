@@ -426,6 +426,10 @@ impl Driver for Hands {
         self.sink(primary).call(Call::Commit(frames, Position { count, frontier }));
     }
 
+    fn has_writer_failed(&mut self, primary: Role) -> bool {
+        self.sink(primary).has_failed()
+    }
+
     fn flush_sink(&mut self, primary: Role, count: u64, closes: bool) -> bool {
         self.sink(primary).call(Call::Flush { count, closes });
         true

@@ -30,12 +30,14 @@ pub(super) struct Sink {
     /// Whether the next commit has been asked to be prepared, and whether that is going on.
     has_prepared: bool,
     is_preparing: Arc<AtomicBool>,
+    has_failed: Arc<AtomicBool>,
     _errand: Errand,
 }
 
 impl Sink {
     pub fn start(process: &Arc<Process>, instance: Instance, role: Role) -> Sink {
         let ((calls, mut receiver), is_preparing) = (mpsc::channel(1), Arc::<AtomicBool>::default());
+        let has_failed = Arc::<AtomicBool>::default();
         let mut caller = Caller {
             process: process.clone(),
             instance,
@@ -43,9 +45,10 @@ impl Sink {
             writer: None,
             backoff: Backoff::new("commit"),
             is_preparing: is_preparing.clone(),
+            has_failed: has_failed.clone(),
         };
         let work = async move {
-            while let Some(call) = receiver.recv().await {
+            while let Some(call) = caller.next_call(&mut receiver).await {
                 match caller.make(call).await {
                     Ok(Some(event)) => caller.process.inbox.done(event),
                     Ok(None) => caller.process.inbox.wake(),
@@ -53,7 +56,7 @@ impl Sink {
                 }
             }
         };
-        Sink { calls, has_prepared: false, is_preparing, _errand: Errand::start(&process.stores, work) }
+        Sink { calls, has_prepared: false, is_preparing, has_failed, _errand: Errand::start(&process.stores, work) }
     }
 
     /// Has the writer get ready for a commit, and says whether it is.
@@ -63,6 +66,11 @@ impl Sink {
             self.call(Call::Prepare);
         }
         !self.is_preparing.load(Ordering::Acquire)
+    }
+
+    /// Whether the writer has failed between calls.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Ordering::Acquire)
     }
 
     pub fn call(&mut self, call: Call) {
@@ -78,9 +86,22 @@ struct Caller {
     writer: Option<Box<dyn Writer>>,
     backoff: Backoff,
     is_preparing: Arc<AtomicBool>,
+    has_failed: Arc<AtomicBool>,
 }
 
 impl Caller {
+    async fn next_call(&mut self, calls: &mut mpsc::Receiver<Call>) -> Option<Call> {
+        if let Some(writer) = &mut self.writer {
+            tokio::select! {
+                call = calls.recv() => return call,
+                () = writer.await_failure() => self.has_failed.store(true, Ordering::Release),
+            }
+        }
+        let call = calls.recv().await;
+        self.has_failed.store(false, Ordering::Release);
+        call
+    }
+
     async fn make(&mut self, call: Call) -> Result<Option<Event>, String> {
         let role = self.role;
         match call {

@@ -102,6 +102,10 @@ impl Writer for AppendWriter {
         Some(self.last.confirmed..self.begun)
     }
 
+    async fn await_failure(&mut self) {
+        let _ = self.reports.wait_for(Result::is_err).await;
+    }
+
     fn has_expired(&self) -> bool {
         self.lease.has_expired()
     }
