@@ -24,6 +24,8 @@ pub struct Config {
     pub checkpoint_interval: Duration,
     /// Silence for this long is taken for a failure. The other timeouts are multiples of it.
     pub silence: Duration,
+    /// Whether less is, down to two fifths of it, while heartbeats come on time.
+    pub adapts_silence: bool,
     /// How much each task may hold.
     pub limits: Limits,
     /// A safeguard to leave out, so that the simulator can show that it is needed. Nothing else sets this.
@@ -99,6 +101,33 @@ pub enum Safeguard {
     Seal,
     /// A watermark is reported only once its step is final and the frames before it are consumed.
     WatermarkWait,
+    /// One worker's word against another is believed later than two workers'. From here on, what is at stake is only
+    /// whom the leader evicts, and when.
+    SecondWitness,
+    /// More suspects than failures are tolerated get more time.
+    Ration,
+    /// A guess takes no task's last copy until the job has been held up for long.
+    LastCopy,
+    /// A link that has never been used gets time to be dialled.
+    FirstContact,
+    /// A worker that is starting may lose time, and be slow to reach a broker.
+    Starting,
+    /// A backlog in a job that has only just been given work excuses lateness.
+    ColdBacklog,
+    /// Suspicions that went away by themselves make the next wait longer.
+    FollowSuspicions,
+    /// Late heartbeats lengthen the silence that counts as a failure.
+    FollowDelays,
+    /// A short silence counts only if the control store has been heard meanwhile.
+    StoreWitness,
+    /// One worker's return does not put off the verdict on another.
+    SeparateSilences,
+    /// One worker that hears a broker shows that it is not away.
+    AnyWitness,
+    /// A leader whose host had half of the workers is replaced after the least silence.
+    QuickElection,
+    /// A host that keeps failing waits for primaries.
+    Probation,
 }
 
 impl Config {
@@ -119,7 +148,17 @@ impl Config {
 
     /// How often a worker sends every coordinator its report, whether or not that has changed.
     pub fn heartbeat_interval(&self) -> Duration {
+        self.silence / 10
+    }
+
+    /// How often every worker is sent a tick directly, when ticks go by way of a tree.
+    pub(crate) fn broadcast_interval(&self) -> Duration {
         self.silence / 5
+    }
+
+    /// The shortest silence that is ever taken for a failure.
+    pub(crate) fn least_silence(&self) -> Duration {
+        self.heartbeat_interval() * 4
     }
 
     pub(crate) fn keeps(&self, safeguard: Safeguard) -> bool {
@@ -150,6 +189,7 @@ impl Default for Config {
             cut_interval: Duration::from_millis(200),
             checkpoint_interval: Duration::from_secs(30),
             silence: Duration::from_millis(500),
+            adapts_silence: true,
             limits: Limits::default(),
             without: None,
         }

@@ -169,6 +169,8 @@ pub struct Report {
     pub unreachable: Vec<WorkerId>,
     /// It hears no leader. Spare coordinators act on this.
     pub orphaned: bool,
+    /// It has not heard the leader for the least silence, which is enough if a spare has other evidence.
+    pub misses_leader: bool,
     /// It asks to be relieved of its roles, and to be given no others.
     pub leaving: bool,
 }

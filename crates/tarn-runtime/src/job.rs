@@ -118,6 +118,7 @@ impl Job {
             cut_interval: settings.cut_interval,
             checkpoint_interval: settings.checkpoint_interval,
             silence: settings.silence,
+            adapts_silence: settings.detection == settings::Detection::Adaptive,
             limits: self.limits(),
             without: None,
         }

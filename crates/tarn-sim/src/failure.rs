@@ -24,8 +24,10 @@ pub enum FailureKind {
     Stuck,
     /// A protected job rolled back after losing no more hosts than it tolerates.
     RolledBack,
-    /// A worker or a leader was replaced in a run without faults.
+    /// A worker or a leader was replaced in a run without faults, or in a drill for being late.
     FalseAlarm,
+    /// In a drill, a failure was answered too late.
+    Slow,
     /// A queue passed its limit, something was never let go, or roles stayed unevenly spread.
     Untidy,
 }

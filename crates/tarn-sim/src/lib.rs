@@ -6,6 +6,7 @@
 //! finish its input and come to rest. [`Trial`] runs seeds, and [`Sim`] is also the API for scripted scenarios.
 
 mod audit;
+mod drill;
 mod event_time;
 mod failure;
 #[cfg(test)]
@@ -22,6 +23,7 @@ mod sim;
 mod trial;
 mod world;
 
+pub use drill::is_drilled;
 pub use failure::{Failure, FailureKind};
 pub use moment::{Moment, Operation};
 pub use setup::{Fencing, Setup};

@@ -51,6 +51,9 @@ struct Flavour {
     /// Has an operator drain workers, and stop, cancel and upgrade the job.
     #[arg(long)]
     operated: bool,
+    /// Drills the leader in telling a late worker from a failed one.
+    #[arg(long)]
+    drilled: bool,
 }
 
 #[derive(Args)]
@@ -77,9 +80,10 @@ fn main() -> ExitCode {
     }
     let passed = match command {
         Command::Run { seeds, flavour } => run(&seeds, flavour),
-        Command::Trace { seed, without, flavour: Flavour { event_time, operated }, verbose } => {
-            let failure =
-                Trial { without, event_time, operated, verbosity: verbose.saturating_add(1) }.run(seed).failure;
+        Command::Trace { seed, without, flavour: Flavour { event_time, operated, drilled }, verbose } => {
+            let failure = Trial { without, event_time, operated, drilled, verbosity: verbose.saturating_add(1) }
+                .run(seed)
+                .failure;
             // A long story is often piped to something that stops reading.
             _ = writeln!(
                 std::io::stdout(),
@@ -95,12 +99,12 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(seeds: &Seeds, Flavour { event_time, operated }: Flavour) -> bool {
-    let summary = Trial { event_time, operated, ..Trial::default() }.run_all(seeds.range());
+fn run(seeds: &Seeds, Flavour { event_time, operated, drilled }: Flavour) -> bool {
+    let summary = Trial { event_time, operated, drilled, ..Trial::default() }.run_all(seeds.range());
     for moment in Moment::all().chain(Operation::all().filter(|_| operated)) {
         println!("{moment:24}{:>12}", summary.counts.get(&moment).unwrap_or(&0));
     }
-    let flags = [(event_time, " --event-time"), (operated, " --operated")];
+    let flags = [(event_time, " --event-time"), (operated, " --operated"), (drilled, " --drilled")];
     show(&summary.failures, &flags.map(|(is_set, flag)| if is_set { flag } else { "" }).concat());
     println!("{} of {} seeds failed", summary.failures.len(), seeds.seeds);
     summary.failures.is_empty()

@@ -174,6 +174,7 @@ fn draw_config(rng: &mut Rng, tolerate: usize, workers: usize) -> Config {
         cut_interval: pick(rng, &[MILLI * 30, MILLI * 80, MILLI * 80, checkpoint_interval]),
         checkpoint_interval,
         silence: MILLI * pick(rng, &[100, 140]),
+        adapts_silence: true,
         limits: if rng.bool() { Limits::default() } else { draw_limits(rng) },
         without: None,
     }

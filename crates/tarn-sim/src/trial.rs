@@ -1,5 +1,6 @@
 //! Running seeds, one or many.
 
+use crate::drill::{Drill, is_drilled};
 use crate::nemesis::{Nemesis, Regime};
 use crate::{Failure, FailureKind, Moment, Setup, Sim};
 use fastrand::Rng;
@@ -19,6 +20,8 @@ pub struct Trial {
     pub event_time: bool,
     /// Whether an operator is at work. One is anyway if the safeguard of that is taken away.
     pub operated: bool,
+    /// Whether the run is a drill of the leader's verdicts. It is anyway if a safeguard of those is taken away.
+    pub drilled: bool,
     /// How much to print; see [`Sim::trace`].
     pub verbosity: u8,
 }
@@ -47,21 +50,34 @@ impl Trial {
     /// Runs one seed.
     pub fn run(self, seed: u64) -> Outcome {
         let mut rng = Rng::with_seed(xxh3_64_with_seed(b"tarn", seed));
+        if self.drilled || self.without.is_some_and(is_drilled) {
+            let drill = Drill::draw(&mut rng);
+            return self.conduct(Setup { seed: rng.u64(..), ..(drill.setup)() }, |sim| {
+                (drill.run)(sim, &mut rng)?;
+                sim.heal_and_check()
+            });
+        }
         let mut setup = Setup::draw(&mut rng);
+        setup.config.adapts_silence = !setup.seed.is_multiple_of(4);
         let regime = match self.operated || self.without == Some(Safeguard::RestBeforeStop) {
             true => Regime::draw_operated(&mut rng),
             false => Regime::draw(&mut rng, &mut setup),
         };
+        self.conduct(setup, |sim| {
+            sim.world.trace(1, format_args!("{regime:?}"));
+            Nemesis::attack(sim, regime, rng);
+            sim.heal_and_check()?;
+            regime.check(sim)
+        })
+    }
+
+    fn conduct(self, mut setup: Setup, run: impl FnOnce(&mut Sim) -> Result<(), Failure>) -> Outcome {
         setup.config.without = self.without;
         setup.event_time = self.event_time || self.without == Some(Safeguard::WatermarkWait);
         let mut sim = Sim::new(setup);
         sim.trace(self.verbosity);
-        sim.world.trace(1, format_args!("{regime:?}, {:?}", sim.world.setup));
-        let run = AssertUnwindSafe(|| {
-            Nemesis::attack(&mut sim, regime, rng);
-            sim.heal_and_check()?;
-            regime.check(&sim)
-        });
+        sim.world.trace(1, format_args!("{:?}", sim.world.setup));
+        let run = AssertUnwindSafe(|| run(&mut sim));
         let result = catch_unwind(run).unwrap_or_else(|panic| {
             let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
             Err(FailureKind::Panicked.because(words.unwrap_or_default()))

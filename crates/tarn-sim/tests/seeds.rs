@@ -2,7 +2,7 @@
 
 use strum::VariantArray;
 use tarn_protocol::{Safeguard, TaskId};
-use tarn_sim::{Moment, Operation, Setup, Sim, Trial};
+use tarn_sim::{Moment, Operation, Setup, Sim, Trial, is_drilled};
 
 #[test]
 fn seeds_keep_every_promise_and_reach_every_rare_path() {
@@ -26,6 +26,12 @@ fn an_operator_can_drain_stop_cancel_and_upgrade_whatever_fails_meanwhile() {
     assert_eq!(unreached, []);
 }
 
+#[test]
+fn the_leader_evicts_nobody_who_is_only_late_and_soon_replaces_whoever_has_failed() {
+    let summary = Trial { drilled: true, ..Trial::default() }.run_all(0..500);
+    assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED --drilled`");
+}
+
 /// The one seed in a million that once gave wrong output: a sink committed from a replay that nobody had checked yet.
 #[test]
 fn a_ledger_that_forgets_between_two_rollbacks_gives_no_wrong_output() {
@@ -46,7 +52,7 @@ fn taking_away_any_safeguard_makes_some_seed_fail() {
         let trial = Trial { without: Some(safeguard), ..Trial::default() };
         let (seed, _) = trial.first_failure(0..20_000).unwrap_or_else(|| panic!("no seed needs {safeguard:?}"));
         let (event_time, operated) = (safeguard == Safeguard::WatermarkWait, safeguard == Safeguard::RestBeforeStop);
-        let kept = Trial { event_time, operated, ..Trial::default() };
+        let kept = Trial { event_time, operated, drilled: is_drilled(safeguard), ..Trial::default() };
         assert_eq!(kept.run(seed).failure, None, "seed {seed} fails even with {safeguard:?}");
     }
 }

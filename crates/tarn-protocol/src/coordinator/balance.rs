@@ -40,8 +40,8 @@ fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) {
         for (vertex, counts) in counts.iter_mut().enumerate() {
             loop {
                 let rank = |index: &usize| (counts[*index], load.primaries[*index]);
-                let (Some(from), Some(to)) = ((0..load.len()).max_by_key(rank), (0..load.len()).min_by_key(rank))
-                else {
+                let trusted = (0..load.len()).filter(|index| load.is_trusted(*index));
+                let (Some(from), Some(to)) = ((0..load.len()).max_by_key(rank), trusted.min_by_key(rank)) else {
                     return;
                 };
                 let evens_totals = counts[from] > counts[to] && load.primaries[from] >= load.primaries[to] + 2;

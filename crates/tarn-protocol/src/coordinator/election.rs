@@ -3,9 +3,8 @@
 //! Workers are the witnesses. A spare that merely cannot hear the leader has learned nothing, and one that hears few
 //! workers would make a worse leader than the one that it deposed.
 
-use super::{Coordinator, roles};
-use crate::{Time, WorkerId};
-use std::collections::BTreeSet;
+use super::{Change, Coordinator, roles};
+use crate::{Member, Safeguard, Time, WorkerId};
 
 /// In silences: how often a leader that hears any worker writes the record, even with nothing to say; and for how long
 /// it must have failed to, with the control store in reach, before a spare that hears any worker bids.
@@ -21,45 +20,71 @@ impl Coordinator {
         let silence = self.config.silence;
         let is_fencing = matches!(self.fencing, Some((_, None))) && !self.record.progress.has_ended();
         now >= self.record_seen_at + silence * RENEW_SILENCES
-            && self.contacts.heard(now).next().is_some()
+            && self.heard(now).next().is_some()
             && !(is_fencing && now >= self.epoch_seen_at + silence * FENCING_SILENCES)
     }
 
-    pub(super) fn should_bid(&self, now: Time) -> bool {
-        let assignment = &self.record.assignment;
+    /// The record with which this spare would take the lead, if it should.
+    pub(super) fn bid(&mut self, now: Time) -> Option<Change> {
         // Workers need a moment to hear of a new leader.
         if self.record.version > 0 && now < self.leader_seen_at + self.config.silence {
-            return false;
+            return None;
         }
+        if let Some(gone) = self.gone_with_leader(now) {
+            let findings = self.health.findings_on(now, &gone);
+            return Some(self.take_over(now, &findings));
+        }
+        self.has_lost_leader(now).then(|| Change {
+            assignment: Some(self.next_assignment().into()),
+            progress: self.record.progress.clone(),
+            cause: None,
+        })
+    }
+
+    /// Whether the control store should be read ahead of time, as a witness that this coordinator can hear.
+    pub(super) fn wants_store_witness(&self, now: Time) -> bool {
+        self.store_asked_at.is_some_and(|at| now >= at + self.config.heartbeat_interval())
+            && (self.is_leader() || self.heard(now).any(|(_, report)| report.misses_leader))
+            && self.health.heartbeats.needs_store_witness(now, &self.record.assignment)
+    }
+
+    fn has_lost_leader(&self, now: Time) -> bool {
         // A leader that cannot write the record can still tick, so its workers are content. But it completes no cut,
         // and can answer no failure.
         if now >= self.record_seen_at.max(self.store_failed_at) + self.config.silence * LAPSE_SILENCES {
-            return self.contacts.heard(now).next().is_some();
+            return self.heard(now).next().is_some();
         }
-        let orphaned_members = self.orphans(now).filter(|id| assignment.member(*id).is_some()).count();
-        let may_be_content = |id| self.contacts.get(id).is_none_or(|contact| !contact.reset);
-        let content = assignment.members.iter().filter(|member| may_be_content(member.id)).count() - orphaned_members;
-        self.orphans(now).count() > content || orphaned_members == content && self.could_do_without_the_unheard(now)
+        let orphans = || self.heard(now).filter(|(_, report)| report.orphaned).map(|(member, _)| member.id);
+        let assignment = &self.record.assignment;
+        let connected = assignment.members.iter().filter(|it| !self.health.heartbeats.was_reset(it.id)).count();
+        orphans().count() > connected - orphans().filter(|id| assignment.member(*id).is_some()).count()
     }
 
-    /// The workers that say that they hear no leader.
-    fn orphans(&self, now: Time) -> impl Iterator<Item = WorkerId> {
-        self.contacts.heard(now).filter(|(_, report)| report.orphaned).map(|(contact, _)| contact.member.id)
-    }
-
-    /// Settles a tie, as when the leader's host has lost power and had half of the workers. A new leader evicts those at
-    /// once, so if the old one is only cut off, it has no members left to win the lead back with.
-    fn could_do_without_the_unheard(&self, now: Time) -> bool {
-        // Then nobody is evicted at once, and the two would take the lead from each other for ever.
-        if self.record.progress.has_ended() || self.reports().any(|(_, report)| report.lost_decisions) {
-            return false;
+    /// The members that fell silent together with the leader, as when its host has lost power or gone deaf, if the rest
+    /// are at least as many and can do without them. The bid itself evicts these, so if the old leader is only cut off,
+    /// it has no members left to win the lead back with.
+    fn gone_with_leader(&self, now: Time) -> Option<Vec<WorkerId>> {
+        let (heartbeats, assignment) = (&self.health.heartbeats, &self.record.assignment);
+        let is_quick = self.config.keeps(Safeguard::QuickElection);
+        let misses_leader = |member: &&Member| {
+            let report = self.contacts.get(member.id).and_then(|contact| contact.report.as_ref());
+            // What a worker said before it went quiet is no witness.
+            !heartbeats.has_been_silent(now, member.id, self.config.least_silence())
+                && !heartbeats.was_reset(member.id)
+                && report.is_some_and(|report| report.orphaned || report.misses_leader && is_quick)
+        };
+        let witnesses = assignment.members.iter().filter(misses_leader).count();
+        // With nobody to evict, two coordinators would take the lead from each other for ever.
+        if witnesses == 0 || self.record.progress.has_ended() || self.reports().any(|(_, it)| it.lost_decisions) {
+            return None;
         }
-        let failed = self.contacts.failed(now, &self.record.assignment, 1);
-        let (has_failed, members) = (BTreeSet::from_iter(&failed), &self.record.assignment.members);
-        let orphans: BTreeSet<_> = self.orphans(now).collect();
-        let mut others = members.iter().filter(|member| !has_failed.contains(&member.id)).peekable();
-        others.peek().is_some()
-            && others.all(|member| orphans.contains(&member.id))
-            && roles::survives(&self.record, &failed)
+        // A deaf host goes on talking until its connections run out of room, so it falls silent late. Here the spare
+        // and the workers have each missed a different process of it, so the least silence is enough.
+        let is_tie = witnesses * 2 == assignment.members.len();
+        let time = if is_tie && is_quick { self.config.least_silence() } else { heartbeats.limit(now) };
+        let gone = heartbeats.gone(now, assignment, time);
+        let silent = gone.iter().filter(|worker| !heartbeats.was_reset(**worker)).count();
+        let is_all = witnesses + gone.len() == assignment.members.len();
+        (is_all && (1..=witnesses).contains(&silent) && roles::survives(&self.record, &gone)).then_some(gone)
     }
 }

@@ -1,21 +1,13 @@
-//! Deciding that something has failed, and how long to hope before paying for a rollback.
+//! Answering what `health` finds, and the other reasons for a rollback.
 
-use super::{Change, Coordinator, roles};
+use super::health::{self, Fault, Finding};
+use super::{Action, Change, Coordinator, roles};
 use crate::history::UNCLAIMED_EPOCHS_MAX;
-use crate::{Epoch, Time, WorkerId};
+use crate::message::Report;
+use crate::{Epoch, Member, Time, WorkerId};
 
-/// In silences. A rollback costs far more than a takeover, so it waits longer for a silent worker to come back, and
-/// then a little for restarted ones, which would otherwise get no share of the job.
-const SILENT_BEFORE_ROLLBACK: u32 = 4;
-const WAIT_FOR_WORKERS: u32 = 2;
-const WAIT_FOR_WORKERS_AT_START: u32 = 20;
-
-/// Since when each trouble has lasted.
-#[derive(Default)]
-pub(super) struct Troubles {
-    needs_rollback: Option<Time>,
-    pub broken_link: Option<Time>,
-}
+/// So that one line stays readable when a whole cluster fails.
+const FINDINGS_SHOWN_MAX: usize = 4;
 
 /// What is wrong with the job.
 pub(super) enum Verdict {
@@ -27,47 +19,76 @@ pub(super) enum Verdict {
 
 impl Coordinator {
     pub(super) fn judge_failures(&mut self, now: Time) -> Verdict {
-        if let Some(waiver) = self.wanted_waiver().filter(|_| self.contacts.available(now).next().is_some()).cloned() {
+        if let Some(waiver) = self.wanted_waiver().filter(|_| self.available(now).next().is_some()).cloned() {
             return Verdict::Act(self.roll_back_without_replay(now, waiver));
         }
-        let assignment = self.record.assignment.clone();
-        let failed = self.contacts.failed(now, &assignment, 1);
-        let rollback_cause = if self.record.progress.has_ended() {
-            // A job that has ended is started again only once someone has restarted all its workers.
-            (failed.len() == assignment.members.len()).then(|| "the job was restarted".to_owned())
-        } else if assignment.tasks.is_empty() {
-            Some("the job is starting".to_owned())
-        } else if self.reports().any(|(_, report)| report.lost_decisions) {
-            Some("decisions were lost with more workers than are tolerated".to_owned())
-        } else if self.has_outrun_claim() {
-            Some("the output store has not confirmed for too long that this job may write to it".to_owned())
-        } else if !failed.is_empty() && !roles::survives(&self.record, &failed) {
-            Some(format!("{}, which left a task with no standby", self.describe(&failed)))
-        } else {
-            None
+        let (findings, cause) = match (self.health.judge(now, &self.record), self.cause_of_rollback(now)) {
+            (health::Verdict::Replace(findings) | health::Verdict::RollBack(findings), Some(cause)) => {
+                (findings, cause)
+            }
+            (_, Some(cause)) => (Vec::new(), cause),
+            (health::Verdict::RollBack(findings), None) if !self.record.progress.has_ended() => {
+                let cause = format!("{}, which left a task with no standby", self.describe(&findings));
+                (findings, cause)
+            }
+            (verdict, None) => {
+                self.needs_rollback_since = None;
+                return match verdict {
+                    _ if self.record.progress.has_ended() => Verdict::Waiting,
+                    health::Verdict::Replace(findings) => Verdict::Act(self.take_over(now, &findings)),
+                    health::Verdict::Sound => Verdict::Healthy,
+                    health::Verdict::Wait | health::Verdict::RollBack(_) => Verdict::Waiting,
+                };
+            }
         };
-        let Some(cause) = rollback_cause else {
-            self.troubles.needs_rollback = None;
-            return match () {
-                () if self.record.progress.has_ended() => Verdict::Waiting,
-                () if !failed.is_empty() && self.may_be_cut_off(now, &failed) => Verdict::Waiting,
-                () if !failed.is_empty() => {
-                    let failed = self.with_quiet_housemates(now, failed);
-                    Verdict::Act(self.take_over(&failed, self.describe(&failed)))
-                }
-                () => self.judge_links(now),
-            };
-        };
-        let since = *self.troubles.needs_rollback.get_or_insert(now);
-        let available = self.contacts.available(now).count();
-        if available == 0 {
-            self.troubles.needs_rollback = None;
+        if !self.is_time_to_roll_back(now, &findings) {
             return Verdict::Waiting;
         }
-        let wait = if assignment.tasks.is_empty() { WAIT_FOR_WORKERS_AT_START } else { WAIT_FOR_WORKERS };
-        let has_workers = available >= self.config.workers || now >= since + self.config.silence * wait;
-        let may_return = self.contacts.failed(now, &assignment, SILENT_BEFORE_ROLLBACK).len() < failed.len();
-        if has_workers && !may_return { Verdict::Act(self.roll_back(now, cause)) } else { Verdict::Waiting }
+        self.convict(now, &findings);
+        Verdict::Act(self.roll_back(now, cause))
+    }
+
+    /// The workers that are being heard, members or not, with what they last said.
+    pub(super) fn heard(&self, now: Time) -> impl Iterator<Item = (&Member, &Report)> {
+        self.contacts.all().filter(move |(member, _)| self.health.heartbeats.is_heard(now, member.id))
+    }
+
+    /// The workers that could be given roles, in order of id.
+    pub(super) fn available(&self, now: Time) -> impl Iterator<Item = &Member> {
+        let staying = self.contacts.all().filter(|(_, report)| !report.leaving).map(|(member, _)| member);
+        staying.filter(move |member| self.health.is_fit(now, member.id))
+    }
+
+    /// Any but the loss of a task's last copy.
+    fn cause_of_rollback(&self, now: Time) -> Option<String> {
+        let assignment = &self.record.assignment;
+        let cause = if self.record.progress.has_ended() {
+            // A job that has ended is started again only once someone has restarted all its workers.
+            let gone = self.health.heartbeats.gone(now, assignment, self.config.silence);
+            (gone.len() == assignment.members.len()).then_some("the job was restarted")?
+        } else if assignment.tasks.is_empty() {
+            "the job is starting"
+        } else if self.reports().any(|(_, report)| report.lost_decisions) {
+            "decisions were lost with more workers than are tolerated"
+        } else if self.has_outrun_claim() {
+            "the output store has not confirmed for too long that this job may write to it"
+        } else {
+            return None;
+        };
+        Some(cause.to_owned())
+    }
+
+    /// A rollback costs far more than a takeover, so it waits longer for a silent worker to come back, and then a little
+    /// for restarted ones, which would otherwise get no share of the job.
+    fn is_time_to_roll_back(&mut self, now: Time, findings: &[Finding]) -> bool {
+        let is_sound = |member: &&Member| !findings.iter().any(|finding| finding.workers.contains(&member.id));
+        let available = self.available(now).filter(is_sound).count();
+        self.needs_rollback_since = self.needs_rollback_since.or(Some(now)).filter(|_| available > 0);
+        let Some(since) = self.needs_rollback_since else { return false };
+        let (assignment, policy) = (&self.record.assignment, &self.health.policy);
+        let wait = if assignment.tasks.is_empty() { policy.aftermath } else { policy.settling };
+        let gone = |time| self.health.heartbeats.gone(now, assignment, time).len();
+        (available >= self.config.workers || now >= since + wait) && gone(policy.return_wait) == gone(policy.silence)
     }
 
     /// Rule 13. Until a rollback has its target nothing is written, so any epoch will do.
@@ -76,41 +97,11 @@ impl Coordinator {
         self.record.progress.target.is_some() && self.record.assignment.epoch.0 >= claimed.0 + UNCLAIMED_EPOCHS_MAX
     }
 
-    /// Workers go silent a moment apart when it is the leader that has lost its network, and the first is not to blame.
-    /// Those on its own host it may hear all the same.
-    fn may_be_cut_off(&self, now: Time, failed: &[WorkerId]) -> bool {
-        let members = self.record.assignment.members.iter().map(|member| member.id);
-        let (in_touch, quiet): (Vec<_>, Vec<_>) = members.partition(|worker| self.contacts.is_in_touch(now, *worker));
-        in_touch.is_empty() || in_touch.len() < quiet.len() && quiet.iter().any(|worker| !failed.contains(worker))
-    }
-
-    /// A host's workers go silent together, but their last heartbeats were a moment apart. Each would cost an epoch.
-    fn with_quiet_housemates(&self, now: Time, failed: Vec<WorkerId>) -> Vec<WorkerId> {
-        let members = &self.record.assignment.members;
-        let silent = members.iter().filter(|member| self.contacts.has_been_quiet(now, member.id, self.config.silence));
-        let hosts = Vec::from_iter(silent.map(|member| &member.host));
-        let is_quiet = |worker| self.contacts.has_been_quiet(now, worker, self.config.silence / 2);
-        let all = members.iter().filter(|it| failed.contains(&it.id) || hosts.contains(&&it.host) && is_quiet(it.id));
-        Some(all.map(|member| member.id).collect())
-            .filter(|all: &Vec<_>| roles::survives(&self.record, all))
-            .unwrap_or(failed)
-    }
-
-    /// Evicts a worker that answers, but is far too slow. That is never worth a rollback, nor
-    /// a task's last standby while another failure is still being mended.
-    pub(super) fn judge_pace(&mut self, now: Time) -> Verdict {
-        let is_spare = |worker: &WorkerId| {
-            let has_room = self.record.assignment.members.len() > self.config.tolerate + 1;
-            has_room && self.record.is_protected(self.config.tolerate) && roles::survives(&self.record, &[*worker])
-        };
-        let Some(culprit) = self.efforts.laggard(now, &self.config).filter(is_spare) else { return Verdict::Healthy };
-        self.contacts.bar(now, culprit);
-        Verdict::Act(self.take_over(&[culprit], format!("{} was far too slow", self.name(culprit))))
-    }
-
-    pub(super) fn take_over(&self, failed: &[WorkerId], cause: String) -> Change {
-        let mut next = self.next_assignment();
-        roles::take_over(&mut next, &self.topology, &self.efforts, failed, self.record.progress.cut);
+    pub(super) fn take_over(&mut self, now: Time, findings: &[Finding]) -> Change {
+        self.convict(now, findings);
+        let failed = Vec::from_iter(findings.iter().flat_map(|finding| finding.workers.iter().copied()));
+        let (mut next, cause) = (self.next_assignment(), self.describe(findings));
+        roles::take_over(&mut next, &self.topology, &self.efforts, &failed, self.record.progress.cut);
         Change { assignment: Some(next.into()), progress: self.record.progress.clone(), cause: Some(cause) }
     }
 
@@ -120,25 +111,45 @@ impl Coordinator {
             // Rule 13: this record may be a copy, whose original is still using the next epochs.
             next.epoch.0 += UNCLAIMED_EPOCHS_MAX;
         }
-        roles::roll_back(&mut next, &mut progress, &self.topology, self.contacts.available(now).cloned().collect());
-        self.troubles = Troubles::default();
+        roles::roll_back(&mut next, &mut progress, &self.topology, self.available(now).cloned().collect());
+        self.needs_rollback_since = None;
         Change { assignment: Some(next.into()), progress, cause: Some(cause) }
     }
 
-    fn describe(&self, failed: &[WorkerId]) -> String {
-        const NAMES_MAX: usize = 4;
-        let fate = |id: WorkerId| match self.contacts.get(id) {
-            Some(contact) if contact.reset => "died",
-            Some(contact) if contact.cut_off_since.is_some() => "was cut off from a broker",
-            _ => "went silent",
+    /// Tells `health` that its findings are acted on, and the log why.
+    fn convict(&mut self, now: Time, findings: &[Finding]) {
+        if findings.is_empty() {
+            return;
+        }
+        let explain = |finding: &Finding| {
+            let host = self.record.assignment.member(finding.workers[0]).map_or("", |member| &member.host);
+            format!("{} on host {host}: {}", self.describe_one(finding), finding.evidence)
         };
-        let mut parts: Vec<String> =
-            failed.iter().take(NAMES_MAX).map(|id| format!("{} {}", self.name(*id), fate(*id))).collect();
-        parts.extend((failed.len() > NAMES_MAX).then(|| format!("{} more failed", failed.len() - NAMES_MAX)));
-        parts.join(", ")
+        let line = format!("{}; {}", list(findings, explain, "; "), self.health.describe(now));
+        self.actions.push_back(Action::ExplainEviction(line));
+        self.health.on_eviction(now, findings);
     }
 
-    pub(super) fn name(&self, worker: WorkerId) -> &str {
-        self.record.assignment.member(worker).map_or("a worker", |member| &member.name)
+    fn describe(&self, findings: &[Finding]) -> String {
+        list(findings, |finding| self.describe_one(finding), ", ")
     }
+
+    fn describe_one(&self, finding: &Finding) -> String {
+        let fate = match finding.fault {
+            Fault::Reset => "died",
+            Fault::Silent => "went silent",
+            Fault::Deaf => "stopped hearing the leader",
+            Fault::Unreachable => "stopped answering other workers",
+            Fault::CutFromBroker => "was cut off from a broker",
+            Fault::Starved => "was far too slow",
+        };
+        let name = |worker: &WorkerId| self.record.assignment.member(*worker).map_or("a worker", |it| &it.name);
+        format!("{} {fate}", Vec::from_iter(finding.workers.iter().map(name)).join(" and "))
+    }
+}
+
+fn list(findings: &[Finding], show: impl Fn(&Finding) -> String, separator: &str) -> String {
+    let more = findings.len().checked_sub(FINDINGS_SHOWN_MAX).filter(|more| *more > 0);
+    let shown = findings.iter().take(FINDINGS_SHOWN_MAX).map(show);
+    Vec::from_iter(shown.chain(more.map(|more| format!("{more} more failed")))).join(separator)
 }

@@ -13,7 +13,6 @@ const STEADY_SILENCES: u32 = 40;
 impl Coordinator {
     pub(super) fn lead(&mut self, now: Time) {
         self.pulse.count_reports(now, &self.config, &self.contacts);
-        self.contacts.note_cut_off(now, &self.brokers.find_cut_off(now, &self.record.assignment, &self.config));
         if !self.store_is_busy
             && let Some(change) = self.decide(now)
         {
@@ -91,11 +90,11 @@ impl Coordinator {
 
     /// The changes that can wait, gathered into one epoch with any that is `begun`: new members, new standbys, and moves.
     fn improve(&mut self, now: Time, begun: Option<Assignment>, cut_completes: bool, cut: Tick) -> Option<Assignment> {
-        self.planned_at = now;
+        (self.planned_at, self.efforts.on_probation) = (now, self.health.on_probation(now));
         let Config { tolerate, workers, silence, .. } = self.config;
         let (epoch, quiet) = (self.record.assignment.epoch, now - self.epoch_seen_at);
         let (mut changed, mut next) = (begun.is_some(), begun.unwrap_or_else(|| self.next_assignment()));
-        let newcomers = self.contacts.available(now).filter(|member| next.member(member.id).is_none());
+        let newcomers = self.available(now).filter(|member| next.member(member.id).is_none());
         let newcomers: Vec<Member> = newcomers.cloned().collect();
         changed |= !newcomers.is_empty();
         next.members.extend(newcomers);

@@ -79,6 +79,11 @@ impl Load<'_> {
         self.efforts.weight(task)
     }
 
+    /// Whether primaries may be moved to the member at `index` for the sake of balance.
+    pub fn is_trusted(&self, index: usize) -> bool {
+        !self.efforts.on_probation.contains(&self.workers[index])
+    }
+
     /// Whether the member at `index` could run `task` as well and still keep up.
     pub fn could_promote(&self, task: TaskId, index: usize) -> bool {
         self.work[index] + self.weight(task) < 1.0

@@ -8,13 +8,12 @@
 //! anything but a report. Then it performs each [`Action`].
 
 mod balance;
-mod blame;
-mod brokers;
 mod contacts;
 mod drain;
 mod effort;
 mod election;
 mod failures;
+mod health;
 mod leading;
 mod load;
 mod pace;
@@ -34,10 +33,9 @@ use crate::message::{Effort, Hearing, Order, Report};
 use crate::{
     Assignment, Config, CoordinatorId, Epoch, Member, Progress, Record, Role, Tick, Time, Topology, Waiver, WorkerId,
 };
-use brokers::Brokers;
 use contacts::Contacts;
 use effort::Efforts;
-use failures::Troubles;
+use health::{Evidence, Health};
 use pulse::Pulse;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -71,6 +69,8 @@ pub enum Action {
         /// Whether the job has never been able to write anything.
         is_new: bool,
     },
+    /// Log this line, which gives the evidence for the evictions in the swap that follows.
+    ExplainEviction(String),
     /// Note where the ledger ends, and if that works answer with [`Coordinator::on_ledger_marked`].
     MarkLedger,
     /// Rule 6: a checkpoint is complete, so older ones can go, and the ledger up to `mark`. Failing to is harmless.
@@ -92,9 +92,9 @@ pub struct Coordinator {
     record: Record,
     contacts: Contacts,
     efforts: Efforts,
-    brokers: Brokers,
+    health: Health,
     pulse: Pulse,
-    troubles: Troubles,
+    needs_rollback_since: Option<Time>,
     /// The highest frontier that any sink committed, for the rollback that has been asked about.
     fencing: Option<(Epoch, Option<Tick>)>,
     /// The latest epoch that it has seen the output's claim reach.
@@ -138,13 +138,13 @@ impl Coordinator {
             me,
             job,
             identity: String::new(),
-            contacts: Contacts::new(config.silence),
+            contacts: Contacts::default(),
+            health: Health::new(&config),
             config,
             topology,
             record: Record::default(),
-            brokers: Brokers::default(),
             pulse: Pulse::default(),
-            troubles: Troubles::default(),
+            needs_rollback_since: None,
             fencing: None,
             claimed: Epoch::default(),
             ending: None,
@@ -203,7 +203,12 @@ impl Coordinator {
     /// Takes a worker's report.
     pub fn on_report(&mut self, now: Time, from: &Member, report: Report) {
         let (epoch, reported, is_leader) = (self.record.assignment.epoch, report.epoch, self.is_leader());
-        let contact = self.contacts.on_report(now, from, report, is_leader);
+        let (is_deaf, has_work) = (is_leader && report.orphaned, reported == epoch && report.has_changes);
+        self.health.observe(now, from.id, Evidence::Heartbeat { from, is_deaf, has_work });
+        if reported == epoch {
+            self.health.observe(now, from.id, Evidence::Unreachable(&report.unreachable));
+        }
+        let contact = self.contacts.on_report(from, report);
         if is_leader && reported < epoch && contact.told_at.is_none_or(|at| now >= at + self.config.probe_after()) {
             contact.told_at = Some(now);
             self.actions.push_back(Action::Send(from.id, Order::Assign(self.record.clone())));
@@ -215,19 +220,21 @@ impl Coordinator {
 
     /// Takes a worker's account of its time.
     pub fn on_effort(&mut self, now: Time, worker: WorkerId, effort: Effort) {
-        self.efforts.on_effort(now, &self.record.assignment, worker, effort);
+        self.health.observe(now, worker, Evidence::Effort(&effort));
+        self.efforts.on_effort(&self.record.assignment, worker, effort);
     }
 
     /// Takes a worker's word on which brokers answer it.
     pub fn on_hearing(&mut self, now: Time, worker: WorkerId, hearing: Hearing) {
         if self.is_leader() {
-            self.brokers.on_hearing(now, worker, hearing);
+            self.health.observe(now, worker, Evidence::Hearing(hearing));
         }
     }
 
     /// Notes that a worker's connection was reset.
     pub fn on_reset(&mut self, worker: WorkerId) {
         self.contacts.on_reset(worker);
+        self.health.observe(self.polled_at, worker, Evidence::Reset);
     }
 
     /// Takes the answer to a read or a swap: what the control store holds, or `None` if it could not be reached.
@@ -238,6 +245,7 @@ impl Coordinator {
         }
         let Some(record) = record else { return };
         self.has_read = true;
+        self.health.on_store_answer(self.store_asked_at.unwrap_or_default());
         if record.version > self.record.version {
             self.adopt(now, record);
         }
@@ -272,7 +280,7 @@ impl Coordinator {
     /// When [`poll`](Coordinator::poll) is next due.
     pub fn next_poll_at(&self) -> Time {
         // A spare that looked too seldom would take each gap for a stall of its own, and never bid.
-        let spare_interval = (self.config.tick_interval * 2).min(self.config.silence / 4);
+        let spare_interval = (self.config.tick_interval * 2).min(self.config.heartbeat_interval());
         let next_look_at = self.polled_at + spare_interval;
         // Failures and complete cuts do not wait for a tick that has been put off.
         if self.is_leader() { self.pulse.next_beat_at().min(next_look_at) } else { next_look_at }
@@ -280,9 +288,10 @@ impl Coordinator {
 
     /// Acts on the time, and on what has arrived.
     pub fn poll(&mut self, now: Time) {
-        // One that was itself stalled accuses nobody.
-        if now >= std::mem::replace(&mut self.polled_at, now) + self.config.silence / 2 {
-            self.contacts.forgive_all(now);
+        let gap = now.saturating_sub(std::mem::replace(&mut self.polled_at, now));
+        self.health.on_poll(now, gap);
+        // One that was itself stalled accuses no leader.
+        if gap >= self.config.silence / 2 {
             (self.leader_seen_at, self.store_failed_at) = (now, now);
         }
         if self.is_leader() {
@@ -291,15 +300,18 @@ impl Coordinator {
             if !self.store_is_busy && !self.is_shut_out() {
                 if self.record.progress.course.is_at_stopping_point() {
                     self.propose(now, self.reshape());
-                } else if self.contacts.heard(now).next().is_some() {
+                } else if self.heard(now).next().is_some() {
                     self.propose(now, self.replace_code());
                 }
             }
-        } else if self.has_read && !self.store_is_busy && self.should_bid(now) {
-            let progress = self.record.progress.clone();
-            self.propose(now, Change { assignment: Some(self.next_assignment().into()), progress, cause: None });
+        } else if self.has_read
+            && !self.store_is_busy
+            && let Some(bid) = self.bid(now)
+        {
+            self.propose(now, bid);
         }
-        if !self.store_is_busy && self.store_asked_at.is_none_or(|at| now >= at + self.config.silence / 2) {
+        let read_is_due = self.store_asked_at.is_none_or(|at| now >= at + self.config.silence / 2);
+        if !self.store_is_busy && (read_is_due || self.wants_store_witness(now)) {
             (self.store_is_busy, self.store_asked_at) = (true, Some(now));
             self.actions.push_back(Action::Read);
         }
@@ -355,7 +367,7 @@ impl Coordinator {
         self.pulse.follow(now, &old, &self.record);
         self.record_seen_at = now;
         if assignment.leader != old.assignment.leader {
-            (self.leader_seen_at, self.troubles, self.fencing) = (now, Troubles::default(), None);
+            (self.leader_seen_at, self.needs_rollback_since, self.fencing) = (now, None, None);
         }
         self.is_superseded |= old.assignment.job == self.job && assignment.job != self.job;
         if assignment.leader != self.me || progress.has_ended() {
@@ -363,8 +375,8 @@ impl Coordinator {
         }
         if assignment.epoch != old.assignment.epoch {
             self.epoch_seen_at = now;
-            self.contacts.follow_assignment(now, assignment);
-            self.efforts.follow_assignment(assignment);
+            self.health.follow(now, assignment, old.progress.has_ended());
+            self.contacts.forget_unless(|worker| self.health.heartbeats.knows(worker));
             if self.is_leader() {
                 self.contacts.mark_all_told(now);
                 self.actions.push_back(Action::Broadcast(Order::Assign(self.record.clone())));

@@ -19,7 +19,7 @@ pub(super) fn arrange(next: &mut Assignment, topology: &Topology, load: &mut Loa
 pub(super) fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) -> bool {
     let can_go = |load: &Load, task: TaskId, to: usize| {
         let placement = &next.tasks[task.index()];
-        placement.primary == load.worker(to) || load.can_take(placement, to)
+        placement.primary == load.worker(to) || load.can_take(placement, to) && load.is_trusted(to)
     };
     let homes = Layout::of(next, topology, load).joined(load, can_go);
     for (placement, home) in next.tasks.iter_mut().zip(homes) {

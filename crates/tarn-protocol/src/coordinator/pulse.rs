@@ -172,7 +172,7 @@ impl Pulse {
 
     /// Who should be sent the tick just issued, or `None` for everyone.
     pub fn audience(&mut self, now: Time, config: &Config) -> Option<&[WorkerId]> {
-        if self.heads.is_empty() || now >= self.broadcast_at + config.heartbeat_interval() {
+        if self.heads.is_empty() || now >= self.broadcast_at + config.broadcast_interval() {
             self.broadcast_at = now;
             return None;
         }

@@ -18,7 +18,7 @@ fn plan_primaries(next: &mut Assignment, load: &mut Load) -> bool {
     for from in (0..load.len()).filter(|from| load.work[*from] > load.heavy).collect::<Vec<_>>() {
         let own = next.placements().filter(|(_, task)| task.primary == load.worker(from) && task.moving.is_none());
         let options = own.filter_map(|(task, placement)| {
-            let fits = |to: &usize| load.can_take(placement, *to);
+            let fits = |to: &usize| load.can_take(placement, *to) && load.is_trusted(*to);
             let to = (0..load.len()).filter(fits).min_by(|a, b| load.work[*a].total_cmp(&load.work[*b]))?;
             let weight = load.weight(task);
             Some((weight.min(load.work[from] - load.work[to] - weight), task, to))

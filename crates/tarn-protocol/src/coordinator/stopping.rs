@@ -30,7 +30,7 @@ impl Coordinator {
     /// Whether the job has ended, and only new workers are heard, so that it is about to start again.
     pub fn is_restarting(&self, now: Time) -> bool {
         let assignment = &self.record.assignment;
-        let mut heard = self.contacts.heard(now).map(|(contact, _)| contact.member.id).peekable();
+        let mut heard = self.heard(now).map(|(member, _)| member.id).peekable();
         self.record.progress.has_ended() && heard.peek().is_some() && heard.all(|id| assignment.member(id).is_none())
     }
 

@@ -8,25 +8,22 @@
 
 use super::Driver;
 use crate::message::{Message, Path};
-use crate::{Assignment, Time, WorkerId};
+use crate::{Assignment, Config, Safeguard, Time, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 /// In silences: how long a worker may talk without answering. Its answers may be queued behind its other traffic, or it
-/// may not be hearing this worker at all.
+/// may not be hearing this worker at all. One that has never talked gets as long, since its link may not be dialled yet.
 const UNANSWERED_SILENCES: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Links {
     relays: BTreeMap<WorkerId, WorkerId>,
     former_relays: BTreeMap<WorkerId, WorkerId>,
-    doubted_neighbours: BTreeMap<WorkerId, Doubt>,
+    /// Since when each has owed an answer.
+    doubted_neighbours: BTreeMap<WorkerId, Time>,
+    /// When each neighbour last said anything.
+    heard_at: BTreeMap<WorkerId, Time>,
     doubted_beyond_relays: BTreeSet<WorkerId>,
-}
-
-struct Doubt {
-    unanswered_since: Time,
-    silent_since: Time,
 }
 
 impl Links {
@@ -34,6 +31,10 @@ impl Links {
         self.former_relays = std::mem::replace(&mut self.relays, assignment.grid.relays_from(me));
         // Silence by way of a relay may have been the fault of one that has now gone.
         self.doubted_beyond_relays.clear();
+        // A worker that was evicted may be back soon, and is then no stranger.
+        if self.heard_at.len() > 2 * assignment.members.len() + 1 {
+            self.heard_at.retain(|worker, _| assignment.member(*worker).is_some());
+        }
     }
 
     /// Whom to hand a letter for a primary on `worker`.
@@ -56,16 +57,18 @@ impl Links {
 
     /// Tests the direct link to a worker.
     pub fn doubt_neighbour(&mut self, now: Time, worker: WorkerId) {
-        self.doubted_neighbours.entry(worker).or_insert(Doubt { unanswered_since: now, silent_since: now });
+        self.doubted_neighbours.entry(worker).or_insert(now);
     }
 
     /// Only an answer shows that the way works in both directions.
     pub fn heard_from(&mut self, now: Time, worker: WorkerId, relayed: bool, is_answer: bool) {
+        if !relayed {
+            self.heard_at.insert(worker, now);
+        }
         match (relayed, is_answer) {
             (true, true) => _ = self.doubted_beyond_relays.remove(&worker),
-            (true, false) => {}
             (false, true) => _ = self.doubted_neighbours.remove(&worker),
-            (false, false) => _ = self.doubted_neighbours.entry(worker).and_modify(|doubt| doubt.silent_since = now),
+            (_, false) => {}
         }
     }
 
@@ -98,11 +101,17 @@ impl Links {
         driver.send(neighbour, message);
     }
 
-    /// A doubt begins when an answer is half a silence late, so it takes only the other half to complain.
-    pub fn unreachable(&self, now: Time, silence: Duration) -> Vec<WorkerId> {
-        let is_overdue = |doubt: &Doubt| {
-            now >= doubt.silent_since + silence / 2 || now >= doubt.unanswered_since + silence * UNANSWERED_SILENCES
+    /// Most doubts begin when an answer is half a silence late, so it takes only the other half to complain. But a relay
+    /// doubts its next link as soon as it is handed a ping, so the neighbour must also have said nothing for a whole one.
+    pub fn unreachable(&self, now: Time, config: &Config) -> Vec<WorkerId> {
+        let silence = config.silence;
+        let is_overdue = |(worker, since): &(&WorkerId, &Time)| {
+            let is_silent = match self.heard_at.get(worker) {
+                Some(heard_at) => now >= *heard_at + silence,
+                None => !config.keeps(Safeguard::FirstContact),
+            };
+            is_silent && now >= **since + silence / 2 || now >= **since + silence * UNANSWERED_SILENCES
         };
-        self.doubted_neighbours.iter().filter(|(_, doubt)| is_overdue(doubt)).map(|(worker, _)| *worker).collect()
+        self.doubted_neighbours.iter().filter(is_overdue).map(|(worker, _)| *worker).collect()
     }
 }

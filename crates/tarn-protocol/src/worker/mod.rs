@@ -2,7 +2,7 @@
 //!
 //! Its driver works in rounds. In each it hands over whatever has arrived, calls [`Worker::poll`], and sends the
 //! [`Worker::report`] to the leading coordinator if that [is news](Worker::is_news). It also sends the report to
-//! every coordinator once in each [heartbeat interval](Config::heartbeat_interval), and starts a round at least that often.
+//! every coordinator once in each [heartbeat interval](Config::heartbeat_interval), and starts a round about that often.
 
 mod activity;
 mod backlog;
@@ -234,8 +234,9 @@ impl Worker {
             epoch: record.assignment.epoch,
             standing: self.standing(),
             row: self.tree.row_standing(),
-            unreachable: self.post.links.unreachable(now, config.silence),
+            unreachable: self.post.links.unreachable(now, config),
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
+            misses_leader: self.led_at.is_none_or(|at| now >= at + config.least_silence()),
             leftovers: self.leftovers.clone(),
             leaving: self.departure.is_some(),
             ..Report::default()

@@ -38,8 +38,12 @@ impl Timeline {
             tracing::info!("the job's course is now {:?}", new.progress.course);
         }
         let (old, new) = (&old.assignment, &new.assignment);
+        if new.leader != old.leader {
+            tracing::info!("leading from epoch {}", new.epoch);
+        }
         let (kind, otherwise) = match () {
-            () if new.leader != old.leader => return tracing::info!("leading from epoch {}", new.epoch),
+            // A spare's bid may evict the workers that went silent with the leader.
+            () if new.leader != old.leader && self.proposal.1.is_none() => return,
             () if new.rollbacks > old.rollbacks => ("rollback", "a failure"),
             () if new.takeovers > old.takeovers => ("takeover", "a failure"),
             () if new.handovers > old.handovers && !old.leaving.is_empty() => ("handover", "a worker is leaving"),

@@ -73,6 +73,10 @@ pub struct Settings {
     #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "500ms")]
     pub silence: Duration,
 
+    /// Whether a worker is taken for dead sooner than that while heartbeats come on time
+    #[arg(long, value_name = "HOW", default_value = "adaptive")]
+    pub detection: Detection,
+
     /// Lets this process run beside those of another binary or other arguments, if that changes no output and no state
     #[arg(long, value_name = "LOGIC-ID", value_parser = NonEmptyStringValueParser::new())]
     pub same_logic_as: Option<String>,
@@ -199,6 +203,15 @@ pub enum Carry {
     Pessimistic,
     /// The whole log, to every consumer
     Classic,
+}
+
+/// How long the leader waits for a worker's heartbeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Detection {
+    /// Three times the longest recent gap between heartbeats: at least two fifths of `silence`, and at most all of it
+    Adaptive,
+    /// Always `silence`
+    Constant,
 }
 
 /// When to use something that pays only in a large job.

@@ -98,6 +98,7 @@ impl CoordinatorNode {
                     self.connected.iter().for_each(|to| world.send(me, Node::Worker(*to), Cargo::Order(order.clone())));
                 }
                 Action::Send(worker, order) => world.send(me, node_of(worker), Cargo::Order(order)),
+                Action::ExplainEviction(evidence) => world.trace(1, format_args!("{me:?} evicts: {evidence}")),
                 Action::Read => world.call(me, Call::Read),
                 Action::Swap { record, cause, .. } => {
                     if let Some(cause) = cause {

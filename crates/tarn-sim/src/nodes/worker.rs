@@ -155,14 +155,14 @@ impl WorkerNode {
         self.process.life == Life::Running && self.machine.may_exit(self.process.clock(world))
     }
 
-    /// A silence is five heartbeats.
+    /// A silence is ten heartbeats.
     fn listen(&mut self, world: &World) -> Hearing {
         let mut hearing = Hearing::default();
         for (store, beats) in BROKERS.into_iter().zip(&mut self.unanswered_beats) {
             *beats = if world.can_greet(Node::Worker(self.index), Node::Store(store)) { 0 } else { *beats + 1 };
             let reach = match beats {
-                ..=2 => Reach::Good,
-                3..=5 => Reach::Unknown,
+                ..=5 => Reach::Good,
+                6..=11 => Reach::Unknown,
                 _ => Reach::Lost,
             };
             hearing.0.push((Broker::Numbered(store as i32), reach));

@@ -1,0 +1,108 @@
+//! What is done about a worker that is in touch with the leader, and yet seems to hold the job up.
+//!
+//! Every kind of suspicion passes the same three gates. It waits longer if the job is in a state that makes sound workers
+//! late. It is rationed. And it takes no task's last copy until the job has been held up for a long time.
+
+use super::{Fault, Finding, Health, Verdict};
+use crate::coordinator::roles::survives;
+use crate::{Assignment, Member, Record, Safeguard, Time, WorkerId};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// A guess about one host.
+pub(super) struct Suspicion {
+    pub fault: Fault,
+    pub host: String,
+    /// Those of its workers that would be evicted.
+    pub workers: Vec<WorkerId>,
+    pub since: Time,
+    /// When its witnesses are to be believed, in a job that is otherwise calm.
+    pub due: Time,
+    pub evidence: String,
+    /// The hosts that would explain the evidence equally well, this one included.
+    pub also_suspected: Vec<String>,
+}
+
+impl Suspicion {
+    pub fn of(member: &Member, fault: Fault, since: Time, due: Time, evidence: String) -> Suspicion {
+        let (host, workers) = (member.host.clone(), vec![member.id]);
+        Suspicion { fault, host, workers, since, due, evidence, also_suspected: Vec::new() }
+    }
+
+    fn into_finding(self) -> Finding {
+        let Suspicion { fault, workers, evidence, also_suspected, .. } = self;
+        Finding { fault, workers, evidence, also_suspected }
+    }
+}
+
+impl Health {
+    pub(super) fn judge_guesses(&self, now: Time, record: &Record) -> Verdict {
+        let (policy, assignment) = (&self.policy, &*record.assignment);
+        let mut suspicions = self.suspect_links(now, record);
+        suspicions.extend(self.suspect_brokers(now, assignment).chain(self.suspect_deaf(now, assignment)));
+        // Slowness is never worth a rollback, nor a task's last standby.
+        let is_spare = || assignment.members.len() > self.tolerate + 1 && record.is_protected(self.tolerate);
+        suspicions.extend(self.suspect_starved(assignment).filter(|it| is_spare() && survives(record, &it.workers)));
+
+        // More suspects than failures are tolerated point to the load or the network, and evictions add to both.
+        let hosts = BTreeSet::from_iter(suspicions.iter().map(|it| &it.host).chain(&self.hosts.spent));
+        let is_rationed = hosts.len() > policy.ration && policy.keeps(Safeguard::Ration);
+        for suspicion in &mut suspicions {
+            suspicion.due += self.allowance(now, suspicion);
+            if is_rationed {
+                suspicion.due = suspicion.due.max(self.hosts.last_failure_at) + policy.patience;
+            }
+        }
+        suspicions.retain(|suspicion| now >= suspicion.due);
+        suspicions.sort_by_key(|suspicion| suspicion.due);
+
+        let (mut evicted, mut findings, mut stuck) = (Vec::<WorkerId>::new(), Vec::<Suspicion>::new(), Vec::new());
+        for suspicion in suspicions {
+            let with_it = [&evicted[..], &suspicion.workers].concat();
+            if !survives(record, &with_it) {
+                let is_last_resort = now >= suspicion.due + policy.last_resort || !policy.keeps(Safeguard::LastCopy);
+                stuck.extend(is_last_resort.then(|| suspicion.into_finding()));
+            } else if !is_rationed || findings.first().is_none_or(|first| first.host == suspicion.host) {
+                evicted = with_it;
+                findings.push(suspicion);
+            }
+        }
+        match () {
+            () if !findings.is_empty() => self
+                .heartbeats
+                .wait_if_cut_off(now, assignment, &evicted)
+                .unwrap_or_else(|| Verdict::Replace(findings.into_iter().map(Suspicion::into_finding).collect())),
+            () if !stuck.is_empty() => Verdict::RollBack(stuck),
+            // New standbys are what ends the rationing, so a suspicion holds up no plan.
+            () => Verdict::Sound,
+        }
+    }
+
+    /// A worker that is heard and cannot hear holds the frontier back as surely as a dead one.
+    fn suspect_deaf(&self, now: Time, assignment: &Assignment) -> impl Iterator<Item = Suspicion> {
+        assignment.members.iter().filter_map(move |member| {
+            let since = self.deaf_since(member.id)?;
+            let evidence = format!("it has said for {} ms that it hears no leader", (now - since).as_millis());
+            Some(Suspicion::of(member, Fault::Deaf, since, since + self.policy.silence, evidence))
+        })
+    }
+
+    /// How much longer than usual a suspicion must last, given how late sound workers are likely to be.
+    fn allowance(&self, now: Time, suspicion: &Suspicion) -> Duration {
+        if self.was_overloaded(suspicion.since) {
+            return self.policy.patience;
+        }
+        let withdrawn = self.withdrawn.get(&suspicion.fault).filter(|_| self.policy.keeps(Safeguard::FollowSuspicions));
+        // It is bounded so that a real failure still costs under two seconds.
+        withdrawn.map_or(Duration::ZERO, |peak| (peak.get(now) * 2).min(self.policy.witness_wait))
+    }
+
+    /// Whether input had been waiting for longer by then than one failure would explain. A job that has only just been
+    /// given work has cold caches, links and brokers, so there any backlog that is older than the failure counts.
+    pub(super) fn was_overloaded(&self, at: Time) -> bool {
+        let is_cold = self.working_since.is_none_or(|since| at < since + self.policy.aftermath)
+            && self.policy.keeps(Safeguard::ColdBacklog);
+        let enough = if is_cold { self.policy.settling } else { self.policy.patience };
+        self.accounts.behind_since().is_some_and(|since| at >= since + enough)
+    }
+}

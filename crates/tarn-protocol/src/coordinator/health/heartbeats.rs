@@ -1,0 +1,193 @@
+//! Which workers are gone: reset, which is certain, or silent, which may be the coordinator's own fault.
+//!
+//! So silence needs witnesses that the coordinator can hear. Other workers must be in touch, and before a whole `silence`
+//! has passed, the control store must have answered too.
+
+use super::peak::Peak;
+use super::{Policy, Verdict};
+use crate::{Assignment, Member, Safeguard, Time, WorkerId};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub(in crate::coordinator) struct Heartbeats {
+    policy: Policy,
+    workers: BTreeMap<WorkerId, Heart>,
+    gaps: Peak,
+    /// When the first heartbeat of all came.
+    listening_since: Option<Time>,
+    /// When this coordinator was last stalled or cut off. Nobody's silence counts from earlier.
+    pub(super) forgiven_at: Time,
+    /// When it asked the control store the last question that was answered.
+    pub(super) store_asked_at: Time,
+}
+
+pub(super) struct Heart {
+    pub member: Member,
+    pub met_at: Time,
+    /// When it last spoke, or if it never has, when this coordinator read of it.
+    pub heard_at: Time,
+    has_spoken: bool,
+    /// When it last spoke after having been out of touch.
+    pub back_at: Time,
+    /// Its connection was reset, or a worker of the same name has started since.
+    pub reset: bool,
+    /// Since when it has said that it does not hear this coordinator, which leads.
+    pub deaf_since: Option<Time>,
+}
+
+impl Heartbeats {
+    pub(super) fn new(policy: Policy) -> Heartbeats {
+        let (gaps, (workers, listening_since, forgiven_at, store_asked_at)) =
+            (Peak::new(policy.last_resort), Default::default());
+        Heartbeats { policy, workers, gaps, listening_since, forgiven_at, store_asked_at }
+    }
+
+    /// Returns whether the worker is back from being out of touch.
+    pub(super) fn on_heartbeat(&mut self, now: Time, assignment: &Assignment, member: &Member, is_deaf: bool) -> bool {
+        self.listening_since.get_or_insert(now);
+        let gap = match self.workers.get(&member.id) {
+            Some(heart) if heart.has_spoken && !heart.reset => now - heart.heard_at,
+            Some(_) => Duration::ZERO,
+            None => {
+                self.namesakes(member).for_each(|earlier| earlier.reset = true);
+                Duration::ZERO
+            }
+        };
+        let is_back = gap >= self.limit(now) / 2;
+        // If the coordinator was cut off, the others are about to follow. Otherwise one's return says nothing of another.
+        let was_cut_off = || assignment.member(member.id).is_some() && self.is_in_minority(now, assignment);
+        if gap >= self.policy.silence && (was_cut_off() || !self.policy.keeps(Safeguard::SeparateSilences)) {
+            self.forgiven_at = now;
+        }
+        // No limit would have excused a longer gap, so it is a failure and not a delay.
+        if gap < self.policy.silence && self.policy.keeps(Safeguard::FollowDelays) {
+            self.gaps.note(now, gap);
+        }
+        let heart = self.workers.entry(member.id).or_insert_with(|| Heart::of(member, now));
+        heart.deaf_since = heart.deaf_since.filter(|_| !is_back).or(Some(now)).filter(|_| is_deaf);
+        (heart.heard_at, heart.has_spoken, heart.reset) = (now, true, false);
+        if is_back {
+            heart.back_at = now;
+        }
+        is_back
+    }
+
+    pub(super) fn on_reset(&mut self, worker: WorkerId) {
+        self.workers.entry(worker).and_modify(|heart| heart.reset = true);
+    }
+
+    /// Starts the clock on members that have never been heard, and forgets workers that are long gone.
+    pub(super) fn follow(&mut self, now: Time, assignment: &Assignment) {
+        for member in &assignment.members {
+            if !self.workers.contains_key(&member.id) {
+                let reset = self.namesakes(member).any(|other| other.has_spoken && !other.reset);
+                self.workers.insert(member.id, Heart { reset, ..Heart::of(member, now) });
+            }
+        }
+        self.workers.retain(|id, heart| now < heart.heard_at + self.policy.memory || assignment.member(*id).is_some());
+    }
+
+    /// The silence after which a worker of a protected job counts as failed.
+    pub fn limit(&self, now: Time) -> Duration {
+        let Policy { least_silence, silence, margin, aftermath, .. } = self.policy;
+        let has_history = self.listening_since.is_some_and(|since| now >= since + aftermath);
+        margin.filter(|_| has_history).map_or(silence, |it| (self.gaps.get(now) * it).clamp(least_silence, silence))
+    }
+
+    pub fn knows(&self, worker: WorkerId) -> bool {
+        self.workers.contains_key(&worker)
+    }
+
+    /// Whether a worker's connection was reset, or another has started under its name.
+    pub fn was_reset(&self, worker: WorkerId) -> bool {
+        self.get(worker).is_some_and(|heart| heart.reset)
+    }
+
+    /// Whether nothing has come from a worker for so long, whoever's fault that is.
+    pub fn has_been_silent(&self, now: Time, worker: WorkerId, time: Duration) -> bool {
+        self.get(worker).is_none_or(|heart| now >= heart.heard_at + time)
+    }
+
+    /// Whether a worker is connected, and has spoken within a silence.
+    pub fn is_heard(&self, now: Time, worker: WorkerId) -> bool {
+        self.get(worker).is_some_and(|it| it.has_spoken && !it.reset && now < it.heard_at + self.policy.silence)
+    }
+
+    /// The members that have been reset, or silent for `time` through no fault of this coordinator's.
+    pub fn gone(&self, now: Time, assignment: &Assignment, time: Duration) -> Vec<WorkerId> {
+        let is_silent = |heart: &Heart| {
+            let is_witnessed = now >= heart.heard_at + self.policy.silence || self.has_store_witness(heart);
+            now >= (heart.heard_at + time).max(self.forgiven_at + time.max(self.policy.silence)) && is_witnessed
+        };
+        let members = assignment.members.iter().map(|member| member.id);
+        members.filter(|id| self.get(*id).is_none_or(|heart| heart.reset || is_silent(heart))).collect()
+    }
+
+    /// Whether a member is so late that the control store should be asked something now, to be a witness in time.
+    pub fn needs_store_witness(&self, now: Time, assignment: &Assignment) -> bool {
+        let mut hearts = assignment.members.iter().filter_map(|member| self.get(member.id));
+        hearts.any(|it| now >= it.heard_at + self.policy.least_silence / 2 && !self.has_store_witness(it))
+    }
+
+    /// A deaf coordinator's swap would still reach the store, and leave every task's last copy on its own host.
+    fn has_store_witness(&self, heart: &Heart) -> bool {
+        self.store_asked_at >= heart.heard_at + self.policy.least_silence / 2
+            || !self.policy.keeps(Safeguard::StoreWitness)
+    }
+
+    pub(super) fn get(&self, worker: WorkerId) -> Option<&Heart> {
+        self.workers.get(&worker)
+    }
+
+    /// Whether a worker's heartbeats are arriving, and say that it hears the leader.
+    pub(super) fn is_in_touch(&self, now: Time, worker: WorkerId) -> bool {
+        let heart = self.get(worker).filter(|heart| heart.has_spoken && heart.deaf_since.is_none());
+        heart.is_some_and(|heart| now < heart.heard_at + self.limit(now) / 2)
+    }
+
+    /// Whether fewer than half of the members are in touch.
+    pub(super) fn is_in_minority(&self, now: Time, assignment: &Assignment) -> bool {
+        assignment.members.iter().filter(|member| self.is_in_touch(now, member.id)).count() * 2
+            < assignment.members.len()
+    }
+
+    /// Workers go silent a moment apart when it is the leader that has lost its network, and the first is not to blame.
+    /// Those on its own host it may hear all the same. So [`Verdict::Replace`] waits until each is in touch or `failed`.
+    pub(super) fn wait_if_cut_off(&self, now: Time, assignment: &Assignment, failed: &[WorkerId]) -> Option<Verdict> {
+        let quiet = || assignment.members.iter().filter(|member| !self.is_in_touch(now, member.id));
+        let may_be_cut_off = quiet().count() == assignment.members.len()
+            || self.is_in_minority(now, assignment) && quiet().any(|member| !failed.contains(&member.id));
+        may_be_cut_off.then_some(Verdict::Wait)
+    }
+
+    /// A host's workers go silent together, but their last heartbeats were a moment apart. Each would cost an epoch.
+    pub(super) fn with_housemates(&self, now: Time, assignment: &Assignment, gone: &[WorkerId]) -> Vec<WorkerId> {
+        let silent = gone.iter().filter_map(|worker| self.get(*worker)).filter(|heart| !heart.reset);
+        let hosts = Vec::from_iter(silent.map(|heart| &heart.member.host));
+        let is_quiet = |it: &Member| hosts.contains(&&it.host) && self.has_been_silent(now, it.id, self.limit(now) / 2);
+        assignment.members.iter().filter(|it| gone.contains(&it.id) || is_quiet(it)).map(|it| it.id).collect()
+    }
+
+    pub(super) fn describe(&self, now: Time, worker: WorkerId) -> String {
+        match self.get(worker).filter(|heart| !heart.reset) {
+            Some(heart) => format!(
+                "no heartbeat for {} ms, when the limit was {} ms and the longest recent gap {} ms",
+                (now - heart.heard_at).as_millis(),
+                self.limit(now).as_millis(),
+                self.gaps.get(now).as_millis()
+            ),
+            None => "its connection was reset, or its name taken".to_owned(),
+        }
+    }
+
+    fn namesakes(&mut self, member: &Member) -> impl Iterator<Item = &mut Heart> {
+        self.workers.values_mut().filter(|heart| heart.member.name == member.name)
+    }
+}
+
+impl Heart {
+    fn of(member: &Member, now: Time) -> Heart {
+        let (member, deaf_since) = (member.clone(), None);
+        Heart { member, met_at: now, heard_at: now, has_spoken: false, back_at: Time::ZERO, reset: false, deaf_since }
+    }
+}

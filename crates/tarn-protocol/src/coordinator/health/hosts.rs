@@ -1,0 +1,75 @@
+//! Each host's record: how often it has failed of late, and so how long it waits to be trusted again.
+
+use super::Policy;
+use crate::{Assignment, Time, WorkerId};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub(super) struct Hosts {
+    hosts: BTreeMap<String, Host>,
+    /// The hosts that have lost a member since the job was last protected.
+    pub spent: BTreeSet<String>,
+    pub last_failure_at: Time,
+    /// Workers that were evicted while they were in touch, so that nothing shows when their fault ends.
+    barred_until: BTreeMap<WorkerId, Time>,
+}
+
+#[derive(Default)]
+struct Host {
+    failures: u32,
+    /// How often it has been late, or one of those that a broken link pointed to.
+    suspicions: u32,
+    troubled_at: Time,
+    /// It has failed, and no worker of it has joined since.
+    is_away: bool,
+    probation_until: Time,
+}
+
+impl Hosts {
+    /// Failures are counted from the stored assignments, so a spare knows of them too.
+    pub fn follow(&mut self, now: Time, policy: &Policy, old: &Assignment, new: &Assignment) {
+        self.hosts.retain(|_, host| now < host.troubled_at + policy.memory);
+        self.barred_until.retain(|_, until| now < *until);
+        for lost in old.members.iter().filter(|it| new.member(it.id).is_none() && !old.leaving.contains(&it.id)) {
+            let host = self.trouble(now, &lost.host);
+            host.failures += u32::from(!std::mem::replace(&mut host.is_away, true));
+            self.spent.insert(lost.host.clone());
+            self.last_failure_at = now;
+        }
+        for joined in new.members.iter().filter(|member| old.member(member.id).is_none()) {
+            let Some(host) = self.hosts.get_mut(&joined.host).filter(|host| host.is_away) else { continue };
+            host.is_away = false;
+            if let Some(doublings) = host.failures.checked_sub(2) {
+                host.probation_until = now + policy.doubled(policy.patience, doublings);
+            }
+        }
+    }
+
+    pub fn suspect(&mut self, now: Time, host: &str) {
+        self.trouble(now, host).suspicions += 1;
+    }
+
+    pub fn bar(&mut self, now: Time, policy: &Policy, worker: WorkerId, host: &str) {
+        let (_, failures) = self.past(host);
+        self.barred_until.insert(worker, now + policy.doubled(policy.return_wait, failures));
+    }
+
+    pub fn is_barred(&self, now: Time, worker: WorkerId) -> bool {
+        self.barred_until.get(&worker).is_some_and(|until| now < *until)
+    }
+
+    pub fn is_on_probation(&self, now: Time, host: &str) -> bool {
+        self.hosts.get(host).is_some_and(|host| now < host.probation_until)
+    }
+
+    /// How often a host has been suspected, and has failed.
+    pub fn past(&self, host: &str) -> (u32, u32) {
+        self.hosts.get(host).map_or((0, 0), |host| (host.suspicions, host.failures))
+    }
+
+    fn trouble(&mut self, now: Time, host: &str) -> &mut Host {
+        let host = self.hosts.entry(host.to_owned()).or_default();
+        host.troubled_at = now;
+        host
+    }
+}

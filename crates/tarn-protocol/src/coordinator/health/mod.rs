@@ -1,0 +1,266 @@
+//! Which hosts have failed. [`Health`] takes [`Evidence`] and gives a [`Verdict`], by the thresholds of one [`Policy`].
+//!
+//! A false alarm is safe, but costs standbys, and so may turn the next real failure into a rollback. So there are three
+//! degrees of belief. A reset is certain, and is acted on at once. Silence is acted on soon, if the coordinator has
+//! witnesses that it can hear (`heartbeats.rs`). All else is a guess (`guesses.rs`).
+
+mod brokers;
+mod guesses;
+mod heartbeats;
+mod hosts;
+mod links;
+mod peak;
+mod policy;
+mod starvation;
+#[cfg(test)]
+mod tests;
+
+use super::roles::survives;
+use crate::message::{Effort, Hearing};
+use crate::{Assignment, Config, Member, Record, Safeguard, Time, WorkerId};
+use brokers::Brokers;
+use guesses::Suspicion;
+use heartbeats::Heartbeats;
+use hosts::Hosts;
+use links::Complaints;
+use peak::Peak;
+use policy::Policy;
+use starvation::Accounts;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Something that a worker has said, or that has happened to it.
+pub(super) enum Evidence<'a> {
+    Heartbeat {
+        from: &'a Member,
+        /// It does not hear this coordinator, which leads.
+        is_deaf: bool,
+        has_work: bool,
+    },
+    Reset,
+    /// All the members that have stopped answering it.
+    Unreachable(&'a [WorkerId]),
+    Hearing(Hearing),
+    Effort(&'a Effort),
+}
+
+/// What should be done.
+pub(super) enum Verdict {
+    Sound,
+    /// Someone is silent, and it is too soon to say why.
+    Wait,
+    /// Standbys can take these workers' places.
+    Replace(Vec<Finding>),
+    /// These have failed, and held some task's last copy.
+    RollBack(Vec<Finding>),
+}
+
+/// What is wrong with some workers of one host, and how that is known.
+pub(super) struct Finding {
+    pub workers: Vec<WorkerId>,
+    pub fault: Fault,
+    pub evidence: String,
+    also_suspected: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Fault {
+    Reset,
+    Silent,
+    Deaf,
+    Unreachable,
+    CutFromBroker,
+    Starved,
+}
+
+pub(super) struct Health {
+    pub policy: Policy,
+    pub heartbeats: Heartbeats,
+    tolerate: usize,
+    assignment: Arc<Assignment>,
+    hosts: Hosts,
+    complaints: Complaints,
+    brokers: Brokers,
+    accounts: Accounts,
+    /// How long suspicions have lately lasted that then went away by themselves.
+    withdrawn: BTreeMap<Fault, Peak>,
+    /// When the job last started or rolled back, and when it first had input after that.
+    started_at: Time,
+    working_since: Option<Time>,
+}
+
+impl Health {
+    pub fn new(config: &Config) -> Health {
+        let policy = Policy::new(config);
+        Health {
+            heartbeats: Heartbeats::new(policy.clone()),
+            policy,
+            tolerate: config.tolerate,
+            assignment: Arc::default(),
+            hosts: Hosts::default(),
+            complaints: Complaints::default(),
+            brokers: Brokers::default(),
+            accounts: Accounts::default(),
+            withdrawn: BTreeMap::new(),
+            started_at: Time::ZERO,
+            working_since: None,
+        }
+    }
+
+    pub fn observe(&mut self, now: Time, worker: WorkerId, evidence: Evidence) {
+        match evidence {
+            Evidence::Heartbeat { from, is_deaf, has_work } => {
+                if self.heartbeats.on_heartbeat(now, &self.assignment, from, is_deaf) {
+                    self.hosts.suspect(now, &from.host);
+                }
+                self.working_since = self.working_since.or(has_work.then_some(now));
+            }
+            Evidence::Reset => self.heartbeats.on_reset(worker),
+            Evidence::Unreachable(accused) => {
+                for (accused, since) in self.complaints.replace(now, worker, accused) {
+                    self.note_withdrawn(now, Fault::Unreachable, since, [worker, accused]);
+                }
+            }
+            Evidence::Hearing(hearing) => {
+                if let Some(since) = self.brokers.on_hearing(now, worker, hearing) {
+                    self.note_withdrawn(now, Fault::CutFromBroker, since, [worker]);
+                }
+            }
+            Evidence::Effort(effort) if self.assignment.member(worker).is_some() => {
+                let is_starting = now < self.started_by(worker);
+                self.accounts.on_effort(now, &self.policy, worker, effort, is_starting);
+            }
+            Evidence::Effort(_) => {}
+        }
+    }
+
+    /// Notes that the control store has answered what it was asked at this time.
+    pub fn on_store_answer(&mut self, asked_at: Time) {
+        self.heartbeats.store_asked_at = asked_at;
+    }
+
+    /// Notes how long it is since the coordinator last ran. One that was itself stalled accuses nobody.
+    pub fn on_poll(&mut self, now: Time, gap: Duration) {
+        if gap >= self.heartbeats.limit(now) / 2 {
+            self.heartbeats.forgiven_at = now;
+        }
+    }
+
+    /// Takes a new epoch's assignment. `had_ended` says that the last one's members had nothing more to do.
+    pub fn follow(&mut self, now: Time, assignment: &Arc<Assignment>, had_ended: bool) {
+        let old = std::mem::replace(&mut self.assignment, assignment.clone());
+        if assignment.rollback != old.rollback {
+            (self.started_at, self.working_since) = (now, None);
+        }
+        if !had_ended {
+            self.hosts.follow(now, &self.policy, &old, assignment);
+        }
+        self.heartbeats.follow(now, assignment);
+        self.complaints.follow(assignment);
+        self.accounts.follow(assignment);
+        self.brokers.forget_unless(|worker| self.heartbeats.knows(worker));
+    }
+
+    /// What the leader should do now. If it does, it says so with [`Health::on_eviction`].
+    pub fn judge(&mut self, now: Time, record: &Record) -> Verdict {
+        self.brokers.review(now, &self.policy, &record.assignment);
+        if !self.hosts.spent.is_empty() && record.is_protected(self.tolerate) {
+            self.hosts.spent.clear();
+        }
+        self.judge_silence(now, record).unwrap_or_else(|| self.judge_guesses(now, record))
+    }
+
+    pub fn on_eviction(&mut self, now: Time, findings: &[Finding]) {
+        for Finding { workers, fault, also_suspected, .. } in findings {
+            also_suspected.iter().for_each(|host| self.hosts.suspect(now, host));
+            // After any other fault, the worker's own word shows when it is over.
+            if matches!(fault, Fault::Unreachable | Fault::Starved) {
+                let members = workers.iter().filter_map(|worker| self.assignment.member(*worker));
+                members.for_each(|member| self.hosts.bar(now, &self.policy, member.id, &member.host));
+            }
+        }
+    }
+
+    /// Whether a worker could be a member, and hold standbys.
+    pub fn is_fit(&self, now: Time, worker: WorkerId) -> bool {
+        self.heartbeats.is_heard(now, worker)
+            && self.deaf_since(worker).is_none_or(|since| now < since + self.policy.silence)
+            && !self.brokers.is_cut_off(worker)
+            && !self.hosts.is_barred(now, worker)
+    }
+
+    /// The members whose hosts have failed again and again, and that no primary should be moved to yet.
+    pub fn on_probation(&self, now: Time) -> BTreeSet<WorkerId> {
+        let members = self.assignment.members.iter().filter(|_| self.policy.keeps(Safeguard::Probation));
+        members.filter(|member| self.hosts.is_on_probation(now, &member.host)).map(|member| member.id).collect()
+    }
+
+    /// The findings on workers that are [gone](Heartbeats::gone).
+    pub fn findings_on(&self, now: Time, gone: &[WorkerId]) -> Vec<Finding> {
+        let finding = |worker: &WorkerId| Finding {
+            workers: vec![*worker],
+            fault: if self.heartbeats.was_reset(*worker) { Fault::Reset } else { Fault::Silent },
+            evidence: self.heartbeats.describe(now, *worker),
+            also_suspected: Vec::new(),
+        };
+        gone.iter().map(finding).collect()
+    }
+
+    /// The circumstances of a verdict, for the log.
+    pub fn describe(&self, now: Time) -> String {
+        let members = &self.assignment.members;
+        let millis = |since: Option<Time>| since.map_or(0, |since| (now - since).as_millis());
+        format!(
+            "{} of {} members are in touch, {} hosts have failed since the job was protected, it has had work for {} ms, \
+             and input has been waiting for {} ms",
+            members.iter().filter(|member| self.heartbeats.is_in_touch(now, member.id)).count(),
+            members.len(),
+            self.hosts.spent.len(),
+            millis(self.working_since),
+            millis(self.accounts.behind_since()),
+        )
+    }
+
+    fn judge_silence(&self, now: Time, record: &Record) -> Option<Verdict> {
+        let (heartbeats, assignment) = (&self.heartbeats, &*record.assignment);
+        let mut gone = heartbeats.gone(now, assignment, heartbeats.limit(now));
+        if gone.is_empty() {
+            return None;
+        }
+        // Less than a whole silence is enough only when being wrong is cheap, and unlikely.
+        let is_cheap = record.is_protected(self.tolerate) && survives(record, &gone);
+        if !is_cheap || heartbeats.is_in_minority(now, assignment) || self.was_overloaded(now) {
+            gone = heartbeats.gone(now, assignment, self.policy.silence);
+        }
+        Some(match () {
+            () if gone.is_empty() => Verdict::Wait,
+            () if !survives(record, &gone) => Verdict::RollBack(self.findings_on(now, &gone)),
+            () => heartbeats.wait_if_cut_off(now, assignment, &gone).unwrap_or_else(|| {
+                let all = heartbeats.with_housemates(now, assignment, &gone);
+                Verdict::Replace(self.findings_on(now, if survives(record, &all) { &all } else { &gone }))
+            }),
+        })
+    }
+
+    fn deaf_since(&self, worker: WorkerId) -> Option<Time> {
+        Some(self.heartbeats.get(worker)?.deaf_since?.max(self.heartbeats.forgiven_at))
+    }
+
+    /// When a worker will have had time to start, and to start its tasks.
+    fn started_by(&self, worker: WorkerId) -> Time {
+        let met_at = self.heartbeats.get(worker).map_or(Time::ZERO, |heart| heart.met_at);
+        if self.policy.keeps(Safeguard::Starting) { met_at.max(self.started_at) + self.policy.patience } else { met_at }
+    }
+
+    /// What a pause or an eviction explains says nothing of how late sound workers are.
+    fn note_withdrawn(&mut self, now: Time, fault: Fault, since: Time, workers: impl IntoIterator<Item = WorkerId>) {
+        let was_there = |worker| {
+            let is_there = self.assignment.member(worker).is_some() && self.heartbeats.is_in_touch(now, worker);
+            is_there && self.heartbeats.get(worker).is_some_and(|heart| heart.back_at < since)
+        };
+        if workers.into_iter().all(was_there) {
+            self.withdrawn.entry(fault).or_insert_with(|| Peak::new(self.policy.aftermath / 2)).note(now, now - since);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Which workers are not being given the time to work, and whether the job has too much of it.
+
+use super::{Fault, Health, Policy, Suspicion};
+use crate::message::Effort;
+use crate::{Assignment, Time, WorkerId};
+use std::collections::BTreeMap;
+
+/// Each member's latest account of its time.
+#[derive(Default)]
+pub(super) struct Accounts(BTreeMap<WorkerId, Account>);
+
+#[derive(Default)]
+struct Account {
+    given_at: Time,
+    lost_percent: u8,
+    /// The share of a core that it did get.
+    used_permille: u32,
+    starved_since: Option<Time>,
+    behind_since: Option<Time>,
+}
+
+impl Accounts {
+    pub fn on_effort(&mut self, now: Time, policy: &Policy, worker: WorkerId, effort: &Effort, is_starting: bool) {
+        let account = self.0.entry(worker).or_default();
+        (account.given_at, account.lost_percent) = (now, effort.lost_percent);
+        account.used_permille = effort.tasks.iter().map(|(_, permille)| u32::from(*permille)).sum::<u32>().min(1000);
+        // Opening stores and touching memory for the first time is lost time too, and a standby would lose the same.
+        let is_starved = effort.lost_percent >= policy.lost_percent.end && !is_starting;
+        account.starved_since = is_starved.then(|| account.starved_since.unwrap_or(now));
+        account.behind_since = effort.is_behind.then(|| account.behind_since.unwrap_or(now));
+    }
+
+    pub fn follow(&mut self, assignment: &Assignment) {
+        self.0.retain(|worker, _| assignment.member(*worker).is_some());
+    }
+
+    /// Since when input has been waiting for some source.
+    pub fn behind_since(&self) -> Option<Time> {
+        self.0.values().filter_map(|account| account.behind_since).min()
+    }
+}
+
+impl Health {
+    /// Workers whose standbys would do their work better. The witnesses are the other workers: if many are short of time,
+    /// the fault is the load's, and taking one away would only make it worse.
+    pub(super) fn suspect_starved(&self, assignment: &Assignment) -> impl Iterator<Item = Suspicion> {
+        let (policy, Accounts(accounts)) = (&self.policy, &self.accounts);
+        accounts.iter().filter_map(move |(worker, account)| {
+            // A single pause is one account, so the time counts only as far as the last one.
+            let since = account.starved_since.filter(|since| account.given_at >= *since + policy.silence)?;
+            let healthy = accounts.values().filter(|it| it.lost_percent < policy.lost_percent.start).count();
+            let average = accounts.values().map(|it| it.used_permille).sum::<u32>() / accounts.len() as u32;
+            let has_fair_share = account.used_permille >= policy.fair_permille
+                && policy.fair_percent_of_average.contains(&(100 * account.used_permille / average.max(1)));
+            if has_fair_share || healthy * 3 < accounts.len() * 2 {
+                return None;
+            }
+            let evidence = format!(
+                "starved for {} ms, it last lost {}% of its time and used {}‰ of a core; the average is {average}‰, \
+                 and {healthy} of {} workers lose little",
+                (account.given_at - since).as_millis(),
+                account.lost_percent,
+                account.used_permille,
+                accounts.len()
+            );
+            Some(Suspicion::of(assignment.member(*worker)?, Fault::Starved, since, since + policy.silence, evidence))
+        })
+    }
+}

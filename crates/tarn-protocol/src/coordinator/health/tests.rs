@@ -1,0 +1,188 @@
+//! Tables of evidence, each with the first verdict that it leads to.
+//!
+//! Six hosts have a worker each, and worker N runs task N, whose standby is on the next. Unless a row says otherwise,
+//! every worker sends heartbeats on time, hears both brokers and loses no time, and the control store answers.
+
+use super::*;
+use crate::message::{Broker, Reach};
+use crate::{Epoch, Placement, Progress, Seat, TaskId, Tick};
+use Trouble::*;
+use std::ops::Range;
+
+const WORKERS: u64 = 6;
+const STEP_MILLIS: u64 = 25;
+/// Rows count from here, by when the job is warm.
+const ORIGIN_MILLIS: u64 = 20_000;
+const EVER: u64 = 1_000_000;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Trouble {
+    Dies(u64),
+    Silent(u64),
+    Deaf(u64),
+    Complains(u64, u64),
+    /// A worker, and a broker.
+    Lacks(u64, i32),
+    /// A worker, and the thousandths of a core that it gets. The others use 190.
+    Starved(u64, u16),
+    Behind,
+    StoreSilent,
+}
+
+type Row<'a> = (&'a str, &'a [(Range<u64>, Trouble)], &'a str);
+
+fn record(epoch: u32, members: impl Iterator<Item = u64>, has_standbys: bool) -> Record {
+    let member = |n: u64| Member { id: WorkerId(n), name: n.to_string(), host: n.to_string(), ..Member::default() };
+    let seat =
+        |n| Seat { worker: WorkerId((n + 1) % WORKERS), since: Epoch(0), listed: has_standbys.then_some(Epoch(0)) };
+    let task = |n| Placement { primary: WorkerId(n), standbys: vec![seat(n)], ..Placement::default() };
+    let (members, tasks) = (members.map(member).collect(), (0..WORKERS).map(task).collect());
+    let assignment = Assignment { epoch: Epoch(epoch), members, tasks, ..Assignment::default() }.into();
+    Record { version: 1, assignment, progress: Progress { cut: Tick::ZERO, ..Progress::default() } }
+}
+
+fn observe(health: &mut Health, now: Time, from: &Member, troubles: &[Trouble]) {
+    let (me, has) = (from.id.0, |trouble| troubles.contains(&trouble));
+    if has(Dies(me)) {
+        return health.observe(now, from.id, Evidence::Reset);
+    } else if has(Silent(me)) {
+        return;
+    }
+    let accused = Vec::from_iter((0..WORKERS).filter(|other| has(Complains(me, *other))).map(WorkerId));
+    let reach = |broker| (Broker::Numbered(broker), if has(Lacks(me, broker)) { Reach::Lost } else { Reach::Good });
+    let starved =
+        troubles.iter().find_map(|it| if let Starved(who, got) = *it { (who == me).then_some(got) } else { None });
+    let (lost_percent, permille) = starved.map_or((0, 190), |permille| (75, permille));
+    let effort = Effort { lost_percent, is_behind: has(Behind), tasks: vec![(TaskId(0), permille)] };
+    health.observe(now, from.id, Evidence::Heartbeat { from, is_deaf: has(Deaf(me)), has_work: true });
+    health.observe(now, from.id, Evidence::Unreachable(&accused));
+    health.observe(now, from.id, Evidence::Hearing(Hearing(vec![reach(0), reach(1)])));
+    health.observe(now, from.id, Evidence::Effort(&effort));
+}
+
+fn first_verdict(config: &Config, record: &Record, timetable: &[(Range<u64>, Trouble)]) -> String {
+    let mut health = Health::new(config);
+    health.follow(Time::ZERO, &record.assignment, false);
+    for millis in (0..ORIGIN_MILLIS + 40_000).step_by(STEP_MILLIS as usize) {
+        let (now, at) = (Time::from_millis(millis), millis.checked_sub(ORIGIN_MILLIS));
+        let lasting = timetable.iter().filter(|(time, _)| at.is_some_and(|at| time.contains(&at)));
+        let troubles = Vec::from_iter(lasting.map(|(_, trouble)| *trouble));
+        record.assignment.members.iter().for_each(|member| observe(&mut health, now, member, &troubles));
+        if !troubles.contains(&StoreSilent) {
+            health.on_store_answer(now);
+        }
+        let (what, findings) = match health.judge(now, record) {
+            Verdict::Sound | Verdict::Wait => continue,
+            Verdict::Replace(findings) => ("replace", findings),
+            Verdict::RollBack(findings) => ("roll back for", findings),
+        };
+        let found =
+            findings.iter().flat_map(|it| it.workers.iter().map(|worker| format!("{:?} {}", it.fault, worker.0)));
+        return format!("{what} {} at {}", Vec::from_iter(found).join(", "), at.expect("nothing is wrong before"));
+    }
+    "none".to_owned()
+}
+
+#[track_caller]
+fn check(config: Config, has_standbys: bool, rows: &[Row]) {
+    let record = record(1, 0..WORKERS, has_standbys);
+    let verdicts = rows.iter().map(|(name, timetable, _)| (*name, first_verdict(&config, &record, timetable)));
+    let expected = rows.iter().map(|(name, _, verdict)| (*name, verdict.to_string()));
+    assert_eq!(Vec::from_iter(verdicts.zip(expected).filter(|(got, expected)| got != expected)), []);
+}
+
+/// The last heartbeat comes one step before a silence begins.
+#[test]
+#[rustfmt::skip]
+fn resets_and_silences() {
+    let all_but_one = [1, 2, 3, 4, 5].map(|worker| (worker * 25..450, Silent(worker)));
+    check(Config::default(), true, &[
+        ("a reset", &[(0..EVER, Dies(2))], "replace Reset 2 at 0"),
+        ("a silence", &[(0..EVER, Silent(2))], "replace Silent 2 at 175"),
+        ("a short one", &[(0..150, Silent(2))], "none"),
+        ("after a gap of 125 ms", &[(0..100, Silent(4)), (1000..EVER, Silent(2))], "replace Silent 2 at 1350"),
+        ("with no word from the store", &[(0..EVER, Silent(2)), (0..EVER, StoreSilent)], "replace Silent 2 at 475"),
+        ("in overload", &[(0..EVER, Behind), (5000..EVER, Silent(2))], "replace Silent 2 at 5475"),
+        ("both copies of a task", &[(0..EVER, Silent(2)), (0..EVER, Silent(3))], "roll back for Silent 2, Silent 3 at 475"),
+        ("the leader is cut off", &all_but_one, "none"),
+        ("deafness", &[(0..EVER, Deaf(2))], "replace Deaf 2 at 500"),
+    ]);
+    check(Config { adapts_silence: false, ..Config::default() }, true, &[
+        ("a constant silence", &[(0..EVER, Silent(2))], "replace Silent 2 at 475"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn complaints() {
+    let both = |time: Range<u64>, one, other| [(time.clone(), Complains(one, other)), (time, Complains(other, one))];
+    let brief = Vec::from_iter((0..40).map(|turn| (turn * 300..turn * 300 + 400, Complains(turn % 6, (turn + 3) % 6))));
+    check(Config::default(), true, &[
+        ("of each other", &both(0..EVER, 1, 4), "replace Unreachable 4 at 125"),
+        ("of one, by two", &[(0..EVER, Complains(0, 2)), (0..EVER, Complains(4, 2))], "replace Unreachable 2 at 500"),
+        ("of one, by one", &[(0..EVER, Complains(4, 2))], "replace Unreachable 2 at 750"),
+        ("of two, by one", &[(0..EVER, Complains(4, 1)), (0..EVER, Complains(4, 2))], "replace Unreachable 4 at 750"),
+        ("always some, and none for long", &brief, "none"),
+        ("after one that was withdrawn", &[(0..400, Complains(0, 3)), (1000..EVER, Complains(4, 2))], "replace Unreachable 2 at 2000"),
+        ("beyond the ration", &[both(0..EVER, 0, 2), both(0..EVER, 3, 5)].concat(), "replace Unreachable 5 at 4125"),
+        ("in overload", &[(0..EVER, Behind), (5000..EVER, Complains(4, 2))], "replace Unreachable 2 at 9750"),
+        ("with a backlog of their own making", &[(0..EVER, Behind), (0..EVER, Complains(4, 2))], "replace Unreachable 2 at 750"),
+    ]);
+    check(Config::default(), false, &[
+        ("of a last copy", &both(0..EVER, 1, 4), "roll back for Unreachable 4 at 30125"),
+        ("of a last copy, for a while", &both(0..20_000, 1, 4), "none"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn brokers() {
+    let all = |time: Range<u64>| Vec::from_iter((0..WORKERS).map(|worker| (time.clone(), Lacks(worker, 0))));
+    check(Config::default(), true, &[
+        ("one lacks one", &[(0..EVER, Lacks(2, 0))], "replace CutFromBroker 2 at 250"),
+        ("all do", &all(0..EVER), "none"),
+        ("more than are tolerated", &[(0..EVER, Lacks(2, 0)), (0..EVER, Lacks(4, 0))], "none"),
+        ("as many, each another", &[(0..EVER, Lacks(2, 0)), (0..EVER, Lacks(4, 1))], "none"),
+        ("the last to find it again", &[all(0..1000), vec![(0..9000, Lacks(2, 0))]].concat(), "none"),
+        ("one that had found it", &[all(0..1000), vec![(3000..EVER, Lacks(2, 0))]].concat(), "replace CutFromBroker 2 at 3250"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn starvation() {
+    let half = [0, 2, 4].map(|worker| (0..EVER, Starved(worker, 50)));
+    check(Config::default(), true, &[
+        ("one gets next to nothing", &[(0..EVER, Starved(2, 100))], "replace Starved 2 at 500"),
+        ("for a moment", &[(0..400, Starved(2, 100))], "none"),
+        ("the busiest on a shared core", &[(0..EVER, Starved(2, 250))], "none"),
+        ("one that is alone in being busy", &[(0..EVER, Starved(2, 700))], "replace Starved 2 at 500"),
+        ("half of them", &half, "none"),
+    ]);
+    check(Config::default(), false, &[("a last copy", &[(0..EVER, Starved(2, 100))], "none")]);
+}
+
+#[test]
+fn a_host_waits_longer_for_primaries_each_time_that_it_returns_until_it_has_been_calm() {
+    let (mut health, mut now) = (Health::new(&Config::default()), Time::ZERO);
+    health.follow(now, &record(1, 0..WORKERS, true).assignment, false);
+    let waits = [1, 1, 1, 1, 1, 1, 400, 1].map(|calm_seconds| {
+        now += Time::from_secs(calm_seconds);
+        health.follow(now, &record(2, 1..WORKERS, true).assignment, false);
+        health.follow(now, &record(3, 0..WORKERS, true).assignment, false);
+        (0..).find(|wait| health.on_probation(now + Time::from_secs(*wait)).is_empty())
+    });
+    assert_eq!(waits, [0, 4, 8, 16, 30, 30, 0, 4].map(Some));
+}
+
+#[test]
+fn the_workers_of_one_host_are_one_suspect_and_one_that_only_complains_of_its_housemate_stays() {
+    let mut record = record(1, 0..WORKERS, true);
+    Arc::make_mut(&mut record.assignment).members[4].host = "2".to_owned();
+    let verdict = |pairs: &[(u64, u64)]| {
+        let timetable = Vec::from_iter(pairs.iter().map(|(accuser, accused)| (0..EVER, Complains(*accuser, *accused))));
+        first_verdict(&Config::default(), &record, &timetable)
+    };
+    assert_eq!(verdict(&[(0, 2), (1, 4)]), "replace Unreachable 2, Unreachable 4 at 500");
+    assert_eq!(verdict(&[(0, 2), (4, 2)]), "replace Unreachable 2 at 500");
+}
