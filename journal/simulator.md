@@ -8,6 +8,7 @@ it, and knows nothing of credit, archives, elections or eviction. `crates/tarn-s
 
     cargo run --release -p tarn-sim -- run --seeds 100000    # counts rare paths; prints how to replay a failure
     cargo run --release -p tarn-sim -- trace 31525 -v        # one seed's story
+    cargo run --release -p tarn-sim -- run --drilled         # late workers must stay, and failed ones go soon
     cargo run --release -p tarn-sim -- without --seeds 4000  # takes each safeguard away in turn
 
 A seed picks the job (eight shapes, 1 to 3 tasks a vertex), 1 to 9 workers, every setting, and one of these regimes:

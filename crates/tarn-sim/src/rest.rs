@@ -6,7 +6,7 @@ use crate::{Failure, FailureKind, Setup, Sim};
 use tarn_protocol::worker::Backlog;
 use tarn_protocol::{Course, Placement, TaskId, Time, VertexId};
 
-/// In silences. The longest that the coordinator waits on purpose is 128, before it lets an evicted worker back.
+/// In silences. The longest that the coordinator waits on purpose is 120, before it lets a spare fence the sinks.
 const DEADLINE: u32 = 400;
 /// In silences: longer than the coordinator waits before it moves anything, by counts or by measured work.
 const QUIET: u32 = 3;

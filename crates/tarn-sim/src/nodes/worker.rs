@@ -14,6 +14,9 @@ use tarn_protocol::{CoordinatorId, Member, TaskId, Time, Worker, WorkerId};
 const ROUND_TIME: Duration = Duration::from_micros(100);
 /// Each of these stores is on a broker of its own.
 const BROKERS: [Store; 2] = [Store::Ledger, Store::Output];
+/// For how many heartbeats a broker that does not answer is still heard, and not yet lost. A silence is ten.
+const GOOD_BEATS: u32 = 5;
+const UNKNOWN_BEATS: u32 = 11;
 
 pub(crate) struct WorkerNode {
     pub process: Process,
@@ -50,7 +53,8 @@ impl WorkerNode {
             heartbeat_is_due: false,
             last_report: Report::default(),
             accounted_at: Time::ZERO,
-            unanswered_beats: [0; BROKERS.len()],
+            // A broker that has never answered is not heard.
+            unanswered_beats: [GOOD_BEATS + 1; BROKERS.len()],
         }
     }
 
@@ -155,14 +159,13 @@ impl WorkerNode {
         self.process.life == Life::Running && self.machine.may_exit(self.process.clock(world))
     }
 
-    /// A silence is ten heartbeats.
     fn listen(&mut self, world: &World) -> Hearing {
         let mut hearing = Hearing::default();
         for (store, beats) in BROKERS.into_iter().zip(&mut self.unanswered_beats) {
             *beats = if world.can_greet(Node::Worker(self.index), Node::Store(store)) { 0 } else { *beats + 1 };
-            let reach = match beats {
-                ..=5 => Reach::Good,
-                6..=11 => Reach::Unknown,
+            let reach = match *beats {
+                ..=GOOD_BEATS => Reach::Good,
+                beats if beats <= UNKNOWN_BEATS => Reach::Unknown,
                 _ => Reach::Lost,
             };
             hearing.0.push((Broker::Numbered(store as i32), reach));

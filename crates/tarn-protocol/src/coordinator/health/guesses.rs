@@ -100,8 +100,7 @@ impl Health {
     /// Whether input had been waiting for longer by then than one failure would explain. A job that has only just been
     /// given work has cold caches, links and brokers, so there any backlog that is older than the failure counts.
     pub(super) fn was_overloaded(&self, at: Time) -> bool {
-        let is_cold = self.working_since.is_none_or(|since| at < since + self.policy.aftermath)
-            && self.policy.keeps(Safeguard::ColdBacklog);
+        let is_cold = self.is_cold(at) && self.policy.keeps(Safeguard::ColdBacklog);
         let enough = if is_cold { self.policy.settling } else { self.policy.patience };
         self.accounts.behind_since().is_some_and(|since| at >= since + enough)
     }

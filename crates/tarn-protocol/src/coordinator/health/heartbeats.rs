@@ -87,8 +87,8 @@ impl Heartbeats {
         self.workers.retain(|id, heart| now < heart.heard_at + self.policy.memory || assignment.member(*id).is_some());
     }
 
-    /// The silence after which a worker of a protected job counts as failed.
-    pub fn limit(&self, now: Time) -> Duration {
+    /// The silence that recent heartbeats give no reason to expect.
+    pub(super) fn limit(&self, now: Time) -> Duration {
         let Policy { least_silence, silence, margin, aftermath, .. } = self.policy;
         let has_history = self.listening_since.is_some_and(|since| now >= since + aftermath);
         margin.filter(|_| has_history).map_or(silence, |it| (self.gaps.get(now) * it).clamp(least_silence, silence))
@@ -171,9 +171,8 @@ impl Heartbeats {
     pub(super) fn describe(&self, now: Time, worker: WorkerId) -> String {
         match self.get(worker).filter(|heart| !heart.reset) {
             Some(heart) => format!(
-                "no heartbeat for {} ms, when the limit was {} ms and the longest recent gap {} ms",
+                "no heartbeat for {} ms, when the longest recent gap was {} ms",
                 (now - heart.heard_at).as_millis(),
-                self.limit(now).as_millis(),
                 self.gaps.get(now).as_millis()
             ),
             None => "its connection was reset, or its name taken".to_owned(),

@@ -19,6 +19,7 @@ struct Host {
     failures: u32,
     /// How often it has been late, or one of those that a broken link pointed to.
     suspicions: u32,
+    /// When it last failed, or else was first suspected.
     troubled_at: Time,
     /// It has failed, and no worker of it has joined since.
     is_away: bool,
@@ -28,10 +29,10 @@ struct Host {
 impl Hosts {
     /// Failures are counted from the stored assignments, so a spare knows of them too.
     pub fn follow(&mut self, now: Time, policy: &Policy, old: &Assignment, new: &Assignment) {
-        self.hosts.retain(|_, host| now < host.troubled_at + policy.memory);
-        self.barred_until.retain(|_, until| now < *until);
+        self.forget(now, policy);
         for lost in old.members.iter().filter(|it| new.member(it.id).is_none() && !old.leaving.contains(&it.id)) {
-            let host = self.trouble(now, &lost.host);
+            let host = self.hosts.entry(lost.host.clone()).or_default();
+            host.troubled_at = now;
             host.failures += u32::from(!std::mem::replace(&mut host.is_away, true));
             self.spent.insert(lost.host.clone());
             self.last_failure_at = now;
@@ -46,10 +47,12 @@ impl Hosts {
     }
 
     pub fn suspect(&mut self, now: Time, host: &str) {
-        self.trouble(now, host).suspicions += 1;
+        let new = || Host { troubled_at: now, ..Host::default() };
+        self.hosts.entry(host.to_owned()).or_insert_with(new).suspicions += 1;
     }
 
     pub fn bar(&mut self, now: Time, policy: &Policy, worker: WorkerId, host: &str) {
+        self.forget(now, policy);
         let (_, failures) = self.past(host);
         self.barred_until.insert(worker, now + policy.doubled(policy.return_wait, failures));
     }
@@ -62,14 +65,13 @@ impl Hosts {
         self.hosts.get(host).is_some_and(|host| now < host.probation_until)
     }
 
+    fn forget(&mut self, now: Time, policy: &Policy) {
+        self.hosts.retain(|_, host| now < host.troubled_at + policy.memory);
+        self.barred_until.retain(|_, until| now < *until);
+    }
+
     /// How often a host has been suspected, and has failed.
     pub fn past(&self, host: &str) -> (u32, u32) {
         self.hosts.get(host).map_or((0, 0), |host| (host.suspicions, host.failures))
-    }
-
-    fn trouble(&mut self, now: Time, host: &str) -> &mut Host {
-        let host = self.hosts.entry(host.to_owned()).or_default();
-        host.troubled_at = now;
-        host
     }
 }

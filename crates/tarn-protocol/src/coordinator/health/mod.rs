@@ -182,6 +182,13 @@ impl Health {
         }
     }
 
+    /// The silence after which a worker counts as failed. It is less than the setting only when being wrong is cheap, and
+    /// the heartbeats that have been seen are a fair sample of those to come.
+    pub fn silence_limit(&self, now: Time, record: &Record) -> Duration {
+        let is_steady = !self.is_cold(now) && !self.was_overloaded(now);
+        if is_steady && record.is_protected(self.tolerate) { self.heartbeats.limit(now) } else { self.policy.silence }
+    }
+
     /// Whether a worker could be a member, and hold standbys.
     pub fn is_fit(&self, now: Time, worker: WorkerId) -> bool {
         self.heartbeats.is_heard(now, worker)
@@ -224,13 +231,11 @@ impl Health {
 
     fn judge_silence(&self, now: Time, record: &Record) -> Option<Verdict> {
         let (heartbeats, assignment) = (&self.heartbeats, &*record.assignment);
-        let mut gone = heartbeats.gone(now, assignment, heartbeats.limit(now));
+        let mut gone = heartbeats.gone(now, assignment, self.silence_limit(now, record));
         if gone.is_empty() {
             return None;
         }
-        // Less than a whole silence is enough only when being wrong is cheap, and unlikely.
-        let is_cheap = record.is_protected(self.tolerate) && survives(record, &gone);
-        if !is_cheap || heartbeats.is_in_minority(now, assignment) || self.was_overloaded(now) {
+        if !survives(record, &gone) || heartbeats.is_in_minority(now, assignment) {
             gone = heartbeats.gone(now, assignment, self.policy.silence);
         }
         Some(match () {
@@ -241,6 +246,11 @@ impl Health {
                 Verdict::Replace(self.findings_on(now, if survives(record, &all) { &all } else { &gone }))
             }),
         })
+    }
+
+    /// Whether the job has only just been given work, if it has at all.
+    fn is_cold(&self, at: Time) -> bool {
+        self.working_since.is_none_or(|since| at < since + self.policy.aftermath)
     }
 
     fn deaf_since(&self, worker: WorkerId) -> Option<Time> {

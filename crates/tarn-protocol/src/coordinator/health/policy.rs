@@ -30,7 +30,7 @@ pub(in crate::coordinator) struct Policy {
     /// How long a guess may hold the job up before it is worth a rollback. It is also the longest that a host is kept
     /// out or kept from primaries, and about how long a late heartbeat is remembered.
     pub last_resort: Duration,
-    /// A host that has given no trouble for this long has a clean record again.
+    /// A host that has not failed for this long has a clean record again.
     pub memory: Duration,
     /// A worker is starved if it loses at least the end of this range of its time, while most lose less than its start.
     pub lost_percent: Range<u8>,
