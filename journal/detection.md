@@ -1,67 +1,100 @@
-# Five ways to notice that a worker has failed
+# Telling a failed host from a late one
 
-A false alarm is safe, but costs a standby and a copy of state. A missed one stalls all output, because the frontier waits
-for every task. No one signal covers every failure.
+A missed failure stalls all output, because the frontier waits for every task. A false alarm is safe, but costs standbys, and so can
+turn the next real failure into a rollback. Both happened. On [200 machines](two-hundred-machines.md) nine sound workers were evicted in a
+minute. On 60 calm ones, one was evicted six seconds into a cold start. And [the audit](audit.md#the-fifth-audit) found two failures that were answered late, or never.
 
-| failure | signal | after |
-| --- | --- | --- |
-| The process died | Its connection to the leader is reset | a millisecond or two |
-| Paused, cut off, or without power | No heartbeat | one silence, 500 ms |
-| Heard by the leader, but cut off from a peer | A probe, and then pings, go unanswered at both ends | about 700 ms |
-| Heard by the leader, but stuck | The same, at one end | about 950 ms |
-| Answering, but starved of CPU or disk | It loses 70% of its time, while two thirds of the workers lose under 30% | about 750 ms |
-| Answering, but cut off from Kafka | A broker does not answer it, and answers the other hosts | about 950 ms |
+Each signal had been added by itself, with excuses of its own: 18 thresholds in six files. Now `coordinator/health/` takes all the evidence
+and gives one verdict. Its `Policy` has 14 thresholds, of which two are the settings `silence` and `tolerate`. `health/tests.rs` has tables of evidence.
 
-## Choices
+## Three degrees of belief
 
-**Heartbeats have their own thread**, so a long step accuses nobody. The price is that a heartbeat proves little, which is
-why the last four rows exist.
+Times are from the fault to the verdict, at the default `silence` of 500 ms.
 
-**Two complaints are believed sooner than one.** Workers that complain of each other are both running their rounds, so
-only the link can be at fault. One that makes no complaint may be in a long round, and is given half a silence more.
+| degree | fault | evidence | other witnesses | after |
+| --- | --- | --- | --- | --- |
+| Certain | The process died | Its connection is reset | | at once |
+| Likely | Paused, cut off, or without power | No heartbeat | Other workers and the control store are heard | 200 to 500 ms |
+| A guess | A broken link | Pings go unanswered | Both ends complain | about 700 ms |
+| | Stuck | The same | Two peers complain; or one, for longer | about 1.05 s; 1.3 s |
+| | Cut off from Kafka | It says that a broker is silent | Another worker hears that broker | about 950 ms |
+| | Starved of CPU or disk | It says that it loses 70% of its time | Two thirds of the workers lose under 30% | about 750 ms |
+| | Deaf | It says that it hears no leader | Most workers hear the leader | about 1 s |
 
-**Slowness is judged by lost time, not by backlog.** A worker with a hot key has a backlog too, and its standby would have
-the same one. Time in which the loop had work and was not running is something that a standby can cure. It is compared with
-the other workers', since when all are short of time the cause is the load. That was not enough with eight workers on two
-cores. In the backlog of a cold start, one was evicted as far too slow, which failed a `calm`. A loop that always has work
-loses three quarters of its time there, while the others sleep and seem sound. So a worker that gets 15% of a core or more,
-and about what the others use, is not slow.
+Heartbeats have their own thread, so a long step accuses nobody. The price is that a heartbeat proves little, which is why there are guesses.
 
-**Reach is judged broker by broker.** Each worker tells the leader which brokers answer it, and greets those that it has no
-other dealings with. One that alone lacks a broker has failed, like a silent one, and is given no roles until it hears that
-broker again. If more hosts lack it than are tolerated, the broker is away, and nobody is blamed until ten seconds after
-its return. That excuse used to cover a worker that had found the broker again and then lost it, which once cost the audit a wait of 5 s. In `cut-from-kafka`, on five cores of a shared 32-core Xeon VM at 5,000 payments a second, ten takeovers cost
-worst waits of 1,142 to 1,391 ms, and up to 1,604 beside two other cases. The leader then waited a whole silence for others to
-lack the broker too. With half of one, on six cores, they were 887 to 1,118 ms, and once 1,395.
+**Every guess passes the same gates.** It waits four seconds longer if input was piling up before the fault could have begun. It waits four more if more hosts are
+suspected, or have been lost since the job was protected, than `tolerate`; such evictions then come one at a time. And it takes a task's last copy only
+after half a minute, so that a job behind a broken link does get unstuck. A suspicion no longer holds up new standbys, since those are what ends the rationing.
 
-At first every worker greeted every idle broker four times a second. By arithmetic, 600 workers and 56 brokers would have made 130,000
-greetings a second, several times the writes to the ledger. From 16 workers on they now take turns, so that a broker gets about 64 a second
-from those that do not use it. A broker that a worker is waiting for is still judged within a silence. One that it
-only greets is never held against it: hosts that lost it together would find out one by one, and be evicted one by one.
+**One complaint is enough in the end.** With two workers, a stuck one has a single peer. To demand two witnesses there would miss the two seconds.
 
-**A silent host is one failure.** On separate machines, the four workers of a host that was cut off were replaced in four epochs, over 100 ms,
-because their last heartbeats had come at different moments. Now, when one has been silent for a silence, those on its host that have been
-for half of one go with it. The simulator shows the single epoch; the gain in the wait has not been measured apart.
+**Hosts have records.** Complaints are counted by host, and a host's silent workers go in one epoch. A host that fails again within five minutes
+is a member and a standby as soon as it is back, but waits 4, 8, 16 and then 30 s for primaries. A worker that was evicted as slow or for a broken link is also
+kept out for a while. It never went away, so nothing shows when its fault ends, and as a member it would at once be a relay again.
 
-**Workers elect the leader.** A spare bids when most of the workers that it hears say that they hear no leader. Had it
-judged by its own link to the leader, a partition between the two would have them depose each other for ever.
+## How a sound worker could be evicted
+
+The large runs did not log their evidence, so this list comes from reading the code. **Which of these struck is not known.** The leader now logs a line for each eviction.
+
+| way | now |
+| --- | --- |
+| One timer served all complaints. Brief ones that overlapped kept it running, and then whoever was on most links went, even for a complaint a moment old. This grows with the cluster, and is the likeliest cause | Each complaint has its own timer |
+| Any two workers that complained of each other shortened the wait for every suspect | Only for their own link |
+| A relay doubts its next link as soon as it is handed a ping, so a round of 250 ms drew complaints | The neighbour must have said nothing for a whole silence |
+| Links to standbys are dialled on first use, by the thread that also serves Kafka. One lost SYN costs a second | A neighbour that has never spoken gets four seconds |
+| Overload excused lateness only after five seconds of backlog, which a cold start has yet to have | In the first ten seconds of work, after one. It now excuses a silent broker too |
+| A busy broker answers its old connections, and is slow to accept a new one | A new worker gets four seconds for a broker that has never answered it |
+| Opening stores and touching fresh memory is lost time | Not counted for four seconds after a start |
+| A paused worker comes back to complaints that are already old, and its peer may be the easier to evict | Its links' timers start again, and it is the likelier suspect |
+| In a slow cluster, the tail of the late answers reaches any fixed limit | Withdrawn complaints and brokers found again add up to 250 ms to the next wait |
+
+A worker whose loop stands still for over a second is still evicted, whatever the cause. The two seconds leave no choice.
+
+## The silence follows the heartbeats
+
+Heartbeats come every 50 ms. The limit is three times the longest gap of the last 30 to 60 s, between 200 ms and `silence`. A gap longer than `silence`
+is a failure and teaches nothing. The gap is the worst of all hosts, so one noisy machine slows every verdict, but never beyond the constant. The whole `silence` applies
+in a job that is unprotected, overloaded or in its first ten seconds of work, and to a task's last copy. `--detection constant` turns this off. The two have not been compared on separate machines.
+
+**A short silence needs the control store as a witness.** A leader whose host is deaf can still send. At 500 ms one of its reads was always hanging by then.
+At 200 ms its swap could go first, evict the sound host of two, and leave every last copy on the deaf one. So the leader reads the store once a worker is 100 ms late, and acts early only if that was answered.
+
+One worker's return used to give all others a new silence. Now it does so only if most were out of touch, when the fault was probably the leader's.
+
+## The audit's findings
+
+**A deaf leader's host, of two** (finding 2). Such a host goes on talking until TCP runs out of room, so the spare's silence began late, and an election and an eviction followed
+in turn. Now 200 ms is enough when half of the members miss the leader and the spare misses the other half, and the bid itself evicts those.
+
+**Two hosts of three that lose Kafka** (finding 5). A broker counted as away if fewer members heard it than lacked it. But a broker that answers anyone is there. Now one
+witness is enough, member or not. It is still away if more hosts lack it than are tolerated, since no takeover could then help.
+
+## Earlier choices that stand
+
+**Slowness is judged by lost time, not by backlog.** A worker with a hot key has a backlog too, and so would its standby. With eight workers on two cores, a loop that
+always has work loses three quarters of its time. So a worker that gets 15% of a core or more, and about what the others use, is not slow.
+
+**Reach is judged broker by broker, and not by ledger writes.** Those missed a worker with nothing to write, and three times evicted a sound one, because a write also waits for a busy
+broker or a dead replica. From 16 workers on they take turns to greet idle brokers, or 600 workers would send 130,000 greetings a second. A broker that a worker only greets is never held against it.
+
+**Workers elect the leader.** Had a spare judged by its own link to the leader, a partition between the two would have them depose each other for ever. A worker judges
+the leader's silence at the start of its round: at the end, with ticks unread in its inbox, the lead once changed hands 54 times in a run with no fault.
 
 **A rollback waits four silences**, since a silent worker that returns within two seconds is far cheaper.
 
-## What went wrong
+## Drills
 
-At parallelism 512 on 16 workers the lead changed hands 54 times in a run with no fault. Each worker had 192 primaries, a
-round could outlast a silence, and the worker then judged the leader's silence at the round's *end*, with the leader's
-ticks unread in its inbox. It now judges at the start, and steps shrink as a worker's tasks grow in number.
+Other seeds allow any eviction once something has gone wrong, so they could not show that these rules are needed. `tarn-sim run --drilled` has thirteen kinds of lateness
+and failure, each with the verdicts that it allows and a deadline. Seeds of 260 that fail without each safeguard:
 
-Reach was first judged by ledger writes: a worker was evicted if its writes waited while most others' succeeded. That
-missed a worker with nothing to write, such as a source that can read nothing, or one whose stall left the others idle. It
-let the evicted worker back in while it was still cut off. And three times it evicted a sound worker, because a write also
-waits for a busy broker or a dead replica. Two patches to the timing did not cure that, so the rule is gone.
+| without | fail | without | fail | without | fail |
+| --- | --- | --- | --- | --- | --- |
+| `SecondWitness` | 36 | `ColdBacklog` | 19 | `SeparateSilences` | 19 |
+| `Ration` | 17 | `FollowSuspicions` | 24 | `AnyWitness` | 24 |
+| `LastCopy` | 21 | `FollowDelays` | 25 | `QuickElection` | 21 |
+| `FirstContact` | 15 | `StoreWitness` | 3 | `Probation` | 16 |
+| `Starting` | 22 | | | | |
 
-The simulator found several more, all in choosing which end of a broken link to evict: see [simulator.md](simulator.md).
-
-Deep in overload, with state that had outgrown memory, four sound workers were evicted in four minutes for late answers. Each
-eviction cost more copies and made the overload worse. Workers now say whether input is piling up, and once it has for five
-seconds, an eviction for lateness or slowness waits four seconds longer. Five seconds is more than any single failure takes
-to be answered, so the backlog that a real failure makes does not delay its own cure. Death and silence are answered as ever.
+They found one mistake in the new rules, in 6 seeds of 2,000. When many links were late and then recovered, the last complaint to be withdrawn was for a moment within
+the ration, and long overdue. An excuse now outlasts its cause by half a silence.

@@ -36,7 +36,7 @@ impl Suspicion {
 }
 
 impl Health {
-    pub(super) fn judge_guesses(&self, now: Time, record: &Record) -> Verdict {
+    pub(super) fn judge_guesses(&mut self, now: Time, record: &Record) -> Verdict {
         let (policy, assignment) = (&self.policy, &*record.assignment);
         let mut suspicions = self.suspect_links(now, record);
         suspicions.extend(self.suspect_brokers(now, assignment).chain(self.suspect_deaf(now, assignment)));
@@ -47,10 +47,17 @@ impl Health {
         // More suspects than failures are tolerated point to the load or the network, and evictions add to both.
         let hosts = BTreeSet::from_iter(suspicions.iter().map(|it| &it.host).chain(&self.hosts.spent));
         let is_rationed = hosts.len() > policy.ration && policy.keeps(Safeguard::Ration);
+        let is_excused = is_rationed || suspicions.iter().any(|it| self.was_overloaded(it.since));
+        if is_excused && !suspicions.is_empty() {
+            self.excused_at = now;
+        }
         for suspicion in &mut suspicions {
             suspicion.due += self.allowance(now, suspicion);
             if is_rationed {
                 suspicion.due = suspicion.due.max(self.hosts.last_failure_at) + policy.patience;
+            } else if !is_excused {
+                // A trouble that many shared ends for one after another, and the last is not to blame.
+                suspicion.due = suspicion.due.max(self.excused_at + policy.witness_wait);
             }
         }
         suspicions.retain(|suspicion| now >= suspicion.due);

@@ -85,6 +85,8 @@ pub(super) struct Health {
     accounts: Accounts,
     /// How long suspicions have lately lasted that then went away by themselves.
     withdrawn: BTreeMap<Fault, Peak>,
+    /// When suspicions were last put down to a cause that many workers share.
+    excused_at: Time,
     /// When the job last started or rolled back, and when it first had input after that.
     started_at: Time,
     working_since: Option<Time>,
@@ -103,6 +105,7 @@ impl Health {
             brokers: Brokers::default(),
             accounts: Accounts::default(),
             withdrawn: BTreeMap::new(),
+            excused_at: Time::ZERO,
             started_at: Time::ZERO,
             working_since: None,
         }

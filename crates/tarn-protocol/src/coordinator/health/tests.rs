@@ -125,6 +125,7 @@ fn complaints() {
         ("always some, and none for long", &brief, "none"),
         ("after one that was withdrawn", &[(0..400, Complains(0, 3)), (1000..EVER, Complains(4, 2))], "replace Unreachable 2 at 2000"),
         ("beyond the ration", &[both(0..EVER, 0, 2), both(0..EVER, 3, 5)].concat(), "replace Unreachable 5 at 4125"),
+        ("the last of many to be withdrawn", &[both(0..2000, 0, 2), both(0..2100, 3, 5)].concat(), "none"),
         ("in overload", &[(0..EVER, Behind), (5000..EVER, Complains(4, 2))], "replace Unreachable 2 at 9750"),
         ("with a backlog of their own making", &[(0..EVER, Behind), (0..EVER, Complains(4, 2))], "replace Unreachable 2 at 750"),
     ]);
