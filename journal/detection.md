@@ -98,3 +98,6 @@ and failure, each with the verdicts that it allows and a deadline. Seeds of 260 
 
 They found one mistake in the new rules, in 6 seeds of 2,000. When many links were late and then recovered, the last complaint to be withdrawn was for a moment within
 the ration, and long overdue. An excuse now outlasts its cause by half a silence.
+
+They missed another, which the new log line showed in the first run of `two-hosts`. A worker that was evicted after 200 ms still counted as heard for 300 more, and
+was let in again at once. It must now speak first.

@@ -166,7 +166,10 @@ fn deaf_leader(sim: &mut Sim, rng: &mut Rng) -> Outcome {
     sim.run_for_millis(rng.u64(250..450));
     sim.hold(move |packet| inside.contains(&packet.from) && !inside.contains(&packet.to));
     let is_replaced = |sim: &Sim| !inside.contains(&sim.leader()) && !inside.contains(&sim.primary(FIRST));
-    sim.expect_within(350, "the other host takes the lead and the tasks", is_replaced)
+    sim.expect_within(350, "the other host takes the lead and the tasks", is_replaced)?;
+    // It was heard less than a whole silence ago, which must not get it let in again.
+    sim.run_for_millis(1000);
+    sim.expect_alarms(1)
 }
 
 fn one_host_keeps_pausing(sim: &mut Sim, rng: &mut Rng) -> Outcome {

@@ -382,6 +382,7 @@ impl Coordinator {
                 self.actions.push_back(Action::Broadcast(Order::Assign(self.record.clone())));
             }
         }
+        self.health.on_record(&self.record);
         if self.is_leader() && progress.checkpoint > old.progress.checkpoint {
             let mark = self.pulse.take_mark_before(progress.checkpoint);
             self.actions.push_back(Action::Tidy { checkpoint: progress.checkpoint, mark });

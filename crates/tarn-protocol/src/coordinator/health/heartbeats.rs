@@ -21,12 +21,15 @@ pub(in crate::coordinator) struct Heartbeats {
     pub(super) store_asked_at: Time,
 }
 
+#[derive(Default)]
 pub(super) struct Heart {
     pub member: Member,
     pub met_at: Time,
     /// When it last spoke, or if it never has, when this coordinator read of it.
     pub heard_at: Time,
     has_spoken: bool,
+    /// It has not spoken since it was evicted, which may be less than a silence ago.
+    pub is_evicted: bool,
     /// When it last spoke after having been out of touch.
     pub back_at: Time,
     /// Its connection was reset, or a worker of the same name has started since.
@@ -65,7 +68,7 @@ impl Heartbeats {
         }
         let heart = self.workers.entry(member.id).or_insert_with(|| Heart::of(member, now));
         heart.deaf_since = heart.deaf_since.filter(|_| !is_back).or(Some(now)).filter(|_| is_deaf);
-        (heart.heard_at, heart.has_spoken, heart.reset) = (now, true, false);
+        (heart.heard_at, heart.has_spoken, heart.reset, heart.is_evicted) = (now, true, false, false);
         if is_back {
             heart.back_at = now;
         }
@@ -77,7 +80,10 @@ impl Heartbeats {
     }
 
     /// Starts the clock on members that have never been heard, and forgets workers that are long gone.
-    pub(super) fn follow(&mut self, now: Time, assignment: &Assignment) {
+    pub(super) fn follow(&mut self, now: Time, old: &Assignment, assignment: &Assignment) {
+        for former in old.members.iter().filter(|member| assignment.member(member.id).is_none()) {
+            self.workers.entry(former.id).and_modify(|heart| heart.is_evicted = true);
+        }
         for member in &assignment.members {
             if !self.workers.contains_key(&member.id) {
                 let reset = self.namesakes(member).any(|other| other.has_spoken && !other.reset);
@@ -186,7 +192,6 @@ impl Heartbeats {
 
 impl Heart {
     fn of(member: &Member, now: Time) -> Heart {
-        let (member, deaf_since) = (member.clone(), None);
-        Heart { member, met_at: now, heard_at: now, has_spoken: false, back_at: Time::ZERO, reset: false, deaf_since }
+        Heart { member: member.clone(), met_at: now, heard_at: now, ..Heart::default() }
     }
 }

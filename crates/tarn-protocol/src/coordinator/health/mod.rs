@@ -150,6 +150,13 @@ impl Health {
         }
     }
 
+    /// Takes each new record. One that is protected renews the ration.
+    pub fn on_record(&mut self, record: &Record) {
+        if !self.hosts.spent.is_empty() && record.is_protected(self.tolerate) {
+            self.hosts.spent.clear();
+        }
+    }
+
     /// Takes a new epoch's assignment. `had_ended` says that the last one's members had nothing more to do.
     pub fn follow(&mut self, now: Time, assignment: &Arc<Assignment>, had_ended: bool) {
         let old = std::mem::replace(&mut self.assignment, assignment.clone());
@@ -159,7 +166,7 @@ impl Health {
         if !had_ended {
             self.hosts.follow(now, &self.policy, &old, assignment);
         }
-        self.heartbeats.follow(now, assignment);
+        self.heartbeats.follow(now, &old, assignment);
         self.complaints.follow(assignment);
         self.accounts.follow(assignment);
         self.brokers.forget_unless(|worker| self.heartbeats.knows(worker));
@@ -168,9 +175,6 @@ impl Health {
     /// What the leader should do now. If it does, it says so with [`Health::on_eviction`].
     pub fn judge(&mut self, now: Time, record: &Record) -> Verdict {
         self.brokers.review(now, &self.policy, &record.assignment);
-        if !self.hosts.spent.is_empty() && record.is_protected(self.tolerate) {
-            self.hosts.spent.clear();
-        }
         self.judge_silence(now, record).unwrap_or_else(|| self.judge_guesses(now, record))
     }
 
@@ -195,6 +199,7 @@ impl Health {
     /// Whether a worker could be a member, and hold standbys.
     pub fn is_fit(&self, now: Time, worker: WorkerId) -> bool {
         self.heartbeats.is_heard(now, worker)
+            && self.heartbeats.get(worker).is_some_and(|heart| !heart.is_evicted)
             && self.deaf_since(worker).is_none_or(|since| now < since + self.policy.silence)
             && !self.brokers.is_cut_off(worker)
             && !self.hosts.is_barred(now, worker)
