@@ -69,7 +69,7 @@ pub enum Action {
         /// Whether the job has never been able to write anything.
         is_new: bool,
     },
-    /// Log this line, which gives the evidence for the evictions in the swap that follows.
+    /// The evidence for the evictions in the swap that follows, in one line. Log it if that swap succeeds.
     ExplainEviction(String),
     /// Note where the ledger ends, and if that works answer with [`Coordinator::on_ledger_marked`].
     MarkLedger,

@@ -382,7 +382,7 @@ impl Desk {
             Action::Send(worker, order) => {
                 attendance::send(self.lines.get_mut(&worker).into_iter(), &order, &self.announced)
             }
-            Action::ExplainEviction(evidence) => tracing::info!("evicting: {evidence}"),
+            Action::ExplainEviction(evidence) => self.timeline.explain_next(evidence),
             Action::Read => self.store_call = Some(Errand::start(&here, chores::read(process))),
             Action::Swap { record, new_epoch, cause } => {
                 self.timeline.proposed(process.clock.now(), cause);

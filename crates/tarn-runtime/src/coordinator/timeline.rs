@@ -14,6 +14,9 @@ pub(super) struct Timeline {
     entries: VecDeque<Entry>,
     /// When the swap that is under way was proposed, and why.
     proposal: (Time, Option<String>),
+    /// Why that proposal evicts whom it does, and why the next will. It is logged only if the control store accepts it.
+    evidence: Option<String>,
+    next_evidence: Option<String>,
 }
 
 struct Entry {
@@ -25,7 +28,12 @@ struct Entry {
 }
 
 impl Timeline {
+    pub fn explain_next(&mut self, evidence: String) {
+        self.next_evidence = Some(evidence);
+    }
+
     pub fn proposed(&mut self, now: Time, cause: Option<String>) {
+        self.evidence = self.next_evidence.take();
         self.proposal = (now, cause);
     }
 
@@ -40,6 +48,9 @@ impl Timeline {
         let (old, new) = (&old.assignment, &new.assignment);
         if new.leader != old.leader {
             tracing::info!("leading from epoch {}", new.epoch);
+        }
+        if let Some(evidence) = self.evidence.take_if(|_| new.epoch > old.epoch) {
+            tracing::info!("evicted in epoch {}: {evidence}", new.epoch);
         }
         let (kind, otherwise) = match () {
             // A spare's bid may evict the workers that went silent with the leader.
