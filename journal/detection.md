@@ -70,6 +70,10 @@ in turn. Now 200 ms is enough when half of the members miss the leader and the s
 **Two hosts of three that lose Kafka** (finding 5). A broker counted as away if fewer members heard it than lacked it. But a broker that answers anyone is there. Now one
 witness is enough, member or not. It is still away if more hosts lack it than are tolerated, since no takeover could then help.
 
+Each part ran twice, on six cores of a busy machine ([logs](../bench/results/health.txt)). `two-hosts` passed both times, and the one `deafen` that is known to have struck the leader's
+host cost 0.95 s. The first `four-hosts` **failed**: after all machines had lost power, output flowed but the rig never caught up within a second. Nobody was evicted then, and seeds were running
+on the same cores; the cause is not known. The second passed. Two hosts of four that lost Kafka cost 1.69 and 1.79 s. Two of three have been tried only in the simulator.
+
 ## Earlier choices that stand
 
 **Slowness is judged by lost time, not by backlog.** A worker with a hot key has a backlog too, and so would its standby. With eight workers on two cores, a loop that
