@@ -58,6 +58,9 @@ fn a_rollback_forgets_a_frontier_that_no_reader_saw() {
     sim.run_for_millis(100);
     sim.lose(move |packet| packet.committer() == Some(ahead));
     sim.run_for_millis(100);
+    // The target is no lower than the last complete cut, so the frontier must get beyond that too.
+    sim.run_until_cut();
+    sim.run_for_millis(50);
     let unseen = sim.frontier_at(behind);
     sim.crash_every_copy(SOURCE);
     sim.run_until_next(Moment::TargetStored);
