@@ -3,7 +3,6 @@
 use crate::Job;
 use crate::servers::Servers;
 use bytes::Bytes;
-use futures::future::join_all;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
