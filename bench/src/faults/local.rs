@@ -78,7 +78,7 @@ pub fn recovery(name: &str, options: Options) -> Result<Report> {
 fn expect_nothing_moved(run: &Run, before: &Status) -> Result<()> {
     let status = run.engine.await_checkpoint()?;
     let sum = |name| status.workers.iter().map(|worker| worker.counter(name)).sum::<u64>();
-    let [restores, downloaded, copied] = ["local_restores", "downloaded_bytes", "copied_bytes"].map(sum);
+    let [restores, downloaded, copied] = ["restored_locally", "downloaded_bytes", "copied_bytes"].map(sum);
     let copies: usize = before.workers.iter().map(|worker| worker.tasks.len()).sum();
     ensure!(
         (restores, downloaded, copied) == (copies as u64, 0, 0),

@@ -25,8 +25,9 @@ impl Coordinator {
         let owing: Vec<WorkerId> = former.filter(owes).collect();
         let is_overdue = now >= self.pulse.checkpoint_opened_at + self.config.checkpoint_interval * SLOW_UPLOADER;
         let is_gone = |worker: &WorkerId| {
-            self.contacts.get(*worker).is_none_or(|contact| contact.reset)
-                || self.contacts.has_been_quiet(now, *worker, self.config.silence * SILENT_UPLOADER)
+            let heartbeats = &self.health.heartbeats;
+            heartbeats.was_reset(*worker)
+                || heartbeats.has_been_silent(now, *worker, self.config.silence * SILENT_UPLOADER)
         };
         if owing.is_empty() && self.pulse.uploaded() >= checkpoint {
             (progress.checkpoint, progress.checkpoints) = (checkpoint, progress.checkpoints + 1);

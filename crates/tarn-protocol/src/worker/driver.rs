@@ -75,6 +75,16 @@ pub trait Driver {
         true
     }
 
+    /// Whether this round has time for another task's steps. It must have, until some task has taken one.
+    fn has_time(&mut self) -> bool {
+        true
+    }
+
+    /// If a source has more to read than its last step could take, how long ago the next message was written.
+    fn unread_age(&mut self, _primary: Role) -> Option<Duration> {
+        None
+    }
+
     /// How many bytes of frames a live step could take now. One frame is given if this is not zero.
     fn room_bytes(&mut self, primary: Role) -> usize;
 
@@ -179,6 +189,11 @@ pub trait Driver {
     /// Ends in [`Event::Committed`] or [`Event::CommitFailed`].
     fn commit(&mut self, primary: Role, frames: Vec<Bytes>, count: u64, frontier: Tick);
 
+    /// Whether a sink's writer has failed while it had nothing to commit. A [flush](Driver::flush_sink) would then fail.
+    fn has_writer_failed(&mut self, _primary: Role) -> bool {
+        false
+    }
+
     /// Tells a writer whose partitions advance alone that it needs no more of the first `count` frames, and waits a
     /// little for those that it has not confirmed. If it `closes`, it records that it has written no others.
     /// Ends as a commit does, unless it returns false because the store takes each commit whole.
@@ -192,6 +207,8 @@ pub trait Driver {
 pub struct Offer<'a> {
     /// Whether it will be given frames.
     pub has_frames: bool,
+    /// Its frame and that frame's producer, if it has just one. It may then choose to [read only a part](Made::leaves_frame).
+    pub lone_frame: Option<(TaskId, &'a Bytes)>,
     /// The task has consumed every frame that came before this. To act on it is a decision like any other.
     pub watermark: Option<Watermark>,
     /// Those of every vertex, or none. By these a source knows when to read.
@@ -211,6 +228,9 @@ pub struct Made {
     pub sink_parts: Vec<usize>,
     /// A few bytes, to be logged, by which [`Driver::blame`] can tell which stage differs.
     pub witnesses: Vec<u8>,
+    /// Whether the step had a single frame and did not read to its end. The next step that takes a frame of that producer
+    /// is then given the same one, also after a takeover. The driver's memo must say how much of it has been read.
+    pub leaves_frame: bool,
 }
 
 /// The driver's share of a cut.

@@ -2,7 +2,7 @@
 //!
 //! Its driver works in rounds. In each it hands over whatever has arrived, calls [`Worker::poll`], and sends the
 //! [`Worker::report`] to the leading coordinator if that [is news](Worker::is_news). It also sends the report to
-//! every coordinator once in each [heartbeat interval](Config::heartbeat_interval), and starts a round at least that often.
+//! every coordinator once in each [heartbeat interval](Config::heartbeat_interval), and starts a round about that often.
 
 mod activity;
 mod backlog;
@@ -15,6 +15,7 @@ mod links;
 mod roles;
 mod stale_copies;
 mod tree;
+mod turns;
 mod uploads;
 
 pub use activity::{Activity, Pushback};
@@ -32,6 +33,7 @@ use gate::Gate;
 use ledger::LedgerWriter;
 use roles::{Duty, Roles};
 use tree::Tree;
+use turns::Turns;
 
 /// One worker's share of the protocol.
 pub struct Worker {
@@ -41,6 +43,7 @@ pub struct Worker {
     stale_copies: StaleCopies,
     gate: Gate,
     tree: Tree,
+    turns: Turns,
     ledger: LedgerWriter,
     leftovers: Vec<TaskId>,
     /// When the leader last spoke. `None` if it never has, or its connection has been reset since.
@@ -61,6 +64,7 @@ impl Worker {
             stale_copies: StaleCopies::default(),
             gate: Gate::default(),
             tree: Tree::default(),
+            turns: Turns::default(),
             ledger: LedgerWriter::default(),
             leftovers: Vec::new(),
             led_at: None,
@@ -221,17 +225,16 @@ impl Worker {
         }
     }
 
-    /// Lets every primary take a step, and sends what is ready. Returns whether another round would find work at once.
+    /// Lets the primaries whose turn it is take a step, and sends what is ready. Returns whether another round would find work at once.
     pub fn poll(&mut self, now: Time, driver: &mut dyn Driver) -> bool {
         if now >= self.swept_at + self.shared.config.sweep_interval() {
             self.sweep(now, driver);
         }
         let mut busy = false;
-        let mut next = self.roles.0.keys().next().copied();
-        while let Some(task) = next {
+        for task in self.turns.start_round(self.roles.0.keys().copied()) {
             if let Some(Duty::Primary(primary)) = self.roles.0.get_mut(&task) {
                 let role = primary.role;
-                match primary.poll(&mut Cx { now, shared: &self.shared, post: &mut self.post, driver }) {
+                match self.turns.poll(primary, &mut Cx { now, shared: &self.shared, post: &mut self.post, driver }) {
                     Ok(has_more) => busy |= has_more,
                     Err(reason) => self.halt(role, reason),
                 }
@@ -242,7 +245,6 @@ impl Worker {
             while let Some(letter) = self.post.local.pop_front() {
                 self.open(now, driver, self.shared.me, letter);
             }
-            next = self.roles.0.range(task..).nth(1).map(|(task, _)| *task);
         }
         self.ledger.poll(self.shared.heard, &mut self.roles, driver);
         if self.tree.has_head() {
@@ -260,10 +262,11 @@ impl Worker {
             epoch: record.assignment.epoch,
             standing: self.standing(),
             row: self.tree.row_standing(),
-            unreachable: self.post.links.unreachable(now, config.silence),
+            unreachable: self.post.links.unreachable(now, config),
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
             leftovers: self.stale_copies.tasks().chain(self.leftovers.iter().copied()).chain(unused).collect(),
             local: local.clone(),
+            misses_leader: self.led_at.is_none_or(|at| now >= at + config.least_silence()),
             leaving: self.departure.is_some(),
             ..Report::default()
         };
@@ -360,6 +363,7 @@ impl Worker {
             self.tree = Tree::new(cx.assignment(), cx.shared.me);
             self.roles.follow_assignment(cx, &mut self.stale_copies);
             self.ledger.follow_assignment(&mut self.roles);
+            self.turns.forget_tasks();
         }
         self.roles.follow_progress(cx);
         if new_epoch {
@@ -406,6 +410,7 @@ impl Worker {
             self.post.links.forgive_all();
         }
         (self.swept_at, self.post.probes) = (now, 0);
+        self.turns.note_tick(now, self.shared.heard);
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         self.roles.primaries_mut().for_each(|primary| primary.sweep(cx));
         self.stale_copies.sweep(cx);

@@ -67,7 +67,7 @@ counters! {
     /// Checkpoints' files that came from the object store, because this worker had no local copy.
     downloaded_bytes,
     /// States that were restored from this worker's local copy of a checkpoint.
-    local_restores,
+    restored_locally,
     /// Rows that were looked for on disk.
     state_reads,
     /// Writes to links' sockets.

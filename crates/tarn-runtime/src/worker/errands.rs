@@ -112,7 +112,7 @@ async fn open(
 async fn open_local(process: &Process, kept: Option<local::Kept>, dir: PathBuf) -> Option<State> {
     let (local, pool, kept) = (process.local.clone(), process.pool.clone(), kept?);
     let opened = off_the_loop(process, move || local.open(kept, &pool, dir)).await;
-    process.counters.local_restores.add(opened.is_ok().into());
+    process.counters.restored_locally.add(opened.is_ok().into());
     opened.inspect_err(|error| tracing::warn!("a local copy of a checkpoint is of no use: {error}")).ok()
 }
 

@@ -11,6 +11,7 @@ mod operations;
 mod pace;
 mod pairs;
 mod partitions;
+mod placement;
 mod resuming;
 mod returning;
 mod rules;
