@@ -40,6 +40,11 @@ impl Holders {
         self.0.iter().all(Vec::is_empty)
     }
 
+    /// Whether some tasks have a copy and others none.
+    pub fn are_partial(&self) -> bool {
+        !self.is_empty() && self.0.iter().any(Vec::is_empty)
+    }
+
     /// Chooses the primaries of `next`, the rollback that follows `old`.
     ///
     /// Primaries' own copies come first, since together they are a placement that was even. A task that has no copy stays

@@ -21,7 +21,7 @@ pub(super) fn fill(next: &mut Assignment, topology: &Topology, efforts: &Efforts
         while placement.standbys.len() < placement.standbys_wanted(tolerate) {
             let chosen = match placement.moving {
                 Some(Move::PrimaryTo(worker)) if placement.seat(worker).is_none() => Some(worker),
-                _ => load.best_for_standby(task, placement),
+                _ => load.best_for_standby(task, placement, tolerate),
             };
             let Some(worker) = chosen else { break };
             load.add_standby(task, placement.primary, worker);
@@ -47,7 +47,11 @@ pub(super) fn reuse_leftovers(
     let staying = next.members.iter().filter(|member| !next.leaving.contains(&member.id));
     let offers = staying.flat_map(|member| leftovers(member.id).iter().map(|task| (member.id, *task)));
     let mut seated = false;
-    for (worker, task) in offers.collect::<Vec<_>>() {
+    let mut offers = Vec::from_iter(offers);
+    // A local copy of a checkpoint can return by changed keys, where other files must be compared row by row.
+    let local = |worker| report(worker).into_iter().flat_map(|report| &report.local).flat_map(|copies| &copies.tasks);
+    offers.sort_by_cached_key(|(worker, task)| !local(*worker).any(|(own, _)| own == task));
+    for (worker, task) in offers {
         let Some(mut placement) = next.tasks.get(task.index()).filter(|it| it.moving.is_none()).cloned() else {
             continue;
         };

@@ -3,7 +3,7 @@
 use super::arrivals::{Arrival, Arrivals};
 use super::sent_log::FRAME_OVERHEAD_BYTES;
 use crate::flow::Inflow;
-use crate::log::Fragments;
+use crate::log::{Fragments, Step};
 use crate::message::{Ack, Body, Frames};
 use crate::topology::place_of;
 use crate::worker::Cx;
@@ -46,6 +46,8 @@ struct Inlet {
     /// How many the inherited log consumes, and how many its next step needs.
     log_needs: u64,
     step_needs: u64,
+    /// Whether the inherited log also reads a part of one more frame.
+    log_begins_another: bool,
     /// The producer's decisions that are not yet final (rule 2).
     carried: Fragments,
     /// Whether the producer has news coming, and how many bytes were taken since it last had any.
@@ -54,6 +56,13 @@ struct Inlet {
     /// How many sweeps that news has waited for.
     put_off: u8,
     urgent: bool,
+}
+
+impl Inlet {
+    /// Rule 8: a frame of which the log has read only a part is needed as much as any other.
+    fn frames_in_log(&self) -> u64 {
+        self.log_needs + u64::from(self.log_begins_another)
+    }
 }
 
 impl Inlets {
@@ -127,10 +136,11 @@ impl Inlets {
     }
 
     /// Notes what an inherited step consumes.
-    pub fn count_inherited(&mut self, inputs: &[u32]) {
-        for input in inputs {
+    pub fn count_inherited(&mut self, step: &Step) {
+        for input in &step.inputs {
             let inlet = &mut self.inlets[*input as usize];
-            inlet.log_needs = inlet.log_needs.max(inlet.taken) + 1;
+            inlet.log_needs = inlet.log_needs.max(inlet.taken) + u64::from(!step.leaves_frame);
+            inlet.log_begins_another = step.leaves_frame;
         }
     }
 
@@ -160,6 +170,12 @@ impl Inlets {
     /// The earliest frame that has not been previewed, with its producer. A replay names the input.
     pub fn preview(&mut self, input: Option<u32>) -> Option<(TaskId, &[u8])> {
         self.arrivals.preview(input).map(|frame| (self.inlets[frame.input as usize].producer, &frame.payload[..]))
+    }
+
+    /// A step's frame with its producer, if it has just one. It stays where it is.
+    pub fn lone_frame(&self, inputs: &[u32]) -> Option<(TaskId, &Bytes)> {
+        let &[input] = inputs else { return None };
+        Some((self.inlets[input as usize].producer, self.arrivals.next_of(input)))
     }
 
     /// Takes the frames of a step, which [`has`](Inlets::has) or [`offer`](Arrivals::offer) has vouched for.
@@ -201,10 +217,11 @@ impl Inlets {
     /// Rule 7. The steps stay here too, in case the one that asked is replaced in its turn.
     pub fn answer_all_who_asked(&mut self, cx: &mut Cx) {
         for inlet in std::mem::take(&mut self.asked).into_iter().map(|input| &self.inlets[input]) {
-            if inlet.log_needs > inlet.flow.received {
+            let log_needs = inlet.frames_in_log();
+            if log_needs > inlet.flow.received {
                 cx.driver.mark(self.task, Mark::LogNeedsMore);
             }
-            let needs = inlet.log_needs.max(inlet.flow.received);
+            let needs = log_needs.max(inlet.flow.received);
             cx.tell(self.task, inlet.producer, Body::Answer { carried: inlet.carried.clone(), needs });
         }
     }
@@ -244,5 +261,20 @@ impl Inlets {
 
     fn input_from(&self, producer: TaskId) -> Option<usize> {
         place_of(&self.inlets, producer, |inlet| inlet.producer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_needs_each_frame_that_it_has_begun_and_needs_it_once() {
+        let mut inlets = Inlets { inlets: vec![Inlet { taken: 5, ..Inlet::default() }], ..Inlets::default() };
+        let needs = [true, true, false, false, true].map(|leaves_frame| {
+            inlets.count_inherited(&Step { inputs: vec![0], leaves_frame, ..Step::default() });
+            inlets.inlets[0].frames_in_log()
+        });
+        assert_eq!(needs, [6, 6, 6, 7, 8]);
     }
 }

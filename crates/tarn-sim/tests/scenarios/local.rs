@@ -22,16 +22,22 @@ fn names_of_copies(sim: &Sim, task: TaskId) -> Vec<String> {
 fn after_every_worker_has_restarted_each_copy_is_where_it_was_and_needs_no_snapshot() {
     let mut sim = checkpointed();
     let before = TASKS.map(|task| names_of_copies(&sim, task));
-    sim.hold(Packet::fetches_snapshot);
-    let workers: Vec<Node> = sim.living().into_iter().filter(|node| node.is_worker()).collect();
+    let copies = sim.hold(Packet::fetches_snapshot);
+    let mut workers: Vec<Node> = sim.living().into_iter().filter(|node| node.is_worker()).collect();
+    // Those that have the sink boot last.
+    workers.sort_by_key(|worker| (sim.standbys(SINK).contains(worker), sim.primary(SINK) == *worker));
     workers.iter().for_each(|worker| sim.crash(*worker));
-    workers.iter().for_each(|worker| sim.restart(*worker));
-    sim.run_until_next(Moment::Rollback);
+    for worker in workers {
+        sim.run_for_millis(400);
+        sim.restart(worker);
+    }
+    sim.run_until(|sim| sim.count(Moment::Rollback) > 0);
     sim.run_until_protected();
     assert_eq!(TASKS.map(|task| names_of_copies(&sim, task)), before);
     assert_eq!((sim.count(Moment::RestoredLocally), sim.count(Mark::BeganAtCheckpoint)), (3, 3));
+    sim.lift(copies);
     sim.crash(sim.primary(MIDDLE));
-    sim.run_until_task(MIDDLE, Mark::WentLive);
+    sim.finish();
 }
 
 #[test]

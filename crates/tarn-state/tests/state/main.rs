@@ -5,7 +5,9 @@ mod cache;
 mod chains;
 mod checkpoints;
 mod corruption;
+mod downloads;
 mod leftovers;
+mod local;
 mod model;
 mod scan;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
