@@ -17,18 +17,24 @@ use tokio::sync::mpsc;
 /// A chain sends the changed rows twice, now and later in the state's own files. So it is used only if the files that
 /// the store lacks are this many times as large.
 const SAVING_MIN: u64 = 2;
+/// Once the store has caught up, those are an interval's ordinary compactions, unless they are as large as this.
+const CAUGHT_UP_SAVING_MIN: u64 = 8;
 /// How many checkpoints may add to one chain.
 const LINKS_MAX: usize = 64;
 
-/// The number of the link to add to `base`, or `None` if the snapshot's `unsent_bytes` should be sent instead.
+/// Whether it is better to send the changed rows than the files that the store lacks.
+pub(super) fn is_worthwhile(changed_bytes: u64, unsent_bytes: u64, has_caught_up: bool) -> bool {
+    changed_bytes < unsent_bytes / if has_caught_up { CAUGHT_UP_SAVING_MIN } else { SAVING_MIN }
+}
+
+/// The number of the link to add to `base`, or `None` if that chain is long enough.
 ///
 /// A chain's deltas are never larger than the state, so a restore at most doubles, whatever keeps it from being replaced.
-pub(super) fn next_link(base: &Part, snapshot: &Snapshot, changed_bytes: u64, unsent_bytes: u64) -> Option<usize> {
+pub(super) fn next_link(base: &Part, snapshot: &Snapshot, changed_bytes: u64) -> Option<usize> {
     let deltas = base.files.iter().filter_map(|(listed, _)| Some((delta::link_of(&listed.name)?, listed.size_bytes)));
     let (links, delta_bytes) = deltas
         .fold((0, changed_bytes), |(links, sum), (link, size_bytes)| (link.max(links), sum.saturating_add(size_bytes)));
-    let is_short = links < LINKS_MAX && delta_bytes <= snapshot.size_bytes();
-    (is_short && changed_bytes < unsent_bytes / SAVING_MIN).then_some(links + 1)
+    (links < LINKS_MAX && delta_bytes <= snapshot.size_bytes()).then_some(links + 1)
 }
 
 impl Checkpoints {

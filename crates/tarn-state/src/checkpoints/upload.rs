@@ -52,8 +52,8 @@ impl Checkpoints {
     /// Stores what is needed to make `snapshot` and `meta` the task's part of checkpoint `tick`. Files that the store
     /// already has are not sent again, so it is safe and cheap to repeat after a failure.
     ///
-    /// `base` must be the last checkpoint that ever completes before `tick`, or [`Tick::ZERO`] if none does. The part may
-    /// be a chain until the primary's `materializer` has caught up. From then on the store lacks only one interval's files.
+    /// `base` must be the last checkpoint that ever completes before `tick`, or [`Tick::ZERO`] if none does. If the part is
+    /// a chain, the primary's `materializer` has the rest to send, so have it follow the snapshot afterwards.
     pub async fn upload_files(
         &self,
         task: TaskId,
@@ -63,7 +63,7 @@ impl Checkpoints {
         meta: Bytes,
         materializer: &Materializer,
     ) -> Result<ReadyPart> {
-        let may_chain = !materializer.has_caught_up();
+        let has_caught_up = materializer.has_caught_up();
         let is_large = |file: &SnapshotFile| file.listed.size_bytes > INLINE_BYTES_MAX;
         let changed = snapshot.keys_since(base);
         let former = changed.as_ref().map_or(task, |(keys, _)| keys.task);
@@ -72,11 +72,13 @@ impl Checkpoints {
         let objects: Vec<_> = snapshot.files().iter().map(choose).collect();
         let unsent = snapshot.files().iter().filter(|file| file.copies.owed().is_some());
         let unsent_bytes = unsent.map(|file| file.listed.size_bytes).sum();
+        let changed_bytes = changed.as_ref().map(|(keys, _)| keys.row_bytes());
+        tracing::debug!(unsent_bytes, ?changed_bytes, has_caught_up, "task {task} uploads checkpoint {tick}");
 
-        let (files, reserved) = if may_chain
-            && !Rate::is_slight(unsent_bytes, self.upload_time)
+        let (files, reserved) = if !Rate::is_slight(unsent_bytes, self.upload_time)
             && let Some((base, (keys, pool))) = base.part.zip(changed)
-            && let Some(link) = chain::next_link(&base, snapshot, keys.row_bytes(), unsent_bytes)
+            && chain::is_worthwhile(keys.row_bytes(), unsent_bytes, has_caught_up)
+            && let Some(link) = chain::next_link(&base, snapshot, keys.row_bytes())
         {
             let deltas = self.upload_deltas((task, tick), link, snapshot, pool, keys).await?;
             self.uploaded.chained_parts.fetch_add(1, Relaxed);

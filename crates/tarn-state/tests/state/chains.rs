@@ -257,8 +257,8 @@ async fn a_state_from_a_local_copy_sends_no_file_again_if_it_was_the_primarys_an
         let [standbys, primarys] = [&mut task.standby, &mut task.primary].map(|state| snapshot_at(state, id.tick));
         let kept = if is_primarys { &primarys } else { &standbys };
         let copy = LocalCheckpoint::of_snapshot(worker.disk.path(), id, is_primarys, kept).unwrap();
-        task.store.upload_files(TASK, id.tick, task.complete[0].0, &primarys, META, &caught_up()).await.unwrap();
         task.complete(id.tick, &primarys).await;
+        task.materialize(&primarys, usize::MAX).await;
         copy.note_objects(kept);
 
         task.primary = copy.open(&worker.pool, worker.dir()).unwrap();
@@ -269,13 +269,6 @@ async fn a_state_from_a_local_copy_sends_no_file_again_if_it_was_the_primarys_an
         assert_eq!(task.uploaded.chained_parts.load(Relaxed) == chained_parts, is_primarys);
         task.restore().await.unwrap();
     }
-}
-
-/// One for a primary that has been checkpointing for a while, and so makes no chain.
-fn caught_up() -> Materializer {
-    let (materializer, worker) = (Materializer::default(), Worker::new(ROOMY));
-    materializer.follow(snapshot(&mut worker.create()));
-    materializer
 }
 
 /// Anything may happen between checkpoints, uploads and prunings may be late, and the last complete checkpoint must
