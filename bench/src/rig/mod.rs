@@ -28,5 +28,5 @@ pub use process::{Group, Signal};
 pub use servers::{RiskService, Server};
 pub use status::{Coordinator, Recovery, Status, Task, Worker};
 pub use usage::{Cpu, cpu_seconds, open_files, resident_bytes, threads};
-pub use watch::Watch;
+pub use watch::{Completion, Watch};
 pub(crate) use {place::log_file, process::execute, watch::Watcher};

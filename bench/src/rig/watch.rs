@@ -4,7 +4,7 @@ use super::flink::{Interpreter, JOBS_PATH};
 use super::quarters::Quarters;
 use super::status::Status;
 use super::usage::{has_ended, resident_bytes};
-use crate::clock::now_us;
+use crate::clock::{SECOND_US, Span, now_us};
 use crate::transport::agent;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use std::time::Duration;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const COUNTERS_LAG_US: u64 = SECOND_US;
 
 /// All that has been noticed about an engine.
 #[derive(Clone, Debug, Default)]
@@ -24,6 +25,8 @@ pub struct Watch {
     pub status: Status,
     /// When the count of checkpoints was last seen to rise, or the job to start.
     pub checkpoint_us: u64,
+    /// The checkpoints that have been seen to complete, oldest first.
+    pub completions: Vec<Completion>,
     /// The most that all its processes had resident together.
     pub peak_rss_bytes: u64,
     /// The most that any worker had resident.
@@ -36,7 +39,44 @@ pub struct Watch {
     pub(super) launcher_pid: Option<u32>,
 }
 
+/// A checkpoint that has completed.
+#[derive(Clone, Debug)]
+pub struct Completion {
+    /// From when it began until it was seen to be complete.
+    pub span: Span,
+    /// The size of all its snapshots.
+    pub size_bytes: u64,
+    /// What it, and any that were given up since the one before, had to wait for.
+    pub uploaded_bytes: u64,
+    /// How many of their parts were chains.
+    pub chained_parts: u64,
+}
+
 impl Watch {
+    /// The first complete checkpoint that began after this time.
+    pub fn completion_after(&self, time_us: u64) -> Option<&Completion> {
+        self.completions.iter().find(|completion| completion.span.from_us > time_us)
+    }
+
+    /// Workers' counters lag, so the last checkpoint's figures may rise for a moment after it has completed.
+    fn note_completion(&mut self, status: &Status) {
+        let Some(last) = &status.last_checkpoint else { return };
+        let from_us = last.at_unix_ms * 1000;
+        let known =
+            self.completions.pop_if(|it| it.span.from_us == from_us && now_us() < it.span.until_us + COUNTERS_LAG_US);
+        if self.completions.last().is_some_and(|it| it.span.from_us >= from_us) {
+            return;
+        }
+        let rise =
+            |name, of: fn(&Completion) -> u64| self.counter(name).saturating_sub(self.completions.iter().map(of).sum());
+        self.completions.push(Completion {
+            span: known.map_or(Span { from_us, until_us: now_us() }, |known| known.span),
+            size_bytes: last.size_bytes,
+            uploaded_bytes: rise("uploaded_bytes", |it| it.uploaded_bytes),
+            chained_parts: rise("chained_parts", |it| it.chained_parts),
+        });
+    }
+
     /// A counter's sum over all workers, living or dead.
     pub fn counter(&self, name: &str) -> u64 {
         self.counters_by_pid.values().filter_map(|counters| counters.get(name)).sum()
@@ -56,6 +96,7 @@ impl Watch {
         }
         // A launcher that has no coordinator to ask knows nothing of the counts.
         if !self.is_stale(status) {
+            self.note_completion(status);
             self.status = status.clone();
             if let Ok(leader) = status.leader() {
                 self.leader_changes +=
