@@ -2,7 +2,7 @@
 
 use super::RUN_UP;
 use crate::rig::{Status, Worker};
-use crate::run::{Options, Report, Run};
+use crate::run::{FaultReport, Options, Report, Run};
 use anyhow::{Result, ensure};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -42,7 +42,7 @@ fn await_copies(run: &Run) -> Result<Status> {
 }
 
 pub fn recovery(name: &str, options: Options) -> Result<Report> {
-    Run::conduct(name, &spilling(options), |run| {
+    let mut report = Run::conduct(name, &spilling(options), |run| {
         let before = await_copies(run)?;
         run.kill_everything()?;
         expect_nothing_moved(run, &before)?;
@@ -71,7 +71,12 @@ pub fn recovery(name: &str, options: Options) -> Result<Report> {
             before.primaries().count()
         ));
         Ok(())
-    })
+    })?;
+    for FaultReport { fault, gap_ms, protected_again_ms, .. } in &report.faults {
+        let protected_ms = protected_again_ms.unwrap_or(f64::NAN);
+        report.notes.push(format!("gap {gap_ms:>6.0} ms, protected after {protected_ms:>6.0} ms: {fault}"));
+    }
+    Ok(report)
 }
 
 /// After a start of new processes: no primary has downloaded anything, and no standby has been sent a snapshot.
