@@ -24,6 +24,10 @@ const BLOCK_CACHE_BYTES_MIN: usize = 4 << 10;
 const BLOCK_CACHE_BYTES_MAX: usize = 2 << 30;
 
 const WRITERS_MAX: usize = 4;
+/// A state has one merge in hand at a time, and never waits for another state's.
+const MERGERS_MAX: usize = 4096;
+/// Between the loop and the readers. When merges starve, every read has more tables to look at, and they starve more.
+const MERGER_NICENESS: i32 = 4;
 /// Readers mostly wait for the disk, so there may be more of them than cores.
 pub(crate) const READERS_MAX: usize = 32;
 /// Each waits for one on another worker, so none may be left waiting for a thread.
@@ -52,6 +56,7 @@ struct Shared {
     spares: Spares,
     writers: Threads,
     spillers: Threads,
+    mergers: Threads,
     readers: Threads,
     copiers: Threads,
 }
@@ -79,6 +84,7 @@ impl Pool {
             spares: Spares::default(),
             writers: Threads::crowd("state-write", WRITERS_MAX)?,
             spillers: Threads::urgent("state-spill", WRITERS_MAX)?,
+            mergers: Threads::nicer_by(MERGER_NICENESS, "state-merge", MERGERS_MAX)?,
             readers: Threads::crowd("state-read", READERS_MAX)?,
             copiers: Threads::crowd("state-copy", COPIERS_MAX)?,
         })))
@@ -198,6 +204,10 @@ impl Pool {
     /// For writes that eviction waits for, and so in the end steps too.
     pub(crate) fn spill_in_background(&self, work: impl FnOnce() + Send + 'static) {
         self.0.spillers.run(work);
+    }
+
+    pub(crate) fn merge_in_background(&self, work: impl FnOnce() + Send + 'static) {
+        self.0.mergers.run(work);
     }
 
     pub(crate) fn read_in_background(&self, work: impl FnOnce() + Send + 'static) {

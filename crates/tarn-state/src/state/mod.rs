@@ -71,6 +71,8 @@ pub struct Stats {
     pub cached_rows: u64,
     /// The cache's memory.
     pub cached_bytes: u64,
+    /// About how large all its rows are, wherever they are, without stale versions.
+    pub size_bytes: u64,
     /// The length of the store's files.
     pub stored_bytes: u64,
     /// Rows that have been looked for in the store.
@@ -183,6 +185,7 @@ impl State {
         Stats {
             cached_rows: self.cache.rows() as u64,
             cached_bytes: self.cached_bytes() as u64,
+            size_bytes: self.store.written().row_bytes.max(self.cache.arena.live_bytes() as u64),
             stored_bytes: self.store.written().stored_bytes,
             ..self.counts
         }

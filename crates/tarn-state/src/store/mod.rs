@@ -2,6 +2,8 @@
 
 mod files;
 mod manifest;
+mod merger;
+mod ranges;
 mod reading;
 mod rocks;
 
@@ -43,6 +45,8 @@ impl Job {
 pub(crate) struct Written {
     pub progress: Progress,
     pub stored_bytes: u64,
+    /// What a spilled state's rows take of that, or else 0.
+    pub row_bytes: u64,
     pub dumps: usize,
 }
 
@@ -86,7 +90,7 @@ impl Store {
         Store(Some(Arc::new(Shared {
             pool: pool.clone(),
             queue: Mutex::default(),
-            written: Mutex::new(Written { progress: Progress::START, stored_bytes: 0, dumps: 0 }),
+            written: Mutex::new(Written { progress: Progress::START, stored_bytes: 0, row_bytes: 0, dumps: 0 }),
             failure: OnceLock::new(),
             dumps: Mutex::default(),
             tables: Mutex::default(),
@@ -272,7 +276,8 @@ impl Shared {
     fn note_size(&self) {
         let (dumps, dump_bytes) = self.dumps.lock().dumps_and_bytes();
         let stored_bytes = dump_bytes + self.rocks.get().map_or(0, |rocks| rocks.size_bytes());
+        let row_bytes = self.rocks.get().map_or(0, |rocks| rocks.row_bytes());
         let mut written = self.written.lock();
-        *written = Written { stored_bytes, dumps, ..*written };
+        *written = Written { stored_bytes, row_bytes, dumps, ..*written };
     }
 }

@@ -1,32 +1,29 @@
 //! RocksDB, for a state that does not fit in memory.
 //!
 //! The cache already gathers writes, so batches go in as sorted tables, and neither the memtable nor the write-ahead
-//! log is ever used.
+//! log is ever used. [`ranges`](super::ranges) decides what is merged.
 
 use super::manifest;
+use super::merger::{self, Merger};
+use super::ranges::{LEVELS, RANGES, Ranges};
 use crate::error::{At, Error, Result};
 use crate::folder::sibling;
 use crate::pool::Pool;
 use crate::record::Record;
-use crate::threads::is_lowered;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, DB, DBCompactionStyle, DBCompressionType, DBRawIterator, Env,
-    IngestExternalFileOptions, LogLevel, Options, ReadOptions, SstFileWriter, UniversalCompactOptions, properties,
+    BlockBasedIndexType, BlockBasedOptions, DB, DBCompressionType, DBRawIterator, IngestExternalFileOptions, LogLevel,
+    Options, ReadOptions, SstFileWriter, properties,
 };
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
 
-/// Each sorted run costs every read a look at its filter, but fewer runs take more compaction.
-const RUNS_BEFORE_COMPACTION: i32 = 16;
-/// Ingestion knows no write stalls, so it waits here for compaction to catch up.
-const YOUNG_TABLES_MAX: u64 = 96;
-/// Beside those, each of RocksDB's other levels is one run.
-const OLD_RUNS_MAX: usize = 6;
+/// The first batch is cut into ranges that are no smaller than this, so a state with next to no memory has fewer.
+const FIRST_TABLE_BYTES_MIN: usize = 16 << 10;
 /// A scan has this much memory for each sorted run. Left alone, it asks the disk for a block or two at a time.
 const SCAN_READAHEAD_BYTES: RangeInclusive<usize> = 16 << 10..=256 << 10;
 /// All of them together get this fraction of the pool's budget, since a worker may mend several states at once.
@@ -35,17 +32,13 @@ const SCAN_BUDGET_DIVISOR: usize = 24;
 /// If that is more than the page cache holds, it is dropped before its turn and read again a block at a time.
 const MERGE_READAHEAD_BYTES: RangeInclusive<usize> = 64 << 10..=1 << 20;
 const MERGE_BUDGET_DIVISOR: usize = 14;
-/// Merging old tables takes minutes, and young ones pile up unless some thread is free for them meanwhile.
-const COMPACTORS: i32 = 12;
-const COMPACTORS_OF_A_STATE: i32 = 4;
-/// Between the loop and the readers.
-const COMPACTOR_NICENESS: i32 = 4;
 /// Only one read in this many leaves its blocks in the cache. Filters and indexes, which many reads share, soon get in
 /// all the same, and are not pushed out by blocks of rows that the state now has itself.
 const READS_PER_FILL: u32 = 8;
 
 pub(crate) struct Rocks {
-    db: DB,
+    db: Arc<DB>,
+    merger: Merger,
     table_options: Options,
     reads: AtomicU32,
     scan_bytes: usize,
@@ -53,8 +46,8 @@ pub(crate) struct Rocks {
 
 impl Rocks {
     fn new(pool: &Pool, db: DB) -> Rocks {
-        let scan_bytes = pool.budget_bytes() / SCAN_BUDGET_DIVISOR;
-        Rocks { db, table_options: table_options(pool), reads: 0.into(), scan_bytes }
+        let (db, scan_bytes) = (Arc::new(db), pool.budget_bytes() / SCAN_BUDGET_DIVISOR);
+        Rocks { merger: Merger::new(pool, &db), db, table_options: table_options(pool), reads: 0.into(), scan_bytes }
     }
 
     pub(super) fn create(pool: &Pool, dir: &Path) -> Result<Rocks> {
@@ -73,23 +66,44 @@ impl Rocks {
 
     /// Adds a batch of whole records, unless `check` fails while it waits for its turn.
     pub(super) fn ingest(&self, batch: &[u8], check: impl Fn() -> Result<()>) -> Result<()> {
-        // Never a name that was used before, which a crash could have left as a link to a table.
-        let path = sibling(&self.db.path().join("table"), "incoming");
-        let mut table = SstFileWriter::create(&self.table_options);
-        table.open(&path).at(&path)?;
-        for Record { key, data: body, .. } in in_order(batch) {
-            if body.is_empty() { table.delete(key) } else { table.put(key, body) }.at(&path)?;
-        }
-        table.finish().at(&path)?;
-
-        while self.number(&properties::num_files_at_level(0)) > YOUNG_TABLES_MAX {
+        let paths = self.write_tables(batch, &self.ranges()?)?;
+        while self.ranges()?.are_full() {
+            self.merger.call();
             check().and_then(|()| self.check())?;
             thread::sleep(Duration::from_millis(10));
         }
         let mut by_moving = IngestExternalFileOptions::default();
         by_moving.set_move_files(true);
-        self.db.ingest_external_file_opts(&by_moving, vec![&path]).at(&path)?;
-        if path.exists() { fs::remove_file(&path).at(&path) } else { Ok(()) }
+        self.db.ingest_external_file_opts(&by_moving, paths.clone()).at(self.db.path())?;
+        self.merger.call();
+        paths.iter().filter(|path| path.exists()).try_for_each(|path| fs::remove_file(path).at(path))
+    }
+
+    /// Writes a table for each range that the batch has keys in. The first batch founds the ranges.
+    fn write_tables(&self, batch: &[u8], ranges: &Ranges) -> Result<Vec<PathBuf>> {
+        let share_bytes =
+            if ranges.is_empty() { (batch.len() / RANGES).max(FIRST_TABLE_BYTES_MIN) } else { usize::MAX };
+        let (ends, mut records, mut paths) = (ranges.ends(), in_order(batch).peekable(), Vec::new());
+        while let Some(first) = records.peek() {
+            let end = ends.iter().find(|end| first.key <= **end);
+            // Never a name that was used before, which a crash could have left as a link to a table.
+            let path = sibling(&self.db.path().join("table"), "incoming");
+            let (mut table, mut size_bytes) = (SstFileWriter::create(&self.table_options), 0);
+            table.open(&path).at(&path)?;
+            while size_bytes < share_bytes
+                && let Some(Record { key, data: body, .. }) = records.next_if(|it| end.is_none_or(|end| it.key <= *end))
+            {
+                if body.is_empty() { table.delete(key) } else { table.put(key, body) }.at(&path)?;
+                size_bytes += key.len() + body.len();
+            }
+            table.finish().at(&path)?;
+            paths.push(path);
+        }
+        Ok(paths)
+    }
+
+    fn ranges(&self) -> Result<Ranges> {
+        merger::ranges(&self.db)
     }
 
     /// Makes `to` a folder that opens as the database is now.
@@ -102,10 +116,16 @@ impl Rocks {
         self.number(properties::LIVE_SST_FILES_SIZE)
     }
 
+    /// About what its rows would take with nothing stale. Rows that are new since the last rewrites are left out.
+    pub(super) fn row_bytes(&self) -> u64 {
+        self.ranges().map_or(0, |ranges| ranges.oldest_bytes())
+    }
+
     fn check(&self) -> Result<()> {
+        self.merger.check()?;
         match self.number(properties::BACKGROUND_ERRORS) {
             0 => Ok(()),
-            _ => Err(Error::disk(self.db.path(), "a compaction met a corrupt file or could not write")),
+            _ => Err(Error::disk(self.db.path(), "RocksDB could not write")),
         }
     }
 
@@ -124,7 +144,7 @@ impl Rocks {
     pub fn scan(&self) -> Scan<'_> {
         let mut once_through = ReadOptions::default();
         once_through.fill_cache(false);
-        let share_bytes = self.scan_bytes / (self.number(&properties::num_files_at_level(0)) as usize + OLD_RUNS_MAX);
+        let share_bytes = self.scan_bytes / self.ranges().map_or(LEVELS, |ranges| ranges.runs().max(1));
         once_through.set_readahead_size(share_bytes.clamp(*SCAN_READAHEAD_BYTES.start(), *SCAN_READAHEAD_BYTES.end()));
         let mut rows = self.db.raw_iterator_opt(once_through);
         rows.seek_to_first();
@@ -164,28 +184,7 @@ fn sort_prefix(key: &[u8]) -> u64 {
     u64::from_be_bytes(std::array::from_fn(|place| key.get(place).copied().unwrap_or(0)))
 }
 
-/// The process's databases share these threads. The first to open would start them, but it may be on a thread that gives
-/// way, and when compaction starves every read has to look at a hundred tables.
-fn start_compactors(pool: &Pool) {
-    // If it fails, opening starts them after all.
-    let beget = || {
-        let _ = rustix::process::nice(COMPACTOR_NICENESS);
-        let _ = Env::new().map(|mut shared| shared.set_background_threads(COMPACTORS));
-    };
-    let start = move || _ = thread::Builder::new().spawn(beget).map(thread::JoinHandle::join);
-    if !is_lowered() {
-        return start();
-    }
-    let (reply, done) = mpsc::sync_channel(1);
-    pool.spill_in_background(move || {
-        start();
-        let _ = reply.send(());
-    });
-    let _ = done.recv();
-}
-
 fn options(pool: &Pool) -> Options {
-    start_compactors(pool);
     table_options(pool).get_options_from_string(manifest::OPTION).expect("RocksDB has this option")
 }
 
@@ -202,29 +201,18 @@ fn table_options(pool: &Pool) -> Options {
     tables.set_cache_index_and_filter_blocks(true);
     tables.set_pin_top_level_index_and_filter(true);
 
-    // Every batch spans the whole range of keys, so levelled compaction would rewrite, and upload, far more.
-    let mut compaction = UniversalCompactOptions::default();
-    // What is overwritten takes room on two disks and in two checkpoints, and goes into every copy.
-    compaction.set_max_size_amplification_percent(50);
-    compaction.set_size_ratio(20);
-    compaction.set_min_merge_width(4);
-
     let mut options = Options::default();
     options.set_block_based_table_factory(&tables);
-    options.set_compaction_style(DBCompactionStyle::Universal);
-    options.set_universal_compaction_options(&compaction);
-    options.set_level_zero_file_num_compaction_trigger(RUNS_BEFORE_COMPACTION);
-    options.set_level_zero_slowdown_writes_trigger(i32::MAX / 2);
-    options.set_level_zero_stop_writes_trigger(i32::MAX / 2);
-    // Or else one long compaction would keep the short ones waiting, until tables had piled up.
-    options.set_soft_pending_compaction_bytes_limit(0);
+    options.set_disable_auto_compactions(true);
+    options.set_num_levels(LEVELS as i32);
+    options.set_level_compaction_dynamic_level_bytes(false);
+    // Levels have no target sizes here, and with so many the default would overflow.
+    options.set_max_bytes_for_level_multiplier(1.0);
     options.set_compression_type(DBCompressionType::None);
-    // One job is set aside for flushes, of which there are none.
-    options.set_max_background_jobs(COMPACTORS_OF_A_STATE + 1);
     // Pages that wait to be written cannot be reclaimed, and the loop's reads would queue behind a burst of them.
     options.set_bytes_per_sync(1 << 20);
     options.set_writable_file_max_buffer_size(256 << 10);
-    let share_bytes = pool.budget_bytes() / MERGE_BUDGET_DIVISOR / YOUNG_TABLES_MAX as usize;
+    let share_bytes = pool.budget_bytes() / MERGE_BUDGET_DIVISOR / LEVELS;
     options
         .set_compaction_readahead_size(share_bytes.clamp(*MERGE_READAHEAD_BYTES.start(), *MERGE_READAHEAD_BYTES.end()));
     options.set_max_file_opening_threads(2);

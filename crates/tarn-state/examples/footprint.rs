@@ -1,0 +1,133 @@
+//! Measures what one large state takes of a disk, and what its checkpoints would upload, under a skewed load.
+//!
+//! `cargo run --release -p tarn-state --example footprint -- --help`
+
+use clap::Parser;
+use futures::FutureExt;
+use std::collections::{HashMap, VecDeque};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+use tarn_state::{Pool, Result, Snapshot, State};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const STEP_ROWS: u64 = 200;
+/// The last complete checkpoint, and the one that is being uploaded.
+const SNAPSHOTS_HELD: usize = 2;
+
+/// Loads every key, and then overwrites rows as fast as the state lets it. Files go in `TMPDIR`.
+#[derive(Parser)]
+struct Load {
+    #[arg(long, default_value_t = 500_000)]
+    keys: u64,
+    #[arg(long, default_value_t = 2048)]
+    row_bytes: usize,
+    /// How many times larger than its memory the state is.
+    #[arg(long, default_value_t = 6)]
+    times_memory: usize,
+    /// Updates between checkpoints, for each thousand keys. 50 is 4,200 a second for 30 s, on 5 GB.
+    #[arg(long, default_value_t = 50)]
+    interval_permille: u64,
+    #[arg(long, default_value_t = 60)]
+    checkpoints: usize,
+    /// The least time between checkpoints.
+    #[arg(long, default_value_t = 0)]
+    interval_ms: u64,
+}
+
+fn write(state: &mut State, ranks: impl Iterator<Item = u64>, row_bytes: usize) -> Result<()> {
+    let keys = Vec::from_iter(ranks.map(|rank| rank.wrapping_mul(0x9E37_79B9_7F4A_7C15).to_be_bytes()));
+    let mut rows = Vec::new();
+    state.resolve(&Vec::from_iter(keys.iter().map(|key| &key[..])), &mut rows)?;
+    for row in rows {
+        let count = state.get(row, 0).map_or(0, |old| old[0]);
+        state.set(row, 0, &vec![count.wrapping_add(1); row_bytes]);
+    }
+    state.cut(false);
+    while state.maintain()? || state.is_congested() {
+        if state.is_congested() && !state.maintain()? {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+    Ok(())
+}
+
+fn snapshot(state: &mut State) -> Result<Snapshot> {
+    let mut ready = Box::pin(state.snapshot().ready());
+    loop {
+        if let Some(snapshot) = ready.as_mut().now_or_never() {
+            return snapshot;
+        } else if !state.maintain()? {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+/// The size of each file under `dir`, by inode, and whether a snapshot has it.
+fn files(dir: &Path, found: &mut HashMap<u64, (u64, bool)>) {
+    for entry in std::fs::read_dir(dir).into_iter().flatten().flatten() {
+        match entry.metadata() {
+            Ok(it) if it.is_dir() => files(&entry.path(), found),
+            Ok(it) => {
+                found.entry(it.ino()).or_insert((it.len(), false)).1 |= dir.to_string_lossy().contains("snapshot")
+            }
+            Err(_) => {}
+        }
+    }
+}
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let (load, disk) = (Load::parse(), tempfile::tempdir()?);
+    let size_bytes = load.keys as usize * load.row_bytes;
+    let mut state = State::create(&Pool::new(size_bytes / load.times_memory)?, disk.path().join("state"));
+    let began = Instant::now();
+    for first in (1..=load.keys).step_by(STEP_ROWS as usize) {
+        write(&mut state, first..first + STEP_ROWS, load.row_bytes)?;
+    }
+    let loaded_per_second = load.keys as f64 / began.elapsed().as_secs_f64();
+
+    // The continuous power law that approximates Zipf's, with an exponent of 0.8.
+    let mut random = 1u64;
+    let mut ranks = std::iter::repeat_with(|| {
+        random = random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        ((random >> 11) as f64 / (1u64 << 53) as f64 * ((load.keys as f64).powf(0.2) - 1.0) + 1.0).powi(5) as u64
+    });
+    let (mut held, mut known) = (VecDeque::from([snapshot(&mut state)?]), HashMap::new());
+    files(disk.path(), &mut known);
+    let (mut used, mut uploaded, mut times) = (Vec::new(), Vec::new(), Vec::new());
+    let steps = load.keys * load.interval_permille / 1000 / STEP_ROWS;
+    for _ in 0..load.checkpoints {
+        let (began, mut found) = (Instant::now(), HashMap::new());
+        for step in 0..steps {
+            write(&mut state, ranks.by_ref().take(STEP_ROWS as usize), load.row_bytes)?;
+            let due = Duration::from_millis(load.interval_ms * (step + 1) / steps);
+            std::thread::sleep(due.saturating_sub(began.elapsed()));
+        }
+        held.push_back(snapshot(&mut state)?);
+        times.push(began.elapsed().as_secs_f64());
+        files(disk.path(), &mut found);
+        used.push(found.values().map(|(size_bytes, _)| size_bytes).sum::<u64>() as f64 / size_bytes as f64);
+        found.retain(|_, (_, is_held)| *is_held);
+        let new = found.iter().filter(|(inode, file)| known.get(inode) != Some(file));
+        uploaded.push(new.map(|(_, (size_bytes, _))| size_bytes).sum::<u64>() as f64 / size_bytes as f64);
+        known = found;
+        held.drain(..=held.len() - SNAPSHOTS_HELD);
+    }
+    let updates = (steps * STEP_ROWS) as f64;
+    let [(used, most_used), (uploaded, most_uploaded), (time, longest)] = [used, uploaded, times]
+        .map(|all| (all.iter().sum::<f64>() / all.len() as f64, all.into_iter().fold(0.0, f64::max)));
+    println!(
+        "loaded {loaded_per_second:.0}/s, updated {:.0}/s (least {:.0}); as shares of the state: disk {used:.2} (most \
+         {most_used:.2}), new in a checkpoint {uploaded:.3} (most {most_uploaded:.3})",
+        updates / time,
+        updates / longest
+    );
+    // RocksDB closes in the background, and must not be doing so as the process ends.
+    drop((state, held));
+    while disk.path().read_dir()?.next().is_some() {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    Ok(())
+}
