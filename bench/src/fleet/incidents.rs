@@ -4,6 +4,8 @@ use super::apart::Untouched;
 use super::desk::Desk;
 use super::plan::{Plan, Port};
 use super::requests::Requests;
+use super::storage::{Storage, StorageReport};
+use super::usage::Readings;
 use crate::clock::{SECOND_US, Span, micros, millis, now_us};
 use crate::rig::{Status, Watcher};
 use crate::waits::Timeline;
@@ -27,10 +29,11 @@ pub struct Lookout {
     /// How often a worker has dropped out of the status.
     pub evictions: u64,
     pub requests: Requests,
+    pub storage: Storage,
     /// Every change in how the job was, and when it was noticed.
     changes: Vec<(u64, Health)>,
-    /// When each checkpoint was seen to be complete.
-    checkpoints_us: Vec<u64>,
+    /// From when each checkpoint began until it was seen to be complete. One that began under another leader is from 0.
+    checkpoints: Vec<Span>,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -54,10 +57,16 @@ pub struct Incident {
     pub apart_from_broker: Vec<Untouched>,
     /// From its start until the status last turned to running and protected.
     pub protected_again_ms: Option<f64>,
+    /// From its start until a checkpoint was next complete, and until one was that had begun after its start.
+    pub next_checkpoint_ms: Option<f64>,
+    pub next_new_checkpoint_ms: Option<f64>,
     pub evictions: u64,
     pub takeovers: u64,
     pub rollbacks: u64,
     pub changed_leader: bool,
+    /// Until it was over, or until that new checkpoint if that was later.
+    #[serde(flatten)]
+    pub storage: StorageReport,
 }
 
 /// Asks every coordinator for the status, for good. Spares refuse, and a deposed leader's epoch is behind.
@@ -87,7 +96,10 @@ impl Lookout {
         }
         self.evictions += self.status.workers.iter().filter(|it| status.worker(&it.name).is_err()).count() as u64;
         self.requests.note(now_us(), &status);
-        self.checkpoints_us.extend((self.status.checkpoints..status.checkpoints).map(|_| now_us()));
+        self.storage.note(now_us(), &status);
+        let from_us =
+            status.last_checkpoint.and_then(|it| it.duration_ms).map_or(0, |ms| now_us().saturating_sub(ms * 1000));
+        self.checkpoints.extend((self.status.checkpoints..status.checkpoints).map(|_| Span::since(from_us)));
         self.status = status;
         let Status { takeovers, rollbacks, .. } = self.status;
         let leader = self.status.leader().map(|leader| leader.name.clone()).unwrap_or_default();
@@ -106,7 +118,7 @@ impl Lookout {
     }
 
     pub fn checkpoints_during(&self, span: Span) -> usize {
-        self.checkpoints_us.iter().filter(|at_us| span.contains(**at_us)).count()
+        self.checkpoints.iter().filter(|it| span.contains(it.until_us)).count()
     }
 
     /// The share of `span` in which the job was running and protected.
@@ -133,11 +145,17 @@ impl Lookout {
         spans
     }
 
-    pub fn incident(&self, desk: &Desk, span: Span, load_from_us: u64) -> Incident {
+    pub fn incident(&self, desk: &Desk, readings: &Readings, span: Span, load_from_us: u64) -> Incident {
         let seen = Span { until_us: span.until_us + SECOND_US, ..span };
         let (before, after) = (self.health_at(span.from_us), self.health_at(span.until_us));
         let last_change = self.changes.iter().rfind(|(at_us, _)| span.contains(*at_us));
+        let next_us = self.checkpoints.iter().map(|it| it.until_us).find(|until_us| *until_us > span.from_us);
+        let next_new_us = self.checkpoints.iter().find(|it| it.from_us > span.from_us).map(|it| it.until_us);
+        let aftermath = Span { until_us: next_new_us.unwrap_or(0).max(span.until_us) + SECOND_US, ..span };
         Incident {
+            next_checkpoint_ms: next_us.map(|at_us| millis(at_us - span.from_us)),
+            next_new_checkpoint_ms: next_new_us.map(|at_us| millis(at_us - span.from_us)),
+            storage: self.storage.report(readings, aftermath),
             at_unix_ms: span.from_us / 1000,
             at_seconds: millis(span.from_us.saturating_sub(load_from_us) / 1000),
             worst_wait_ms: millis(desk.timeline.during(seen).worst_us()),

@@ -85,6 +85,9 @@ impl Judge {
 
     /// Follows the steps, and cuts them short if the engine falls too far behind.
     fn load(&self, timetable: &mut Timetable) -> Result<()> {
+        if self.plan.preload {
+            self.preload(timetable)?;
+        }
         let workload = timetable.workload(&self.plan)?;
         while now_us() < timetable.load.until_us {
             self.desk.lock().timetable = Some(*timetable);
@@ -96,6 +99,28 @@ impl Judge {
                 timetable.load.until_us = now_us() + NOTICE_US;
             }
         }
+        Ok(())
+    }
+
+    /// Puts off the second step for as long as the engine needs for the first. A backlog does no harm there.
+    fn preload(&self, timetable: &mut Timetable) -> Result<()> {
+        let (mut last_seen, mut last_progress) = (0, Instant::now());
+        while last_seen < self.plan.shape.cards {
+            // The next look is a second away.
+            timetable.prolong_first_step(&self.plan, now_us() + NOTICE_US + SECOND_US);
+            self.desk.lock().timetable = Some(*timetable);
+            self.narrate_a_second(timetable)?;
+            let seen = self.desk.lock().seen();
+            if seen > last_seen {
+                (last_seen, last_progress) = (seen, Instant::now());
+            }
+            ensure!(last_progress.elapsed() < PATIENCE, "the preload has stopped at {seen} cards");
+        }
+        let next_us = timetable.steps(&self.plan)[0].1.until_us;
+        eprintln!(
+            "every card is loaded, and the next step begins at Unix time {:.1}",
+            next_us as f64 / SECOND_US as f64
+        );
         Ok(())
     }
 
@@ -160,6 +185,7 @@ impl Judge {
                 kafka_per_second: lookout.requests.per_second(span),
                 payments_per_core_second: per_core as u64,
                 usage,
+                storage: lookout.storage.report(&self.readings, span),
             }
         };
         let steps: Vec<_> = timetable.steps(plan).into_iter().map(step).collect();
@@ -180,7 +206,7 @@ impl Judge {
             rollbacks: lookout.status.rollbacks,
             checkpoints: lookout.status.checkpoints,
             steps,
-            incidents: disturbances.map(|span| lookout.incident(&desk, span, run.from_us)).collect(),
+            incidents: disturbances.map(|span| lookout.incident(&desk, &self.readings, span, run.from_us)).collect(),
             ..Report::default()
         };
         for (name, count) in lookout.status.workers.iter().flat_map(|worker| &worker.counters) {
@@ -191,7 +217,9 @@ impl Judge {
 
     /// Has the closing payments sent, at the highest rate that was achieved, and then judges all.
     fn close(&self, mut timetable: Timetable, report: &mut Report) -> Result<()> {
-        let achieved = report.steps.iter().map(|step| step.pace.rate.min(step.pace.achieved_rate));
+        // A preload finds no rows on disk, so its rate may be far more than the engine can take later.
+        let achieved =
+            report.steps.iter().skip(self.plan.preload.into()).map(|step| step.pace.rate.min(step.pace.achieved_rate));
         timetable.closing =
             Some((now_us() + NOTICE_US, achieved.filter(|&rate| rate > 0).max().unwrap_or(self.plan.steps[0].rate)));
         eprintln!("sending the closing payments");

@@ -17,6 +17,7 @@ mod requests;
 mod sender;
 mod series;
 mod shared;
+mod storage;
 mod timetable;
 mod usage;
 mod wire;
@@ -86,7 +87,7 @@ impl Fleet {
             fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
         }
 
-        let meter = Meter::start(&host, plan.judge_address()?)?;
+        let meter = Meter::start(&host, &dir, plan.judge_address()?)?;
         let machine = Arc::new(Machine { plan: plan.clone(), host, dir, logs, meter, unmended: Default::default() });
         let (end, ended) = mpsc::channel();
         if plan.run.is_some() {

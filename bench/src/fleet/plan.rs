@@ -51,7 +51,7 @@ pub struct Plan {
     /// The load, as RATE:DURATION for each step, such as 100000:10s 200000:60s
     #[arg(long, required = true, num_args = 1..)]
     pub steps: Vec<Step>,
-    /// The first step sends one payment for every card, and is quiet for the rest of its time
+    /// The first step sends one payment for every card, and is quiet for the rest of its time. It lasts until all are answered
     #[arg(long)]
     pub preload: bool,
     /// Skip the rest of the steps once this much of the load is unanswered

@@ -68,6 +68,7 @@ impl Machine {
 
     pub fn worker(&self, place: usize) -> Result<()> {
         let name = format!("worker-{}", place + 1);
+        self.meter.watch_folder(&name, self.engine_dir().join(&name));
         self.supervise(&name, &mut self.kestrel("worker", &name, place)?)
     }
 

@@ -2,6 +2,7 @@
 
 use super::apart::Untouched;
 use super::incidents::Incident;
+use super::storage::StorageReport;
 use super::usage::Usage;
 use crate::clock::{Span, millis};
 use crate::rig::Recovery;
@@ -72,6 +73,8 @@ pub struct StepReport {
     pub payments_per_core_second: u64,
     #[serde(flatten)]
     pub usage: Usage,
+    #[serde(flatten)]
+    pub storage: StorageReport,
 }
 
 /// How the output kept up with a rate.

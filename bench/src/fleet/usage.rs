@@ -38,8 +38,11 @@ pub struct Usage {
     pub broker_cores: Spread,
     /// The process that runs a machine's clients.
     pub client_cores: Spread,
+    pub client_resident_mib: Spread,
     /// How busy the machines of each role were, from 0 to 1. This shows where the limit lies.
     pub busy: BTreeMap<String, Spread>,
+    /// The least room that any machine of each role had on its disk.
+    pub least_free_disk_mib: BTreeMap<String, Option<u64>>,
 }
 
 impl Readings {
@@ -60,6 +63,16 @@ impl Readings {
         let delay_us = |(arrived_us, reading): &(u64, Reading)| arrived_us.wrapping_sub(reading.at_us) as i64;
         let hosts = self.0.lock();
         hosts.values().filter_map(|it| it.iter().map(delay_us).min()).map(i64::unsigned_abs).max().unwrap_or(0)
+    }
+
+    /// The most that each worker's folder took.
+    pub fn most_disk_bytes(&self, span: Span) -> BTreeMap<String, u64> {
+        let (hosts, mut most) = (self.0.lock(), BTreeMap::<String, u64>::new());
+        let readings = hosts.values().flatten().filter(|(arrived_us, _)| span.contains(*arrived_us));
+        for (worker, &size_bytes) in readings.flat_map(|(_, reading)| &reading.folders) {
+            most.entry(worker.clone()).and_modify(|most| *most = size_bytes.max(*most)).or_insert(size_bytes);
+        }
+        most
     }
 
     pub fn usage(&self, plan: &Plan, span: Span) -> Usage {
@@ -94,6 +107,10 @@ impl Readings {
             });
             (format!("{role:?}").to_lowercase(), share)
         };
+        let least_free = |&role: &Role| {
+            let free_mib = plan.hosts(role).iter().flat_map(during).map(|reading| reading.free_disk_bytes >> 20);
+            (format!("{role:?}").to_lowercase(), free_mib.min())
+        };
         let (worker_cores, coordinator_cores) =
             (cores(Role::Worker, "worker"), cores(Role::Coordinator, "coordinator"));
         let engine_cores =
@@ -110,7 +127,12 @@ impl Readings {
             client_cores: of_hosts(Role::Client, &|_, _, readings| {
                 per_second(readings, |it| Some(it.processes.get("clients")?.cpu_us)) / SECOND_US as f64
             }),
+            client_resident_mib: of_hosts(Role::Client, &|_, _, readings| {
+                let sizes = readings.iter().filter_map(|it| it.processes.get("clients"));
+                sizes.map(|it| it.resident_bytes >> 20).max().unwrap_or(0) as f64
+            }),
             busy: Role::value_variants().iter().map(busy).collect(),
+            least_free_disk_mib: Role::value_variants().iter().map(least_free).collect(),
         }
     }
 }
@@ -127,10 +149,10 @@ fn per_second(readings: &[&Reading], total: impl Fn(&Reading) -> Option<u64>) ->
 }
 
 impl Spread {
-    fn of(figures: impl Iterator<Item = f64>) -> Spread {
+    pub fn of(figures: impl Iterator<Item = f64>) -> Spread {
         let (count, sum, most) =
             figures.fold((0.0, 0.0, 0.0), |(count, sum, most), it| (count + 1.0, sum + it, it.max(most)));
-        Spread { mean: round(sum / count), most: round(most) }
+        Spread { mean: round(sum / f64::max(count, 1.0)), most: round(most) }
     }
 }
 

@@ -19,10 +19,18 @@ pub struct Status {
     pub handovers: u64,
     pub epoch: u64,
     pub checkpoints: u64,
+    pub last_checkpoint: Option<Checkpoint>,
     pub refused_commits: u64,
     pub workers: Vec<Worker>,
     pub coordinators: Vec<Coordinator>,
     pub recoveries: Vec<Recovery>,
+}
+
+/// A complete checkpoint.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Checkpoint {
+    pub duration_ms: Option<u64>,
 }
 
 /// A worker that is up.
