@@ -7,6 +7,7 @@ import { bytes, counted, duration, short, sum, whole } from "./format.js";
 const TONES = { running: "good", failed: "bad", stopped: "calm", cancelled: "calm" };
 /** A commit delay older than this is no longer the present one. */
 const FRESH_MS = 5000;
+const TASKS_SHOWN = 6;
 
 export function showSummary({ status, history, chosen }) {
   const state = status.state.replace("-", " ");
@@ -68,7 +69,7 @@ export function showNotices({ status, chosen, trouble, killTrouble }) {
     killTrouble && html("p.notice.warn", killTrouble),
     status?.error && html("p.notice.bad", html("b", "The job has stopped: "), status.error),
     status?.warnings.map((warning) => html("p.notice.warn", html("b", "Warning: "), warning)),
-    status?.progress.map(progress),
+    status?.progress.map((all) => progress(all, status)),
     status?.waivers.length > 0 && waivers(status.waivers, chosen.waivers),
   );
 }
@@ -97,11 +98,26 @@ function explain(error) {
   return ["This coordinator is a spare. The leader is at ", link, "."];
 }
 
-function progress({ work, tasks, done, total }) {
-  const [what, amount] = {
-    restore: [`Restoring ${counted(tasks, "task")}`, `${bytes(done)} of ${bytes(total)}`],
-    replay: [`Replaying ${counted(tasks, "task")}`, `${whole(done)} of ${counted(total, "step")}`],
-    copy: [`Copying state to ${counted(tasks, "new standby")}`, `${bytes(done)} of ${bytes(total)}`],
-  }[work];
-  return html("p.notice.progress", html("b", what), bar(total && (100 * done) / total), total > 0 && amount);
+/** One kind of slow work, and under it the tasks that have the longest to go. */
+function progress(all, { task_progress, vertices }) {
+  const what = {
+    restore: `Restoring ${counted(all.tasks, "task")}`,
+    replay: `Replaying ${counted(all.tasks, "task")}`,
+    copy: `Copying state to ${counted(all.tasks, "new standby")}`,
+    "catch-up": `Bringing ${counted(all.tasks, "new standby")} up to date`,
+  }[all.work];
+  const tasks = task_progress.filter(({ work }) => work === all.work).slice(0, TASKS_SHOWN);
+  const name = ({ vertex, index, worker }) => html("span", `${vertices[vertex]?.stages[0]} ${index} on ${worker}`);
+  return html(
+    "div.notice.progress",
+    [html("b", what), amount(all)].flat(),
+    tasks.flatMap((task) => [name(task), ...amount(task)]),
+    all.tasks > tasks.length && html("span", `and ${whole(all.tasks - tasks.length)} more`),
+  );
+}
+
+function amount({ work, done, total, seconds_left }) {
+  const size = work === "replay" ? `${whole(done)} of ${counted(total, "step")}` : `${bytes(done)} of ${bytes(total)}`;
+  const left = Number.isFinite(seconds_left) ? `about ${duration(1000 * Math.max(seconds_left, 1))} left` : "";
+  return [bar(total && (100 * done) / total), html("span", total > 0 ? size : "starting"), html("span", left)];
 }

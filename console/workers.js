@@ -43,7 +43,8 @@ function rows(workers, chosen) {
     "#Primaries": (worker) => countOf(worker, "primary"),
     "#Standbys": (worker) => [joining(countOf(worker, "joining")), countOf(worker, "standby")],
     "#State in memory": ({ counters }) => bytes(counters.state_memory_bytes ?? 0),
-    "#On disk": ({ counters }) => bytes(counters.state_disk_bytes ?? 0),
+    "#On disk": ({ counters }) => bytes(counters.disk_used_bytes ?? 0),
+    "#Disk free": ({ counters }) => bytes(counters.disk_free_bytes ?? 0),
   };
   return table(columns, workers, ({ name }) => ({ "data-worker": name, is: name === chosen.worker && "chosen" }));
 }

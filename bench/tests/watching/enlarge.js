@@ -22,8 +22,9 @@ function enlarge(status) {
       workers[(index + 4 * vertex + 4) % WORKERS].tasks.push({ vertex, index, role });
     }
   }
-  const progress = [{ work: "copy", tasks: 7, done: 3e9, total: 8e9 }];
-  return { ...status, workers, progress, protected: false };
+  const progress = [{ work: "copy", tasks: 7, done: 3e9, total: 8e9, seconds_left: 140 }];
+  const copy = (index) => ({ work: "copy", worker: `worker-${index + 5}`, vertex: 0, index, done: 3e9 / 7, total: 8e9 / 7, seconds_left: 140 });
+  return { ...status, workers, progress, task_progress: [0, 97, 194, 291, 388, 485, 582].map(copy), protected: false };
 }
 
 function mischief(history) {

@@ -261,6 +261,19 @@ pub struct Effort {
     pub is_behind: bool,
     /// The thousandths of a core that each primary cost.
     pub tasks: Vec<(TaskId, u16)>,
+    /// The bytes in each primary's rows.
+    pub sizes: Vec<(TaskId, u64)>,
+    /// Its disk, if that has a limit.
+    pub disk: Option<Disk>,
+}
+
+/// A worker's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disk {
+    /// What its copies of tasks may take: what it uses and what is free, less what it keeps in hand.
+    pub capacity_bytes: u64,
+    /// So little is free that it takes no more changes, which holds up the job.
+    pub is_full: bool,
 }
 
 /// From the leading coordinator to a worker.

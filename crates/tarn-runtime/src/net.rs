@@ -117,7 +117,7 @@ pub(crate) struct Readings {
     pub tasks: BTreeMap<TaskId, (u64, Load)>,
     /// Those of its live primaries that read input or go by event time.
     pub positions: BTreeMap<TaskId, TaskPosition>,
-    pub progress: Vec<Progress>,
+    pub progress: Vec<(TaskId, Progress)>,
     pub commit_delays: Delays,
     /// The size of each part that it has uploaded, and its checkpoint.
     pub uploads: Vec<(Tick, u64)>,

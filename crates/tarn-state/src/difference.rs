@@ -9,10 +9,10 @@
 use crate::error::{Error, Result};
 use crate::pool::Pool;
 use crate::record;
-use crate::sealed;
 use crate::snapshot::Snapshot;
 use crate::state::State;
 use crate::store::{self, Scan};
+use crate::{Transfer, sealed};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::io::{Read, Write};
@@ -115,16 +115,17 @@ fn answer(question: &Question, scan: &mut Scan<'_>, to: &mut impl Write) -> Resu
 
 impl State {
     /// Takes over the files that a state [left](State::leave) in `dir`, and makes their rows exactly those of the
-    /// snapshot at the other end of `stream`. Blocks.
+    /// snapshot at the other end of `stream`. Keeps `transfer` up to date with the rows compared. Blocks.
     ///
     /// After an error the files are gone. An [`Error::Disk`] may then only mean that they were damaged.
-    pub fn mend(pool: &Pool, dir: PathBuf, stream: &mut (impl Read + Write)) -> Result<State> {
+    pub fn mend(pool: &Pool, dir: PathBuf, stream: &mut (impl Read + Write), transfer: &Transfer) -> Result<State> {
         let (mut state, as_found) = State::open_leftover(pool, dir)?;
         // Damage that no scan meets would otherwise end one process after another.
         let (outcome, checked) = mpsc::sync_channel(1);
         pool.write_in_background(move || _ = outcome.send(as_found.check()));
         let rocks = state.rocks();
         let mut scan = rocks.scan();
+        transfer.begin(state.stats().size_bytes);
         let mut next = Some(describe(&mut scan)?);
         while let Some((question, deletions)) = next {
             sealed::send(stream, &question)?;
@@ -142,6 +143,7 @@ impl State {
                     break;
                 }
             }
+            transfer.advance(question.spans.iter().map(|span| span.size_bytes).sum());
         }
         checked.recv().unwrap_or(Err(Error::Abandoned))?;
         state.settle()

@@ -4,13 +4,15 @@ use super::counted;
 use crate::client::Target;
 use anyhow::{Context, Result};
 use axum::http::Method;
+use bytesize::ByteSize;
 use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
 use tarn_runtime::status::{
-    PartitionName, Recovery, StageTime, Status, TaskRole, VertexStatus, WaiverStatus, WorkerStatus,
+    PartitionName, Recovery, StageTime, Status, TaskProgress, TaskRole, VertexStatus, WaiverStatus, WorkerStatus,
 };
 
 const RECOVERIES_SHOWN: usize = 5;
+const TASKS_SHOWN: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -36,7 +38,7 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
     if let Some(error) = &status.error {
         writeln!(out, "error: {error}")?;
     }
-    status.progress.iter().try_for_each(|progress| writeln!(out, "{progress}"))?;
+    print_progress(out, status)?;
     if let Some(bottleneck) = &status.bottleneck {
         writeln!(out, "bottleneck: {}", bottleneck.words)?;
     }
@@ -62,10 +64,11 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
             .map(|role| worker.tasks.iter().filter(|task| task.role == role).count());
         let joining = if joining > 0 { format!(", {joining} joining") } else { String::new() };
         let leaving = if worker.leaving { ", leaving" } else { "" };
+        let disk = describe_disk(worker).unwrap_or_default();
         let WorkerStatus { name, pid, busy_percent, .. } = worker;
         writeln!(
             out,
-            "{name:width$}  pid {pid:<7}  {busy_percent:>3}% busy  {primary} primary, {standby} standby{joining}{leaving}"
+            "{name:width$}  pid {pid:<7}  {busy_percent:>3}% busy  {primary} primary, {standby} standby{joining}{leaving}{disk}"
         )?;
     }
     for WaiverStatus { at_unix_ms, error, checkpoint, losses } in &status.waivers {
@@ -77,6 +80,28 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
         print_recovery(out, recovery)?;
     }
     Ok(())
+}
+
+/// Each kind of slow work, and under it the tasks that have the longest to go.
+fn print_progress(out: &mut impl Write, status: &Status) -> io::Result<()> {
+    for sum in &status.progress {
+        writeln!(out, "{sum}")?;
+        let tasks = status.task_progress.iter().filter(|it| it.progress.work == sum.work);
+        for TaskProgress { worker, vertex, index, progress } in tasks.take(TASKS_SHOWN) {
+            let stage = status.vertices.get(*vertex).and_then(|it| it.stages.first()).map_or("", String::as_str);
+            writeln!(out, "  {stage} {index} on {worker}: {}", progress.amount().unwrap_or("starting".into()))?;
+        }
+        if let Some(more @ 1..) = (sum.tasks as usize).checked_sub(TASKS_SHOWN) {
+            writeln!(out, "  and {more} more, which --json lists")?;
+        }
+    }
+    Ok(())
+}
+
+fn describe_disk(worker: &WorkerStatus) -> Option<String> {
+    let size = |name| worker.counters.get(name).copied().map(ByteSize);
+    let (primaries, used, free) = (size("primary_bytes")?, size("disk_used_bytes")?, size("disk_free_bytes")?);
+    Some(format!("; primaries {primaries}, disk {used} used and {free} free"))
 }
 
 fn print_vertex(out: &mut impl Write, vertex: &VertexStatus) -> io::Result<()> {

@@ -6,9 +6,10 @@ use super::{Desk, Process};
 use crate::program::PlannedVertex;
 use crate::retry;
 use crate::status::{
-    Bottleneck, CoordinatorStatus, JobState, Progress, Status, TaskRole, TaskStatus, VertexStatus, WaiverStatus,
-    WorkerStatus, find_slowest_partitions, stalled_watermarks,
+    Bottleneck, CoordinatorStatus, JobState, Progress, Status, TaskProgress, TaskRole, TaskStatus, VertexStatus,
+    WaiverStatus, WorkerStatus, find_slowest_partitions, stalled_watermarks,
 };
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_connectors::certificates;
 use tarn_protocol::{Course, Epoch, Member, Record, TaskId, VertexId, WorkerId};
@@ -19,6 +20,8 @@ pub(super) struct View {
     /// The parts of the status that do not grow with the job.
     outline: Status,
     record: Record,
+    /// Of each task.
+    sizes_bytes: Vec<u64>,
     measures: BTreeMap<WorkerId, Measures>,
 }
 
@@ -43,7 +46,7 @@ impl Desk {
             ..Status::default()
         };
         let measures = self.lines.iter().map(|(worker, line)| (*worker, line.measures.clone())).collect();
-        View { outline, record: record.clone(), measures }
+        View { outline, record: record.clone(), sizes_bytes: self.coordinator.sizes_bytes().to_vec(), measures }
     }
 
     /// Each trouble once, however many processes have it.
@@ -81,7 +84,7 @@ impl View {
     /// Of a job that was not let in.
     pub fn of_refusal(reason: String) -> View {
         let outline = Status { state: JobState::Failed, error: Some(reason), ..Status::default() };
-        View { outline, record: Record::default(), measures: BTreeMap::new() }
+        View { outline, record: Record::default(), sizes_bytes: Vec::new(), measures: BTreeMap::new() }
     }
 
     pub fn status(mut self, process: &Process) -> Status {
@@ -92,6 +95,7 @@ impl View {
         let mut vertices = vertices(process, &workers);
         self.add_positions(process, &mut vertices);
         self.outline.warnings.extend(stalled_watermarks(&vertices));
+        let task_progress = self.task_progress(process);
         let status = Status {
             job: process.job.plan.name.clone(),
             logic: process.job.identity.logic_id(),
@@ -99,12 +103,26 @@ impl View {
             tolerate,
             certificate_expiry_unix_seconds: first_certificate_expiry(&workers),
             vertices,
-            progress: Progress::sum(self.measures.values().flat_map(|it| it.readings.progress.iter().copied())),
+            progress: Progress::sum(task_progress.iter().map(|it| it.progress)),
+            task_progress,
             workers,
             coordinators: coordinators(process),
             ..self.outline
         };
         Status { bottleneck: Bottleneck::of(&status).filter(|_| is_running), ..status }
+    }
+
+    fn task_progress(&self, process: &Process) -> Vec<TaskProgress> {
+        let mut all = Vec::new();
+        for member in &self.record.assignment.members {
+            let works = self.measures.get(&member.id).into_iter().flat_map(|it| &it.readings.progress);
+            for &(task, progress) in works.filter(|(task, _)| task.index() < process.job.topology.task_count()) {
+                let (vertex, index) = process.job.topology.locate(task);
+                all.push(TaskProgress { worker: member.name.clone(), vertex: vertex.0, index, progress });
+            }
+        }
+        all.sort_by_key(|it| Reverse((it.progress.seconds_left, it.progress.total)));
+        all
     }
 
     fn add_positions(&self, process: &Process, vertices: &mut [VertexStatus]) {
@@ -157,6 +175,7 @@ impl View {
             role,
             incarnation: since.0,
             records: records.unwrap_or(0),
+            size_bytes: self.sizes_bytes.get(task.index()).copied().unwrap_or(0),
             load,
         }
     }

@@ -13,7 +13,7 @@ pub use graph::{Load, Outline, Output, VertexStatus};
 pub use history::{Checkpoint, CommitDelay, Excerpt, History, LoggedError};
 pub use positions::{PartitionName, PartitionStatus, StageTime};
 pub(crate) use positions::{PartitionPosition, QUIET_AFTER, TaskPosition, find_slowest_partitions, stalled_watermarks};
-pub use progress::{Progress, Work};
+pub use progress::{Progress, TaskProgress, Work};
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -61,6 +61,8 @@ pub struct Status {
     pub bottleneck: Option<Bottleneck>,
     /// The restores, replays and copies that are under way.
     pub progress: Vec<Progress>,
+    /// The same for each task, with those first that have the longest to go.
+    pub task_progress: Vec<TaskProgress>,
     /// The times from a sink's step until its output was committed, under this leader.
     pub commit_delays: Delays,
     /// The present time between ticks, and so between commits. It rises above `tick-interval` when `finality_us` does.
@@ -144,6 +146,9 @@ pub struct TaskStatus {
     /// How many records a primary has taken in since it was appointed, replayed ones included.
     #[serde(default)]
     pub records: u64,
+    /// About how large the task's rows are.
+    #[serde(default)]
+    pub size_bytes: u64,
     /// How hard a primary is working, once it has started.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub load: Option<Load>,

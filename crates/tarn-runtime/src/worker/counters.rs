@@ -81,6 +81,12 @@ counters! {
     ;
     state_memory_bytes,
     state_disk_bytes,
+    /// About how large its primaries' rows are, wherever they are, without stale versions.
+    primary_bytes,
+    /// All that its folder takes, with hard links counted once.
+    disk_used_bytes,
+    /// What is left on that disk.
+    disk_free_bytes,
     /// Complete cuts that standbys have yet to apply.
     standby_lag_bytes,
     sent_log_disk_bytes,

@@ -66,6 +66,7 @@ impl Meter {
             lost_percent: (100.0 * loss) as u8,
             is_behind,
             tasks: stepping.into_iter().map(|(task, time)| (task, permille(time))).collect(),
+            ..Effort::default()
         }
     }
 }

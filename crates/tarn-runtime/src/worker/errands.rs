@@ -18,7 +18,7 @@ use tarn_state::{Checkpoints, State, Transfer};
 
 /// Rule 9: loads the checkpoint and the ledger side by side.
 pub(super) async fn restore(process: Arc<Process>, instance: Instance, primary: Role, checkpoint: Tick, replays: bool) {
-    let transfer = process.tray.lock().begin(Work::Restore);
+    let transfer = process.tray.lock().begin(primary.task, Work::Restore);
     let store = instance.stores.ledger.clone();
     // Every commit will wait for the connection that this opens.
     let ledger = run_on(&process.stores, async move {

@@ -6,7 +6,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 /// With less free than this, a worker would only take on roles in order to fail at them.
-const FREE_BYTES_MIN: u64 = 8 << 20;
+pub(super) const FREE_BYTES_MIN: u64 = 8 << 20;
 const RUN_PREFIX: &str = "run-";
 
 /// Locks `dir`, and makes a folder in it for this process. Those of earlier ones go in the background, less their
@@ -36,7 +36,7 @@ pub(super) fn claim(dir: &Path) -> Result<(PathBuf, Leftovers, File)> {
     Ok((own, leftovers, lock))
 }
 
-fn free_bytes(dir: &Path) -> Result<u64> {
+pub(super) fn free_bytes(dir: &Path) -> Result<u64> {
     let disk = rustix::fs::statvfs(dir)?;
     Ok(disk.f_bavail * disk.f_frsize)
 }

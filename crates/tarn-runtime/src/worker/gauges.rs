@@ -4,17 +4,18 @@
 
 use super::Process;
 use super::excerpts;
+use super::forecasts::Forecasts;
 use super::holding::Holding;
 use crate::logs;
 use crate::net::Readings;
-use crate::status::{Delays, Load, Progress, Work};
+use crate::status::{Delays, Load, Work};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tarn_protocol::worker::{Activity, Pushback};
-use tarn_protocol::{Role, Tick, Worker};
+use tarn_protocol::{Role, TaskId, Tick, Worker};
 use tarn_state::Transfer;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
@@ -25,16 +26,16 @@ const FRAMES_KEPT: usize = 8;
 /// What the worker's other threads leave for the next readings.
 #[derive(Default)]
 pub(super) struct Tray {
-    transfers: Vec<(Work, Weak<Transfer>)>,
+    transfers: Vec<(TaskId, Work, Weak<Transfer>)>,
     uploads: Vec<(Tick, u64)>,
     committed: VecDeque<Bytes>,
 }
 
 impl Tray {
     /// The work counts as under way until the result is dropped.
-    pub fn begin(&mut self, work: Work) -> Arc<Transfer> {
+    pub fn begin(&mut self, task: TaskId, work: Work) -> Arc<Transfer> {
         let transfer = Arc::default();
-        self.transfers.push((work, Arc::downgrade(&transfer)));
+        self.transfers.push((task, work, Arc::downgrade(&transfer)));
         transfer
     }
 
@@ -47,12 +48,13 @@ impl Tray {
         self.committed.drain(..self.committed.len().saturating_sub(FRAMES_KEPT));
     }
 
-    fn progress(&mut self) -> Vec<Progress> {
-        self.transfers.retain(|(_, transfer)| transfer.strong_count() > 0);
-        let read = |(work, transfer): &(Work, Weak<Transfer>)| {
+    /// What each has done, and its total.
+    fn progress(&mut self) -> Vec<(TaskId, Work, u64, u64)> {
+        self.transfers.retain(|(.., transfer)| transfer.strong_count() > 0);
+        let read = |(task, work, transfer): &(TaskId, Work, Weak<Transfer>)| {
             let transfer = transfer.upgrade()?;
             let (done, total) = (transfer.done_bytes.load(Relaxed), transfer.total_bytes.load(Relaxed));
-            Some(Progress { work: *work, tasks: 1, done: done.min(total), total })
+            Some((*task, *work, done.min(total), total))
         };
         self.transfers.iter().filter_map(read).collect()
     }
@@ -63,6 +65,7 @@ pub(super) struct Gauges {
     sampled_at: Instant,
     busy: f64,
     tasks: BTreeMap<Role, TaskGauge>,
+    forecasts: Forecasts,
     pub commit_delays: Delays,
 }
 
@@ -79,8 +82,8 @@ struct TaskGauge {
 
 impl Gauges {
     pub fn start() -> Gauges {
-        let now = Instant::now();
-        Gauges { read_at: now, sampled_at: now, busy: 0.0, tasks: BTreeMap::new(), commit_delays: Delays::default() }
+        let (now, (tasks, forecasts, commit_delays)) = (Instant::now(), Default::default());
+        Gauges { read_at: now, sampled_at: now, busy: 0.0, tasks, forecasts, commit_delays }
     }
 
     /// Now and then, notes which primaries are pushed back, and takes them to have been so since the last time.
@@ -121,10 +124,12 @@ impl Gauges {
             let load = self.tasks.entry(*role).or_default().read(period, running.records, running.stepping);
             (role.task, (running.records, load))
         });
-        let replays = worker.activities().filter_map(|(_, activity)| match activity {
-            Activity::Replaying { done, total } => Some(Progress { work: Work::Replay, tasks: 1, done, total }),
+        let replays = worker.activities().filter_map(|(role, activity)| match activity {
+            Activity::Replaying { done, total } => Some((role.task, Work::Replay, done.min(total), total)),
             Activity::Waiting | Activity::Live(_) => None,
         });
+        let joining = holdings.iter().filter(|(_, it)| it.is_joining && it.state.is_some());
+        let backlogs = joining.map(|(role, it)| (role.task, Work::CatchUp, 0, it.unapplied.complete_bytes()));
         let position = |(role, it): (&Role, &Holding)| Some((role.task, it.running.as_ref()?.position()?));
         let mut tray = process.tray.lock();
         let (transfers, uploads) = (tray.progress(), std::mem::take(&mut tray.uploads));
@@ -134,7 +139,7 @@ impl Gauges {
             busy_percent: percent(self.busy),
             tasks: tasks.collect(),
             positions: holdings.iter().filter_map(position).collect(),
-            progress: replays.chain(transfers).collect(),
+            progress: self.forecasts.review(period, replays.chain(transfers).chain(backlogs)),
             commit_delays: std::mem::take(&mut self.commit_delays),
             uploads,
             errors: logs::take_errors(),

@@ -113,7 +113,11 @@ impl Hands {
 
     /// What keeps all of this worker's primaries from taking live steps.
     pub fn pushback(&self) -> Option<Pushback> {
-        if self.archive.is_full() { Some(Pushback::Disk) } else { self.needs_cut.then_some(Pushback::Cuts) }
+        if self.archive.is_full() || self.process.disk_space.is_full() {
+            Some(Pushback::Disk)
+        } else {
+            self.needs_cut.then_some(Pushback::Cuts)
+        }
     }
 
     fn sink(&mut self, role: Role) -> &mut Sink {
@@ -370,7 +374,7 @@ impl Driver for Hands {
     }
 
     fn is_behind(&mut self, standby: Role) -> bool {
-        self.holding(standby).is_behind()
+        self.holding(standby).is_behind() || self.process.disk_space.is_full()
     }
 
     fn archive(&mut self, primary: Role, channel: usize, first: u64, frames: Vec<Bytes>) {

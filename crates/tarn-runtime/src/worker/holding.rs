@@ -87,6 +87,11 @@ impl Holding {
         }
     }
 
+    /// The size of its rows, if it is a primary that has started.
+    pub fn primary_bytes(&self) -> Option<u64> {
+        self.running.as_ref().and(self.state.as_ref()).map(|state| state.stats().size_bytes)
+    }
+
     pub fn is_behind(&self) -> bool {
         self.unapplied.overdue_bytes() > if self.is_joining { JOINING_OVERDUE_BYTES_MAX } else { OVERDUE_BYTES_MAX }
     }

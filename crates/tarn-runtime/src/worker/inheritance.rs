@@ -64,7 +64,7 @@ impl Heir {
             let Ok(place) = sender.reserve().await else { break };
             tracing::info!("task {} takes its share of former task {} of {}", role.task, done + 1, forebears.len());
             let dir = state_dir(&process, role).with_extension(format!("former-{}", forebear.task));
-            let transfer = process.tray.lock().begin(Work::Restore);
+            let transfer = process.tray.lock().begin(primary.task, Work::Restore);
             let (state, part) = load(&process, &instance, forebear.task, checkpoint, dir, &transfer).await?;
             place.send((*forebear, state, memo_at_rest(&part)?));
         }

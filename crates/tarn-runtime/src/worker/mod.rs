@@ -8,10 +8,12 @@ mod archive;
 mod cadence;
 mod connection;
 pub(crate) mod counters;
+mod disk_space;
 mod effort;
 mod errands;
 mod excerpts;
 mod folder;
+mod forecasts;
 mod gauges;
 mod hands;
 mod headroom;
@@ -43,7 +45,7 @@ use crate::clock::Clock;
 use crate::job::Job;
 use crate::program::Program;
 use crate::settings::Settings;
-use crate::{net, threads};
+use crate::{net, retry, threads};
 use anyhow::Result;
 use parking_lot::Mutex;
 use std::path::PathBuf;
@@ -65,6 +67,7 @@ struct Process {
     clock: Clock,
     /// Where roles keep their files. It starts empty, but for leftovers.
     dir: PathBuf,
+    disk_space: disk_space::DiskSpace,
     pool: Pool,
     inbox: inbox::Inbox,
     counters: counters::Counters,
@@ -81,6 +84,12 @@ struct Process {
     stores: Handle,
     lookups: Handle,
     bulk: Handle,
+}
+
+impl Process {
+    fn warnings(&self) -> Vec<String> {
+        self.disk_space.warning().into_iter().chain(retry::warnings()).collect()
+    }
 }
 
 /// Runs a worker until it fails, or has been sent SIGTERM and has handed over its tasks.
@@ -105,6 +114,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let poll = mio::Poll::new()?;
     let (inbox, notes) = inbox::Inbox::new(&poll)?;
     let process = Arc::new(Process {
+        disk_space: disk_space::DiskSpace::new(&dir)?,
         pool: Pool::new(job.state_memory_bytes())?,
         snapshots: seeding::Snapshots::new(job.settings.rebuild_bytes_per_second),
         counters: counters::Counters::default(),
@@ -125,6 +135,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let woken = process.clone();
     process.pool.wake_with(move || woken.inbox.wake());
     steward::start(process.clone())?;
+    disk_space::watch(process.clone())?;
     process.lookups.block_on(async { program.warm_up() });
     let _listening = threads::Errand::start(&stores, listener::serve(process.clone(), listener));
     let _serving = process.job.settings.http.map(|address| http::start(process.clone(), address)).transpose()?;

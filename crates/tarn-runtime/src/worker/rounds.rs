@@ -28,9 +28,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 use tarn_connectors::certificates::first_expiry_unix_seconds;
-use tarn_protocol::message::Order;
+use tarn_protocol::message::{Effort, Order};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Record, Role, Time, Worker};
+use tarn_state::State;
 
 /// A round that writes to more links than this is followed by a longer wait, which bounds a worker's packets a second.
 const WRITES_PER_FLUSH_INTERVAL: u32 = 10;
@@ -229,7 +230,7 @@ impl Rounds {
         let record = worker.record();
         let is_whole = record.assignment.member(process.me.id).is_some()
             && record.is_protected(process.job.settings.tolerate as usize);
-        let tasks = process.leftovers.review(!is_whole);
+        let tasks = process.leftovers.review(!is_whole && !process.disk_space.is_short());
         worker.on_event(process.clock.now(), hands, Event::Leftovers(tasks));
     }
 
@@ -248,10 +249,17 @@ impl Rounds {
         let running =
             hands.holdings.iter_mut().filter_map(|(role, holding)| Some((role.task, holding.running.as_mut()?)));
         let stepping = running.map(|(task, running)| (task, std::mem::take(&mut running.stepping))).collect();
-        hands.liaison.mention(FromWorker::Effort(meter.take(stepping, is_behind)));
+        let size = |(role, it): (&Role, &Holding)| Some((role.task, it.primary_bytes()?));
+        let (sizes, disk) =
+            (Vec::from_iter(hands.holdings.iter().filter_map(size)), Some(process.disk_space.account()));
+        process.counters.primary_bytes.set(sizes.iter().map(|(_, size_bytes)| size_bytes).sum());
+        hands.liaison.mention(FromWorker::Effort(Effort { sizes, disk, ..meter.take(stepping, is_behind) }));
         hands.links.shrink_now_and_then();
         let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
-        process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());
+        let (stored_bytes, cached_bytes) =
+            states.map(State::stats).fold((0, 0), |sums, it| (sums.0 + it.stored_bytes, sums.1 + it.cached_bytes));
+        process.counters.state_disk_bytes.set(stored_bytes);
+        process.disk_space.review(process, stored_bytes, cached_bytes);
         process.counters.standby_lag_bytes.set(hands.holdings.values().map(|it| it.unapplied.complete_bytes()).sum());
         process.counters.copied_bytes.set(process.snapshots.copied_bytes.load(Relaxed));
         process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);

@@ -133,10 +133,11 @@ async fn copy_once(
     // Blocking work cannot be aborted, but it ends soon once its socket is shut.
     let _shut_on_drop = ShutOnDrop(stream.tcp().try_clone()?);
     let (pool, dir) = (process.pool.clone(), super::holding::state_dir(process, standby));
-    let transfer = process.tray.lock().begin(Work::Copy);
+    let transfer = process.tray.lock().begin(standby.task, Work::Copy);
     if let Some(leftover) = leftover {
         // Damage to it says little about the disk as it is now, and the next try does without it.
-        return Ok(process.pool.run_copy(move || State::mend(&pool, leftover.await_path(), &mut stream)).await?);
+        let mend = move || State::mend(&pool, leftover.await_path(), &mut stream, &transfer);
+        return Ok(process.pool.run_copy(mend).await?);
     }
     let receive =
         move || unless_disk(State::receive(&pool, dir, &mut BufReader::with_capacity(BUFFER_BYTES, stream), &transfer));

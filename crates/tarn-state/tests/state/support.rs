@@ -67,7 +67,7 @@ impl Worker {
         std::thread::scope(|scope| {
             scope.spawn(move || snapshot.send_difference(&Pool::new(ROOMY).unwrap(), &mut far, drop));
             let mut near = Counted(near, 0);
-            Ok((State::mend(&self.pool, self.dir(), &mut near)?, near.1))
+            Ok((State::mend(&self.pool, self.dir(), &mut near, &Default::default())?, near.1))
         })
     }
 }
