@@ -67,6 +67,13 @@ impl Disk {
         Ok(())
     }
 
+    /// Takes all the free space but this much, in one go.
+    pub fn fill_but(&self, left_bytes: u64) -> Result<()> {
+        let disk = nix::sys::statvfs::statvfs(self.path())?;
+        let size_bytes = (disk.blocks_available() * disk.fragment_size()).saturating_sub(left_bytes);
+        Ok(nix::fcntl::posix_fallocate(File::create(self.path().join(FILLER))?, 0, size_bytes as i64)?)
+    }
+
     /// Gives back what [`Disk::fill`] took.
     pub fn make_room(&self) -> Result<()> {
         Ok(fs::remove_file(self.path().join(FILLER))?)

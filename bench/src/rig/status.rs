@@ -13,6 +13,7 @@ use std::fmt;
 pub struct Status {
     pub state: String,
     pub error: Option<String>,
+    pub warnings: Vec<String>,
     pub protected: bool,
     pub takeovers: u64,
     pub rollbacks: u64,

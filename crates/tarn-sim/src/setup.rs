@@ -37,6 +37,8 @@ pub struct Setup {
     pub leaves_files: bool,
     /// The thousandths of a core that each task is said to cost. Empty if workers say nothing of that.
     pub costs_permille: Vec<u16>,
+    /// The same for the size of its rows.
+    pub sizes_bytes: Vec<u64>,
     /// A task whose code reads a random source behind Tarn's back.
     pub nondeterministic: Option<TaskId>,
     /// Whether the job goes by event time.
@@ -106,6 +108,7 @@ impl Setup {
             balk_permille: 0,
             leaves_files: false,
             costs_permille: Vec::new(),
+            sizes_bytes: Vec::new(),
             nondeterministic: None,
             event_time: false,
             roles_apart: true,
@@ -123,6 +126,7 @@ impl Setup {
         Setup {
             seed: rng.u64(..),
             topology,
+            sizes_bytes: (0..measured as u64).map(|task| (task % 3) << 30).collect(),
             costs_permille: (0..measured).map(|_| pick(rng, &[10, 100, 300, 600, 900])).collect(),
             config: draw_config(rng, tolerate, hosts.len()),
             hosts,
@@ -178,6 +182,7 @@ fn draw_config(rng: &mut Rng, tolerate: usize, workers: usize) -> Config {
         cut_interval: pick(rng, &[MILLI * 30, MILLI * 80, MILLI * 80, checkpoint_interval]),
         checkpoint_interval,
         silence: MILLI * pick(rng, &[100, 140]),
+        adapts_silence: true,
         limits: if rng.bool() { Limits::default() } else { draw_limits(rng) },
         without: None,
     }

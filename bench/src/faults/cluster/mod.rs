@@ -65,6 +65,7 @@ pub const CASES: &[Case] = &[
     short("zombie", zombie::run, "a woken worker's frames, commits and ledger writes arrive, and all are refused"),
     short("clock-jumps", clocks::run, "clocks that jump an hour either way change no answer"),
     short("full-disk", disks::full, "a worker whose disk is full is replaced, and returns when there is room"),
+    short("scarce-disk", disks::scarce, "workers that are short of disk make way or push back, and say so"),
     short("corrupt-checkpoint", losses::checkpoint, "a damaged checkpoint stops the job, which names the object"),
     short("tidying", operations::tidying, "old checkpoints and ledger records are removed"),
     short("launcher-power-loss", launcher::power_loss, "`tarn run` has synced whatever it acknowledged or showed"),

@@ -6,6 +6,7 @@ mod certificates;
 mod features;
 mod floods;
 mod formats;
+mod fraud;
 mod histories;
 mod http;
 mod inside;
@@ -21,6 +22,7 @@ mod security;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;
 mod sinks;
+mod slow;
 mod tables;
 #[path = "../../../tarn-connectors/tests/servers/tokens.rs"]
 mod tokens;

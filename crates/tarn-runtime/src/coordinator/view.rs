@@ -12,6 +12,7 @@ use crate::status::{
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_connectors::certificates;
+use tarn_protocol::coordinator::Overload;
 use tarn_protocol::{Course, Epoch, Member, Record, TaskId, VertexId, WorkerId};
 
 const WARNINGS_MAX: usize = 16;
@@ -60,7 +61,24 @@ impl Desk {
             (Some(name), 1) => format!("{name} {warning}"),
             _ => format!("several processes {warning}"),
         };
-        self.culprits.warnings().chain(sufferers.into_iter().map(describe)).take(WARNINGS_MAX).collect()
+        let overload = self.coordinator.overload(self.process.clock.now()).map(|Overload { host, worker, percent }| {
+            format!(
+                "if host {host} fails, {worker} may need {percent}% of a core and be slow to catch up, and no other worker \
+                 has room for those standbys; add workers, or raise the parallelism"
+            )
+        });
+        let no_room = self.coordinator.task_without_room().map(|task| {
+            let (vertex, index) = self.process.job.topology.locate(task);
+            let stages = self.process.job.plan.vertices[vertex.0].stages.join(", ");
+            format!("no worker has the disk space for a standby of task {index} of {stages}; free some, or add workers")
+        });
+        self.culprits
+            .warnings()
+            .chain(overload)
+            .chain(no_room)
+            .chain(sufferers.into_iter().map(describe))
+            .take(WARNINGS_MAX)
+            .collect()
     }
 
     pub(super) fn state(&self, record: &Record) -> JobState {

@@ -7,7 +7,7 @@ use crate::admission;
 use crate::command::{Refusal, exit_refused};
 use crate::job::Job;
 use crate::net::{self, DialError, FromWorker, Notice, Purpose, ToWorker};
-use crate::retry::{self, Backoff, persist};
+use crate::retry::{Backoff, persist};
 use crate::stores::warn_until_kafka_answers;
 use crate::threads::{self, Errand};
 use anyhow::Result;

@@ -7,12 +7,13 @@
 use super::Process;
 use super::archive::Archive;
 use super::cadence::Cadence;
-use super::effort::Meter;
+use super::effort::{Meter, Waits};
 use super::gauges::Gauges;
 use super::hands::Hands;
 use super::headroom::{Headroom, resident_bytes};
 use super::holding::Holding;
 use super::inbox::{Note, WAKER};
+use super::intake::Intake;
 use super::liaison::Liaison;
 use super::links::Links;
 use super::queries::Queries;
@@ -60,10 +61,11 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
         holdings: Default::default(),
         liaison,
         uploads: Default::default(),
+        intake: Intake::new(notes),
+        first_step_at: None,
         ledger_writes: Vec::new(),
         failed_starts: Vec::new(),
         is_step_time: true,
-        stepped: false,
         has_backlog: false,
         needs_cut: false,
     };
@@ -81,8 +83,12 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
         }
         let (started, now) = (Instant::now(), rounds.process.clock.now());
         rounds.process.inbox.start_round();
-        for note in notes.try_iter() {
+        rounds.process.activity.note_progress();
+        for note in rounds.hands.intake.take_notes() {
             rounds.take(note).unwrap_or_else(|error| die(error));
+        }
+        for (peer, message) in rounds.hands.intake.take_kept_messages() {
+            rounds.worker.on_message(now, &mut rounds.hands, peer, message);
         }
         for event in events.iter().filter(|event| event.token() != WAKER) {
             rounds.hands.links.on_ready(event, &mut messages);
@@ -169,8 +175,9 @@ impl Rounds {
         let Rounds { process, worker, hands, cadence, .. } = self;
         hands.is_step_time = cadence.may_step(started);
         let busy = worker.poll(process.clock.now(), hands) | std::mem::take(&mut hands.has_backlog);
+        let busy = busy || hands.intake.has_kept_any();
         hands.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
-        let stepped = std::mem::take(&mut hands.stepped);
+        let stepped = hands.first_step_at.take().is_some();
         // A replay steps at any time, and must not keep putting off the live tasks' turn.
         if stepped && hands.is_step_time {
             cadence.on_stepped(started, busy);
@@ -248,12 +255,17 @@ impl Rounds {
         let is_behind = primaries().any(Running::is_behind);
         let running =
             hands.holdings.iter_mut().filter_map(|(role, holding)| Some((role.task, holding.running.as_mut()?)));
-        let stepping = running.map(|(task, running)| (task, std::mem::take(&mut running.stepping))).collect();
+        let mut waits = Waits { sampled_sleep: process.activity.take_sleep(), for_rows: Duration::ZERO };
+        let account = |(task, running): (_, &mut Running)| {
+            waits.for_rows += std::mem::take(&mut running.reading);
+            (task, std::mem::take(&mut running.stepping))
+        };
+        let stepping = running.map(account).collect();
         let size = |(role, it): (&Role, &Holding)| Some((role.task, it.primary_bytes()?));
-        let (sizes, disk) =
-            (Vec::from_iter(hands.holdings.iter().filter_map(size)), Some(process.disk_space.account()));
+        let (sizes, disk) = (Vec::from_iter(hands.holdings.iter().filter_map(size)), process.disk_space.account());
         process.counters.primary_bytes.set(sizes.iter().map(|(_, size_bytes)| size_bytes).sum());
-        hands.liaison.mention(FromWorker::Effort(Effort { sizes, disk, ..meter.take(stepping, is_behind) }));
+        let effort = Effort { sizes, disk: Some(disk), ..meter.take(stepping, waits, is_behind) };
+        hands.liaison.mention(FromWorker::Effort(effort));
         hands.links.shrink_now_and_then();
         let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
         let (stored_bytes, cached_bytes) =

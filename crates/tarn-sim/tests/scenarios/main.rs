@@ -3,6 +3,7 @@
 mod brokers;
 mod checkpoints;
 mod corners;
+mod disks;
 mod evictions;
 mod found;
 mod links;
@@ -10,6 +11,7 @@ mod operations;
 mod pace;
 mod pairs;
 mod partitions;
+mod placement;
 mod resuming;
 mod returning;
 mod rules;

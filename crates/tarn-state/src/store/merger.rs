@@ -10,9 +10,12 @@ use std::ffi::{CStr, CString};
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 /// A merge's output is cut into tables of this size, so that they can be uploaded and downloaded side by side.
 const TABLE_BYTES: u64 = 64 << 20;
+/// How RocksDB turns down a merge into a level that a batch is just then going to.
+const ABORTED: &str = "Operation aborted";
 
 /// Dropping it abandons the merge in hand, and waits until that has let go of the database.
 pub(super) struct Merger {
@@ -77,15 +80,19 @@ pub(super) fn ranges(db: &DB) -> Result<Ranges> {
 
 fn merge_all(db: &DB) -> Result<()> {
     while let Some(merge) = ranges(db)?.next_merge() {
-        compact_files(db, merge)?;
+        match compact_files(db, merge) {
+            Err(reason) if reason.starts_with(ABORTED) => std::thread::sleep(Duration::from_millis(1)),
+            outcome => outcome.map_err(|reason| Error::disk(db.path(), format!("a merge failed: {reason}")))?,
+        }
     }
     Ok(())
 }
 
 /// The Rust bindings lack this call. RocksDB adds whatever other tables it needs for reads to stay right.
 #[allow(unsafe_code)]
-fn compact_files(db: &DB, Merge { tables, to_level }: Merge) -> Result<()> {
-    let names = tables.into_iter().map(CString::new).collect::<Result<Vec<_>, _>>().at(db.path())?;
+fn compact_files(db: &DB, Merge { tables, to_level }: Merge) -> Result<(), String> {
+    let names =
+        tables.into_iter().map(CString::new).collect::<Result<Vec<_>, _>>().map_err(|error| error.to_string())?;
     let pointers = Vec::from_iter(names.iter().map(|name| name.as_ptr()));
     let mut error = null_mut();
     // SAFETY: The database and the names outlive the call. Null asks for no account of the output. The options and the
@@ -113,8 +120,8 @@ fn compact_files(db: &DB, Merge { tables, to_level }: Merge) -> Result<()> {
         if error.is_null() {
             return Ok(());
         }
-        let reason = format!("a merge failed: {}", CStr::from_ptr(error).to_string_lossy());
+        let reason = CStr::from_ptr(error).to_string_lossy().into_owned();
         ffi::rocksdb_free(error.cast());
-        Err(Error::disk(db.path(), reason))
+        Err(reason)
     }
 }
