@@ -94,7 +94,7 @@ pub(crate) enum Offence {
 pub(crate) enum FromWorker {
     Clock(Reading),
     Report(Report),
-    Effort(Effort),
+    Effort(Box<Effort>),
     Hearing(Hearing),
     Counters(BTreeMap<String, u64>),
     Readings(Box<Readings>),

@@ -256,7 +256,7 @@ impl Desk {
                         self.coordinator.on_report(now, &line.member, report)
                     }
                     FromWorker::Warnings(warnings) => line.warnings = warnings,
-                    FromWorker::Effort(effort) => self.coordinator.on_effort(now, worker, effort),
+                    FromWorker::Effort(effort) => self.coordinator.on_effort(now, worker, *effort),
                     FromWorker::Hearing(hearing) => self.coordinator.on_hearing(now, worker, hearing),
                     FromWorker::Counters(counters) => line.measures.counters = Arc::new(counters),
                     FromWorker::Readings(mut readings) => {

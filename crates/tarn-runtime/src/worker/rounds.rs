@@ -265,7 +265,7 @@ impl Rounds {
         let (sizes, disk) = (Vec::from_iter(hands.holdings.iter().filter_map(size)), process.disk_space.account());
         process.counters.primary_bytes.set(sizes.iter().map(|(_, size_bytes)| size_bytes).sum());
         let effort = Effort { sizes, disk: Some(disk), ..meter.take(stepping, waits, is_behind) };
-        hands.liaison.mention(FromWorker::Effort(effort));
+        hands.liaison.mention(FromWorker::Effort(Box::new(effort)));
         hands.links.shrink_now_and_then();
         let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
         let (stored_bytes, cached_bytes) =
