@@ -105,7 +105,14 @@ impl Coordinator {
         next.members.sort_by_key(|member| member.id);
         changed |= cut_completes && balance::finish(&mut next, tolerate, cut);
         changed |= standbys::list(&mut next, &self.contacts, epoch, quiet >= silence);
-        changed |= standbys::reuse_leftovers(&mut next, &self.contacts, tolerate, &mut self.reusing);
+        changed |= standbys::reuse_leftovers(
+            &mut next,
+            &self.topology,
+            &self.efforts,
+            &self.contacts,
+            tolerate,
+            &mut self.reusing,
+        );
         changed |= drain::note(&mut next, &self.contacts, epoch);
         changed |= drain::advance(&mut next, &self.topology, &self.efforts, tolerate, cut);
         let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());

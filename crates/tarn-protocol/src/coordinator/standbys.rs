@@ -36,10 +36,13 @@ pub(super) fn fill(next: &mut Assignment, topology: &Topology, efforts: &Efforts
 /// whether it seated any.
 pub(super) fn reuse_leftovers(
     next: &mut Assignment,
+    topology: &Topology,
+    efforts: &Efforts,
     contacts: &Contacts,
     tolerate: usize,
     reusing: &mut BTreeSet<Role>,
 ) -> bool {
+    let mut load = None;
     let seats = |task: TaskId| next.tasks.get(task.index()).into_iter().flat_map(|placement| &placement.standbys);
     reusing.retain(|role| seats(role.task).any(|seat| seat.since == role.since));
     let report = |worker| contacts.get(worker).and_then(|contact| contact.report.as_ref());
@@ -65,7 +68,12 @@ pub(super) fn reuse_leftovers(
             placement.standbys.remove(index);
         }
         let was_seated = next.tasks[task.index()].seat(worker).is_some();
-        if !was_seated && placement.workers().all(|other| !next.share_host(other, worker)) {
+        if was_seated || placement.workers().any(|other| next.share_host(other, worker)) {
+            continue;
+        }
+        let load = load.get_or_insert_with(|| Load::of(next, topology, efforts));
+        if load.has_disk_for(task, load.index(worker)) {
+            load.add_standby(task, placement.primary, worker);
             placement.standbys.push(Seat::joining(worker, next.epoch));
             reusing.insert(Role { task, since: next.epoch });
             (next.tasks[task.index()], seated) = (placement, true);

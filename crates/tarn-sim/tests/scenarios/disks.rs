@@ -30,6 +30,8 @@ fn a_worker_that_outgrows_its_disk_is_relieved_once_and_the_job_stays_protected(
         sim.run_for_millis(40_000);
         let assignment = &sim.record().assignment;
         assert_eq!((copies_on(&sim, worker), assignment.epoch, assignment.takeovers), (copies, epoch, 0));
+        // With room again it gets its share back, which `finish` checks.
+        sim.set_disk(worker, 100 * GB, false);
         sim.finish();
     }
 }
@@ -63,6 +65,7 @@ fn a_worker_whose_disk_is_full_is_replaced_only_if_the_others_have_room() {
             (sim.record().assignment.takeovers, copies_on(&sim, workers[0]) as u64),
             (takeovers, 2 - 2 * takeovers)
         );
+        workers.iter().for_each(|worker| sim.set_disk(*worker, 100 * GB, false));
         sim.finish();
     }
 }
