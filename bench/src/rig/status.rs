@@ -13,6 +13,7 @@ use std::fmt;
 pub struct Status {
     pub state: String,
     pub error: Option<String>,
+    pub warnings: Vec<String>,
     pub protected: bool,
     pub takeovers: u64,
     pub rollbacks: u64,
@@ -27,8 +28,10 @@ pub struct Status {
 }
 
 /// A complete checkpoint.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default)]
 pub struct Checkpoint {
+    pub duration_ms: Option<u64>,
     pub at_unix_ms: u64,
     pub size_bytes: u64,
 }

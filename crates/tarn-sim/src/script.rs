@@ -5,6 +5,7 @@ use crate::world::Effect;
 use crate::{BarrierId, Moment, Node, Packet, Setup, Sim, Traffic};
 use std::ops::Range;
 use std::time::Duration;
+use tarn_protocol::message::Disk;
 use tarn_protocol::{TaskId, Tick};
 
 /// How long a script waits for something to happen.
@@ -80,6 +81,11 @@ impl Sim {
     /// From now on, workers say that input is piling up.
     pub fn overload(&mut self) {
         self.world.is_overloaded = true;
+    }
+
+    /// From now on, a worker says this of its disk.
+    pub fn set_disk(&mut self, worker: Node, capacity_bytes: u64, is_full: bool) {
+        self.process_mut(worker).disk = Some(Disk { capacity_bytes, is_full });
     }
 
     /// Gives a source one input, which starts a round on its worker.

@@ -4,7 +4,7 @@ use super::{OUTAGE, conduct, expect_no_rollback, force_rollback, with_flags};
 use crate::faults::RUN_UP;
 use crate::faults::workers::expect_takeover;
 use crate::patience::wait_for;
-use crate::rig::Machine;
+use crate::rig::{Machine, Status};
 use crate::run::{Options, Report, Run};
 use anyhow::{Result, ensure};
 use std::time::Duration;
@@ -47,6 +47,46 @@ pub fn full(name: &str, options: Options) -> Result<Report> {
             Ok(noticed)
         })?;
         expect_takeover(&aftermath)
+    })
+}
+
+/// First one disk is nearly full, and then all are.
+pub fn scarce(name: &str, options: Options) -> Result<Report> {
+    const LEFT_BYTES: u64 = 28 << 20;
+    let says_so = |status: &Status| status.warnings.iter().any(|it| it.contains("for lack of disk space"));
+    conduct(name, options, &[], |run, site| {
+        let status = run.engine.await_settled()?;
+        let victim = status.holders_of("merchant")?[0];
+        let disk = &site.cluster.machine(&victim.name)?.disk;
+        let aftermath = run.strike(&format!("the disk of {} is nearly full", victim.name), |run| {
+            disk.fill_but(LEFT_BYTES)?;
+            let noticed = run.engine.await_status("a takeover", |now| now.takeovers > status.takeovers)?;
+            run.engine.await_status("a warning, and protection", |now| says_so(now) && now.protected)?;
+            let idle = run.engine.await_checkpoint()?;
+            ensure!(idle.worker(&victim.name)?.tasks.is_empty(), "{} was given roles with no room", victim.name);
+            disk.make_room()?;
+            Ok(noticed)
+        })?;
+        expect_takeover(&aftermath)?;
+
+        let before = run.engine.await_settled()?;
+        let machines = before.workers.iter().map(|it| site.cluster.machine(&it.name)).collect::<Result<Vec<_>>>()?;
+        run.disturb(|run| {
+            machines.iter().try_for_each(|machine| machine.disk.fill_but(LEFT_BYTES))?;
+            run.engine.await_status("a warning", says_so)?;
+            run.engine.await_checkpoint()?;
+            let records = |status: Status| status.primaries().map(|(_, task)| task.records).sum::<u64>();
+            let held_at = records(run.engine.await_checkpoint()?);
+            ensure!(records(run.engine.await_checkpoint()?) == held_at, "the job went on with no room");
+            machines.iter().try_for_each(|machine| machine.disk.make_room())?;
+            run.catch_up()
+        })?;
+        let after = run.engine.await_settled()?;
+        ensure!(after.rollbacks == 0, "the job rolled back");
+        for worker in &status.workers {
+            ensure!(after.worker(&worker.name)?.pid == worker.pid, "{} did not outlast its full disk", worker.name);
+        }
+        Ok(())
     })
 }
 

@@ -7,19 +7,22 @@
 use super::effort::Efforts;
 use super::load::Load;
 use super::roles::{promote, trade};
-use super::{pairs, relief};
+use super::{disks, pairs, relief};
 use crate::{Assignment, Move, Placement, Seat, TaskId, Tick, Topology, VertexId, WorkerId};
 
 /// Each standby is a copy of state to make, so only a difference of this many is worth mending.
 pub(super) const STANDBY_SLACK: usize = 3;
 
-/// Plans the moves that would even out primaries and join partners, or failing that standbys, and if the job has been `steady` for
-/// long enough to be measured, its work. Returns whether it planned any.
+/// Plans the moves that would relieve disks, or else even out primaries and join partners, or failing that standbys, and if
+/// the job has been `steady` for long enough to be measured, its work. Returns whether it planned any.
 pub(super) fn plan(next: &mut Assignment, topology: &Topology, efforts: &Efforts, steady: bool) -> bool {
     let mut load = Load::of(next, topology, efforts);
     let is_moving = !next.leaving.is_empty() || next.tasks.iter().any(|placement| placement.moving.is_some());
     if is_moving {
         return false;
+    }
+    if disks::plan(next, &mut load) {
+        return true;
     }
     plan_primaries(next, topology, &mut load);
     pairs::plan_primaries(next, topology, &mut load)
@@ -71,7 +74,7 @@ fn choose_task(
         (load.has_room(to, load.weight(*task)) || after < load.work[from])
             && placement.primary == load.worker(from)
             && placement.moving.is_none()
-            && load.can_take(placement, to)
+            && load.can_take(*task, placement, to)
     };
     // A trade is best. Other things being equal, the task that was displaced last goes back.
     let merit = |placement: &Placement| (placement.seat(load.worker(to)).is_some(), placement.incarnation);
@@ -105,7 +108,7 @@ fn plan_standbys(next: &mut Assignment, load: &mut Load, must_spread_vertex: boo
             let follows = |partner: &TaskId| {
                 let (other, to) = (&next.tasks[partner.index()], load.index(to));
                 let is_beside = other.moving.is_none() && other.seat(from).is_some();
-                is_beside && load.is_free_for(other, to) && load.is_no_worse(*partner, other, from_index, to)
+                is_beside && load.is_free_for(*partner, other, to) && load.is_no_worse(*partner, other, from_index, to)
             };
             if let Some(partner) = load.partner_beside(task).filter(follows) {
                 move_standby(next, load, partner, from, to);

@@ -148,6 +148,7 @@ impl Coordinator {
             Fault::Deaf => "stopped hearing the leader",
             Fault::Unreachable => "stopped answering other workers",
             Fault::CutFromBroker => "was cut off from a broker",
+            Fault::DiskFull => "ran out of disk space",
             Fault::Starved => "was far too slow",
         };
         let name = |worker: &WorkerId| self.record.assignment.member(*worker).map_or("a worker", |it| &it.name);

@@ -2,6 +2,7 @@
 
 use super::effort::Efforts;
 use super::groups;
+use crate::message::Disk;
 use crate::{Assignment, Placement, TaskId, Topology, VertexId, WorkerId};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,6 +15,9 @@ const SHORT_OF_HEAVY: f32 = 0.9;
 pub(super) const TAKEOVER_WORK_MAX: f32 = 0.85;
 /// A standby is moved only to where it would stay this far below that, so that noise does not move it back.
 const TAKEOVER_WORK_SLACK: f32 = 0.05;
+/// A task this large takes a while to copy, and keeps away from workers that hold this much more than the average.
+const LARGE_BYTES: u64 = 64 << 20;
+const LADEN_PERCENT: u64 = 125;
 
 /// Counts of roles, and measured work, by each member's place in the assignment.
 pub(super) struct Load<'a> {
@@ -29,6 +33,9 @@ pub(super) struct Load<'a> {
     is_leaving: Vec<bool>,
     pub primaries: Vec<usize>,
     pub standbys: Vec<usize>,
+    /// The size of all its copies' rows, and the size above which that is well over its share.
+    pub held_bytes: Vec<u64>,
+    laden_bytes: u64,
     /// For each task, the member that runs it, and those that have its standbys.
     homes: Vec<Option<usize>>,
     seats: Vec<Vec<usize>>,
@@ -36,8 +43,8 @@ pub(super) struct Load<'a> {
     pairs: BTreeMap<(usize, usize), usize>,
     /// What a member holds standbys for, by the host of their primaries and then the member.
     covers: BTreeMap<(usize, usize), Cover>,
-    /// For each vertex, how many copies of its tasks each member holds. Sizes of state are not reported, but those
-    /// of one vertex's tasks are alike.
+    /// For each vertex, how many copies of its tasks each member holds. Their sizes are unknown when a job
+    /// starts, but will be alike.
     copies: BTreeMap<VertexId, Vec<usize>>,
 }
 
@@ -63,6 +70,8 @@ impl Load<'_> {
             is_leaving: members.iter().map(|member| assignment.leaving.contains(&member.id)).collect(),
             primaries: vec![0; members.len()],
             standbys: vec![0; members.len()],
+            held_bytes: vec![0; members.len()],
+            laden_bytes: 0,
             homes: vec![None; assignment.tasks.len()],
             seats: vec![Vec::new(); assignment.tasks.len()],
             pairs: BTreeMap::new(),
@@ -78,6 +87,7 @@ impl Load<'_> {
             }
         }
         load.heavy = HEAVY_WORK.max(HEAVY_RATIO * load.work.iter().sum::<f32>() / load.len() as f32);
+        load.laden_bytes = load.held_bytes.iter().sum::<u64>() / load.len().max(1) as u64 / 100 * LADEN_PERCENT;
         load
     }
 
@@ -95,6 +105,24 @@ impl Load<'_> {
 
     pub fn weight(&self, task: TaskId) -> f32 {
         self.efforts.weight(task)
+    }
+
+    pub fn size_bytes(&self, task: TaskId) -> u64 {
+        self.efforts.sizes_bytes.get(task.index()).copied().unwrap_or(0)
+    }
+
+    pub fn disk(&self, index: usize) -> Option<Disk> {
+        self.efforts.disks.get(&self.workers[index]).copied()
+    }
+
+    /// Whether the member at `index` could hold a copy of `task` as well.
+    pub fn has_disk_for(&self, task: TaskId, index: usize) -> bool {
+        self.disk(index).is_none_or(|disk| disk.has_room_for(self.held_bytes[index] + self.size_bytes(task)))
+    }
+
+    /// Whether a large task would do better elsewhere, since the member at `index` holds more than its share already.
+    fn is_laden_for(&self, task: TaskId, index: usize) -> bool {
+        self.size_bytes(task) >= LARGE_BYTES && self.held_bytes[index] > self.laden_bytes
     }
 
     /// Whether primaries may be moved to the member at `index` for the sake of balance.
@@ -140,7 +168,13 @@ impl Load<'_> {
     pub fn cost_of_primary(&self, task: TaskId, index: usize) -> impl Ord + use<> {
         let runs_partner = self.topology.partner(task).is_some_and(|it| self.homes[it.index()] == Some(index));
         let is_overloaded = self.work[index] + self.weight(task) > TAKEOVER_WORK_MAX;
-        (!self.could_promote(task, index), is_overloaded, !runs_partner, self.primaries[index])
+        (
+            !self.could_promote(task, index),
+            is_overloaded,
+            !runs_partner,
+            self.is_laden_for(task, index),
+            self.primaries[index],
+        )
     }
 
     /// The task's partner, if one member runs both.
@@ -157,6 +191,9 @@ impl Load<'_> {
     pub fn move_primary(&mut self, task: TaskId, from: usize, to: usize) {
         self.primaries[from] -= 1;
         self.work[from] -= self.weight(task);
+        if !self.seats[task.index()].contains(&to) {
+            self.held_bytes[to] += self.size_bytes(task);
+        }
         self.add_primary(task, to);
     }
 
@@ -180,6 +217,7 @@ impl Load<'_> {
     }
 
     fn add_copy(&mut self, task: TaskId, index: usize) {
+        self.held_bytes[index] += self.size_bytes(task);
         self.copies.entry(self.topology.locate(task).0).or_insert_with(|| vec![0; self.workers.len()])[index] += 1;
     }
 
@@ -189,16 +227,21 @@ impl Load<'_> {
     }
 
     /// Whether the member at `index` is on a host that has no copy of the task.
-    pub fn is_free_for(&self, placement: &Placement, index: usize) -> bool {
+    pub fn is_apart_from(&self, placement: &Placement, index: usize) -> bool {
         placement.workers().all(|worker| self.hosts[self.index(worker)] != self.hosts[index])
     }
 
-    /// Whether the task's primary could move to the member at `index`.
-    pub fn can_take(&self, placement: &Placement, index: usize) -> bool {
-        placement.seat(self.workers[index]).is_some() || self.is_free_for(placement, index)
+    /// Whether it could be given a new copy.
+    pub fn is_free_for(&self, task: TaskId, placement: &Placement, index: usize) -> bool {
+        self.is_apart_from(placement, index) && self.has_disk_for(task, index)
     }
 
-    /// The best place for one more of the task's `tolerate` standbys. It is one that no host's failure overloads.
+    /// Whether the task's primary could move to the member at `index`.
+    pub fn can_take(&self, task: TaskId, placement: &Placement, index: usize) -> bool {
+        placement.seat(self.workers[index]).is_some() || self.is_free_for(task, placement, index)
+    }
+
+    /// The best place for one more of the task's `tolerate` standbys. It is one with the disk for it, and that no host's failure overloads.
     /// Partners share their standbys' workers, so that a takeover does not part them. Then the primary's group of hosts is
     /// preferred, as long as that leaves no worker with more than its share. Otherwise one worker's standbys are
     /// scattered, so that when it fails the replay, the extra load and the rebuilding are shared by many. But first each
@@ -269,7 +312,8 @@ impl Load<'_> {
         self.pairs.range((primary, 0)..(primary + 1, 0)).for_each(|((_, standby), count)| shared[*standby] = *count);
         let free =
             (1..self.len()).map(|step| (primary + step) % self.len()).filter(|i| !taken.contains(&self.hosts[*i]));
-        let strain = |i: usize| (!self.could_promote(task, i), self.overloads(task, placement, i));
+        let free = free.filter(|i| self.has_disk_for(task, *i));
+        let strain = |i| (!self.could_promote(task, i), self.overloads(task, placement, i), self.is_laden_for(task, i));
         let crowding = |i: usize| (self.standbys[i] + 2 * shared[i], shared[i]);
         free.min_by_key(|i| (self.is_leaving[*i], strain(*i), cost(*i), crowding(*i))).map(|i| self.workers[i])
     }

@@ -5,6 +5,7 @@
 //! witnesses that it can hear (`heartbeats.rs`). All else is a guess (`guesses.rs`).
 
 mod brokers;
+mod full_disks;
 mod guesses;
 mod heartbeats;
 mod hosts;
@@ -19,6 +20,7 @@ use super::roles::survives;
 use crate::message::{Effort, Hearing};
 use crate::{Assignment, Config, Member, Record, Safeguard, Time, WorkerId};
 use brokers::Brokers;
+use full_disks::Disks;
 use guesses::Suspicion;
 use heartbeats::Heartbeats;
 use hosts::Hosts;
@@ -72,6 +74,7 @@ pub(super) enum Fault {
     Unreachable,
     CutFromBroker,
     Starved,
+    DiskFull,
 }
 
 pub(super) struct Health {
@@ -83,6 +86,7 @@ pub(super) struct Health {
     complaints: Complaints,
     brokers: Brokers,
     accounts: Accounts,
+    disks: Disks,
     /// How long suspicions have lately lasted that then went away by themselves.
     withdrawn: BTreeMap<Fault, Peak>,
     /// When suspicions were last put down to a cause that many workers share.
@@ -104,6 +108,7 @@ impl Health {
             complaints: Complaints::default(),
             brokers: Brokers::default(),
             accounts: Accounts::default(),
+            disks: Disks::default(),
             withdrawn: BTreeMap::new(),
             excused_at: Time::ZERO,
             started_at: Time::ZERO,
@@ -133,6 +138,7 @@ impl Health {
             Evidence::Effort(effort) if self.assignment.member(worker).is_some() => {
                 let is_starting = now < self.started_by(worker);
                 self.accounts.on_effort(now, &self.policy, worker, effort, is_starting);
+                self.disks.on_effort(now, worker, effort);
             }
             Evidence::Effort(_) => {}
         }
@@ -169,6 +175,7 @@ impl Health {
         self.heartbeats.follow(now, &old, assignment);
         self.complaints.follow(assignment);
         self.accounts.follow(assignment);
+        self.disks.follow(assignment);
         self.brokers.forget_unless(|worker| self.heartbeats.knows(worker));
     }
 
