@@ -19,6 +19,7 @@ mod groups;
 mod health;
 mod leading;
 mod load;
+mod local;
 mod pace;
 mod pairs;
 #[cfg(test)]

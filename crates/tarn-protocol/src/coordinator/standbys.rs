@@ -50,7 +50,11 @@ pub(super) fn reuse_leftovers(
     let staying = next.members.iter().filter(|member| !next.leaving.contains(&member.id));
     let offers = staying.flat_map(|member| leftovers(member.id).iter().map(|task| (member.id, *task)));
     let mut seated = false;
-    for (worker, task) in offers.collect::<Vec<_>>() {
+    let mut offers = Vec::from_iter(offers);
+    // A local copy of a checkpoint can return by changed keys, where other files must be compared row by row.
+    let local = |worker| report(worker).into_iter().flat_map(|report| &report.local).flat_map(|copies| &copies.tasks);
+    offers.sort_by_cached_key(|(worker, task)| !local(*worker).any(|(own, _)| own == task));
+    for (worker, task) in offers {
         let Some(mut placement) = next.tasks.get(task.index()).filter(|it| it.moving.is_none()).cloned() else {
             continue;
         };

@@ -2,6 +2,7 @@
 
 use super::archive::{Archive, Request};
 use super::budget::ROUND_TIME;
+use super::errands::Upload;
 use super::gauges::Gauges;
 use super::holding::Holding;
 use super::intake::Intake;
@@ -15,6 +16,7 @@ use crate::job::Instance;
 use crate::net::{FromWorker, Phase};
 use crate::threads::{Errand, die};
 use bytes::Bytes;
+use futures::FutureExt;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,7 +25,7 @@ use tarn_connectors::Position;
 use tarn_protocol::message::{Body, Letter, Message, Piece, ToStandby};
 use tarn_protocol::worker::{Changed, Driver, Made, Offer, Pushback};
 use tarn_protocol::{Mark, Role, TaskId, Tick, Waiver, Watermark, WorkerId};
-use tarn_state::State;
+use tarn_state::{CheckpointId, Materializer, State};
 
 pub(super) struct Hands {
     pub process: Arc<Process>,
@@ -76,8 +78,13 @@ impl Hands {
 
     /// Ends all that a role does, and gives what is left: its state, with the complete changes that are yet to be applied.
     fn end(&mut self, role: Role) -> Option<Holding> {
-        let mut holding = self.holdings.remove(&role)?;
-        holding.end_loan();
+        if let Some(holding) = self.holdings.get_mut(&role) {
+            holding.end_loan();
+            // A stop ends the role a moment after the stopping point's cut is complete.
+            holding.apply_to_checkpoint(Instant::now() + RECOVERY_TIME);
+            self.take_standbys_snapshots();
+        }
+        let holding = self.holdings.remove(&role)?;
         self.process.snapshots.release(role.task, None);
         self.archive.request(Request::Retire(role));
         let Holding { mut state, mut unapplied, stale_bytes, running, .. } = holding;
@@ -88,6 +95,17 @@ impl Hands {
         }
         unapplied.forget_incomplete();
         Some(Holding { state, stale_bytes, ..Holding::with(unapplied) })
+    }
+
+    /// Takes the snapshots that standbys have begun on reaching a checkpoint's cut.
+    pub fn take_standbys_snapshots(&mut self) {
+        for (role, holding) in &mut self.holdings {
+            if let Some(((tick, snapshot), instance)) = holding.reached_checkpoint.take().zip(self.instance.as_ref()) {
+                let id = CheckpointId { instance: instance.id, tick, task: role.task };
+                let keeping = errands::keep_locally(self.process.clone(), id, false, snapshot.ready().boxed().shared());
+                self.uploads.start_keeping(role.task, Errand::start(&self.process.bulk, keeping));
+            }
+        }
     }
 
     /// Whether the disks are keeping up with this task.
@@ -198,6 +216,13 @@ impl Driver for Hands {
     fn reuse(&mut self, former: Role, standby: Role) {
         let holding = self.holdings.remove(&former).expect("it has been set aside");
         self.holdings.insert(standby, Holding { is_joining: true, ..holding });
+    }
+
+    fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
+        let id = CheckpointId { instance: self.instance().id, tick: checkpoint, task: standby.task };
+        let work = errands::reuse(self.process.clone(), self.instance(), standby, id, self.process.local.get(id));
+        let errand = Errand::start(&self.process.bulk, work);
+        self.holdings.insert(standby, Holding::new(&self.process, standby, errand, true));
     }
 
     fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>) {
@@ -340,7 +365,8 @@ impl Driver for Hands {
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick, is_awaited: bool) {
         let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 4 };
-        let snapshot = self.holding(primary).state.as_mut().expect("it has just been cut").snapshot_over(time);
+        let state = self.holding(primary).state.as_mut().expect("it has just been cut");
+        let snapshot = state.snapshot_of_cut(primary.task, cut, time);
         self.process.snapshots.keep(primary.task, cut, snapshot);
     }
 
@@ -351,9 +377,28 @@ impl Driver for Hands {
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
         let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 2 };
-        let store = self.instance().checkpoints.of(primary.task).clone().with_upload_time(time);
-        let upload = errands::upload(self.process.clone(), store, primary, checkpoint, kept, part);
-        self.uploads.start(primary.task, Errand::start(&self.process.bulk, upload));
+        let (process, (name_base, base)) = (self.process.clone(), tokio::sync::oneshot::channel());
+        let store = self.instance().checkpoints.of(primary.task).clone().with_counts(process.uploaded.clone());
+        let (materializer, _) = self.holding(primary).materializing.get_or_insert_with(|| {
+            let materializer = Materializer::default();
+            (materializer.clone(), Errand::start(&process.bulk, errands::materialize(store.clone(), materializer)))
+        });
+        let materializer = materializer.clone();
+        let id = CheckpointId { instance: self.instance().id, tick: checkpoint, task: primary.task };
+        // The local copy comes first, so that it is on the disk before the checkpoint can complete and a stop end the process.
+        let keeping = errands::keep_locally(process.clone(), id, true, kept.clone());
+        let upload = Upload { primary, id, kept, part, base, materializer };
+        let upload = keeping.then(move |()| errands::upload(process, store.with_upload_time(time), upload));
+        self.uploads.start(primary.task, Errand::start(&self.process.bulk, upload), name_base);
+    }
+
+    fn name_base(&mut self, task: TaskId, base: Tick) {
+        self.uploads.name_base(task, base);
+    }
+
+    fn note_checkpoint(&mut self, complete: Tick) {
+        let states = self.holdings.values_mut().filter_map(|holding| holding.state.as_mut());
+        states.for_each(|state| state.forget_before(complete));
     }
 
     fn cancel_upload(&mut self, task: TaskId) {
@@ -373,6 +418,11 @@ impl Driver for Hands {
 
     fn apply(&mut self, standby: Role, size_bytes: usize) {
         self.holding(standby).unapplied.complete(size_bytes as u64);
+    }
+
+    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, is_awaited: bool) {
+        let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 4 };
+        self.holding(standby).snapshot_when_applied(standby.task, checkpoint, time);
     }
 
     fn apply_to_stale(&mut self, standby: Role, chunk: Bytes) {

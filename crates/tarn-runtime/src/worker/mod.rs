@@ -27,6 +27,7 @@ mod leftovers;
 mod liaison;
 mod links;
 mod listener;
+mod local;
 mod parts;
 mod queries;
 mod rounds;
@@ -82,7 +83,9 @@ struct Process {
     ban: Mutex<Option<net::Ban>>,
     activity: watchdog::Activity,
     snapshots: seeding::Snapshots,
+    uploaded: Arc<tarn_state::Uploaded>,
     leftovers: leftovers::Leftovers,
+    local: Arc<local::LocalCheckpoints>,
     /// A thread for each kind of waiting, so that none is held up by another: the stores on a record's way; the job's
     /// own lookups; and checkpoints. Heartbeats have a fourth.
     stores: Handle,
@@ -120,7 +123,9 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let process = Arc::new(Process {
         disk_space: disk_space::DiskSpace::new(&dir)?,
         pool: Pool::new(job.state_memory_bytes())?,
+        local: Arc::new(local::LocalCheckpoints::find(job.settings.dir.join(local::FOLDER))),
         snapshots: seeding::Snapshots::new(job.settings.rebuild_bytes_per_second),
+        uploaded: Arc::default(),
         counters: counters::Counters::default(),
         tray: Mutex::default(),
         health: Mutex::default(),
@@ -137,6 +142,8 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         lookups,
         bulk,
     });
+    let local = process.local.clone();
+    threads::before_dying(move || local.warn_successor());
     let woken = process.clone();
     process.pool.wake_with(move || woken.inbox.wake());
     steward::start(process.clone())?;

@@ -97,7 +97,7 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
                 .for_each(|(peer, message)| rounds.worker.on_message(now, &mut rounds.hands, peer, message));
         }
         wait = rounds.finish(started, now);
-        if rounds.is_exiting && rounds.worker.may_exit(now) {
+        if rounds.is_exiting && rounds.worker.may_exit(now) && !rounds.hands.uploads.is_keeping() {
             exit("it was asked to");
         }
     }
@@ -172,6 +172,7 @@ impl Rounds {
 
     /// Does the round's work. Returns how long the next may wait for something to happen.
     fn finish(&mut self, started: Instant, heard_until: Time) -> Duration {
+        self.tell_of_local_copies();
         let Rounds { process, worker, hands, cadence, .. } = self;
         hands.is_step_time = cadence.may_step(started);
         let busy = worker.poll(process.clock.now(), hands) | std::mem::take(&mut hands.has_backlog);
@@ -216,6 +217,7 @@ impl Rounds {
         let Rounds { process, worker, hands, upkeep, .. } = self;
         let has_more = upkeep.run(hands.holdings.values_mut().collect(), started.elapsed(), spare_until)
             | hands.uploads.maintain(&process.leftovers);
+        hands.take_standbys_snapshots();
         let has_joined = |holding: &mut Holding| holding.is_up_to_date() && std::mem::take(&mut holding.is_joining);
         let caught_up: Vec<Role> =
             hands.holdings.iter_mut().filter_map(|(role, it)| has_joined(it).then_some(*role)).collect();
@@ -227,6 +229,7 @@ impl Rounds {
         if self.meter.elapsed() >= process.job.settings.silence / 2 {
             self.take_readings();
             self.review_leftovers();
+            self.process.local.review(&self.worker, &self.process.pool, &self.process.bulk);
         }
         has_more | self.queries.tend(&self.worker, &mut self.hands.holdings)
     }
@@ -239,6 +242,12 @@ impl Rounds {
             && record.is_protected(process.job.settings.tolerate as usize);
         let tasks = process.leftovers.review(!is_whole && !process.disk_space.is_short());
         worker.on_event(process.clock.now(), hands, Event::Leftovers(tasks));
+    }
+
+    fn tell_of_local_copies(&mut self) {
+        if let Some(copies) = self.process.local.take_news() {
+            self.worker.on_event(self.process.clock.now(), &mut self.hands, Event::LocalCopies(copies));
+        }
     }
 
     fn take_readings(&mut self) {
@@ -274,6 +283,9 @@ impl Rounds {
         process.disk_space.review(process, stored_bytes, cached_bytes);
         process.counters.standby_lag_bytes.set(hands.holdings.values().map(|it| it.unapplied.complete_bytes()).sum());
         process.counters.copied_bytes.set(process.snapshots.copied_bytes.load(Relaxed));
+        process.counters.uploaded_bytes.set(process.uploaded.awaited_bytes.load(Relaxed));
+        process.counters.materialized_bytes.set(process.uploaded.background_bytes.load(Relaxed));
+        process.counters.chained_parts.set(process.uploaded.chained_parts.load(Relaxed));
         process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
         process.counters.sent_log_disk_bytes.set(hands.archive.sizes.disk_bytes.load(Relaxed));
         process.counters.sent_log_disk_frames.set(hands.archive.sizes.disk_frames.load(Relaxed));

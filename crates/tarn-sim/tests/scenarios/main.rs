@@ -7,6 +7,7 @@ mod disks;
 mod evictions;
 mod found;
 mod links;
+mod local;
 mod operations;
 mod pace;
 mod pairs;
