@@ -89,7 +89,7 @@ Two were turned down on paper. Storing patches would save most writes but add re
 make the scan that [mends a leftover](reusing-a-disk.md) one random read a row.
 
 Under saturation the disks held up to about nine times the state, counting standbys, stale rows, merges in hand and checkpoints.
-We then had merges begin at a third stale, and not half. That was not measured apart.
+We then had merges begin at a third stale, and not half. That was not measured apart. Compaction has since been [replaced](disk-space.md).
 
 ## Beside Flink
 
