@@ -17,7 +17,7 @@ const FOLDER: &str = "local-checkpoints";
 const MANIFEST: &str = "checkpoint.manifest";
 
 /// Four workers whose cards do not fit in their memory, unless the options ask for a size of their own.
-fn spilling(mut options: Options) -> Options {
+pub fn spilling(mut options: Options) -> Options {
     options.engine.workers.get_or_insert(4);
     if options.preload.is_none() {
         (options.parameters.profile_bytes, options.shape.cards, options.preload) = (2048, 70_000, Some(10_000));
@@ -43,9 +43,7 @@ fn await_copies(run: &Run) -> Result<Status> {
 
 pub fn recovery(name: &str, options: Options) -> Result<Report> {
     let mut report = Run::conduct(name, &spilling(options), |run| {
-        let before = await_copies(run)?;
-        run.kill_everything()?;
-        expect_nothing_moved(run, &before)?;
+        restart_in_place(run)?;
 
         let before = await_copies(run)?;
         let parallelism = before.primaries().map(|(_, task)| task.index + 1).max().unwrap_or(1);
@@ -77,6 +75,13 @@ pub fn recovery(name: &str, options: Options) -> Result<Report> {
         report.notes.push(format!("gap {gap_ms:>6.0} ms, protected after {protected_ms:>6.0} ms: {fault}"));
     }
     Ok(report)
+}
+
+/// Kills every process, which on a cluster also loses whatever was not synced.
+pub fn restart_in_place(run: &mut Run) -> Result<()> {
+    let before = await_copies(run)?;
+    run.kill_everything()?;
+    expect_nothing_moved(run, &before)
 }
 
 /// After a start of new processes: no primary has downloaded anything, and no standby has been sent a snapshot.

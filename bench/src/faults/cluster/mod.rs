@@ -44,6 +44,7 @@ pub const CASES: &[Case] = &[
     long("signal-each-role", roles::signal, "a worker or leader that is killed or paused is replaced"),
     long("power-each-role", roles::power, "a machine may lose power, or be swapped for an empty one"),
     long("power-all", roles::power_all, "after a power cut to every machine, what readers saw still stands"),
+    long("power-all-in-place", roles::power_all_in_place, "after such a cut, no state is downloaded or copied"),
     long("neighbours-1", overlaps::neighbours_1, "two neighbours cause a rollback only if something was lost"),
     long("neighbours-waiting", overlaps::neighbours_waiting, "with pessimistic carry, only a last standby can be lost"),
     long("neighbours-2", overlaps::neighbours_2, "where two failures are tolerated, two never cause a rollback"),

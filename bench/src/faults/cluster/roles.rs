@@ -1,8 +1,8 @@
 //! One machine at a time is killed, paused, cut off, switched off or replaced, in each role that it can have.
 
 use super::{OUTAGE, conduct, expect_no_recovery, expect_no_rollback, one_role_each};
-use crate::faults::RUN_UP;
 use crate::faults::workers::{expect_takeover, expect_takeover_alone};
+use crate::faults::{RUN_UP, local};
 use crate::rig::{Worker, sandbox};
 use crate::run::{Aftermath, Direction, Options, Report, Run};
 use anyhow::{Context, Result, ensure};
@@ -141,6 +141,10 @@ pub fn power_all(name: &str, options: Options) -> Result<Report> {
         })?;
         run.hold(RUN_UP)
     })
+}
+
+pub fn power_all_in_place(name: &str, options: Options) -> Result<Report> {
+    conduct(name, local::spilling(options), &[], |run, _| (0..2).try_for_each(|_| local::restart_in_place(run)))
 }
 
 /// What `make test` sees of the cases above.
