@@ -54,6 +54,23 @@ fn only_a_task_that_has_lost_every_disk_is_downloaded() {
 }
 
 #[test]
+fn a_second_rollback_leaves_a_task_where_it_is_being_downloaded() {
+    let mut sim = checkpointed();
+    sim.crash_every_copy(MIDDLE);
+    let downloads = sim.hold(|packet| is_for(packet, Store::Checkpoints));
+    sim.run_until_next(Moment::TargetStored);
+    let downloader = sim.primary(MIDDLE);
+    let victim = sim.primary(SOURCE);
+    sim.crash(victim);
+    sim.lose_disk(victim);
+    sim.restart(victim);
+    sim.run_until_next(Moment::RollbackOfRollback);
+    assert_eq!(sim.primary(MIDDLE), downloader);
+    sim.lift(downloads);
+    sim.finish();
+}
+
+#[test]
 fn a_standby_that_has_restarted_returns_from_its_checkpoint() {
     let mut sim = checkpointed();
     let standby = sim.standbys(MIDDLE)[0];
