@@ -92,6 +92,7 @@ impl Coordinator {
     /// The changes that can wait, gathered into one epoch with any that is `begun`: new members, new standbys, and moves.
     fn improve(&mut self, now: Time, begun: Option<Assignment>, cut_completes: bool, cut: Tick) -> Option<Assignment> {
         (self.planned_at, self.efforts.on_probation) = (now, self.health.on_probation(now));
+        self.efforts.disks.retain(|worker, _| self.health.heartbeats.knows(*worker));
         let Config { tolerate, workers, silence, .. } = self.config;
         let (epoch, quiet) = (self.record.assignment.epoch, now - self.epoch_seen_at);
         let (mut changed, mut next) = (begun.is_some(), begun.unwrap_or_else(|| self.next_assignment()));
@@ -104,7 +105,14 @@ impl Coordinator {
         next.members.sort_by_key(|member| member.id);
         changed |= cut_completes && balance::finish(&mut next, tolerate, cut);
         changed |= standbys::list(&mut next, &self.contacts, epoch, quiet >= silence);
-        changed |= standbys::reuse_leftovers(&mut next, &self.contacts, tolerate, &mut self.reusing);
+        changed |= standbys::reuse_leftovers(
+            &mut next,
+            &self.topology,
+            &self.efforts,
+            &self.contacts,
+            tolerate,
+            &mut self.reusing,
+        );
         changed |= drain::note(&mut next, &self.contacts, epoch);
         changed |= drain::advance(&mut next, &self.topology, &self.efforts, tolerate, cut);
         let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());

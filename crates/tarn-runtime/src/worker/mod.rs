@@ -9,10 +9,12 @@ mod budget;
 mod cadence;
 mod connection;
 pub(crate) mod counters;
+mod disk_space;
 mod effort;
 mod errands;
 mod excerpts;
 mod folder;
+mod forecasts;
 mod gauges;
 mod hands;
 mod headroom;
@@ -47,7 +49,7 @@ use crate::clock::Clock;
 use crate::job::Job;
 use crate::program::Program;
 use crate::settings::Settings;
-use crate::{net, threads};
+use crate::{net, retry, threads};
 use anyhow::Result;
 use parking_lot::Mutex;
 use std::path::PathBuf;
@@ -69,6 +71,7 @@ struct Process {
     clock: Clock,
     /// Where roles keep their files. It starts empty, but for leftovers.
     dir: PathBuf,
+    disk_space: disk_space::DiskSpace,
     pool: Pool,
     inbox: inbox::Inbox,
     counters: counters::Counters,
@@ -88,6 +91,12 @@ struct Process {
     stores: Handle,
     lookups: Handle,
     bulk: Handle,
+}
+
+impl Process {
+    fn warnings(&self) -> Vec<String> {
+        self.disk_space.warning().into_iter().chain(retry::warnings()).collect()
+    }
 }
 
 /// Runs a worker until it fails, or has been sent SIGTERM and has handed over its tasks.
@@ -112,6 +121,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let poll = mio::Poll::new()?;
     let (inbox, notes) = inbox::Inbox::new(&poll)?;
     let process = Arc::new(Process {
+        disk_space: disk_space::DiskSpace::new(&dir)?,
         pool: Pool::new(job.state_memory_bytes())?,
         local: Arc::new(local::LocalCheckpoints::find(job.settings.dir.join(local::FOLDER))),
         snapshots: seeding::Snapshots::new(job.settings.rebuild_bytes_per_second),
@@ -137,6 +147,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let woken = process.clone();
     process.pool.wake_with(move || woken.inbox.wake());
     steward::start(process.clone())?;
+    disk_space::watch(process.clone())?;
     process.lookups.block_on(async { program.warm_up() });
     let _listening = threads::Errand::start(&stores, listener::serve(process.clone(), listener));
     let _serving = process.job.settings.http.map(|address| http::start(process.clone(), address)).transpose()?;
