@@ -37,8 +37,11 @@ pub fn chained(name: &str, mut options: Options) -> Result<Report> {
             run.engine.await_status("a rollback", |now| now.rollbacks > status.rollbacks)
         })?;
         ensure!(aftermath.rollbacks() > 0, "every copy was destroyed, yet the job did not roll back");
-        await_checkpoint_after(run, now_us())?;
-        run.hold(RUN_UP)
+        let restored_us = now_us();
+        let has_no_chain = |it: &Completion| it.span.from_us > restored_us && it.chained_parts == 0;
+        // The counters are sure to be up to date for any but the last.
+        let are_replaced = |_: &_| run.engine.watch().completions.iter().rev().skip(1).any(has_no_chain);
+        run.engine.await_status("the chains to be replaced", are_replaced).map(drop)
     })
 }
 
