@@ -38,13 +38,22 @@ fn snapshot_at(state: &mut State, cut: Tick) -> Snapshot {
 
 impl Task {
     /// With one complete checkpoint.
-    async fn new(mut place: Place, memory_bytes: usize) -> Task {
+    async fn new(place: Place, memory_bytes: usize) -> Task {
+        Task::of_size(place, memory_bytes, KEYS).await
+    }
+
+    /// For counting bytes. The tables of a smaller one are so small that every part has them inline.
+    async fn large(place: Place, memory_bytes: usize) -> Task {
+        Task::of_size(place, 5 * memory_bytes, 5 * KEYS).await
+    }
+
+    async fn of_size(mut place: Place, memory_bytes: usize, keys: u32) -> Task {
         let (workers, uploaded) = (vec![Worker::new(memory_bytes), Worker::new(memory_bytes)], Arc::default());
         place.checkpoints = place.checkpoints.with_counts(Arc::clone(&uploaded));
         let (store, primary, standby) = (place.checkpoints.clone(), workers[0].create(), workers[1].create());
         let (rows, now, complete) = Default::default();
         let mut task = Task { place, store, uploaded, memory_bytes, workers, primary, standby, rows, now, complete };
-        task.change(0..KEYS, 1);
+        task.change(0..keys, 1);
         task.checkpoint().await;
         task
     }
@@ -152,7 +161,7 @@ impl Task {
         let ((cut, rows), worker) = (self.complete.last().unwrap(), Worker::new(self.memory_bytes));
         let mut state = self.place.restore(*cut, &worker).await?;
         state.begin_at(TASK, *cut);
-        in_steps(&mut state, 0..2 * KEYS, |state, key, row| {
+        in_steps(&mut state, 0..rows.keys().copied().fold(2 * KEYS, u32::max) + 1, |state, key, row| {
             let expected = rows.get(&key).filter(|version| **version > 0).map(|version| value(key, *version));
             assert!(state.get(row, 0) == expected.as_deref(), "row {key} of checkpoint {cut}");
         })?;
@@ -180,7 +189,7 @@ fn set_or_clear(state: &mut State, keys: Range<u32>, version: u8) {
 async fn however_a_primary_came_by_its_state_its_first_checkpoint_costs_what_has_changed() {
     for (memory_bytes, way) in [ROOMY, SPILLING].into_iter().flat_map(|it| (0..5).map(move |way| (it, way))) {
         for place in Place::all() {
-            let mut task = Task::new(place, memory_bytes).await;
+            let mut task = Task::large(place, memory_bytes).await;
             task.change(0..20, 2);
             task.change(20..30, 0);
             match way {
@@ -190,7 +199,7 @@ async fn however_a_primary_came_by_its_state_its_first_checkpoint_costs_what_has
                 3 => task.depose_and_return(100..110, 105..120, 3).await,
                 _ => task.roll_back().await.unwrap(),
             }
-            task.change(KEYS..KEYS + 20, 2);
+            task.change(5 * KEYS..5 * KEYS + 20, 2);
             task.trade();
             let (snapshot, uploaded_bytes) = task.checkpoint().await;
             assert!(uploaded_bytes < snapshot.size_bytes() / 10, "way {way}: {uploaded_bytes} bytes");
@@ -252,7 +261,7 @@ async fn a_task_that_an_upgrade_has_renumbered_uses_the_files_that_it_had() {
 #[tokio::test]
 async fn a_state_from_a_local_copy_sends_no_file_again_if_it_was_the_primarys_and_is_a_chain_if_not() {
     for (memory_bytes, is_primarys) in [(ROOMY, true), (ROOMY, false), (SPILLING, true), (SPILLING, false)] {
-        let (mut task, worker) = (Task::new(Place::folder(), memory_bytes).await, Worker::new(memory_bytes));
+        let (mut task, worker) = (Task::large(Place::folder(), memory_bytes).await, Worker::new(5 * memory_bytes));
         let id = CheckpointId { instance: 1, tick: task.next_cut(), task: TASK };
         let [standbys, primarys] = [&mut task.standby, &mut task.primary].map(|state| snapshot_at(state, id.tick));
         let kept = if is_primarys { &primarys } else { &standbys };
