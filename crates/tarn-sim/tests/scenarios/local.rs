@@ -56,14 +56,15 @@ fn only_a_task_that_has_lost_every_disk_is_downloaded() {
 #[test]
 fn a_second_rollback_leaves_a_task_where_it_is_being_downloaded() {
     let mut sim = checkpointed();
-    sim.crash_every_copy(MIDDLE);
+    let former = sim.primary(SOURCE);
+    [SOURCE, MIDDLE].into_iter().for_each(|task| sim.crash_every_copy(task));
     let downloads = sim.hold(|packet| is_for(packet, Store::Checkpoints));
     sim.run_until_next(Moment::TargetStored);
     let downloader = sim.primary(MIDDLE);
-    let victim = sim.primary(SOURCE);
-    sim.crash(victim);
-    sim.lose_disk(victim);
-    sim.restart(victim);
+    // This one would otherwise be the first choice.
+    sim.lose_disk(former);
+    sim.restart(former);
+    sim.crash(sim.primary(SINK));
     sim.run_until_next(Moment::RollbackOfRollback);
     assert_eq!(sim.primary(MIDDLE), downloader);
     sim.lift(downloads);
