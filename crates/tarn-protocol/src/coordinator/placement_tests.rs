@@ -4,7 +4,7 @@ use super::effort::Efforts;
 use super::load::Load;
 use super::{relief, roles, standbys};
 use crate::message::Effort;
-use crate::{Assignment, Member, Move, Placement, Progress, Seat, TaskId, Time, Topology, Vertex, VertexId, WorkerId};
+use crate::{Assignment, Member, Move, Placement, Progress, Seat, TaskId, Topology, Vertex, VertexId, WorkerId};
 use std::collections::BTreeSet;
 
 fn members(hosts: u64, workers_each: u64) -> Vec<Member> {
@@ -31,7 +31,7 @@ fn measured(tasks: &[(u64, Option<u64>, u16)]) -> (Assignment, Topology, Efforts
         let standbys = Vec::from_iter(standby.map(|it| Seat::joining(WorkerId(it), assignment.epoch)));
         assignment.tasks.push(Placement { primary: WorkerId(primary), standbys, ..Placement::default() });
         let effort = Effort { tasks: vec![(task, percent * 10)], ..Effort::default() };
-        (0..500).for_each(|_| efforts.on_effort(Time::ZERO, &assignment, WorkerId(primary), effort.clone()));
+        (0..500).for_each(|_| efforts.on_effort(&assignment, WorkerId(primary), effort.clone()));
     }
     (assignment, chain(1, tasks.len() as u32), efforts)
 }
