@@ -66,5 +66,5 @@ pub use pool::Pool;
 pub use priority::{Usher, give_way};
 pub use snapshot::{PendingSnapshot, Snapshot};
 pub use spool::Spool;
-pub use state::{Peek, State, Stats};
+pub use state::{Peek, Resend, State, Stats};
 pub use transfer::Transfer;

@@ -56,7 +56,9 @@ impl Primary {
     /// Sends changes ahead of their cut, so that they do not pile up here when cuts are far apart. A standby that is
     /// not being fed yet will find them in its snapshot.
     pub(super) fn feed_early_changes(&mut self, cx: &mut Cx) {
-        let chunks = cx.driver.early_changes(self.role);
+        // A returning standby's rows may be most of the state. They get half of the queue, so that steps do not wait for them.
+        let room_bytes = (cx.config().limits.unheld_bytes / 2).saturating_sub(self.standbys.unheld_bytes);
+        let chunks = cx.driver.early_changes(self.role, room_bytes);
         if self.standbys.any_fed() {
             chunks.into_iter().for_each(|chunk| self.standbys.push(Piece::Changes(chunk)));
         }

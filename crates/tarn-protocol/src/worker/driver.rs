@@ -110,8 +110,9 @@ pub trait Driver {
     /// Rule 5: records a cut. Changes since the last one are only given if they are `wanted`. An error stops the job.
     fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String>;
 
-    /// The first chunks of the next cut's changes, if it would rather not keep them until then.
-    fn early_changes(&mut self, primary: Role) -> Vec<Bytes>;
+    /// The first chunks of the next cut's changes, if it would rather not keep them until then. Rows that are
+    /// [sent again](Driver::resend_rows) may add about `room_bytes` to them.
+    fn early_changes(&mut self, primary: Role, room_bytes: usize) -> Vec<Bytes>;
 
     /// Rule 11: puts the rows of these [keys](Changed::keys) among the changes, whole, a few at a time. A key that has no
     /// row goes as a deletion.

@@ -321,17 +321,17 @@ impl Driver for Hands {
         running.cut(state, wanted)
     }
 
-    fn early_changes(&mut self, primary: Role) -> Vec<Bytes> {
-        self.has_backlog |= self.holding(primary).resend_until(Instant::now() + RESENDING_TIME);
+    fn early_changes(&mut self, primary: Role, room_bytes: usize) -> Vec<Bytes> {
+        self.has_backlog |= self.holding(primary).resend_until(Instant::now() + RESENDING_TIME, room_bytes);
         self.at_work(primary).map_or(Vec::new(), |(_, state)| state.take_early_chunks())
     }
 
     fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>) {
-        self.holding(primary).to_resend.extend(keys.into_iter().filter(|keys| !keys.is_empty()));
+        self.holding(primary).to_resend.add(keys);
     }
 
     fn is_resending_rows(&mut self, primary: Role) -> bool {
-        !self.holding(primary).to_resend.is_empty()
+        !self.holding(primary).to_resend.is_done()
     }
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick, is_awaited: bool) {

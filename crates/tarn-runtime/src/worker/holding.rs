@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 use tarn_protocol::worker::Pushback;
 use tarn_protocol::{Repairs, Role};
-use tarn_state::State;
+use tarn_state::{Resend, State};
 
 /// Changes that wait to be applied go to disk beyond this, as they do while a large state is being copied.
 const UNAPPLIED_MEMORY_BYTES_MAX: u64 = 16 << 20;
@@ -29,8 +29,7 @@ pub(super) struct Holding {
     pub unapplied: Unapplied,
     /// How many of its first bytes are for a state that was stale, and may not fit its rows.
     pub stale_bytes: u64,
-    /// Lists of keys whose rows a primary has yet to send whole.
-    pub to_resend: Vec<Bytes>,
+    pub to_resend: Resend,
     /// What a primary will start from, once every change has been applied.
     pub memo: Option<Bytes>,
     /// Where its source must start other than the memo says.
@@ -64,7 +63,7 @@ impl Holding {
             loan: None,
             unapplied,
             stale_bytes: 0,
-            to_resend: Vec::new(),
+            to_resend: Resend::default(),
             memo: None,
             repairs: Repairs::default(),
             is_joining: false,
@@ -131,16 +130,16 @@ impl Holding {
         (running.room_bytes() == 0).then_some(Pushback::Lookups).or_else(|| running.pushback())
     }
 
-    /// Puts some more rows among the changes, for a standby that is returning. Returns whether more are left.
-    pub fn resend_until(&mut self, deadline: Instant) -> bool {
-        while let Some((state, keys)) =
-            self.state.as_mut().filter(|it| !it.is_congested()).zip(self.to_resend.last_mut())
+    /// Puts about `room_bytes` more of rows among the changes, for a standby that is returning. Returns whether time ran
+    /// out first.
+    pub fn resend_until(&mut self, deadline: Instant, room_bytes: usize) -> bool {
+        while !self.to_resend.is_done()
+            && let Some(state) = self.state.as_mut().filter(|it| !it.is_congested() && it.uncut_bytes() < room_bytes)
         {
             if Instant::now() >= deadline {
                 return true;
             }
-            state.resend_some(keys).unwrap_or_else(|error| die(error));
-            self.to_resend.pop_if(|keys| keys.is_empty());
+            state.resend_some(&mut self.to_resend).unwrap_or_else(|error| die(error));
         }
         false
     }
@@ -156,5 +155,39 @@ impl Holding {
         let applied = if self.stale_bytes > 0 { state.apply_to_stale(&chunk) } else { state.apply(&chunk) };
         self.stale_bytes = self.stale_bytes.saturating_sub(chunk.len() as u64);
         applied.unwrap_or_else(|error| die(error));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+    use tarn_state::Pool;
+
+    #[test]
+    fn a_returning_standby_is_sent_each_row_once_and_only_as_there_is_room() {
+        const ROWS: usize = 20_000;
+        const ROW_BYTES: usize = 1000;
+        const ROOM_BYTES: usize = 1 << 20;
+        let (dir, pool) = (tempfile::tempdir().unwrap(), Pool::new(1 << 30).unwrap());
+        let (mut state, mut rows) = (State::create(&pool, dir.path().join("task")), Vec::new());
+        for key in 0..ROWS {
+            state.resolve(&[&key.to_le_bytes()], &mut rows).unwrap();
+            state.set(rows[key], 0, &[1; ROW_BYTES]);
+            state.end_step();
+        }
+        state.cut(false);
+        let keys = state.take_changed_keys().unwrap();
+        let mut holding = Holding { state: Some(state), ..Holding::with(Unapplied::new(dir.path().into(), 0)) };
+        holding.to_resend.add(vec![keys; 3]);
+
+        let mut sent_bytes = 0;
+        while !holding.to_resend.is_done() {
+            holding.resend_until(Instant::now() + Duration::from_secs(3600), ROOM_BYTES);
+            let cut_bytes: usize = holding.state.as_mut().unwrap().cut(true).iter().map(Bytes::len).sum();
+            assert!(cut_bytes < 2 * ROOM_BYTES, "one cut has {cut_bytes} bytes");
+            sent_bytes += cut_bytes;
+        }
+        assert_eq!(sent_bytes / (ROWS * ROW_BYTES), 1);
     }
 }

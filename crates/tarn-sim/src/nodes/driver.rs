@@ -343,9 +343,9 @@ impl Driver for Hands<'_> {
         Ok(changed)
     }
 
-    fn early_changes(&mut self, primary: Role) -> Vec<Bytes> {
+    fn early_changes(&mut self, primary: Role, room_bytes: usize) -> Vec<Bytes> {
         let is_due = self.holding(primary).is_ready && self.world.chance(self.world.setup.balk_permille);
-        if self.holding(primary).is_ready && self.world.chance(RESEND_PERMILLE) {
+        if self.holding(primary).is_ready && self.world.chance(RESEND_PERMILLE) && room_bytes > 0 {
             self.stages(primary).resend_one();
         }
         if is_due { self.stages(primary).take_changes(true) } else { Vec::new() }

@@ -12,6 +12,7 @@ mod step;
 mod upkeep;
 
 pub use peek::Peek;
+pub use resend::Resend;
 
 use crate::cache::{Address, Area, Cache};
 use crate::changes::{Changes, Row};

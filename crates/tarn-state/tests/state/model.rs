@@ -5,7 +5,7 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use std::collections::BTreeMap;
-use tarn_state::{Error, PendingSnapshot, State};
+use tarn_state::{Error, PendingSnapshot, Resend, State};
 
 const KEYS: u16 = 400;
 const SLOTS: [u8; 3] = [0, 1, 255];
@@ -213,24 +213,36 @@ impl World {
     }
 
     fn let_return(&mut self, (while_away, meanwhile): (&Steps, &Steps)) {
-        self.check_snapshots(usize::MAX);
+        let pending = std::mem::take(&mut self.snapshots);
         self.early_chunks.clear();
         self.now = self.at_cut.clone();
         self.workers.swap(0, 1);
         std::mem::swap(&mut self.primary, &mut self.standby);
         while_away.iter().for_each(|edits| step(&mut self.primary, &mut self.now, edits));
-        let mut lists = [&mut self.primary, &mut self.standby].map(|state| {
+        let mut resend = Resend::default();
+        resend.add([&mut self.primary, &mut self.standby].map(|state| {
             state.cut(false);
             state.take_changed_keys().unwrap()
-        });
+        }));
         let mut meanwhile = meanwhile.iter();
-        while let Some(list) = lists.iter_mut().find(|list| !list.is_empty()) {
-            self.primary.resend_some(list).unwrap();
+        while !resend.is_done() {
+            self.primary.resend_some(&mut resend).unwrap();
             meanwhile.next().into_iter().for_each(|edits| step(&mut self.primary, &mut self.now, edits));
             self.primary.cut(true).iter().for_each(|chunk| self.standby.apply_to_stale(chunk).unwrap());
-            self.happen(&Event::Relieve);
+            if pending.is_empty() {
+                self.happen(&Event::Relieve);
+            }
         }
         self.cut();
+        self.check_former_primarys(pending);
+    }
+
+    /// Its part of a checkpoint must be as it was, whatever it has applied since.
+    fn check_former_primarys(&mut self, snapshots: Vec<(PendingSnapshot, Model)>) {
+        for (pending, then) in snapshots {
+            let worker = Worker::new(ROOMY);
+            check(&mut worker.seed(&finish(&mut self.standby, pending).unwrap()), &then);
+        }
     }
 
     fn trade(&mut self) {
