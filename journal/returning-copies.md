@@ -18,6 +18,10 @@ a state that fitted in memory was copied whole.
 In the last, the returning copy may get a patch for a row that is stale or missing. It applies what fits and ignores the rest, since that row
 is on the list and will come whole. The copy counts as a standby only from the first cut after the last such row.
 
+The rows go only as the standbys take them: they may fill half of the queue of unconfirmed changes, so that steps do not wait for them. At first
+nothing held them back. Marking a row costs next to nothing, so after a long absence one cut carried most of the state. Now a row is encoded as it
+is marked, and is sent once however many cuts list it.
+
 **Which history is it of?** That was the objection to reuse before. The answer is to name cuts and not histories. Only the primary of a tick's epoch
 records that cut, so two copies that have both been at it were the same then, whether or not it completed. The returning copy lists its cuts from the last
 complete one on, and the primary looks for one of them in its own unbroken list. If there is none, it sends a snapshot. A rollback needs no special case for that
