@@ -129,9 +129,11 @@ LOSSES = {
     "losses-one": (RARELY, 4, EVERY_LOSS),
     "losses-many": (RARELY, 9, EVERY_LOSS),
     "losses-deleted": (RARELY, 4, DELETIONS),
+    "losses-deleted-many": (RARELY, 9, DELETIONS),
+    "losses-deleted-transactional": (RARELY, 9, DELETIONS, "transactional"),
     "losses-brief": (RARELY, 9, BRIEF_LOSSES),
     "losses-checkpointed": (OFTEN, 9, BRIEF_LOSSES),
-    "losses-transactional": (RARELY, 9, BRIEF_LOSSES, "transactional"),
+    "losses-transactional": (RARELY, 9, EVERY_LOSS + BRIEF_LOSSES, "transactional"),
 }
 
 
