@@ -7,6 +7,7 @@ CARGO := scripts/with-tools cargo
 # The same, but Tarn's own crates panic when arithmetic overflows.
 CHECKED := $(CARGO) --config .cargo/overflow-checks.toml
 SCENARIO ?= steady
+SINKS ?= idempotent transactional
 # The cluster cases need root, and fail without it unless SKIP_CLUSTER=1 is given.
 FAULTS := target/release/tarn-bench faults $(if $(filter 1,$(SKIP_CLUSTER)),--skip-cluster)
 
@@ -24,6 +25,7 @@ test: lint build
 	$(CHECKED) test $(WHOLE) --lib --bins fuzz::
 	$(CHECKED) test $(WHOLE) --test seeds --test scenarios
 	$(FAULTS) --short
+	$(FAULTS) --sink transactional kill-through-kafka
 
 lint:
 	$(CARGO) fmt --all --check
@@ -38,8 +40,9 @@ demo: build
 bench: build
 	@target/release/tarn-bench $(SCENARIO) $(ARGS)
 
+# Runs the suite once with each Kafka sink.
 faults: build
-	@$(FAULTS) $(ARGS)
+	@for sink in $(SINKS); do echo "sink=$$sink" >&2; $(FAULTS) --sink $$sink $(ARGS) || exit; done
 
 # Gives each decoder ten million inputs, and prints a line for it. Some make files, which is far quicker in memory.
 fuzz:

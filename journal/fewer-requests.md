@@ -23,3 +23,24 @@ to that broker wait.
 
 **Seen so far.** With `totals` on four workers and six brokers, on one overloaded machine, the most numerous requests were the "other" ones, about 19 a
 second for each worker. By the code those are signs of life, asked of brokers that a worker has not heard lately. From 16 workers on, workers take turns at that.
+
+## At tenth scale
+
+Each second of `r-both`, Tarn made 12,200 requests, of which 4,800 were writes to the ledger. `35d65e0` counts none. These are single runs from
+[kafka.jsonl](../bench/results/kafka.jsonl), all at 250,000 payments a second on warm brokers.
+
+| followers' buffers | run | Tarn's requests a second | a broker's cores |
+| --- | --- | --- | --- |
+| 64 kB | `old1`, which is `35d65e0` | | 1.53 |
+| | `new1` | 6,900 | 1.25 |
+| | `both` | 9,000 | 1.29 |
+| | `s200` | 11,300 | 1.24 |
+| | `direct` | 12,300 | 1.31 |
+| the kernel's choice | `r-old` and `old2`, which are `35d65e0` | | 1.52 and 1.51 |
+| | `hedged2` | 9,800 | 1.35 |
+| | `r-both` | 12,200 | 1.34 |
+| | `f1` | 13,700 | 1.35 |
+| | `r-t15` | 14,700 | 1.41 |
+
+**So the brokers' CPU now hardly depends on how many requests Tarn makes**, and the aim of halving it was missed. What is left must be mostly the payments' bytes, their
+replication and the clients' requests. The brokers were not profiled, so its parts are not known.

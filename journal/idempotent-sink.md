@@ -50,5 +50,10 @@ refused. Tarn sets that on topics that it creates, and cannot on others.
 
 - That a zombie would stay quiet until its lease ended. It finds out within a second, when its next bookmark is refused. The test of the lease needs one that has never written.
 - That the two kinds of sink could take over from each other in a running job. A transactional open fences no bookmark, so the kind is part of the job's plan, and changes only at a stop.
+- That the brokers' CPU was mostly Tarn's transactions. Without them, and with [fewer requests](fewer-requests.md), it fell by 12%.
 
-[Fewer requests](fewer-requests.md) has the figures from separate machines.
+## On separate machines
+
+At [tenth scale](../docs/scaling.md#kafka-at-tenth-scale), in turn on the same VMs, the median wait fell from 266 and 268 ms to 156, and the p99 from 819 and 432 ms to 223.
+The sink was measured only together with the other changes of that time. `35d65e0` did far better there than the 399 ms above, which came from other VMs.
+At `1d50ed8` the fault suite's 58 cases other than the soak passed with each sink; the logs are in `bench/results`.

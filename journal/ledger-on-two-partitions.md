@@ -12,7 +12,9 @@ that it is paired, so a later reassignment cannot make writers and readers disag
 Each step goes to each side once at most. A write that has lost runs on, in one of eight slots that belong to its side. A frozen
 side therefore fills up and is sent nothing more.
 
-| `ledger.writes` | the second partition is written | requests for each write |
+Two ways were built.
+
+| way | the second partition is written | requests for each write |
 | --- | --- | --- |
 | `both` | Always | 1.88 |
 | `hedged` | When the first has taken its smoothed latency plus four deviations, from 5 to 500 ms. The side that answers is then preferred | 1.15 |
@@ -20,6 +22,22 @@ side therefore fills up and is sent nothing more.
 Those are from 8 s of `totals` on four workers and six brokers, all on one overloaded machine, so its times mean nothing. In both runs one
 broker was then frozen for 15 s and another killed. No worker was evicted, ledger writes went on, and the output was right.
 The test in `tests/kafka/pairs.rs` forbids Kafka to drop a broker at all, and every append is still confirmed.
+
+**The choice: both, always.** At [tenth scale](../docs/scaling.md#kafka-at-tenth-scale), each cell from one run:
+
+| | `both` | `hedged` |
+| --- | --- | --- |
+| median and p99 wait, ms | 156, 223 | 162, 232 |
+| the same, while followers stalled once a second | 180, 453 | 208, 438 |
+| requests to the ledger each second | 4,782 | 2,460 |
+| a broker's cores | 1.34 | 1.35 |
+| a broker is frozen for 20 s: the worst wait with no replica on it | 1.43 s | 1.95 s |
+| a broker is killed: the same | 1.82 s | not run |
+| sound workers evicted after the freeze, and after the kill | 1, 2 | 0 |
+
+Hedging halved the ledger's requests and saved the brokers no CPU, its waits were about the same or longer, and it needed an estimate of latency and a preferred side. It has been
+removed; `1d50ed8` has it. Writing both costs twice the ledger's bytes. The evictions, and the longest of those waits, came after Kafka's failover, while the backlog was
+drained. So few runs cannot say whether the way of writing had a part in them.
 
 **Not built: one request after a takeover.** A worker that has taken over a task writes to that task's pair as well as its own, which is
 up to one more request for each pair of replica sets. Writing everything to the worker's own pair would avoid that. But a rollback must then

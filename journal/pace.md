@@ -31,7 +31,8 @@ the broker is busy but keeping up.
 
 - **One tick is timed at a time, and the median of nine counts.** So a stall is one timing however long it lasts. A change of epoch is none.
 - **Each timing moves the interval 1/32 of the way.** Moving all the way, at ¾, it swung between 27 and 38 ms in the third row, against 29 and 31.
-- **A time under 20 ms stretches nothing.** It is mostly the workers' own rounds, which fewer ticks would not shorten. That figure is a judgement.
+- **A time within three `tick-interval`s stretches nothing.** It is mostly round trips and replication, which fewer ticks would not shorten. The bound was 20 ms
+  at first, as in the table above, which has not been made again.
 - **The frontier is told as soon as it moves**, to the heads of the rows. The leader keeps its place in the list of workers that it is waiting
   for, so a report costs it one look and not 600. A busy worker in a tree now hears from its head twice a tick.
 - The leader looks for failures and complete cuts at least every two `tick-interval`s, whatever the pace. A rollback starts again from the
@@ -39,6 +40,10 @@ the broker is busy but keeping up.
 
 Cuts begin at ticks, so one may come an interval late. Watermarks travel with ticks, and slow down with them.
 
-## A wrong guess
+## Wrong guesses
 
 Half the time to finality was the first plan. It left the broker saturated in every case where it had been.
+
+The simulator's broker pays by the request, and real ones at [tenth scale](../docs/scaling.md#kafka-at-tenth-scale) hardly did. With the bound at 20 ms, a finality of 54 ms
+stretched the tick to 48 ms. Holding it at 25 ms raised the ledger's writes from 1,584 a second to 2,391, and a broker used 1.24 cores against 1.29 (`s200` and `both`). The median waits were
+185 and 180 ms. So stretching bought nothing from brokers that were keeping up, and is now kept for those that are not. A shorter tick bought nothing either: at 15 ms the median was 155 ms, against 156.

@@ -34,6 +34,31 @@ for the slowest of all workers' writes to the ledger, and takes seven to eleven 
 | Appending without the leader's check with the coordinator, and a period of 8 ms | No gain beyond the noise |
 | 30 ms more between transactions, and a cut every second | The same, though a worker sent less than half the bytes of cuts |
 
+## Without transactions
+
+These are from [tenth scale](../docs/scaling.md#kafka-at-tenth-scale), with the idempotent sink unless they say otherwise. Each is the last 15 to 25 s of one run in
+[kafka.jsonl](../bench/results/kafka.jsonl), in ms.
+
+| run | what differs | median | p99 | slowest append of input |
+| --- | --- | --- | --- | --- |
+| `old1` | `35d65e0`, with transactions | 320 | 668 | 490 |
+| `hedged`, `new1` | The ledger is hedged. The first had cold brokers | 199, 208 | 786, 438 | 548, 448 |
+| `both` | Both ledger partitions are written, as below | 180 | 453 | 597 |
+| `s200` | The tick is held at 25 ms | 185 | 438 | 371 |
+| `flush1` | That, and a `flush-interval` of 1 ms | 145 | 383 | 323 |
+| `direct` | `s200` without relays | 163 | 397 | 507 |
+| `b-flush1` | A `tcp_rmem` of 4 MB: a wrong guess | 135 | 385 | 341 |
+| `rto` | A `tcp_rto_min` of 20 ms: another | 132 | 363 | 328 |
+| `r-both` | **Followers' buffers sized by the kernel**, and the present [pace](pace.md) | 156 | **223** | **92** |
+| `f1` | That, a `flush-interval` of 1 ms and a tick of 20 ms | 134 | 242 | 114 |
+| `r-old`, `old2` | `35d65e0` with those buffers | 266, 268 | 819, 432 | 80, 141 |
+
+**The tail was not Tarn's.** No setting brought the p99 under 360 ms, and the clients' own appends stalled for 250 to 300 ms about once a second. The brokers'
+`TCPRcvQDrop` counter rose about as often. A follower fixes its receive buffer at 64 kB, by `replica.socket.receive.buffer.bytes`, so the kernel's
+limits do not apply to it. Setting that to -1 ended the stalls. One packet on this network can nearly fill such a buffer, so an MTU of 1,500 may never show it.
+
+A shorter `flush-interval` takes 20 to 40 ms off the median, for about a fifth more of a worker's CPU and half as many packets again. Doing without relays takes off 20, for twice the packets.
+
 ## Left open
 
 - Runs with checkpoints had stretches of 15 to 20 s in which the p99 was 2 to 5 s, with no fault. The one run whose uploads
