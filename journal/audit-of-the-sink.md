@@ -42,6 +42,7 @@ The checks can fail: with transactions, every `read_uncommitted` reader was foun
   The part needs a producer that cannot do that.
 - `idle-after-outage` read nothing, because its readers started before the brokers knew the topics. The rig now waits. Its second run found the bug above.
 - `losses-one` deleted a running job's messages before the readers had them. `losses-deleted` replaces that case, and deletes only what was written 1.5 s before.
+  It fails if the sink ignores removed messages. The change had dropped deletions with nine partitions and with transactions, which now have parts of their own, and pass.
 
 ## Output that Kafka loses
 
