@@ -53,7 +53,7 @@ A worker whose loop stands still for over a second is still evicted, whatever th
 
 ## The silence follows the heartbeats
 
-Heartbeats come every 50 ms. The limit is three times the longest gap of the last 30 to 60 s, between 200 ms and `silence`. A gap longer than `silence`
+Heartbeats come every 50 ms. The limit is five times the longest gap of the last 30 to 60 s, between 200 ms and `silence`. A gap longer than `silence`
 is a failure and teaches nothing. The gap is the worst of all hosts, so one noisy machine slows every verdict, but never beyond the constant. The whole `silence` applies
 in a job that is unprotected, overloaded or in its first ten seconds of work, and to a task's last copy. `--detection constant` turns this off. The two have not been compared on separate machines.
 

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 use tarn_connectors::transport::Socket;
 use tarn_protocol::message::{Effort, Hearing, Order, Report};
@@ -244,4 +245,19 @@ pub(crate) async fn welcome(
 /// far apart during a partition that a healed one goes unnoticed for as long again.
 pub(crate) fn give_up_after(stream: &Socket, timeout: Duration) -> std::io::Result<()> {
     socket2::SockRef::from(stream.tcp()).set_tcp_user_timeout(Some(timeout))
+}
+
+/// Has the kernel send a lost packet again soon. By default it waits 200 ms and then twice as long each time, so a moment's
+/// loss looks like a failure.
+#[expect(unsafe_code)]
+pub(crate) fn retransmit_promptly(stream: &Socket) {
+    /// From Linux 6.15 on.
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    /// Longer than an acknowledgement is usually put off.
+    const RTO_MIN_US: libc::c_int = 60_000;
+    // A kernel that refuses either is only slower to recover.
+    let _ = socket2::SockRef::from(stream.tcp()).set_tcp_thin_linear_timeouts(true);
+    let (value, size_bytes) = (std::ptr::from_ref(&RTO_MIN_US).cast(), size_of_val(&RTO_MIN_US) as libc::socklen_t);
+    // SAFETY: the socket is open, and `value` points to that many bytes, which are only read.
+    unsafe { libc::setsockopt(stream.tcp().as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, size_bytes) };
 }

@@ -208,7 +208,7 @@ pub enum Carry {
 /// How long the leader waits for a worker's heartbeats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Detection {
-    /// Three times the longest recent gap between heartbeats: at least two fifths of `silence`, and at most all of it
+    /// Five times the longest recent gap between heartbeats: at least two fifths of `silence`, and at most all of it
     Adaptive,
     /// Always `silence`
     Constant,

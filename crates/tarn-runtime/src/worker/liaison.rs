@@ -172,6 +172,7 @@ enum Never {}
 async fn converse(process: &Process, outbox: &Outbox, coordinator: CoordinatorId, stream: Socket) -> Result<Never> {
     let patience = process.job.settings.silence * GIVE_UP_SILENCES;
     net::give_up_after(&stream, patience)?;
+    net::retransmit_promptly(&stream);
     let (reader, mut writer) = tokio::io::split(stream);
     let (mut reader, asked_at) = (BufReader::new(reader), Instant::now());
     net::write(&mut writer, &FromWorker::Clock(process.clock.reading())).await?;

@@ -325,6 +325,7 @@ async fn dial(process: Arc<Process>, peer: WorkerId, address: String, is_second:
 /// Gives a connection that has been greeted to the thread that runs the rounds.
 pub(super) fn hand_over(process: &Process, peer: WorkerId, stream: Socket, dialed: bool) -> anyhow::Result<()> {
     net::give_up_after(&stream, process.job.settings.silence * GIVE_UP_SILENCES)?;
+    net::retransmit_promptly(&stream);
     process.inbox.post(Note::Connected { peer, stream: stream.hand_over()?, dialed });
     Ok(())
 }

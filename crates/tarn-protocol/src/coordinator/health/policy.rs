@@ -50,7 +50,7 @@ impl Policy {
         Policy {
             silence,
             least_silence: config.least_silence(),
-            margin: config.adapts_silence.then_some(3),
+            margin: config.adapts_silence.then_some(5),
             mutual_wait: silence / 4,
             witness_wait: silence / 2,
             settling: silence * 2,
