@@ -88,10 +88,17 @@ impl Run {
 
     /// Stops a worker until others are running its tasks, and then wakes it, still believing them to be its own.
     pub fn pause(&mut self, victim: &Worker) -> Result<Aftermath> {
+        self.pause_for(victim, Duration::ZERO)
+    }
+
+    /// The same, but for this long at least.
+    pub fn pause_for(&mut self, victim: &Worker, least: Duration) -> Result<Aftermath> {
         self.strike(&format!("SIGSTOP, then SIGCONT, to {}", describe(&[victim])), |run| {
             run.engine.signal(victim.pid, Signal::SIGSTOP)?;
+            let paused_at = Instant::now();
             let noticed = run.engine.await_dismissal(&[victim])?;
             run.engine.await_status("its tasks to be live elsewhere", Status::is_running)?;
+            sleep(least.saturating_sub(paused_at.elapsed()));
             run.engine.signal(victim.pid, Signal::SIGCONT)?;
             Ok(noticed)
         })

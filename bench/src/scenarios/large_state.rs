@@ -5,6 +5,7 @@ use super::setup::Setup;
 use crate::run::{Options, Report, Run};
 use anyhow::{Result, ensure};
 use nix::sys::statvfs::statvfs;
+use std::time::Duration;
 
 pub const PROFILE_BYTES: u64 = 2048;
 pub const MB: u64 = 1_000_000;
@@ -29,9 +30,9 @@ pub struct Flags {
     /// Leave the page cache unlimited, where control groups cannot be made
     #[arg(long)]
     unconfined: bool,
-    /// Pause each victim until it has been replaced, instead of killing it
-    #[arg(long)]
-    pause: bool,
+    /// Pause each victim until it has been replaced, and for this long at least, instead of killing it
+    #[arg(long, value_name = "TIME", num_args = 0..=1, default_missing_value = "0s", value_parser = humantime::parse_duration)]
+    pause: Option<Duration>,
     #[command(flatten)]
     setup: Setup,
 }
@@ -71,7 +72,7 @@ pub fn limit(options: &mut Options, memory_bytes: u64) {
     }
 }
 
-fn injure(setup: &Setup, pause: bool) -> Result<Report> {
+fn injure(setup: &Setup, pause: Option<Duration>) -> Result<Report> {
     Run::conduct("large-state", &setup.options, |run| {
         let mut victims = Victims::of(run)?;
         let (moments, mut copied_bytes) = (spread(run, setup.faults_for(victims.role_count())), Vec::new());
@@ -79,7 +80,7 @@ fn injure(setup: &Setup, pause: bool) -> Result<Report> {
             // Each victim has its full share of the tasks again.
             let status = run.engine.await_settled()?;
             let (victim, before) = (victims.next(&status)?, run.engine.watch().counter("copied_bytes"));
-            let aftermath = if pause { run.pause(victim)? } else { run.kill(&[victim])? };
+            let aftermath = if let Some(least) = pause { run.pause_for(victim, least)? } else { run.kill(&[victim])? };
             copied_bytes.push(run.engine.watch().counter("copied_bytes") - before);
             expect_no_rollback(run, &aftermath)
         })?;
