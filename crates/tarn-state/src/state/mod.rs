@@ -13,6 +13,7 @@ mod step;
 mod upkeep;
 
 pub use peek::Peek;
+pub use resend::Resend;
 
 use crate::cache::{Address, Area, Cache, Flag};
 use crate::changes::{Changes, Row};
