@@ -22,7 +22,8 @@ A rollback puts primaries on their own copies first, since that placement was ev
 and some tasks' copies have yet to be heard of, it waits up to ten seconds for machines that are still booting.
 
 A local copy is also a [stale copy](returning-copies.md) at the checkpoint's cut, with no keys of its own. So a standby needed no new protocol. It offers the copy first and opens it
-only if the primary accepts, because after a takeover the primary usually cannot. If the copy then proves damaged, the store has the same cut.
+only if the primary accepts, because after a takeover the primary usually cannot. If the copy then proves damaged, the standby gives up its seat, and the next gets a snapshot.
+At first it downloaded the same cut instead, until `damaged-local-copies` showed the job moving on to its next checkpoint in the middle of that download.
 
 ## When to check it
 

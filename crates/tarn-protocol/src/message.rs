@@ -176,6 +176,8 @@ pub struct Report {
     pub awaits_frontier: bool,
     /// Its joining standbys that have nearly caught up.
     pub caught_up: Vec<Role>,
+    /// Those that never will, since their primaries send only changes to a copy that has proved damaged.
+    pub stuck: Vec<Role>,
     /// The tasks for which it has a stale copy or old files, which would spare a new standby there most of the copying.
     pub leftovers: Vec<TaskId>,
     /// What its disk has of the latest checkpoints, which a rollback need not download.

@@ -15,6 +15,8 @@ pub(crate) struct Standby {
     pub role: Role,
     /// Whether the driver has copied the state and nearly caught up.
     pub caught_up: bool,
+    /// Whether it has found that it never can.
+    pub is_stuck: bool,
     /// The cut that the driver's state is at, or will be once it has done all that it was told.
     applied: Option<Cut>,
     /// Whether the driver is bringing a stale copy up to date, which is at no cut meanwhile.
@@ -49,6 +51,7 @@ impl Standby {
         Standby {
             role,
             caught_up: false,
+            is_stuck: false,
             applied: None,
             is_returning: false,
             offered_checkpoint,

@@ -86,6 +86,19 @@ pub(super) fn reuse_leftovers(
     seated
 }
 
+/// Unseats the joining standbys that say that they will never catch up. Returns whether there were any.
+pub(super) fn drop_stuck(next: &mut Assignment, contacts: &Contacts, now: Epoch) -> bool {
+    let mut dropped = false;
+    for (task, placement) in (0..).map(TaskId).zip(&mut next.tasks) {
+        let is_stuck = |seat: &mut Seat| {
+            let stuck = contacts.report(seat.worker, now).map_or(&[][..], |report| &report.stuck);
+            seat.listed.is_none() && stuck.contains(&Role { task, since: seat.since })
+        };
+        dropped |= placement.standbys.extract_if(.., is_stuck).count() > 0;
+    }
+    dropped
+}
+
 /// Lists the joining standbys that have caught up, by their reports of the epoch `now`. Each epoch costs a cut, so
 /// unless `impatient` it waits until they all have. Returns whether it listed any.
 pub(super) fn list(next: &mut Assignment, contacts: &Contacts, now: Epoch, impatient: bool) -> bool {

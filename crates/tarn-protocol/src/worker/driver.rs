@@ -32,6 +32,7 @@ pub trait Driver {
     fn reuse(&mut self, former: Role, standby: Role);
 
     /// As [`reuse`](Driver::reuse), for the state of a checkpoint of which it has a [local copy](Event::LocalCopies).
+    /// It may end in [`Event::CopyUnusable`] instead.
     fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick);
 
     /// Rule 9: loads a primary's part of a checkpoint, and reads its ledger. Ends in [`Event::Restored`].
@@ -269,6 +270,8 @@ pub enum Event {
     Uploaded(Role, Tick),
     /// A new standby is ready to be listed.
     CaughtUp(Role),
+    /// A new standby's local copy of a checkpoint was damaged, so it will never catch up.
+    CopyUnusable(Role),
     /// These are now the tasks whose [snapshots](Driver::copy_snapshot) it could copy cheaply, from old files.
     Leftovers(Vec<TaskId>),
     /// These are now the checkpoints' states that are on its disk. Each should stay for as long as the worker

@@ -196,6 +196,11 @@ impl Worker {
                     standby.caught_up |= standby.role == role;
                 }
             }
+            Event::CopyUnusable(role) => {
+                if let Some(Duty::Standby(standby)) = roles.0.get_mut(&role.task) {
+                    standby.is_stuck |= standby.role == role;
+                }
+            }
             Event::Restored { primary, part, ledger } => {
                 let Some(duty) = roles.restoring(primary) else { return };
                 match Primary::roll_back(cx, primary, part, ledger) {
@@ -281,6 +286,7 @@ impl Worker {
                 Duty::Standby(standby) => {
                     let seat = record.assignment.tasks[task.index()].seat(self.shared.me);
                     let joining = seat.is_some_and(|seat| seat.listed.is_none());
+                    report.stuck.extend(standby.is_stuck.then_some(standby.role));
                     report.caught_up.extend((joining && standby.has_caught_up()).then_some(standby.role));
                 }
                 Duty::Appointed(_) | Duty::Restoring(_) => {}

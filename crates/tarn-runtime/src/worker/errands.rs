@@ -60,20 +60,13 @@ pub(super) async fn load(
 }
 
 /// Rule 11: gives a new standby the local copy that it has offered, which is in `kept` unless it was found to be damaged.
-pub(super) async fn reuse(
-    process: Arc<Process>,
-    instance: Instance,
-    standby: Role,
-    id: CheckpointId,
-    kept: Option<local::Kept>,
-) {
-    let (dir, transfer) = (state_dir(&process, standby), process.tray.lock().begin(standby.task, Work::Restore));
-    let state = match open_local(&process, kept, dir.clone()).await {
-        Some(state) => state,
-        // The primary is sending only what has changed since. If the checkpoint has been pruned, the seat must be given up.
-        None => open(&process, &instance, id, dir, &transfer, true).await.unwrap_or_else(|reason| die(reason)),
-    };
-    process.inbox.post(Note::Loaded(standby, Box::new(state)));
+///
+/// A download is no way out for a standby: the job runs on, and may prune that checkpoint meanwhile.
+pub(super) async fn reuse(process: Arc<Process>, standby: Role, kept: Option<local::Kept>) {
+    match open_local(&process, kept, state_dir(&process, standby)).await {
+        Some(state) => process.inbox.post(Note::Loaded(standby, Box::new(state))),
+        None => process.inbox.done(Event::CopyUnusable(standby)),
+    }
 }
 
 async fn read_part(instance: &Instance, id: CheckpointId) -> Result<Bytes, String> {

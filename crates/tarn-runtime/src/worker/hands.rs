@@ -220,7 +220,7 @@ impl Driver for Hands {
 
     fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
         let id = CheckpointId { instance: self.instance().id, tick: checkpoint, task: standby.task };
-        let work = errands::reuse(self.process.clone(), self.instance(), standby, id, self.process.local.get(id));
+        let work = errands::reuse(self.process.clone(), standby, self.process.local.get(id));
         let errand = Errand::start(&self.process.bulk, work);
         self.holdings.insert(standby, Holding::new(&self.process, standby, errand, true));
     }

@@ -40,6 +40,8 @@ pub(crate) struct Holding {
     /// By channel and number.
     pub archive: BTreeMap<(usize, u64), Bytes>,
     is_inheriting: bool,
+    /// Its rows stand for a local copy that could not be opened, and must never be used.
+    is_damaged: bool,
     /// What a restore found on the worker's disk. Only the rest of the part then comes from the store.
     local_rows: Option<Rows>,
     writer: Option<u64>,
@@ -230,7 +232,7 @@ impl Driver for Hands<'_> {
     }
 
     fn set_aside(&mut self, role: Role) -> Option<Bytes> {
-        let holding = self.holding(role);
+        let holding = Some(self.holding(role)).filter(|holding| !holding.is_damaged)?;
         let (rows, keys) = match &mut holding.stages {
             Some(stages) => (stages.rows.clone(), stages.cut(false).keys),
             None => (holding.rows.clone()?, Some(Bytes::new())),
@@ -250,7 +252,13 @@ impl Driver for Hands<'_> {
         let (rows, _) = self.local.get(&(checkpoint, standby.task)).expect("a copy that was offered is needed").clone();
         self.leftovers.remove(&standby.task);
         self.begin(standby, Holding { rows: Some(rows), ..Holding::default() });
-        self.later(self.me, Cargo::Reply(Reply::Event(Event::CaughtUp(standby))));
+        let is_damaged = self.world.chance(self.world.setup.balk_permille);
+        if is_damaged {
+            self.local.remove(&(checkpoint, standby.task));
+            self.holding(standby).is_damaged = true;
+        }
+        let event = if is_damaged { Event::CopyUnusable(standby) } else { Event::CaughtUp(standby) };
+        self.later(self.me, Cargo::Reply(Reply::Event(event)));
     }
 
     fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, _: bool) {
@@ -275,6 +283,7 @@ impl Driver for Hands<'_> {
 
     fn promote(&mut self, standby: Role, primary: Role) {
         let holding = self.holdings.remove(&standby).expect("only a standby that has state is promoted");
+        assert!(!holding.is_damaged, "a standby that has not caught up is never promoted");
         assert!(holding.held.is_empty(), "what is held has been applied or forgotten by then");
         self.begin(primary, holding);
     }
