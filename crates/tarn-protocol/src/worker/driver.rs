@@ -32,6 +32,7 @@ pub trait Driver {
     fn reuse(&mut self, former: Role, standby: Role);
 
     /// As [`reuse`](Driver::reuse), for the state of a checkpoint of which it has a [local copy](Event::LocalCopies).
+    /// It may end in [`Event::CopyUnusable`] instead.
     fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick);
 
     /// Rule 9: loads a primary's part of a checkpoint, and reads its ledger. Ends in [`Event::Restored`].
@@ -113,8 +114,9 @@ pub trait Driver {
     /// Rule 5: records a cut. Changes since the last one are only given if they are `wanted`. An error stops the job.
     fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String>;
 
-    /// The first chunks of the next cut's changes, if it would rather not keep them until then.
-    fn early_changes(&mut self, primary: Role) -> Vec<Bytes>;
+    /// The first chunks of the next cut's changes, if it would rather not keep them until then. Rows that are
+    /// [sent again](Driver::resend_rows) may add about `room_bytes` to them.
+    fn early_changes(&mut self, primary: Role, room_bytes: usize) -> Vec<Bytes>;
 
     /// Rule 11: puts the rows of these [keys](Changed::keys) among the changes, whole, a few at a time. A key that has no
     /// row goes as a deletion.
@@ -268,6 +270,8 @@ pub enum Event {
     Uploaded(Role, Tick),
     /// A new standby is ready to be listed.
     CaughtUp(Role),
+    /// A new standby's local copy of a checkpoint was damaged, so it will never catch up.
+    CopyUnusable(Role),
     /// These are now the tasks whose [snapshots](Driver::copy_snapshot) it could copy cheaply, from old files.
     Leftovers(Vec<TaskId>),
     /// These are now the checkpoints' states that are on its disk. Each should stay for as long as the worker
