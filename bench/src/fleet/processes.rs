@@ -10,10 +10,11 @@ use std::env::current_exe;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 const RESTART_DELAY: Duration = Duration::from_millis(500);
+const TRASH_INTERVAL: Duration = Duration::from_secs(2);
 /// As `scripts/servers.d/minio.sh` has them.
 const S3_KEYS: [(&str, &str); 2] = [("AWS_ACCESS_KEY_ID", "tarn"), ("AWS_SECRET_ACCESS_KEY", "tarn-secret")];
 
@@ -50,7 +51,16 @@ impl Machine {
     }
 
     pub fn s3(&self) -> Result<()> {
-        serve(&mut self.server("minio", std::slice::from_ref(&self.host), Port::S3)?, || Ok(()))
+        serve(&mut self.server("minio", std::slice::from_ref(&self.host), Port::S3)?, || {
+            // MinIO first empties its trash after five minutes, whatever it is told, and a preload may fill a disk by then.
+            let trash = self.dir.join("minio-1/data/.minio.sys/tmp/.trash");
+            loop {
+                for entry in fs::read_dir(&trash).into_iter().flatten().flatten() {
+                    _ = fs::remove_dir_all(entry.path()).or_else(|_| fs::remove_file(entry.path()));
+                }
+                thread::sleep(TRASH_INTERVAL);
+            }
+        })
     }
 
     pub fn risk(&self) -> Result<()> {
