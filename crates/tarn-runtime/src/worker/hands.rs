@@ -413,7 +413,10 @@ impl Driver for Hands {
     }
 
     fn hold(&mut self, standby: Role, chunk: Bytes) {
-        self.holding(standby).unapplied.push(chunk).unwrap_or_else(|error| die(error));
+        let is_disk_full = self.process.disk_space.is_full();
+        let holding = self.holding(standby);
+        holding.overdraft_bytes = if is_disk_full { holding.overdraft_bytes + chunk.len() as u64 } else { 0 };
+        holding.unapplied.push(chunk).unwrap_or_else(|error| die(error));
     }
 
     fn apply(&mut self, standby: Role, size_bytes: usize) {
@@ -438,7 +441,8 @@ impl Driver for Hands {
     }
 
     fn is_behind(&mut self, standby: Role) -> bool {
-        self.holding(standby).is_behind() || self.process.disk_space.is_full()
+        let is_disk_full = self.process.disk_space.is_full();
+        self.holding(standby).is_behind(is_disk_full)
     }
 
     fn archive(&mut self, primary: Role, channel: usize, first: u64, frames: Vec<Bytes>) {

@@ -21,6 +21,8 @@ const UNAPPLIED_MEMORY_DIVISOR: u64 = 24;
 const OVERDUE_BYTES_MAX: u64 = 16 << 20;
 /// One that is joining does so only to spare its disk.
 const JOINING_OVERDUE_BYTES_MAX: u64 = 4 << 30;
+/// On a full disk it still takes this much, so that the cuts of a job that is held up complete, and checkpoints free files.
+const OVERDRAFT_BYTES_MAX: u64 = 2 << 20;
 
 pub(super) struct Holding {
     /// `None` while it is being restored or copied, or is on loan to a query.
@@ -29,6 +31,8 @@ pub(super) struct Holding {
     pub unapplied: Unapplied,
     /// How many of its first bytes are for a state that was stale, and may not fit its rows.
     pub stale_bytes: u64,
+    /// The changes that a standby has been sent since its disk was full.
+    pub overdraft_bytes: u64,
     /// The checkpoint whose cut lies among those changes.
     pub coming_checkpoint: Option<ComingCheckpoint>,
     /// A standby's snapshot as of the last checkpoint that it has reached, until the round takes it.
@@ -79,6 +83,7 @@ impl Holding {
             loan: None,
             unapplied,
             stale_bytes: 0,
+            overdraft_bytes: 0,
             coming_checkpoint: None,
             reached_checkpoint: None,
             to_resend: Vec::new(),
@@ -110,8 +115,10 @@ impl Holding {
         self.running.as_ref().and(self.state.as_ref()).map(|state| state.stats().size_bytes)
     }
 
-    pub fn is_behind(&self) -> bool {
-        self.unapplied.overdue_bytes() > if self.is_joining { JOINING_OVERDUE_BYTES_MAX } else { OVERDUE_BYTES_MAX }
+    pub fn is_behind(&self, is_disk_full: bool) -> bool {
+        (is_disk_full && self.overdraft_bytes > OVERDRAFT_BYTES_MAX)
+            || self.unapplied.overdue_bytes()
+                > if self.is_joining { JOINING_OVERDUE_BYTES_MAX } else { OVERDUE_BYTES_MAX }
     }
 
     /// Whether there are changes that could be applied now.
