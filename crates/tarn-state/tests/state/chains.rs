@@ -2,7 +2,6 @@
 
 use crate::checkpoints::{META, Place, TASK, tick};
 use crate::support::*;
-use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
