@@ -14,6 +14,9 @@ pub struct Status {
     pub state: String,
     pub error: Option<String>,
     pub protected: bool,
+    /// The hosts that are yet to get their primaries back.
+    #[serde(default)]
+    pub on_probation: Vec<String>,
     pub takeovers: u64,
     pub rollbacks: u64,
     pub handovers: u64,

@@ -45,7 +45,7 @@ impl Engine {
         let (mut epoch, mut since) = (None, Instant::now());
         self.await_status("the job to be well, with no more tasks to move", |status| {
             let is_copying = status.workers.iter().flat_map(|worker| &worker.tasks).any(|task| task.role == "joining");
-            if epoch.replace(status.epoch) != Some(status.epoch) || is_copying {
+            if epoch.replace(status.epoch) != Some(status.epoch) || is_copying || !status.on_probation.is_empty() {
                 since = Instant::now();
             }
             self.is_well(status) && since.elapsed() >= SETTLING

@@ -61,11 +61,15 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
         let [primary, standby, joining] = [TaskRole::Primary, TaskRole::Standby, TaskRole::Joining]
             .map(|role| worker.tasks.iter().filter(|task| task.role == role).count());
         let joining = if joining > 0 { format!(", {joining} joining") } else { String::new() };
-        let leaving = if worker.leaving { ", leaving" } else { "" };
+        let note = match () {
+            () if worker.leaving => ", leaving",
+            () if status.on_probation.contains(&worker.host) => ", on probation",
+            () => "",
+        };
         let WorkerStatus { name, pid, busy_percent, .. } = worker;
         writeln!(
             out,
-            "{name:width$}  pid {pid:<7}  {busy_percent:>3}% busy  {primary} primary, {standby} standby{joining}{leaving}"
+            "{name:width$}  pid {pid:<7}  {busy_percent:>3}% busy  {primary} primary, {standby} standby{joining}{note}"
         )?;
     }
     for WaiverStatus { at_unix_ms, error, checkpoint, losses } in &status.waivers {

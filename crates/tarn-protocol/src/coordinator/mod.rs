@@ -205,6 +205,12 @@ impl Coordinator {
         self.is_leader() && self.pulse.all_are_live(&self.record.assignment)
     }
 
+    /// The hosts that have failed again and again, and that no primary is moved to yet.
+    pub fn hosts_on_probation(&self, now: Time) -> BTreeSet<String> {
+        let members = self.health.on_probation(now).into_iter().filter_map(|id| self.record.assignment.member(id));
+        members.map(|member| member.host.clone()).collect()
+    }
+
     /// Takes a worker's report.
     pub fn on_report(&mut self, now: Time, from: &Member, report: Report) {
         let (epoch, reported, is_leader) = (self.record.assignment.epoch, report.epoch, self.is_leader());

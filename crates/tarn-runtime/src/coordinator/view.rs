@@ -40,6 +40,7 @@ impl Desk {
             commit_delays: self.chronicle.all_delays.clone(),
             tick_interval_us: self.coordinator.tick_interval().as_micros() as u64,
             finality_us: self.coordinator.finality().as_micros() as u64,
+            on_probation: Vec::from_iter(self.coordinator.hosts_on_probation(self.process.clock.now())),
             recoveries: self.timeline.recoveries(),
             ..Status::default()
         };

@@ -67,6 +67,9 @@ pub struct Status {
     pub tick_interval_us: u64,
     /// How long a tick has lately taken to become final, which is mostly the slowest worker's write to the ledger.
     pub finality_us: u64,
+    /// The hosts that have failed again and again, and must wait for their share of primaries.
+    #[serde(default)]
+    pub on_probation: Vec<String>,
     /// The workers that are up.
     pub workers: Vec<WorkerStatus>,
     /// The leader and its spares.
