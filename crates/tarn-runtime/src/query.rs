@@ -54,7 +54,7 @@ pub struct Located {
 #[derive(Debug, thiserror::Error)]
 pub enum LocateError {
     /// There is no such stage, or it has nothing to show.
-    #[error("no stage called {stage:?} keeps state for keys; those that do are {known:?}")]
+    #[error("no stage called {stage:?} has state that can be queried; those that do are {known:?}")]
     Stage {
         /// The name that was given.
         stage: String,

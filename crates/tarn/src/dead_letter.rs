@@ -125,6 +125,31 @@ impl Step<'_> {
         let message = Message::new((!key.is_empty()).then(|| &key[..key.len().min(SHOWN_BYTES_MAX)]), &value);
         let stream = self.dead_letters.expect("a record is kept at hand only for a dead letter");
         Written { stream, message }.append(&mut self.output.sink);
+        self.letter_count += 1;
+    }
+}
+
+/// Warns of a stage's dead letters in one task, since a job that sets every record aside looks healthy otherwise.
+///
+/// It warns of the first, the tenth, the hundredth and so on. The count is not state: it includes replayed letters, and
+/// starts again when the task moves.
+#[derive(Default)]
+pub(crate) struct LetterWarnings {
+    count: u64,
+}
+
+impl LetterWarnings {
+    #[inline]
+    pub fn add(&mut self, stage: &str, count: u64) {
+        if count == 0 {
+            return;
+        }
+        let magnitude = (self.count + count).ilog10();
+        if self.count.checked_ilog10() != Some(magnitude) {
+            let least = 10u64.pow(magnitude);
+            tracing::warn!("stage {stage:?} has failed on {least} or more records in one task; see its dead letters");
+        }
+        self.count += count;
     }
 }
 

@@ -32,6 +32,8 @@ pub(crate) struct Step<'a> {
     /// The name of the operator that is running.
     pub stage: &'a str,
     pub dead_letters: Option<StreamId>,
+    /// How many dead letters the running operator has made in this step.
+    pub letter_count: u64,
     pub checks: &'a mut SpotChecks,
 }
 

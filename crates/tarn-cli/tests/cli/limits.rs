@@ -87,6 +87,8 @@ fn a_message_that_unpacks_to_270_mib_becomes_one_small_dead_letter_and_its_neigh
     let (kafka, launcher) = start_on_kafka(&dir, "--dead-letters");
     produce_bomb(&kafka);
     assert_numbers(0..2, || kafka.read("out"));
+    let logs = fs::read_dir(dir.path()).unwrap().filter_map(|entry| fs::read_to_string(entry.unwrap().path()).ok());
+    assert!(logs.collect::<String>().contains("stage \"read\" has failed on 1 or more records"));
     for pid in workers(&launcher) {
         let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")).unwrap();

@@ -5,6 +5,7 @@ use super::schemas::{SchemaId, Schemas, WriterSchemas};
 use super::{Decode, Draft, Encode, Message};
 use crate::Error;
 use apache_avro::Schema;
+use apache_avro::error::Details;
 use apache_avro::reader::datum::GenericDatumReader;
 use apache_avro::schema::ResolvedSchema;
 use apache_avro::writer::datum::GenericDatumWriter;
@@ -14,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value as Json;
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 /// One Avro datum in each message's value, after the id of its schema in a [`SchemaRegistry`].
 ///
@@ -70,6 +71,8 @@ struct Decoder {
     reader: Reader,
     needs_resolution: bool,
     has_maps: bool,
+    /// Logs the first details that are kept out of a reason.
+    first_details: Once,
 }
 
 self_cell!(
@@ -135,8 +138,7 @@ impl<T: DeserializeOwned> Decode<T> for Avro {
 impl<T: Serialize> Encode<T> for Avro {
     fn encode(&self, record: &T, draft: &mut Draft) -> Result<(), Error> {
         put_header(SchemaId::get(&self.id)?, draft.value());
-        self.own.writer.borrow_dependent().write_ser(draft.value(), record)?;
-        Ok(())
+        self.own.write(record, draft.value())
     }
 
     fn for_task(&self, stream: &str, schemas: &mut Schemas) -> Option<Self> {
@@ -161,6 +163,24 @@ impl OwnSchema {
             writer: Writer::try_new(schema, |schema| GenericDatumWriter::builder(schema).build())?,
             aliases,
         })
+    }
+
+    fn write(&self, record: &impl Serialize, datum: &mut Vec<u8>) -> Result<(), Error> {
+        let Err(error) = self.writer.borrow_dependent().write_ser(datum, record) else { return Ok(()) };
+        // The library's own words for these list the whole schema before they come to the point.
+        let misfit = match error.details() {
+            Details::SerializeRecordFieldWithSchema { field_name, error, .. } => {
+                format!("field {field_name:?}: {error}")
+            }
+            Details::MissingDefaultForSkippedField { field_name, .. } => format!("it has no field {field_name:?}"),
+            _ => error.to_string(),
+        };
+        // It also asks for a `fixed` of its own invention, which no other language reads as a number.
+        let remedy = match misfit.contains("org.apache.avro.rust.") {
+            true => "; Avro's widest integer is a long, so make the field an i64",
+            false => "",
+        };
+        Err(format!("the job's type does not fit its Avro schema ({misfit}){remedy}").into())
     }
 
     /// A writer's schema, with its fields called as this schema calls them. The library's resolution ignores aliases.
@@ -197,13 +217,16 @@ impl Decoder {
         let as_json = |schema| serde_json::to_value(schema).ok();
         let needs_resolution = !referenced.is_empty() || as_json(root) != as_json(own.resolved.borrow_owner());
         let has_maps = own.has_maps || referenced.iter().chain([root]).any(has_maps);
-        Ok(Decoder { reader, needs_resolution, has_maps })
+        Ok(Decoder { reader, needs_resolution, has_maps, first_details: Once::new() })
     }
 
     fn decode<T: DeserializeOwned>(&self, id: u32, mut datum: &[u8], own: &OwnSchema) -> Result<T, Error> {
         // A reason may be output, so a replay must repeat it. The library's show maps in an order that varies.
         let explain = |what: &str, error: apache_avro::Error| match self.has_maps {
-            true => format!("{what} (its schema id is {id})"),
+            true => {
+                self.first_details.call_once(|| tracing::warn!("of a message with schema {id}, {what}: {error}"));
+                format!("{what} (its schema id is {id}); the worker's log has the first such message's details")
+            }
             false => format!("{what} (its schema id is {id}): {error}"),
         };
         let reader = self.reader.borrow_dependent();
@@ -299,6 +322,26 @@ mod tests {
         let (writer, datum) = (r#"{"type": "map", "values": "int"}"#, b"\x06\x02a\x02\x02b\x04\x02c\x06\x00");
         let reason = || read(writer, &[], r#""string""#, datum).unwrap_err().to_string();
         assert!((0..20).all(|_| reason() == reason()), "{}", reason());
+    }
+
+    #[test]
+    fn a_record_that_does_not_fit_is_refused_by_the_name_of_its_field() {
+        #[derive(Serialize)]
+        struct Count<T> {
+            count: T,
+        }
+        fn write(count: impl Serialize, names: &[&str]) -> Result<(), String> {
+            let fields = names.iter().map(|name| json!({"name": name, "type": "long"})).collect();
+            let own = OwnSchema::parse(&record("Count", fields)).unwrap();
+            own.write(&Count { count }, &mut Vec::new()).map_err(|error| error.to_string())
+        }
+
+        assert_eq!([write(1i64, &["count"]), write(1u32, &["count"])], [Ok(()), Ok(())]);
+        for reason in [write(1u64, &["count"]), write(1i128, &["count"])].map(Result::unwrap_err) {
+            assert!(reason.contains("field \"count\"") && reason.ends_with("make the field an i64"), "{reason}");
+        }
+        let reason = write(1i64, &["count", "sum"]).unwrap_err();
+        assert_eq!(reason, "the job's type does not fit its Avro schema (it has no field \"sum\")");
     }
 
     #[test]

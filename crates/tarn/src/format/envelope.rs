@@ -27,6 +27,55 @@ use serde::{Deserialize, Serialize};
 /// assert_eq!(out[1].headers, [Header::new("origin", "0/1")]);
 /// # Ok::<(), tarn::Error>(())
 /// ```
+///
+/// # Event time from the value
+///
+/// An envelope's event time is its message's timestamp. To have both metadata and a time from the value, write a format
+/// that puts the metadata into a [`Timed`] type of your own:
+///
+/// ```
+/// use tarn::format::{Decode, Json, Message, Schemas};
+/// # use tarn::{Job, Timed, Watermarks, testing::TestRun};
+///
+/// #[derive(Clone, serde::Serialize, serde::Deserialize)]
+/// struct Located<T> {
+///     value: T,
+///     offset: u64,
+/// }
+///
+/// impl<T: Timed> Timed for Located<T> {
+///     fn event_time_us(&self) -> u64 {
+///         self.value.event_time_us()
+///     }
+/// }
+///
+/// struct WithOffset<F>(F);
+///
+/// impl<T, F: Decode<T>> Decode<Located<T>> for WithOffset<F> {
+///     fn decode(&self, message: Message<'_>) -> Result<Located<T>, tarn::Error> {
+///         Ok(Located { offset: message.offset, value: self.0.decode(message)? })
+///     }
+///
+///     // Avro needs this, to reach the schemas that its task has fetched.
+///     fn for_task(&self, schemas: &mut Schemas) -> Option<Self> {
+///         self.0.for_task(schemas).map(WithOffset)
+///     }
+/// }
+/// # #[derive(Clone, serde::Serialize, serde::Deserialize)]
+/// # struct Login(u64);
+/// # impl Timed for Login {
+/// #     fn event_time_us(&self) -> u64 { self.0 }
+/// # }
+/// # let (job, watermarks) = (Job::new("logins"), Watermarks::lagging(std::time::Duration::ZERO));
+///
+/// let logins = job.timed_source::<Located<Login>>("read", "logins", WithOffset(Json), watermarks);
+/// # logins.sink("out", Json);
+/// # let mut run = TestRun::new(job, 1)?;
+/// # run.send("logins", None, b"7");
+/// # run.step()?;
+/// # assert_eq!(run.take_text("out"), [r#"{"value":7,"offset":0}"#]);
+/// # Ok::<(), tarn::Error>(())
+/// ```
 #[derive(Clone, Copy, Debug)]
 pub struct WithMetadata<F>(pub F);
 

@@ -200,7 +200,6 @@ fn too_large(Fetched { partition, offset, .. }: &Fetched<'_>) -> crate::Error {
 
 fn undecodable(stream: &str, message: Message<'_>, error: &crate::Error) -> Fault {
     let excerpt = message.value[..message.value.len().min(EXCERPT_BYTES)].escape_ascii();
-    Fault::of_record(format!(
-        "stream \"{stream}\" has a message that cannot be decoded ({error}), which starts `{excerpt}`"
-    ))
+    let start = if message.value.is_empty() { String::new() } else { format!(", which starts `{excerpt}`") };
+    Fault::of_record(format!("stream \"{stream}\" has a message that cannot be decoded ({error}){start}"))
 }

@@ -6,6 +6,7 @@ mod tests;
 #[cfg(test)]
 pub(crate) mod workbench;
 
+use crate::dead_letter::LetterWarnings;
 use crate::fault::{Fault, Result, blame};
 use crate::format::Schemas;
 use crate::graph::{Label, Wiring};
@@ -58,6 +59,7 @@ struct Member {
     /// That of its output after the last step.
     watermark: Watermark,
     late_records: u64,
+    letters: LetterWarnings,
 }
 
 /// What a cut holds beside state. Everything in it goes by a stage's name.
@@ -155,7 +157,8 @@ impl Task {
 impl Member {
     fn new(label: Label, operator: Box<dyn Operator>, wiring: &mut Wiring<'_>) -> Member {
         let (marker, outputs) = (StageMarker::of(label.stage()), std::mem::take(&mut wiring.written));
-        Member { label, marker, operator, outputs, watermark: Watermark::default(), late_records: 0 }
+        let (watermark, letters) = (Watermark::default(), LetterWarnings::default());
+        Member { label, marker, operator, outputs, watermark, late_records: 0, letters }
     }
 
     fn is_stage(&self) -> bool {
@@ -283,11 +286,12 @@ impl Stages for Task {
         let random = Xoshiro256PlusPlus::seed_from_u64(input.seed ^ self.salt);
         let (rows, keys, dead_letters) = (Rows::new(state, &mut self.watch), &mut self.keys, self.dead_letters);
         let (watermark, checks) = (input.watermark, &mut self.checks);
-        let mut step = Step { input, output, rows, keys, random, watermark, stage: "", dead_letters, checks };
+        let mut step =
+            Step { input, output, rows, keys, random, watermark, stage: "", dead_letters, letter_count: 0, checks };
         if input.is_sampled {
             blame(self.members[0].label.stage(), || step.finish_trials(|stage| StageMarker::of(stage).enter()))?;
         }
-        for Member { label, marker, operator, outputs, watermark, late_records } in &mut self.members {
+        for Member { label, marker, operator, outputs, watermark, late_records, letters } in &mut self.members {
             marker.enter();
             step.stage = label.stage();
             blame(label.stage(), || {
@@ -299,6 +303,7 @@ impl Stages for Task {
             })?;
             *watermark = step.watermark;
             *late_records += std::mem::take(&mut step.output.late_records);
+            letters.add(label.stage(), std::mem::take(&mut step.letter_count));
         }
         self.watermark = self.watermark.and(Some(step.watermark));
         output.witnesses.resize(output.witnesses.len().max(self.stage_count), 0);
