@@ -25,3 +25,31 @@ The job compiled the first time. On Kafka, 3,000 parcels gave 2,997 pickups and 
 
 Still missing, for someone who comes from Flink: there is no `tarn list`, since a coordinator has one job,
 and `tarn send` and `tarn tail` do not speak to Kafka.
+
+## A second trial, by a fraud team's engineer
+
+Someone who knew Flink and Kafka Streams started from `tarn new`, the docs and rustdoc, at commit `752f301`, and wrote a job that
+looks for stolen accounts, on Kafka 4.2 and Apicurio. It loads Protobuf history first. Then it reads Avro logins, with headers and
+tombstones and a schema that changes midway, from a consumer group's offsets. It has rolling aggregates by address and by user, a table
+with deletions, broadcast rules that are `serde_json::Value`s, a window, and a sort followed by event-time timers. It writes Avro with
+headers, and Protobuf with tombstones. Confluent's Python client was at both ends.
+
+The job compiled the first time. Of its three workers, one was killed just after the start, another under load, and then two together,
+which made it roll back. From 150,000 logins it gave 119,812 scores, 181,803 updates and deletions in each key's order, and 1,096 windows.
+All matched a batch computation in Python, and none was missing or repeated. State queries, lag, watermarks, late records and the other
+starting offsets were as the docs say.
+
+| what tripped | what was done |
+| --- | --- |
+| A `Totals`' count is a `u64`, which the Avro library does not write as a `long`. The error listed the whole schema, and then asked for `org.apache.avro.rust.u64` | The error names the field and says to use `i64`. [The docs](../docs/formats.md) have a table of types |
+| So in the first run every score became a dead letter, while the status said "running, protected" and no log had a word of it | Each task warns at a stage's first dead letter, its tenth and so on |
+| An Avro `decimal` could not be read as `Vec<u8>`, a string or a `Value`, and the docs did not mention it | The table says how |
+| With a map in the schema, the reason why a message does not fit was withheld everywhere, to keep dead letters repeatable | The worker logs it once |
+| An `Envelope`'s event time is Kafka's timestamp, and nothing said how to have headers and a time from the value | `WithMetadata` shows a format that does |
+| The example of a timer seemed to find every gap. Even after a sort, a later record came before the timer in 9,893 of 31,991 gaps | The page says so, and what to do |
+| "To start afresh, give it another `--name`": `tarn run` has no such flag, and a worker's `--name` is not the job's | Corrected |
+| Nothing said to depend on `prost`, or on which version | [The docs](../docs/formats.md) do |
+
+Still open: dead letters have no count in the status or the metrics. A type that does not fit its Avro schema is found at the first
+record, and not before the job starts. While a sink waits for its schema's id, a source in the same task shows its lag as unknown. And
+after a one-line change, this job took 79 s to build again, on one core of a busy machine.
