@@ -52,4 +52,5 @@ starting offsets were as the docs say.
 
 Still open: dead letters have no count in the status or the metrics. A type that does not fit its Avro schema is found at the first
 record, and not before the job starts. While a sink waits for its schema's id, a source in the same task shows its lag as unknown. And
-after a one-line change, this job took 79 s to build again, on one core of a busy machine.
+after a one-line change, this job took 79 s to build again, on one core of a busy machine. Without the template's
+`codegen-units = 1` it took 29 s, under another load; the template now mentions that.
