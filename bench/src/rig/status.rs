@@ -15,6 +15,9 @@ pub struct Status {
     pub error: Option<String>,
     pub warnings: Vec<String>,
     pub protected: bool,
+    /// The hosts that are yet to get their primaries back.
+    #[serde(default)]
+    pub on_probation: Vec<String>,
     pub takeovers: u64,
     pub rollbacks: u64,
     pub handovers: u64,
