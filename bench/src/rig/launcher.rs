@@ -96,6 +96,13 @@ impl Processes for Launcher {
         Ok(())
     }
 
+    fn set_version(&mut self, version: u32) -> Result<Vec<OsString>> {
+        self.words.retain(|word| !word.to_string_lossy().starts_with("--job-version="));
+        self.words.push(format!("--job-version={version}").into());
+        let job = self.words.iter().rposition(|word| word == "--").context("this engine is not Tarn")?;
+        Ok([&["--dir".into(), self.data.clone().into()], &self.words[job..]].concat())
+    }
+
     fn worker_folder(&self, name: &str) -> Result<PathBuf> {
         Ok(self.data.join(name))
     }

@@ -2,6 +2,7 @@
 
 use super::usage::Cpu;
 use anyhow::{Result, bail};
+use std::ffi::OsString;
 use std::path::PathBuf;
 
 /// Whatever starts a job's processes, and restarts those that die.
@@ -14,6 +15,10 @@ pub(super) trait Processes: Send + Sync {
     /// For the next start.
     fn set_parallelism(&mut self, _parallelism: u32) -> Result<()> {
         bail!("only a job under `tarn run` can be given another parallelism")
+    }
+    /// Has Kestrel be this version from the next start on, and gives the arguments of the `tarn upgrade` to it.
+    fn set_version(&mut self, _version: u32) -> Result<Vec<OsString>> {
+        bail!("only a job under `tarn run` can be upgraded")
     }
     fn worker_folder(&self, name: &str) -> Result<PathBuf>;
     fn launcher_pid(&self) -> Option<u32>;

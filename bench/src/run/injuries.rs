@@ -112,6 +112,16 @@ impl Run {
         })
     }
 
+    /// Replaces Kestrel with this version of itself, perhaps at another parallelism.
+    pub fn upgrade(&mut self, version: u32, parallelism: Option<u32>) -> Result<Aftermath> {
+        let rescaling = parallelism.map(|count| format!(" at parallelism {count}")).unwrap_or_default();
+        self.strike(&format!("tarn upgrade to version {version}{rescaling}"), |run| {
+            let upgrading = run.engine.begin_upgrade(version, parallelism)?;
+            run.engine.finish_command(upgrading)?;
+            run.engine.status()
+        })
+    }
+
     /// Sends SIGKILL to the leading coordinator.
     pub fn kill_leader(&mut self) -> Result<Aftermath> {
         self.depose("SIGKILL to", Signal::SIGKILL)

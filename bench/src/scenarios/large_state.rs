@@ -9,7 +9,7 @@ use nix::sys::statvfs::statvfs;
 pub const PROFILE_BYTES: u64 = 2048;
 pub const MB: u64 = 1_000_000;
 /// Kestrel's own density.
-const RATE_PER_WORKER: u64 = 4200;
+pub const RATE_PER_WORKER: u64 = 4200;
 const STATE_MB_MAX: u64 = 13_000;
 /// The disk holds a primary, a standby, two checkpoints, and what compactions and moves have in hand.
 const COPIES_ON_DISK: u64 = 11;

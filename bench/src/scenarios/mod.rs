@@ -15,6 +15,7 @@ mod series;
 mod setup;
 mod silence;
 mod sweep;
+mod upgrade;
 mod wide;
 
 use crate::run::{Report, Run};
@@ -50,6 +51,8 @@ pub enum Scenario {
     Rollback(Setup),
     /// Ten or more SIGKILLs, with three times more state than memory
     LargeState(large_state::Flags),
+    /// New versions in a row, each with a migration, and the gap that each leaves in the output
+    Upgrade(upgrade::Flags),
     /// A kill with 75 million records in the sent logs on disk
     LongLog(long_log::Flags),
     /// Worst wait as the checkpoint interval and the state grow, for several engines
@@ -87,6 +90,7 @@ impl Scenario {
             Scenario::Rolling(setup) => setup.at_full_size().perform(recovery::rolling),
             Scenario::Rollback(setup) => setup.at_full_size().perform(recovery::rollback),
             Scenario::LargeState(flags) => large_state::run(flags),
+            Scenario::Upgrade(flags) => upgrade::run(flags),
             Scenario::LongLog(flags) => long_log::run(flags),
             Scenario::Sweep(flags) => sweep::run(flags),
             Scenario::Peers(flags) => peers::run(flags),

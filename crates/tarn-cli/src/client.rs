@@ -100,6 +100,7 @@ impl fmt::Display for Failure {
 impl Error for Failure {}
 
 /// Keeps its connections open between requests.
+#[derive(Clone)]
 pub struct Client {
     pool: legacy::Client<HttpsConnector<HttpConnector>, Body>,
     authorization: Option<HeaderValue>,

@@ -146,6 +146,11 @@ impl Progress {
         self.halt.is_some() && self.started && self.course != Course::Reshaping
     }
 
+    /// Whether the job has stopped, or has failed to go on from a stopping point, so that another may.
+    pub fn awaits_successor(&self) -> bool {
+        self.course.is_at_stopping_point() && self.has_ended()
+    }
+
     /// Whether the job has failed, stopped or been cancelled. It starts again once all its workers have been replaced.
     pub fn has_ended(&self) -> bool {
         self.halt.is_some() || self.cancelled || self.course == Course::Stopped

@@ -1,5 +1,6 @@
 //! The commands that every job's binary has.
 
+use crate::admission::upgrade;
 use crate::job::Job;
 use crate::program::Program;
 use crate::settings::{Given, Settings};
@@ -35,12 +36,13 @@ pub enum Command {
 
 /// Carries out `command` for `program`, which was made from `arguments`. A failure is explained on standard error.
 pub fn run(command: Command, program: Arc<dyn Program>, arguments: Arguments) -> ExitCode {
-    let prepare = |given: &Given| prepare(given).map(|settings| Settings { arguments, ..settings });
+    let with_arguments = |settings| Settings { arguments: arguments.clone(), ..settings };
+    let prepare = |given: &Given| prepare(given).map(with_arguments);
     let outcome = match command {
         Command::Worker(given) => prepare(&given).and_then(|settings| worker::run(settings, program)),
         Command::Coordinator(given) => prepare(&given).and_then(|settings| coordinator::run(settings, program)),
         Command::Describe(given) => describe(&given, program.as_ref()),
-        Command::Check(given) => given.resolve().and_then(|settings| check(settings, program)),
+        Command::Check(given) => given.resolve().map(with_arguments).and_then(|settings| check(settings, program)),
     };
     exit_code(outcome)
 }
@@ -87,8 +89,15 @@ fn check(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         let job = Job::new(settings, program).map_err(|error| Refusal(format!("{error:#}")))?;
         let record = tokio::time::timeout(CHECK_PATIENCE, job.read_record()).await;
         let record = record.context("the control store does not answer")??;
-        history::vet(&job, &record).await?;
-        job.check_against(&record)?;
+        if job.settings.upgrade && record.version > 0 {
+            let same = || Refusal("this is the binary, the arguments and the parallelism of the running job".into());
+            upgrade::is_other(&job, &record).then_some(()).ok_or_else(same)?;
+            let vetted = tokio::time::timeout(2 * CHECK_PATIENCE, upgrade::vet(&job, &record)).await;
+            vetted.context("the job's stores do not answer")??;
+        } else {
+            history::vet(&job, &record).await?;
+            job.check_against(&record)?;
+        }
         Ok(writeln!(io::stdout(), "job \"{}\" may start", job.plan.name)?)
     })
 }

@@ -172,8 +172,7 @@ impl Job {
         if record.version == 0 || record.assignment.job == self.description {
             return Ok(());
         }
-        let unknown = |_| Refusal("the saved job is of another release of Tarn; build this one with that".into());
-        let (this, former) = (outline(&self.plan), serde_json::from_str(record.job_of_checkpoint()).map_err(unknown)?);
+        let (this, former) = (outline(&self.plan), plan_of(record.job_of_checkpoint())?);
         if record.progress.course.is_at_stopping_point() {
             let refuse = |why| Refusal(format!("{this} cannot go on from the stopped job, which is as it was: {why}"));
             return self.program.heirs(&former).map(drop).map_err(refuse);
@@ -188,6 +187,16 @@ impl Job {
         })
     }
 
+    /// Refuses a record that this job could not go on from once it has come to a stopping point.
+    pub fn check_upgrade_of(&self, record: &Record) -> Result<(), Refusal> {
+        if record.progress.awaits_successor() {
+            return self.check_against(record);
+        }
+        let this = outline(&self.plan);
+        let refuse = |why| Refusal(format!("{this} cannot replace the running job, which runs on: {why}"));
+        self.program.heirs(&plan_of(&record.assignment.job)?).map(drop).map_err(refuse)
+    }
+
     fn check_replay_of(&self, former: &Plan) -> Result<(), String> {
         self.plan.check_replay_of(former)?;
         match self.program.stage_changed_since(former.version) {
@@ -195,6 +204,11 @@ impl Job {
             None => Ok(()),
         }
     }
+}
+
+fn plan_of(description: &str) -> Result<Plan, Refusal> {
+    serde_json::from_str(description)
+        .map_err(|_| Refusal("the saved job is of another release of Tarn; build this one with that".into()))
 }
 
 /// A plan in one line, for errors.

@@ -1,5 +1,6 @@
 //! How a job's processes open connections to each other, and what a worker and a coordinator say on theirs.
 
+use crate::admission::upgrade::Successor;
 use crate::admission::{Identity, Store};
 use crate::amendment::Amendment;
 use crate::clock::Reading;
@@ -45,6 +46,10 @@ pub(crate) enum Purpose {
     StoreCheck { to: CoordinatorId, store: Store },
     /// The leader asks for a key's state.
     Query { to: WorkerId },
+    /// A process of the next version waits for the job to stop.
+    Successor { to: CoordinatorId, from: Successor },
+    /// A coordinator of the next version asks the worker or coordinator with this id to exit.
+    Dismissal { to: u64, identity: Identity },
 }
 
 /// How to reach a coordinator, as posted in the control store.
@@ -219,11 +224,14 @@ pub(crate) async fn welcome(
         greeting.context("it sent no greeting")?.context("its greeting is not Tarn's, or only one end has --tls")?;
     let why = if version == wire::VERSION {
         let (name, fingerprint, purpose): (String, u64, Purpose) = wire::decode(&rest)?;
-        if name != job.plan.name || !is_for_me(&purpose) {
+        let is_alike =
+            |other: &Identity| fingerprint == job.fingerprint && other.conflict_with(&job.identity).is_none();
+        let is_misdirected = matches!(&purpose, Purpose::Dismissal { identity, .. } if is_alike(identity));
+        if name != job.plan.name || !is_for_me(&purpose) || is_misdirected {
             write(&mut stream, &Welcome::NotMe).await?;
             bail!("it meant to reach another process");
         }
-        if fingerprint != job.fingerprint {
+        if fingerprint != job.fingerprint && !matches!(purpose, Purpose::Successor { .. } | Purpose::Dismissal { .. }) {
             format!("the job there is {}; start the same code with the same --parallelism", outline(&job.plan))
         } else if let Purpose::Control { identity, .. } = &purpose
             && let Some(why) = identity.conflict_with(&job.identity)

@@ -3,6 +3,7 @@
 //! A task advances in steps. Everything that a step may depend on is in its [`StepInput`] or its [`State`], so the
 //! same call serves a live step and its replay, and the stages cannot tell which it is.
 
+pub use crate::forebears::Forebear;
 use crate::query::{LocateError, Located, Query, RowReader, Shown};
 use crate::status::Outline;
 use parking_lot::Mutex;
@@ -68,6 +69,9 @@ pub struct Plan {
     /// What each stage that has state keeps, in words. State is fit only for a stage of the same name and words.
     #[serde(default)]
     pub state: BTreeMap<String, String>,
+    /// The migrations that some values may not have been through yet, each as a stage and a version.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub migrations: BTreeSet<(String, u32)>,
     /// Its runs of fused stages, each after its upstreams.
     pub vertices: Vec<PlannedVertex>,
     /// The streams that its sinks write, numbered by this list.
@@ -134,6 +138,7 @@ impl Plan {
         require(self.name == former.name && is_same_graph, "its sources, tables or key_bys differ")?;
         require(pairs().all(|(new, old)| new.shape.parallelism == old.shape.parallelism), "its parallelism differs")?;
         require(self.state == former.state && pairs().all(keeps_its_state), "its stages that keep state differ")?;
+        require(self.migrations.is_superset(&former.migrations), "it lacks a migration that some values still need")?;
         require(pairs().all(|(new, old)| new.has_lookup == old.has_lookup), "its lookups differ")?;
         require(
             self.outputs.starts_with(&former.outputs) && pairs().all(|(new, old)| new.shape.sink || !old.shape.sink),
@@ -174,8 +179,15 @@ pub trait Stages {
     /// Picks up from a cut: `memo` is what [`cut`](Stages::cut) gave, or empty when the job is new.
     fn restore(&mut self, memo: &[u8], state: &mut State) -> Result<(), Failure>;
 
+    /// Whether it can [`adopt`](Stages::adopt) the state of a stopped job's task that left this memo.
+    fn can_adopt(&self, former: &Plan, memo: &[u8]) -> bool;
+
+    /// In place of `restore`: makes the state of the task that it replaces its own. That reads and writes next to no rows,
+    /// unless the vertex `is_rescaled`. Then it removes the keys that now belong to other tasks.
+    fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure>;
+
     /// Adds to `state` its share of what one task of a stopped job left. The runtime calls it off the worker's loop, on
-    /// stages that it has restored from nothing, and keeps of those only what their next cut gives.
+    /// stages that have adopted a state or been restored from nothing, and keeps of those only what their next cut gives.
     fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure>;
 
     /// Whether any record waits for the answer to a lookup.

@@ -238,6 +238,7 @@ impl Program for Graph {
             name: self.name.clone(),
             version,
             state,
+            migrations: self.succession.unfinished_migrations(),
             vertices,
             outputs: self.outputs.clone(),
             is_transactional: false,

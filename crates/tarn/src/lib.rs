@@ -60,6 +60,7 @@ mod keyed;
 mod launch;
 mod lineage;
 mod loading;
+mod migration;
 mod operators;
 mod outline;
 mod pipe;

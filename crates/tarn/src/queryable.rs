@@ -5,8 +5,9 @@
 
 use crate::collections::chain;
 use crate::encoding::{Data, decode, encode, encode_key};
-use crate::fault::{Result, blame};
+use crate::fault::{Fault, Result, blame};
 use crate::graph::Graph;
+use crate::migration::Migration;
 use crate::stream::Stream;
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
@@ -47,6 +48,7 @@ pub(crate) struct Inspection<'a> {
     /// Set it if there may be more than is shown.
     pub is_truncated: bool,
     rows: &'a mut dyn RowReader,
+    migration: Migration,
     fields: BTreeMap<&'static str, Json>,
     /// Fields that hold an object, to which several parts of a view may add.
     groups: BTreeMap<&'static str, BTreeMap<&'static str, Json>>,
@@ -55,7 +57,7 @@ pub(crate) struct Inspection<'a> {
 impl Inspection<'_> {
     /// What the stage's slot holds in the row with this key, which is mostly the [`key`](Self::key) itself.
     pub fn value<S: Data>(&mut self, row_key: &[u8]) -> Result<Option<S>> {
-        self.rows.get(row_key, self.slot)?.as_deref().map(decode).transpose()
+        self.migration.read(self.rows, row_key)?.as_deref().map(decode).transpose()
     }
 
     /// The length of a chain, and what `read` makes of the ids and values of its first `limit` entries.
@@ -149,9 +151,12 @@ impl Graph {
     pub(crate) fn show_key(&self, query: &Query, memo: &[u8], rows: &mut dyn RowReader) -> Result<Shown, Failure> {
         let Query { stage, key, limit } = query;
         blame(stage, || {
-            let (slot, memo) = crate::task::part_of_memo(memo, stage)?;
+            let (slots, memo) = crate::task::part_of_memo(memo, stage)?;
+            let slot = slots.find(stage).ok_or_else(|| Fault::new("it has no slot in its task's state"))?;
+            let migration = Migration::of(stage, &slots, &self.succession);
             let (limit, (fields, groups)) = (*limit as usize, Default::default());
-            let mut it = Inspection { key, slot, memo: &memo, limit, is_truncated: false, rows, fields, groups };
+            let mut it =
+                Inspection { key, slot, memo: &memo, limit, is_truncated: false, rows, migration, fields, groups };
             self.views.get(stage).iter().flat_map(|view| &view.parts).try_for_each(|show| show(&mut it))?;
             it.fields.extend(it.groups.iter().map(|(group, fields)| (*group, json(fields))));
             Ok(Shown { json: json(&it.fields).get().to_owned(), is_truncated: it.is_truncated })

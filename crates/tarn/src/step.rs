@@ -132,6 +132,11 @@ impl Keys {
         Resolved { row, repeated, upcoming }
     }
 
+    /// The row of each mention that has been resolved, but for the first `skipped`.
+    pub fn rows_from(&self, skipped: usize) -> impl ExactSizeIterator<Item = Row> + Clone {
+        self.mentions[skipped..].iter().map(|mention| mention.row)
+    }
+
     pub fn repeated_count(&self) -> usize {
         self.repeated_count as usize
     }

@@ -3,6 +3,7 @@
 use crate::encoding::{Data, decode, encode};
 use crate::fault::Result;
 use crate::job::Job;
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tarn_runtime::program::Plan;
@@ -17,6 +18,8 @@ pub(crate) struct Succession {
     pub state: BTreeMap<String, String>,
     /// In order of version.
     changes: Vec<Change>,
+    /// The last version that rewrites all state as it starts, or 0.
+    rewritten_in: u32,
 }
 
 #[derive(Clone)]
@@ -41,9 +44,12 @@ impl Job {
         self.graph.borrow_mut().succession.version = version;
     }
 
-    /// Says that the state of `stage` changed from `Old` to `New` in version `since`. When the job goes on from an
-    /// earlier version, each key's state is converted, through every such change in turn. A key whose state was
-    /// `Old::default()` has none, and so starts with `New::default()`.
+    /// Says that the state of `stage` changed from `Old` to `New` in version `since`. A key's state is converted
+    /// when the key next comes, through every such change in turn, so `convert` must be repeatable, as a stage is. A key
+    /// whose state was `Old::default()` has none, and so starts with `New::default()`.
+    ///
+    /// Some keys may not come for a long time, so later versions must keep this call, until one has had its
+    /// [state rewritten](Job::rewrite_state).
     ///
     /// ```
     /// # use tarn::{Job, format::Json, testing::TestRun};
@@ -85,6 +91,14 @@ impl Job {
     pub fn discard(&self, stage: &str, since: u32) {
         self.graph.borrow_mut().succession.add(Change { stage: stage.into(), since, convert: None });
     }
+
+    /// Has version `since` write all state anew as it starts. That finishes the migrations up to it, so that later
+    /// versions may leave them out, and frees the room of whatever was discarded. It takes time in proportion to the
+    /// state, during which there is no output.
+    pub fn rewrite_state(&self, since: u32) {
+        let rewritten_in = &mut self.graph.borrow_mut().succession.rewritten_in;
+        *rewritten_in = since.max(*rewritten_in);
+    }
 }
 
 impl Succession {
@@ -97,7 +111,10 @@ impl Succession {
     }
 
     pub fn mistakes(&self) -> impl Iterator<Item = String> {
-        self.changes.iter().filter_map(|Change { stage, since, convert }| {
+        let Succession { version, rewritten_in, .. } = self;
+        let early_rewrite = (rewritten_in > version)
+            .then(|| format!("state is said to be rewritten in version {rewritten_in}, but the job's is {version}"));
+        let of_stages = self.changes.iter().filter_map(|Change { stage, since, convert }| {
             if !(1..=self.version).contains(since) {
                 Some(format!(
                     "stage \"{stage}\" is said to change in version {since}, but the job's is {}",
@@ -107,7 +124,8 @@ impl Succession {
                 let is_unfit = convert.is_some() && self.state.get(stage).is_none_or(|kept| kept != KEYED_VALUES);
                 is_unfit.then(|| format!("stage \"{stage}\" is to be migrated, but does not keep {KEYED_VALUES}"))
             }
-        })
+        });
+        of_stages.chain(early_rewrite)
     }
 
     pub fn stage_changed_since(&self, version: u32) -> Option<String> {
@@ -118,7 +136,15 @@ impl Succession {
         if former.version > self.version {
             return Err(format!("its version is {}, so give this code that version or a higher one", former.version));
         }
-        let is_discarded = |stage: &str| self.changes_to(stage, former.version).any(|change| change.convert.is_none());
+        let is_discarded = |stage: &str| self.discards(stage, former.version);
+        let is_known = |stage: &str, since| self.changes.iter().any(|it| it.stage == stage && it.since == since);
+        let is_lacking = |(stage, since): &&(String, u32)| !is_discarded(stage) && !is_known(stage, *since);
+        if let Some((stage, since)) = former.migrations.iter().find(is_lacking) {
+            return Err(format!(
+                "some values of stage \"{stage}\" may be from before version {since}; put job.migrate(\"{stage}\", \
+                 {since}, ...) back. It can go once a version with job.rewrite_state has run"
+            ));
+        }
         let heir = |(stage, kept): (&String, &String)| {
             let now = match self.state.get(stage) {
                 Some(now) if now == kept => return Ok(stage.clone()),
@@ -134,10 +160,30 @@ impl Succession {
         former.state.iter().filter(|(stage, _)| !is_discarded(stage)).map(heir).collect()
     }
 
-    /// One of a stage's values as it is now kept, if that is not as `version` kept it.
-    pub fn convert(&self, stage: &str, version: u32, value: &[u8]) -> Result<Option<Vec<u8>>> {
+    /// Those that have not been applied to every value by a rewrite, or made needless by a discard.
+    pub fn unfinished_migrations(&self) -> BTreeSet<(String, u32)> {
+        let is_unfinished = |Change { stage, since, convert }: &&Change| {
+            convert.is_some() && *since > self.rewritten_in && !self.discards(stage, since.saturating_sub(1))
+        };
+        self.changes.iter().filter(is_unfinished).map(|change| (change.stage.clone(), change.since)).collect()
+    }
+
+    /// Whether going on from `former` must visit every row.
+    pub fn rewrites_state_of(&self, former: &Plan) -> bool {
+        self.rewritten_in > former.version || former.migrations.iter().any(|(_, since)| *since <= self.rewritten_in)
+    }
+
+    pub fn migrates(&self, stage: &str, after_version: u32) -> bool {
+        self.changes_to(stage, after_version).any(|change| change.convert.is_some())
+    }
+
+    fn discards(&self, stage: &str, after_version: u32) -> bool {
+        self.changes_to(stage, after_version).any(|change| change.convert.is_none())
+    }
+
+    /// One of a stage's values as it is now kept, given it as `version` kept it.
+    pub fn convert<'a>(&self, stage: &str, version: u32, value: &'a [u8]) -> Result<Cow<'a, [u8]>> {
         let mut converts = self.changes_to(stage, version).filter_map(|change| change.convert.as_ref());
-        converts
-            .try_fold(None, |latest: Option<Vec<u8>>, convert| convert(latest.as_deref().unwrap_or(value)).map(Some))
+        converts.try_fold(Cow::Borrowed(value), |value, convert| convert(&value).map(Cow::Owned))
     }
 }

@@ -36,10 +36,13 @@ struct Arguments {
     /// How long to wait for the risk service
     #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = humantime::parse_duration)]
     lookup_timeout: Duration,
+    /// For trying upgrades: the job's version. Each one migrates every card's state, and changes no verdict
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    job_version: u32,
 }
 
 fn kestrel(arguments: Arguments) -> Job {
-    let Arguments { risk, prefix, profile_bytes, sample_permille, lookup_timeout } = arguments;
+    let Arguments { risk, prefix, profile_bytes, sample_permille, lookup_timeout, job_version } = arguments;
     let named = |name| format!("{prefix}{name}");
     let profile_words = u64::from(profile_bytes / 8);
     let risk_service = Lookup::new(RiskService::new(risk))
@@ -49,6 +52,8 @@ fn kestrel(arguments: Arguments) -> Job {
 
     let job = Job::new(named("kestrel"));
     job.per_process_argument("--risk");
+    job.version(job_version);
+    (1..=job_version).for_each(|since| job.migrate("velocity", since, |card: stages::Card| card));
     let (payments, bad_payments) = job.source_with_rejects("decode", &named("payments"), Words);
     let (flags, bad_flags) = job.source_with_rejects("decode-flags", &named("flags"), Words);
     bad_payments.sink(&named("rejects"), Raw);

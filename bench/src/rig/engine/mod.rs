@@ -77,6 +77,18 @@ impl Engine {
         Ok(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?)
     }
 
+    /// Starts `tarn upgrade` to this version of Kestrel.
+    pub fn begin_upgrade(&mut self, version: u32, parallelism: Option<u32>) -> Result<Child> {
+        let mut command = Command::new(self.options.binary("tarn")?);
+        command.args(["upgrade", "--url", &self.url]);
+        if let Some(parallelism) = parallelism {
+            self.processes.set_parallelism(parallelism)?;
+            command.arg(format!("--parallelism={parallelism}"));
+        }
+        command.args(self.processes.set_version(version)?);
+        Ok(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?)
+    }
+
     /// Waits for such a command to succeed.
     pub fn finish_command(&self, mut command: Child) -> Result<()> {
         wait_for("a command to end", || Ok(command.try_wait()?)).inspect_err(|_| _ = command.kill())?;

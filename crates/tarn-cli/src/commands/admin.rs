@@ -1,10 +1,13 @@
-//! `tarn checkpoint`, `stop`, `cancel`, `recover`, `drain` and `scale`. Each repeats one request until it is done, so it outlasts
+//! `tarn checkpoint`, `stop`, `upgrade`, `cancel`, `recover`, `drain` and `scale`. Each repeats one request until it is done, so it outlasts
 //! any failure that the job does.
 
 use crate::client::{Failure, Target, escape};
+use crate::run::Order;
 use anyhow::{Context, Result, ensure};
 use axum::http::{Method, StatusCode};
+use std::ffi::OsString;
 use std::io::{self, Write};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tarn_runtime::status::Answer;
 
@@ -20,6 +23,20 @@ pub enum Command {
     Checkpoint(Target),
     /// Finish what is in flight, save the state, and end the job; other code or another parallelism can go on from there
     Stop(Target),
+    /// Replace the running job with new code or another parallelism, with only a short pause in its output
+    Upgrade {
+        /// Under `tarn run`: the new parallelism
+        #[arg(long, value_name = "N")]
+        parallelism: Option<u32>,
+        /// Under `tarn run`: its folder
+        #[arg(long, env = "TARN_DIR", default_value = "tarn-data")]
+        dir: PathBuf,
+        #[command(flatten)]
+        target: Target,
+        /// Under `tarn run`: the new binary, and its own arguments. On a cluster, start its processes with --upgrade
+        #[arg(last = true, value_name = "JOB-BINARY")]
+        job: Vec<OsString>,
+    },
     /// End the job at once; only code with the same tasks and state can go on from there
     Cancel(Target),
     /// Show what a failed job would give up by going on from its last checkpoint without replay, and ask whether to
@@ -51,6 +68,16 @@ pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Checkpoint(target) => see_through(&target, "/admin/checkpoint".into()).await,
         Command::Stop(target) => see_through(&target, "/admin/stop".into()).await,
+        Command::Upgrade { parallelism: None, target, job, .. } if job.is_empty() => {
+            see_through(&target, "/admin/upgrade".into()).await
+        }
+        Command::Upgrade { parallelism, dir, target, mut job } => {
+            // The launcher may have another working directory. A bare name is for it to find on its path.
+            if let Some(binary) = job.first_mut().filter(|binary| binary.as_encoded_bytes().contains(&b'/')) {
+                *binary = std::path::absolute(&binary)?.into();
+            }
+            see_through(&target, format!("/admin/launch/{}", Order { job, parallelism }.place(&dir)?)).await
+        }
         Command::Cancel(target) => see_through(&target, "/admin/cancel".into()).await,
         Command::Recover { yes, target } => recover(&target, yes).await,
         Command::Drain { worker, target } => see_through(&target, format!("/admin/drain/{}", escape(&worker))).await,

@@ -13,6 +13,8 @@ use tarn_runtime::status::{Answer, JobState};
 /// Far more than one machine has a use for.
 const WORKERS_MAX: u32 = 1000;
 
+const NO_ORDER: &str = "`tarn run` starts the new processes itself; name the new binary after --, or a --parallelism";
+
 type Outcome = Result<(StatusCode, Json<Answer>), Problem>;
 
 pub fn routes() -> Router<Arc<Api>> {
@@ -20,6 +22,8 @@ pub fn routes() -> Router<Arc<Api>> {
         .route("/scale/{workers}", post(scale))
         .route("/checkpoint", post(pass_on))
         .route("/stop", post(pass_on))
+        .route("/upgrade", post(async || Problem::bad_request(NO_ORDER)))
+        .route("/launch/{order}", post(launch))
         .route("/cancel", post(pass_on))
         .route("/recover", post(pass_on))
         .route("/recover/{consent}", post(pass_on))
@@ -37,6 +41,10 @@ async fn drain(State(api): State<Arc<Api>>, name: Result<Path<String>, PathRejec
     Ok(answer)
 }
 
+async fn launch(State(api): State<Arc<Api>>, order: Result<Path<u64>, PathRejection>) -> Outcome {
+    respond(api.upgrades.ask(order?.0).map_err(|why| Problem::new(StatusCode::CONFLICT, why))?)
+}
+
 async fn scale(State(api): State<Arc<Api>>, count: Result<Path<u32>, PathRejection>) -> Outcome {
     let (Path(count), least) = (count?, api.tolerate + 1);
     if !(least..=WORKERS_MAX).contains(&count) {
@@ -44,7 +52,7 @@ async fn scale(State(api): State<Arc<Api>>, count: Result<Path<u32>, PathRejecti
             format!("with tolerate = {} there must be {least} to {WORKERS_MAX} workers, not {count}", api.tolerate);
         return Err(Problem::bad_request(why));
     }
-    api.workers.send_if_modified(|wanted| *wanted > 0 && std::mem::replace(wanted, count) != count);
+    api.deployment.borrow().workers.send_if_modified(|wanted| *wanted > 0 && std::mem::replace(wanted, count) != count);
     // A drained worker takes no task until it is restarted, so the job would never have that many.
     api.leader.end_drained(count);
     let status = api.leader.status().await;

@@ -38,7 +38,7 @@ pub async fn messages(
     let Path(name) = name?;
     let stream = api.stream(&name).await?;
     if !api.is_input(&name) {
-        let inputs = api.plan.inputs().collect::<Vec<_>>().join(", ");
+        let inputs = api.plan().inputs().collect::<Vec<_>>().join(", ");
         let error = format!("only the job writes to stream {name:?}; its inputs are {inputs}");
         return Err(Problem::new(StatusCode::FORBIDDEN, error));
     }

@@ -9,7 +9,7 @@ pub use append::{CLIENT_HEADER, SEQUENCE_HEADER};
 pub use read::Place;
 
 use crate::client::Failure;
-use crate::run::Leader;
+use crate::run::{Deployment, Leader, Upgrades};
 use axum::extract::State;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
@@ -30,11 +30,10 @@ const ROUTES: &str = "there are the console at /, GET /status, /metrics and /str
 
 /// What the API serves.
 pub struct Api {
-    pub plan: Plan,
+    pub deployment: tokio::sync::watch::Receiver<Deployment>,
     pub store: Store,
     pub leader: Arc<Leader>,
-    /// How many workers the supervisor is to keep.
-    pub workers: tokio::sync::watch::Sender<u32>,
+    pub upgrades: Arc<Upgrades>,
     pub tolerate: u32,
     /// The brokers that have the streams, if the store does not.
     pub kafka: Option<String>,
@@ -75,23 +74,27 @@ struct Listed {
 async fn streams(State(api): State<Arc<Api>>) -> Result<Json<Vec<Listed>>, Problem> {
     let mut listed = Vec::new();
     for name in api.stream_names() {
-        let stream = api.stream(name).await?;
-        let direction = if api.is_input(name) { "input" } else { "output" };
+        let stream = api.stream(&name).await?;
+        let direction = if api.is_input(&name) { "input" } else { "output" };
         let (partitions, starts, ends) = (stream.partitions(), stream.starts(), stream.ends());
-        listed.push(Listed { name: name.into(), direction, partitions, starts, ends });
+        listed.push(Listed { name, direction, partitions, starts, ends });
     }
     Ok(Json(listed))
 }
 
 impl Api {
+    fn plan(&self) -> Arc<Plan> {
+        self.deployment.borrow().plan.clone()
+    }
+
     fn is_input(&self, name: &str) -> bool {
-        self.plan.inputs().any(|input| input == name)
+        self.plan().inputs().any(|input| input == name)
     }
 
     /// Inputs and then outputs, each once.
-    fn stream_names(&self) -> Vec<&str> {
-        let mut names = Vec::new();
-        for name in self.plan.inputs().chain(self.plan.outputs.iter().map(String::as_str)) {
+    fn stream_names(&self) -> Vec<String> {
+        let (plan, mut names) = (self.plan(), Vec::new());
+        for name in plan.inputs().map(str::to_owned).chain(plan.outputs.iter().cloned()) {
             if !names.contains(&name) {
                 names.push(name);
             }
@@ -103,8 +106,8 @@ impl Api {
     async fn stream(&self, name: &str) -> Result<Arc<Stream>, Problem> {
         let names = self.stream_names();
         let error = match &self.kafka {
-            None if names.contains(&name) => return Ok(self.store.stream(name).await?),
-            None => format!("job {:?} has no stream {name:?}; it has {}", self.plan.name, names.join(", ")),
+            None if names.iter().any(|known| known == name) => return Ok(self.store.stream(name).await?),
+            None => format!("job {:?} has no stream {name:?}; it has {}", self.plan().name, names.join(", ")),
             Some(brokers) => {
                 format!("this job's streams are the Kafka topics {} at {brokers}; use a Kafka client", names.join(", "))
             }

@@ -17,7 +17,7 @@ const PATIENCE: Duration = Duration::from_millis(750);
 const ASK_AGAIN_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Leader {
-    roster: Roster,
+    roster: Mutex<Roster>,
     client: Client,
     /// The last answer, and the process id of the coordinator that gave it.
     latest: Mutex<(u32, Status)>,
@@ -27,7 +27,21 @@ pub struct Leader {
 
 impl Leader {
     pub fn new(roster: Roster, client: Client) -> Leader {
-        Leader { roster, client, latest: Mutex::default(), spare_warnings: Mutex::default() }
+        Leader { roster: Mutex::new(roster), client, latest: Mutex::default(), spare_warnings: Mutex::default() }
+    }
+
+    /// One for another set of processes.
+    pub fn of_others(&self, roster: Roster) -> Leader {
+        Leader::new(roster, self.client.clone())
+    }
+
+    /// From now on, asks these processes instead.
+    pub fn follow(&self, roster: Roster) {
+        *self.roster.lock() = roster;
+    }
+
+    fn roster(&self) -> Roster {
+        self.roster.lock().clone()
     }
 
     /// The status as it is now. It comes at once unless the leader is stuck, and within [`PATIENCE`] even then.
@@ -55,12 +69,12 @@ impl Leader {
     }
 
     pub fn note_drained(&self, worker: &str) {
-        self.roster.lock().values_mut().filter(|member| member.name == worker).for_each(|it| it.is_drained = true);
+        self.roster().lock().values_mut().filter(|member| member.name == worker).for_each(|it| it.is_drained = true);
     }
 
     /// Asks each drained worker among the `wanted` to exit, once, so that its keeper starts another.
     pub fn end_drained(&self, wanted: u32) {
-        for (_, member) in self.roster.lock().range_mut((Kind::Worker, 0)..=(Kind::Worker, wanted)) {
+        for (_, member) in self.roster().lock().range_mut((Kind::Worker, 0)..=(Kind::Worker, wanted)) {
             if std::mem::take(&mut member.is_drained) {
                 let _ = Pid::from_raw(member.pid as i32).map(|pid| kill_process(pid, Signal::TERM));
             }
@@ -140,7 +154,7 @@ impl Leader {
     }
 
     fn members(&self, kind: Kind) -> Vec<Member> {
-        self.roster.lock().range((kind, 0)..=(kind, u32::MAX)).map(|(_, member)| member.clone()).collect()
+        self.roster().lock().range((kind, 0)..=(kind, u32::MAX)).map(|(_, member)| member.clone()).collect()
     }
 }
 

@@ -7,8 +7,10 @@ mod leader;
 mod log;
 mod narrator;
 mod supervisor;
+mod upgrade;
 
 pub use leader::Leader;
+pub use upgrade::{Order, Upgrades};
 
 use crate::client::Client;
 use crate::commands::counted;
@@ -23,9 +25,12 @@ use std::time::{Duration, SystemTime};
 use supervisor::Supervisor;
 use tarn_connectors::local::{self, Limits, Retention, Store};
 use tarn_runtime::Settings;
+use tarn_runtime::program::Plan;
 use tarn_runtime::settings::Given;
 use tarn_runtime::status::JobState;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use upgrade::Running;
 
 /// How much input may be on its way to the disk: four of the largest requests.
 const QUEUE_BYTES: usize = 64 << 20;
@@ -47,6 +52,14 @@ pub struct Options {
     /// The job's binary, and its own arguments
     #[arg(last = true, required = true, value_name = "JOB-BINARY")]
     job: Vec<OsString>,
+}
+
+/// The version of the job that is running.
+#[derive(Clone)]
+pub struct Deployment {
+    pub plan: Arc<Plan>,
+    /// How many workers its supervisor is to keep.
+    pub workers: watch::Sender<u32>,
 }
 
 pub async fn run(options: Options) -> Result<()> {
@@ -75,34 +88,58 @@ pub async fn run(options: Options) -> Result<()> {
         folder.remember(&plan.name, &settings)?;
     }
     folder.announce(&url)?;
-    if let Some(retention) = settings.retention() {
-        let unread = plan.outputs.iter().filter(|output| plan.inputs().all(|input| input != *output));
-        tokio::spawn(keep_expiring(store.clone(), retention, unread.cloned().collect()));
-    }
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     introduce(&plan.name, &settings, is_resumed, &url);
-    let mut supervisor = Supervisor::start(job, &given, folder.path(), settings.workers);
+    let supervisor = Supervisor::start(job.clone(), &given, folder.path(), settings.workers);
     let leader = Arc::new(Leader::new(supervisor.roster(), Client::plain(security.admin_token.as_ref())));
-    let (workers, Settings { tolerate, kafka, .. }) = (supervisor.wanted_workers(), settings);
-    let api = Api { plan, store, leader: leader.clone(), workers, tolerate, kafka, kill_button: options.kill_button };
+    let (deploying, deployment) =
+        watch::channel(Deployment { plan: plan.into(), workers: supervisor.wanted_workers() });
+    if let Some(retention) = settings.retention() {
+        tokio::spawn(keep_expiring(store.clone(), retention, deployment.clone()));
+    }
+    let (upgrades, Settings { tolerate, kafka, .. }, kill_button) = (Arc::default(), settings, options.kill_button);
+    let api = Api {
+        deployment,
+        store,
+        leader: leader.clone(),
+        upgrades: Arc::clone(&upgrades),
+        tolerate,
+        kafka,
+        kill_button,
+    };
     tokio::spawn(http::serve(http_listener, api, security));
+    let mut running = Running { job, given, supervisor, folder: &folder, leader, deployment: deploying };
     let farewell = tokio::select! {
         _ = interrupt.recv() => Ok(RESUMABLE),
         _ = terminate.recv() => Ok(RESUMABLE),
-        farewell = see_to_the_end(&leader) => Ok(farewell),
-        refusal = refusal_at_start(&mut supervisor, &leader) => Err(anyhow!(refusal)),
+        farewell = look_after(&mut running, &upgrades) => farewell,
     };
-    supervisor.stop().await;
+    running.supervisor.stop().await;
     farewell.map(say)
 }
 
-async fn keep_expiring(store: Store, retention: Retention, unread: Vec<String>) {
+/// Returns when the job has ended. A stop that is part of an upgrade is no end, so meanwhile nobody looks for one.
+async fn look_after(running: &mut Running<'_>, upgrades: &Upgrades) -> Result<&'static str> {
+    let leader = running.leader.clone();
+    let mut ending = std::pin::pin!(see_to_the_end(&leader));
+    loop {
+        tokio::select! {
+            farewell = &mut ending => return Ok(farewell),
+            refusal = refusal_at_start(&mut running.supervisor, &leader) => return Err(anyhow!(refusal)),
+            order = upgrades.next_order() => running.upgrade(upgrades, order).await,
+        }
+    }
+}
+
+async fn keep_expiring(store: Store, retention: Retention, deployment: watch::Receiver<Deployment>) {
     // A clock that jumps ahead must not make messages look old.
     let (started_at, started) = (SystemTime::now(), std::time::Instant::now());
     loop {
+        let plan = deployment.borrow().plan.clone();
+        let unread = plan.outputs.iter().filter(|output| plan.inputs().all(|input| input != *output));
         // It fails only while the store cannot write, which the store reports itself.
-        let _ = store.expire(retention, started_at + started.elapsed(), &unread).await;
+        let _ = store.expire(retention, started_at + started.elapsed(), &Vec::from_iter(unread.cloned())).await;
         tokio::time::sleep(EXPIRY_INTERVAL).await;
     }
 }

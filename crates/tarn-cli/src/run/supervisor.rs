@@ -12,6 +12,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tarn_runtime::REFUSED_EXIT_CODE;
 use tarn_runtime::settings::Given;
@@ -59,6 +60,7 @@ pub struct Supervisor {
     workers: Crew,
     /// The last words of processes that would only fail again.
     refusals: mpsc::Receiver<String>,
+    expects_dismissal: Arc<AtomicBool>,
 }
 
 /// The keepers of the processes of one kind.
@@ -71,18 +73,31 @@ struct Crew {
 impl Supervisor {
     pub fn start(job: Job, given: &Given, dir: &Path, workers: u32) -> Supervisor {
         let (roster, (refuser, refusals)) = (Roster::default(), mpsc::channel(1));
+        let expects_dismissal = Arc::<AtomicBool>::default();
         let crew = |kind: Kind, count: u32| {
+            let expects_dismissal = expects_dismissal.clone();
             let (job, given, dir, roster, refuser) =
                 (job.clone(), given.clone(), dir.to_owned(), roster.clone(), refuser.clone());
             Crew::start(count, move |number| {
                 let name = format!("{}-{number}", kind.subcommand());
                 let (dir, log) = (dir.join(&name), Log::new(dir.join(format!("{name}.log"))));
                 let (job, given, roster, refusals) = (job.clone(), given.clone(), roster.clone(), refuser.clone());
-                Keeper { job, given, kind, number, name, dir, log, roster, refusals }
+                Keeper {
+                    job,
+                    given,
+                    kind,
+                    number,
+                    name,
+                    dir,
+                    log,
+                    roster,
+                    refusals,
+                    expects_dismissal: expects_dismissal.clone(),
+                }
             })
         };
         let (coordinators, workers) = (crew(Kind::Coordinator, COORDINATORS), crew(Kind::Worker, workers));
-        Supervisor { roster, coordinators, workers, refusals }
+        Supervisor { roster, coordinators, workers, refusals, expects_dismissal }
     }
 
     pub fn roster(&self) -> Roster {
@@ -97,6 +112,16 @@ impl Supervisor {
     /// Waits until a process exits for a reason that no restart will mend, and gives that.
     pub async fn next_refusal(&mut self) -> String {
         self.refusals.recv().await.expect("the crews last as long as their supervisor")
+    }
+
+    /// Such last words, if there are any by now.
+    pub fn refusal(&mut self) -> Option<String> {
+        self.refusals.try_recv().ok()
+    }
+
+    /// While this is set, a process that makes way for the job's next version is not started again.
+    pub fn expect_dismissal(&self, is_expected: bool) {
+        self.expects_dismissal.store(is_expected, Relaxed);
     }
 
     /// Kills every process, which loses nothing. Coordinators go first, so that they take no worker's end for a failure.
@@ -135,6 +160,7 @@ struct Keeper {
     log: Log,
     roster: Roster,
     refusals: mpsc::Sender<String>,
+    expects_dismissal: Arc<AtomicBool>,
 }
 
 impl Keeper {
@@ -158,7 +184,7 @@ impl Keeper {
         }
     }
 
-    /// Runs the process, and tells how it ended unless the supervisor killed it.
+    /// Runs the process, and tells how it ended unless the supervisor killed it or it made way for the next version.
     async fn live_once(&self, wanted: &mut watch::Receiver<u32>) -> Result<Option<String>> {
         let http = (self.kind == Kind::Coordinator).then(free_address).transpose()?;
         let mut child = self.spawn(http)?;
@@ -176,7 +202,9 @@ impl Keeper {
             }
         };
         let ended = tokio::select! {
-            status = child.wait() => status.map(|status| Some(format!("(pid {pid}) {}", self.explain(status)))),
+            status = child.wait() => status.map(|status| {
+                (!self.was_dismissed(status)).then(|| format!("(pid {pid}) {}", self.explain(status)))
+            }),
             () = dismiss => child.kill().await.map(|()| None),
             never = self.log.keep_short() => match never {},
         };
@@ -199,6 +227,11 @@ impl Keeper {
         };
         // In a group of its own, so that Ctrl-C reaches the launcher alone.
         Ok(command.process_group(0).stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).spawn()?)
+    }
+
+    /// One that meets the next version before it has been asked to exit is refused.
+    fn was_dismissed(&self, status: ExitStatus) -> bool {
+        self.expects_dismissal.load(Relaxed) && (status.success() || status.code() == Some(REFUSED_EXIT_CODE.into()))
     }
 
     fn explain(&self, status: ExitStatus) -> String {

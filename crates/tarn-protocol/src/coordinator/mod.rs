@@ -107,6 +107,8 @@ pub struct Coordinator {
     replayable: Option<Record>,
     /// Whether it has seen its job reshaped into another.
     is_superseded: bool,
+    /// Whether it is to replace the stopped job, even one with the same description, and has not seen that done.
+    is_successor: bool,
     /// Whether the control store has yet to answer, and whether it ever has.
     store_is_busy: bool,
     has_read: bool,
@@ -152,6 +154,7 @@ impl Coordinator {
             waiver: None,
             replayable: None,
             is_superseded: false,
+            is_successor: false,
             store_is_busy: false,
             has_read: false,
             store_asked_at: None,
@@ -296,6 +299,8 @@ impl Coordinator {
                     self.propose(now, self.replace_code());
                 }
             }
+        } else if self.is_successor && self.has_read && !self.store_is_busy {
+            self.propose(now, self.reshape());
         } else if self.has_read && !self.store_is_busy && self.should_bid(now) {
             let progress = self.record.progress.clone();
             self.propose(now, Change { assignment: Some(self.next_assignment().into()), progress, cause: None });
@@ -362,6 +367,7 @@ impl Coordinator {
             (self.leader_seen_at, self.troubles, self.fencing) = (now, Troubles::default(), None);
         }
         self.is_superseded |= old.assignment.job == self.job && assignment.job != self.job;
+        self.is_successor &= progress.awaits_successor() && assignment.identity != self.identity;
         if assignment.leader != self.me || progress.has_ended() {
             self.ending = None;
         }

@@ -20,6 +20,11 @@ impl Coordinator {
         }
     }
 
+    /// Has it take over a stopped job of other logic at once, without waiting to see that job's leader gone.
+    pub fn succeed(&mut self) {
+        self.is_successor = true;
+    }
+
     /// Asks the leader for a checkpoint later than `after`, by default the present tick. Gives the tick that it took.
     pub fn want_checkpoint(&mut self, after: Option<Tick>) -> Tick {
         let after = after.unwrap_or(Tick::MAX).min(self.pulse.tick);

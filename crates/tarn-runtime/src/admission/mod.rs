@@ -6,6 +6,7 @@
 
 mod identity;
 mod stores;
+pub(crate) mod upgrade;
 
 pub use identity::Arguments;
 pub(crate) use identity::Identity;

@@ -22,6 +22,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 use tarn_connectors::Error;
 use tarn_connectors::transport::Socket;
+use tarn_protocol::Record;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -56,6 +57,25 @@ impl StoreCheck {
     /// Checks until every store is confirmed.
     pub async fn finish(&self, job: &Job) -> Result<(), Refusal> {
         try_join_all(Store::all(job).map(|store| self.keep_checking(job, store))).await.map(drop)
+    }
+
+    /// For a successor. The job in `record` has written to its stores, so one in which it is not found is another.
+    pub async fn require_before_upgrade(&self, job: &Job, record: &Record) -> Result<(), Refusal> {
+        let unknown = |error| Refusal(format!("cannot check that it has the running job's stores: {error:#}"));
+        let instance = self.instance(job, record.assignment.instance).map_err(unknown)?;
+        // Tables may be new in this version, and are checked once it runs.
+        for store in [Store::Streams, Store::Checkpoints].into_iter().filter(|_| record.progress.started) {
+            let mut backoff = Backoff::new("check that it has the running job's stores");
+            loop {
+                match store.has_job(job, instance).await {
+                    Ok(true) => break,
+                    Ok(false) => return Err(store.refusal(job, "the running job")),
+                    Err(error) => backoff.wait(error).await,
+                }
+            }
+            self.confirmed.send_modify(|confirmed| _ = confirmed.insert(store));
+        }
+        Ok(())
     }
 
     /// Waits until this process is known to share the `store`.

@@ -12,6 +12,8 @@ pub(super) enum Request {
     /// One that is later than this tick, or than now.
     Checkpoint(Option<Tick>),
     End(Ending),
+    /// With what earlier answers said: the epoch of the first, and the tick at which the new version was ready.
+    Upgrade(Option<Epoch>, Option<Tick>),
     /// The worker of this name.
     Drain(String),
     /// For the failure that followed this rollback.
@@ -28,6 +30,7 @@ impl Desk {
             return under_way("waiting for the job to start");
         }
         match request {
+            Request::Upgrade(from, after) => self.upgrade(from, after),
             Request::Waive(rollback, waiver) => {
                 self.coordinator.waive(rollback, *waiver);
                 under_way("rolling back")

@@ -2,6 +2,7 @@
 
 use super::{Note, Process};
 use crate::admission::answer_store_check;
+use crate::admission::upgrade::heed_dismissal;
 use crate::amendment::Amendment;
 use crate::net::{self, Ban, FromWorker, Purpose, Readings, ToWorker};
 use anyhow::{Result, bail};
@@ -87,8 +88,10 @@ pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
 
 async fn attend(process: &Process, number: u64, tcp: TcpStream, ticket: Ticket) -> Result<()> {
     let is_for_me = |purpose: &Purpose| match purpose {
-        Purpose::Control { to, .. } | Purpose::StoreCheck { to, .. } => *to == process.me.id,
-        Purpose::Ping { to } => *to == process.me.id.0,
+        Purpose::Control { to, .. } | Purpose::StoreCheck { to, .. } | Purpose::Successor { to, .. } => {
+            *to == process.me.id
+        }
+        Purpose::Ping { to } | Purpose::Dismissal { to, .. } => *to == process.me.id.0,
         Purpose::Link { .. } | Purpose::Snapshot { .. } | Purpose::Query { .. } => false,
     };
     let (stream, member) = match net::welcome(&process.job, tcp, is_for_me).await? {
@@ -96,6 +99,12 @@ async fn attend(process: &Process, number: u64, tcp: TcpStream, ticket: Ticket) 
         (stream, Purpose::StoreCheck { store, .. }) => {
             return answer_store_check(&process.job, &process.me, store, stream).await;
         }
+        (stream, Purpose::Successor { from, .. }) => {
+            ticket.trust();
+            super::upgrade::attend(process, number, from, stream).await;
+            return Ok(());
+        }
+        (_, Purpose::Dismissal { .. }) => return heed_dismissal(&process.job).await,
         _ => return Ok(()),
     };
     ticket.trust();

@@ -17,9 +17,8 @@ use serde_json::json;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_protocol::CoordinatorId;
-use tarn_protocol::Tick;
 use tarn_protocol::coordinator::Ending;
+use tarn_protocol::{CoordinatorId, Epoch, Tick};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -111,6 +110,8 @@ fn admin_routes() -> Router<Arc<Process>> {
     Router::new()
         .route("/checkpoint", post(checkpoint))
         .route("/stop", end(Ending::Stop))
+        .route("/upgrade", post(upgrade))
+        .route("/upgrade/{from}", post(upgrade))
         .route("/cancel", end(Ending::Cancel))
         .route("/drain/{worker}", post(drain))
         .route("/recover", post(async |State(process)| recover(process, None).await))
@@ -144,9 +145,22 @@ async fn recover(process: Arc<Process>, consent: Option<u64>) -> Response {
     }
 }
 
-async fn checkpoint(State(process): State<Arc<Process>>, RawQuery(query): RawQuery) -> Response {
+async fn checkpoint(State(process): State<Arc<Process>>, query: RawQuery) -> Response {
+    administer_after(process, query, Request::Checkpoint).await
+}
+
+async fn upgrade(State(process): State<Arc<Process>>, from: Option<Path<u32>>, query: RawQuery) -> Response {
+    administer_after(process, query, |after| Request::Upgrade(from.map(|Path(from)| Epoch(from)), after)).await
+}
+
+/// For a request that waits for a checkpoint after the tick in its query.
+async fn administer_after(
+    process: Arc<Process>,
+    RawQuery(query): RawQuery,
+    request: impl FnOnce(Option<Tick>) -> Request,
+) -> Response {
     match query.map(|query| query.strip_prefix("after=").and_then(Tick::parse).ok_or(query)).transpose() {
-        Ok(after) => administer(process, Request::Checkpoint(after)).await,
+        Ok(after) => administer(process, request(after)).await,
         Err(query) => {
             problem(StatusCode::BAD_REQUEST, format!("{query:?} is not from an earlier answer; leave it out"))
         }

@@ -15,6 +15,7 @@ mod recover;
 mod release;
 mod resuming;
 mod timeline;
+mod upgrade;
 mod view;
 
 use crate::admission;
@@ -48,7 +49,7 @@ const NOTES_MAX: usize = 4096;
 
 /// What the coordinator's tasks share.
 struct Process {
-    job: Job,
+    job: Arc<Job>,
     me: Notice,
     clock: Clock,
     notes: mpsc::Sender<Note>,
@@ -58,6 +59,7 @@ struct Process {
     led: watch::Sender<Option<Record>>,
     /// For each input stream, where its partitions ended a moment ago.
     input_ends: parking_lot::Mutex<BTreeMap<String, Vec<u64>>>,
+    successors: upgrade::Successors,
 }
 
 /// Something that has happened in another task.
@@ -128,48 +130,49 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
 }
 
 async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
+    let job = Arc::new(Job::new(settings, program)?);
+    let (settings, here) = (&job.settings, Handle::current());
     // Answers may be megabytes long, and ticks must not wait for them.
-    let (listener, answering) = (net::listen(settings.listen)?, threads::runtime("http")?);
+    let answering = threads::runtime("http")?;
     let listen_there = |address| {
         let _inside = answering.enter();
         net::listen(address)
     };
-    let web = settings.http.map(listen_there).transpose()?;
+    let listen = || anyhow::Ok((net::listen(settings.listen)?, settings.http.map(listen_there).transpose()?));
+    // A successor keeps its ports from the start, unless they are the old process's.
+    let early = if settings.upgrade { listen().ok() } else { Some(listen()?) };
+    let is_successor = settings.upgrade && admission::upgrade::await_turn(&job, false).await?;
+    let mut _dismissing = None;
+    if is_successor {
+        let (job, old) = (job.clone(), admission::upgrade::list_processes(&job).await?);
+        _dismissing = Some(Errand::start(&here, async move { admission::upgrade::dismiss(&job, &old).await }));
+    }
+    let (listener, web) = match early {
+        Some(listeners) => listeners,
+        None => admission::upgrade::take_over(&job, listen).await?,
+    };
     let me = Notice {
         id: CoordinatorId(rand::random()),
         name: settings.name.clone(),
         address: settings.advertised(listener.local_addr()?),
-        http: web.as_ref().map(|web| anyhow::Ok(http::advertised(&settings, web.local_addr()?))).transpose()?,
+        http: web.as_ref().map(|web| anyhow::Ok(http::advertised(settings, web.local_addr()?))).transpose()?,
         pid: std::process::id(),
         renewals: 0,
     };
     tracing::info!("coordinator {} is listening at {}", me.name, me.address);
-    let (job, (notes, mut inbox)) = (Job::new(settings, program)?, mpsc::channel(NOTES_MAX));
+    let (notes, mut inbox) = mpsc::channel(NOTES_MAX);
     let mut coordinator = Coordinator::new(me.id, job.description.clone(), job.config(), job.topology.clone())
         .with_identity(job.identity.to_stored());
-    let (notices, led, input_ends) = Default::default();
-    let process = Arc::new(Process { job, me, clock: Clock::start(), notes, notices, led, input_ends });
-    let here = Handle::current();
+    let (notices, led, input_ends, successors) = Default::default();
+    let process = Arc::new(Process { job, me, clock: Clock::start(), notes, notices, led, input_ends, successors });
     let _attending = Errand::start(&here, attendance::serve(process.clone(), listener));
     let _serving = web.map(|web| Errand::start(&answering, http::serve(process.clone(), web)));
     let _warning = Errand::start(&here, warn_until_kafka_answers(process.clone()));
-    let vetting = async { history::vet(&process.job, &admission::read_record(&process.job).await?).await };
-    let vetted = tokio::select! {
-        vetted = vetting => vetted,
-        () = turn_away(&mut inbox) => Ok(()),
-    };
-    match vetted {
-        Err(Refusal(reason)) if process.me.http.is_some() => explain_refusal(&mut inbox, reason).await,
-        vetted => vetted?,
-    }
-    let check_in = async {
-        let record = chores::check_in(&process.job).await?;
-        admission::check_coordinator(&process.job, &process.me).await?;
-        anyhow::Ok(record)
-    };
-    tokio::select! {
-        checked = check_in => coordinator.allow_replay(&checked?),
-        () = turn_away(&mut inbox) => {}
+    // A successor has been vetted already, and the processes that it might meet are those that it is dismissing.
+    if is_successor {
+        coordinator.succeed();
+    } else {
+        admit(&process, &mut inbox, &mut coordinator).await?;
     }
     let _checking = Errand::start(&here, finish_store_check(process.clone()));
     let _announcing = Errand::start(&here, board::tend(process.clone()));
@@ -210,6 +213,29 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
             desk.perform(action);
         }
     }
+}
+
+/// Returns once this coordinator may take part in the job.
+async fn admit(process: &Process, inbox: &mut mpsc::Receiver<Note>, coordinator: &mut Coordinator) -> Result<()> {
+    let vetting = async { history::vet(&process.job, &admission::read_record(&process.job).await?).await };
+    let vetted = tokio::select! {
+        vetted = vetting => vetted,
+        () = turn_away(inbox) => Ok(()),
+    };
+    match vetted {
+        Err(Refusal(reason)) if process.me.http.is_some() => explain_refusal(inbox, reason).await,
+        vetted => vetted?,
+    }
+    let check_in = async {
+        let record = chores::check_in(&process.job).await?;
+        admission::check_coordinator(&process.job, &process.me).await?;
+        anyhow::Ok(record)
+    };
+    tokio::select! {
+        checked = check_in => coordinator.allow_replay(&checked?),
+        () = turn_away(inbox) => {}
+    }
+    Ok(())
 }
 
 async fn warn_until_kafka_answers(process: Arc<Process>) {
@@ -311,7 +337,9 @@ impl Desk {
         );
         job.check_against(&record)?;
         // A job of other logic had no process left when this one started. It has one now, or has taken over since.
-        if old.version > 0 && record.version > old.version {
+        // But a successor has to expect that the stopped job's spare takes the lead just before it is dismissed.
+        let is_expected = job.settings.upgrade && record.progress.awaits_successor();
+        if old.version > 0 && record.version > old.version && !is_expected {
             admission::conflict(job, &record).map_or(Ok(()), Err)?;
         }
         let generation = record.assignment.generation();

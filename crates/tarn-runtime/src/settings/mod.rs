@@ -77,6 +77,12 @@ pub struct Settings {
     #[arg(long, value_name = "LOGIC-ID", value_parser = NonEmptyStringValueParser::new())]
     pub same_logic_as: Option<String>,
 
+    /// If another version of the job is running, wait beside it, and take over when `tarn upgrade` stops it
+    #[arg(long, value_name = "BOOL", action = clap::ArgAction::Set, default_value = "false")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true", hide_default_value = true)]
+    #[arg(value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
+    pub upgrade: bool,
+
     /// A worker's memory budget; by default a share of the machine's
     #[arg(long = "memory", value_name = "SIZE", value_parser = values::size, default_value = "1GiB")]
     #[arg(hide_default_value = true)]

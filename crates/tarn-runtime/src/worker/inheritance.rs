@@ -1,7 +1,6 @@
 //! Making a task's state out of the stopping point of a job that had another version or parallelism.
 //!
-//! Keys and partitions are dealt to tasks by a remainder. So task `j` of `n` can have something from task `i` of `m`
-//! only if `i` and `j` leave the same remainder by the greatest common divisor of `m` and `n`, and it reads no others.
+//! A task keeps the files of the one that it replaces, so only the rows that change owner are written anew.
 
 use super::Process;
 use super::errands::load;
@@ -10,24 +9,16 @@ use super::inbox::Note;
 use super::running::{Memo, setting_of, stop_job};
 use super::starting::Began;
 use crate::job::Instance;
-use crate::program::{Legacy, Plan};
+use crate::program::{Forebear, Legacy, Plan, Stages};
 use crate::status::Work;
 use crate::threads::die;
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Role, TaskId, Tick, VertexId, memo_at_rest};
+use tarn_protocol::{Role, Tick, memo_at_rest};
 use tarn_state::State;
 use tokio::sync::mpsc;
-
-/// A task of the stopped job that may have something for this one.
-#[derive(Clone, Copy)]
-struct Forebear {
-    task: TaskId,
-    /// Whether its places in the input are this one's to go on from.
-    has_positions: bool,
-}
 
 /// What a task needs in order to take its share.
 struct Heir {
@@ -56,14 +47,16 @@ pub(super) async fn inherit(process: Arc<Process>, instance: Instance, role: Rol
 impl Heir {
     /// Downloads each forebear while the one before is sifted, on a thread of its own because stages cannot move.
     async fn gather(self, checkpoint: Tick) -> Result<(State, Bytes), String> {
-        let (process, instance, role, forebears) =
-            (self.process.clone(), self.instance.clone(), self.role, self.forebears());
+        let (process, instance, role) = (self.process.clone(), self.instance.clone(), self.role);
+        let (vertex, index) = process.job.topology.locate(role.task);
+        let forebears = process.job.plan.forebears(vertex, index, &self.former, &self.stages);
         let (sender, receiver) = mpsc::channel(1);
         let sifting = tokio::task::spawn_blocking(move || self.sift(receiver));
         for (done, forebear) in forebears.iter().enumerate() {
             let Ok(place) = sender.reserve().await else { break };
             tracing::info!("task {} takes its share of former task {} of {}", role.task, done + 1, forebears.len());
-            let dir = state_dir(&process, role).with_extension(format!("former-{}", forebear.task));
+            let own_dir = state_dir(&process, role);
+            let dir = if forebear.is_replaced { own_dir } else { own_dir.with_extension(format!("former-{done}")) };
             let transfer = process.tray.lock().begin(Work::Restore);
             let (state, part) = load(&process, &instance, forebear.task, checkpoint, dir, &transfer).await?;
             place.send((*forebear, state, memo_at_rest(&part)?));
@@ -72,29 +65,17 @@ impl Heir {
         sifting.await.unwrap_or_else(|panic| die(panic))
     }
 
-    fn forebears(&self) -> Vec<Forebear> {
-        let (job, topology) = (&self.process.job, self.former.topology());
-        let (vertex, index) = job.topology.locate(self.role.task);
-        let own = &job.plan.vertices[vertex.0];
-        let is_heir = |stage: &String| self.stages.contains(stage) && own.stages.contains(stage);
-        let mut forebears = Vec::new();
-        for (id, vertex) in self.former.vertices.iter().enumerate().filter(|(_, it)| it.stages.iter().any(is_heir)) {
-            let divisor = greatest_common_divisor(vertex.shape.parallelism, own.shape.parallelism) as usize;
-            let tasks = topology.tasks_of(VertexId(id)).skip(index as usize % divisor).step_by(divisor);
-            let has_positions = vertex.source.is_some() && is_heir(&vertex.stages[0]);
-            forebears.extend(tasks.map(|task| Forebear { task, has_positions }));
-        }
-        forebears
-    }
-
     fn sift(self, mut forebears: mpsc::Receiver<(Forebear, State, Bytes)>) -> Result<(State, Bytes), String> {
         let Heir { process, instance, role, former, stages: heirs } = self;
         let setting = setting_of(&process, &instance, role);
         let (index, parallelism) = (setting.index, setting.plan.vertices[setting.vertex.0].shape.parallelism);
         let (mut stages, mut memo) = (process.job.program.instantiate(setting), Memo::default());
         memo.began = Began::In(instance.generation);
-        let mut state = State::create(&process.pool, state_dir(&process, role));
-        stages.restore(&[], &mut state).map_err(stop_job)?;
+        let afresh = |stages: &mut dyn Stages| {
+            let mut state = State::create(&process.pool, state_dir(&process, role));
+            stages.restore(&[], &mut state).map(|()| state).map_err(stop_job)
+        };
+        let mut own = None;
         while let Some((forebear, mut left, its_memo)) = forebears.blocking_recv() {
             let Memo { positions, began, clock_us, stages: its_memo, .. } =
                 postcard::from_bytes(&its_memo).map_err(|error| format!("the stopping point is damaged: {error}"))?;
@@ -103,14 +84,17 @@ impl Heir {
             memo.began = if forebear.has_positions { began } else { memo.began };
             memo.clock_us = memo.clock_us.max(clock_us);
             let legacy = Legacy { version: former.version, heirs: &heirs, memo: &its_memo, state: &mut left };
-            stages.inherit(legacy, &mut state).map_err(stop_job)?;
+            if forebear.is_replaced && stages.can_adopt(&former, &its_memo) {
+                stages.adopt(legacy, forebear.is_rescaled).map_err(stop_job)?;
+                own = Some(left);
+            } else {
+                let state = own.take().map_or_else(|| afresh(&mut *stages), Ok)?;
+                stages.inherit(legacy, own.insert(state)).map_err(stop_job)?;
+            }
         }
+        let mut state = own.map_or_else(|| afresh(&mut *stages), Ok)?;
         memo.stages = stages.cut(&mut state).map_err(stop_job)?.into();
         state.absorb().unwrap_or_else(|error| die(error));
         Ok((state, postcard::to_stdvec(&memo).expect("a memo can always be encoded").into()))
     }
-}
-
-fn greatest_common_divisor(one: u32, other: u32) -> u32 {
-    if other == 0 { one } else { greatest_common_divisor(other, one % other) }
 }

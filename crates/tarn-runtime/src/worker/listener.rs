@@ -1,6 +1,7 @@
 //! A worker's one port, on which other workers open links and fetch snapshots, and the leader asks for state.
 
 use super::{Process, links, queries, seeding};
+use crate::admission::upgrade;
 use crate::net::{self, Purpose};
 use anyhow::Result;
 use std::sync::Arc;
@@ -14,8 +15,8 @@ pub(super) async fn serve(process: Arc<Process>, listener: TcpListener) {
 async fn receive(process: Arc<Process>, tcp: TcpStream, ticket: Ticket) -> Result<()> {
     let is_for_me = |purpose: &Purpose| match purpose {
         Purpose::Link { to, .. } | Purpose::Snapshot { to, .. } | Purpose::Query { to } => *to == process.me.id,
-        Purpose::Ping { to } => *to == process.me.id.0,
-        Purpose::Control { .. } | Purpose::StoreCheck { .. } => false,
+        Purpose::Ping { to } | Purpose::Dismissal { to, .. } => *to == process.me.id.0,
+        Purpose::Control { .. } | Purpose::StoreCheck { .. } | Purpose::Successor { .. } => false,
     };
     let (stream, purpose) = net::welcome(&process.job, tcp, is_for_me).await?;
     ticket.trust();
@@ -25,6 +26,9 @@ async fn receive(process: Arc<Process>, tcp: TcpStream, ticket: Ticket) -> Resul
             seeding::serve(process, stream, task, cut, has_leftover).await
         }
         Purpose::Query { .. } => queries::serve(process, stream).await,
-        Purpose::Control { .. } | Purpose::Ping { .. } | Purpose::StoreCheck { .. } => Ok(()),
+        Purpose::Dismissal { .. } => upgrade::heed_dismissal(&process.job).await,
+        Purpose::Control { .. } | Purpose::Ping { .. } | Purpose::StoreCheck { .. } | Purpose::Successor { .. } => {
+            Ok(())
+        }
     }
 }

@@ -39,6 +39,7 @@ mod watchdog;
 
 pub(crate) use running::{Memo, offsets_read};
 
+use crate::admission::upgrade;
 use crate::clock::Clock;
 use crate::job::Job;
 use crate::program::Program;
@@ -89,10 +90,16 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         // If it is refused, the worker only takes more memory.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }
-    let (dir, leftovers, _lock) = folder::claim(&settings.dir)?;
     let (stores, lookups, bulk) = (threads::runtime("stores")?, threads::runtime("lookups")?, threads::bulk_runtime()?);
     let _inside = stores.enter();
-    let listener = net::listen(settings.listen)?;
+    let job = Job::new(settings, program.clone())?;
+    lookups.block_on(async { program.warm_up() });
+    if job.settings.upgrade {
+        stores.block_on(upgrade::await_turn(&job, true))?;
+    }
+    let settings = &job.settings;
+    let (dir, leftovers, _lock) = stores.block_on(upgrade::take_over(&job, || folder::claim(&settings.dir)))?;
+    let listener = stores.block_on(upgrade::take_over(&job, || net::listen(settings.listen)))?;
     let me = Member {
         id: WorkerId(rand::random()),
         name: settings.name.clone(),
@@ -101,7 +108,6 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         pid: std::process::id(),
     };
     tracing::info!("worker {} on host {} is listening at {}", me.name, me.host, me.address);
-    let job = Job::new(settings, program.clone())?;
     let poll = mio::Poll::new()?;
     let (inbox, notes) = inbox::Inbox::new(&poll)?;
     let process = Arc::new(Process {
@@ -125,9 +131,9 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let woken = process.clone();
     process.pool.wake_with(move || woken.inbox.wake());
     steward::start(process.clone())?;
-    process.lookups.block_on(async { program.warm_up() });
     let _listening = threads::Errand::start(&stores, listener::serve(process.clone(), listener));
-    let _serving = process.job.settings.http.map(|address| http::start(process.clone(), address)).transpose()?;
+    let serve = || process.job.settings.http.map(|address| http::start(process.clone(), address)).transpose();
+    let _serving = stores.block_on(upgrade::take_over(&process.job, serve))?;
     let liaison = liaison::Liaison::start(process.clone())?;
     let _heeding = threads::Errand::start(&stores, heed(process.clone(), signal(SignalKind::terminate())?));
     rounds::run(process, poll, notes, liaison)

@@ -5,35 +5,92 @@ use crate::cache::{Flag, Position};
 use crate::error::{Error, Result};
 use crate::slots;
 
+/// The state gets to flush and evict after this many values.
+const CLEARED_PER_STEP: usize = 1024;
+
 impl State {
     /// Shows `visit` the key, the slot and the value of everything that it holds, once each and in no set order. It
     /// blocks, and ends the step.
-    pub fn scan<E: From<Error>>(&mut self, mut visit: impl FnMut(&[u8], u8, &[u8]) -> Result<(), E>) -> Result<(), E> {
+    pub fn scan<E: From<Error>>(&mut self, visit: impl FnMut(&[u8], u8, &[u8]) -> Result<(), E>) -> Result<(), E> {
+        self.scan_up_to(usize::MAX, visit)
+    }
+
+    /// As [`scan`](State::scan), but ends after this many rows.
+    pub fn scan_up_to<E: From<Error>>(
+        &mut self,
+        rows_max: usize,
+        mut visit: impl FnMut(&[u8], u8, &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
         self.end_step();
         let mut visit_row =
             |key: &[u8], body: &[u8]| slots::all(body).try_for_each(|(slot, value)| visit(key, slot, value));
-        let arena = &self.cache.arena;
-        for sequence in arena.sequences() {
-            let mut offset = 0;
-            while let Some(row) = arena.address_at(Position { sequence, offset }).map(|address| arena.row(address)) {
-                if !row.header.is(Flag::Dead) {
-                    visit_row(row.key(), row.body())?;
-                }
-                offset += row.header.size_bytes();
-            }
+        let mut rows_left = rows_max;
+        for (key, body) in self.cached_rows().take(rows_max) {
+            visit_row(key, body)?;
+            rows_left -= 1;
         }
         if self.holds_all {
             return Ok(());
         }
         let mut scan = self.store.rocks().scan();
-        while let Some((key, body)) = scan.row()? {
+        while let Some((key, body)) = scan.row()?.filter(|_| rows_left > 0) {
             // The cache has the later word on any key that it knows.
             if self.cache.find(self.cache.prepare(key), key).is_none() {
                 visit_row(key, body)?;
+                rows_left -= 1;
             }
             scan.advance();
         }
         Ok(())
+    }
+
+    /// Clears every slot of every row for which `keep` gives false, and writes nothing else. It blocks, ends the step,
+    /// and [forgets](State::absorb) the changes.
+    pub fn retain(&mut self, keep: impl Fn(&[u8], u8) -> bool) -> Result<()> {
+        self.end_step();
+        let add_unwanted = |unwanted: &mut Vec<(Vec<u8>, u8)>, key: &[u8], body: &[u8]| {
+            unwanted.extend(slots::all(body).filter(|(slot, _)| !keep(key, *slot)).map(|(slot, _)| (key.into(), slot)));
+        };
+        let mut unwanted = Vec::new();
+        self.cached_rows().for_each(|(key, body)| add_unwanted(&mut unwanted, key, body));
+        let rocks = (!self.holds_all).then(|| self.rocks());
+        self.clear_all(&mut unwanted)?;
+        let Some(rocks) = rocks else { return Ok(()) };
+        // A row that is stale in the store only has a slot cleared that is clear already.
+        let mut scan = rocks.scan();
+        while let Some((key, body)) = scan.row()? {
+            add_unwanted(&mut unwanted, key, body);
+            if unwanted.len() >= CLEARED_PER_STEP {
+                self.clear_all(&mut unwanted)?;
+            }
+            scan.advance();
+        }
+        self.clear_all(&mut unwanted)
+    }
+
+    fn clear_all(&mut self, unwanted: &mut Vec<(Vec<u8>, u8)>) -> Result<()> {
+        for step in std::mem::take(unwanted).chunks(CLEARED_PER_STEP) {
+            let (keys, mut rows) = (Vec::from_iter(step.iter().map(|(key, _)| &key[..])), Vec::new());
+            self.resolve(&keys, &mut rows)?;
+            rows.into_iter().zip(step).for_each(|(row, (_, slot))| self.clear(row, *slot));
+            self.absorb()?;
+        }
+        Ok(())
+    }
+
+    /// The key and the body of each row in the cache.
+    fn cached_rows(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let arena = &self.cache.arena;
+        let segment = move |sequence| {
+            let mut offset = 0;
+            std::iter::from_fn(move || {
+                let row = arena.row(arena.address_at(Position { sequence, offset })?);
+                offset += row.header.size_bytes();
+                Some(row)
+            })
+        };
+        let rows = arena.sequences().flat_map(segment).filter(|row| !row.header.is(Flag::Dead));
+        rows.map(|row| (row.key(), row.body()))
     }
 
     /// Forgets the changes so far, as no standby wants them, and waits for the disk if they leave too little memory. It

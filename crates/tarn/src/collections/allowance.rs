@@ -1,6 +1,8 @@
 //! How much a step may spend on removing what is no longer needed, so that a great collection goes in many short steps.
 
+use crate::fault::Result;
 use crate::operators::timers::Timers;
+use crate::rows::Rows;
 
 /// A step may remove this many entries, and more for each that it has written, so that removing keeps up.
 const STEP_ENTRIES: u64 = 1024;
@@ -22,9 +24,9 @@ impl Allowance {
     }
 
     /// The name of the next chain whose timer is due, unless nothing could be removed from it. That costs one entry.
-    pub fn next_due(&mut self, timers: &mut Timers, now_us: u64) -> Option<Vec<u8>> {
+    pub fn next_due(&mut self, timers: &mut Timers, rows: &mut Rows<'_>, now_us: u64) -> Result<Option<Vec<u8>>> {
         let mut due = None;
-        timers.fire(now_us, usize::from(self.0 > 1), |name| due = Some(name.to_vec()));
-        due.filter(|_| self.take(1))
+        timers.fire(rows.unwatched(), now_us, usize::from(self.0 > 1), |name| due = Some(name.to_vec()))?;
+        Ok(due.filter(|_| self.take(1)))
     }
 }

@@ -26,7 +26,7 @@ impl Purges {
     /// Does this step's share.
     pub fn end_step(&mut self, rows: &mut Rows<'_>, now_us: u64) -> Result<()> {
         let mut allowance = Allowance::after_writing(std::mem::take(&mut self.written));
-        while let Some(name) = allowance.next_due(&mut self.timers, now_us) {
+        while let Some(name) = allowance.next_due(&mut self.timers, rows, now_us)? {
             let mut chain = Chain::open(rows.reborrow(), name)?;
             chain.purge(now_us, &mut allowance)?.into_iter().for_each(|next_us| self.timers.set(next_us, chain.name()));
         }

@@ -20,9 +20,6 @@ use tarn_state::State;
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The owner of the slot that holds the answers. No stage has this name, so a job that goes on from a stopped one
-/// inherits no answers, and asks again.
-const SLOT_OWNER: &str = "";
 const ROW_KEY: &[u8] = b"schemas";
 /// Every task may be asking, and a registry is a small server.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -86,6 +83,10 @@ impl SchemaId {
 }
 
 impl Schemas {
+    /// The owner of the slot that holds the answers. No stage has this name, so a job that goes on from a stopped one
+    /// inherits no answers, and asks again.
+    pub(crate) const SLOT_OWNER: &str = "";
+
     pub(crate) fn new(setting: TaskSetting) -> Schemas {
         Schemas {
             setting,
@@ -139,11 +140,20 @@ impl Schemas {
 
     pub(crate) fn restore(&mut self, slots: &mut Slots, state: &mut State) -> Result<()> {
         let mut rows = Vec::new();
-        self.slot = slots.claim(SLOT_OWNER)?;
+        self.slot = slots.claim(Schemas::SLOT_OWNER)?;
         state.resolve(&[ROW_KEY], &mut rows)?;
         if let Some(saved) = state.get(rows[0], self.slot) {
             *self.logged.lock() = postcard::from_bytes(saved)?;
         }
+        Ok(())
+    }
+
+    /// Drops what a stopped job's task had logged, since the next job may have another registry.
+    pub(crate) fn forget(slots: &Slots, state: &mut State) -> Result<()> {
+        let Some(slot) = slots.find(Schemas::SLOT_OWNER) else { return Ok(()) };
+        let mut rows = Vec::new();
+        state.resolve(&[ROW_KEY], &mut rows)?;
+        state.clear(rows[0], slot);
         Ok(())
     }
 

@@ -44,12 +44,13 @@ impl Deadlines {
     /// the step may have set.
     ///
     /// If some must wait for another step, so must the watermark that the stages after this one see.
-    pub fn advance(&mut self, step: &mut Step<'_>, set_count: usize) -> Vec<Vec<u8>> {
+    pub fn advance(&mut self, step: &mut Step<'_>, set_count: usize) -> Result<Vec<Vec<u8>>> {
         let mut due = Vec::new();
         let watermark_us = self.follow(step);
-        self.timers.fire(watermark_us, STEP_TIMERS_MAX + set_count, |key| due.push(key.to_vec()));
+        self.timers
+            .fire(step.rows.unwatched(), watermark_us, STEP_TIMERS_MAX + set_count, |key| due.push(key.to_vec()))?;
         self.hold_back(step);
-        due
+        Ok(due)
     }
 
     /// Keeps the step's watermark behind the timers that are overdue.
@@ -76,12 +77,12 @@ impl Deadlines {
     /// Also gives the stage's slot.
     pub fn restore(from: Restore<'_>) -> Result<(Deadlines, u8)> {
         let slot = from.slots.claim(from.stage)?;
-        Ok((Deadlines::load(slot, from.memo, from.state)?, slot))
+        Ok((Deadlines::load(slot, from.memo)?, slot))
     }
 
-    pub fn load(slot: u8, memo: &[u8], state: &mut State) -> Result<Deadlines> {
+    pub fn load(slot: u8, memo: &[u8]) -> Result<Deadlines> {
         let (Times { watermark_us, due }, memo) = Times::take(memo)?;
-        let mut timers = Timers::restore(slot, Purpose::EventTime, memo, state)?;
+        let mut timers = Timers::restore(slot, Purpose::EventTime, memo)?;
         timers.latest_us = due.map_or(0, |due| *due.end());
         Ok(Deadlines { watermark_us, timers })
     }
@@ -94,14 +95,18 @@ impl Deadlines {
     }
 
     pub fn inherit(&mut self, from: Bequest<'_>, adopt: impl Fn(&[u8]) -> Option<Vec<u8>>) -> Result<()> {
-        self.absorb(Deadlines::load(from.former_slot, from.memo, from.state)?, |_, key| adopt(key));
-        Ok(())
+        self.absorb(Deadlines::load(from.former_slot, from.memo)?, from.state, |_, key| adopt(key))
     }
 
     /// Takes the highest of its forebears' watermarks. With any lower, a window that one had closed could open again.
-    pub fn absorb(&mut self, former: Deadlines, adopt: impl FnMut(u64, &[u8]) -> Option<Vec<u8>>) {
+    pub fn absorb(
+        &mut self,
+        former: Deadlines,
+        state: &mut State,
+        adopt: impl FnMut(u64, &[u8]) -> Option<Vec<u8>>,
+    ) -> Result<()> {
         self.watermark_us = self.watermark_us.max(former.watermark_us);
-        self.timers.inherit(former.timers, adopt);
+        self.timers.inherit(former.timers, state, adopt)
     }
 
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {

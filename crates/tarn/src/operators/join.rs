@@ -100,7 +100,7 @@ impl Buckets {
     /// watermark need not wait for that.
     fn remove_spent(&mut self, step: &mut Step<'_>, record_count: usize) -> Result<()> {
         let (watermark_us, mut allowance) = (self.deadlines.follow(step), Allowance::after_writing(record_count));
-        while let Some(name) = allowance.next_due(&mut self.deadlines.timers, watermark_us) {
+        while let Some(name) = allowance.next_due(&mut self.deadlines.timers, &mut step.rows, watermark_us)? {
             let mut chain = Chain::open(step.rows.reborrow(), name)?;
             chain.trim(&mut allowance)?;
             if chain.len() > 0 {

@@ -28,6 +28,7 @@ use crate::collections::chain;
 use crate::fault::Result;
 use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
+use crate::succession::Succession;
 use crate::task::Slots;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -124,6 +125,7 @@ pub(crate) struct Restore<'a> {
     /// What its `cut` gave.
     pub memo: &'a [u8],
     pub slots: &'a mut Slots,
+    pub succession: &'a Succession,
     pub state: &'a mut State,
 }
 

@@ -142,7 +142,7 @@ impl<V: Data, A: Accumulator<V>> Queues<V, A> {
 
     /// Does this step's share of freeing rows. No record before `now_us` is still to come.
     fn purge(&mut self, step: &mut Step<'_>, now_us: u64, mut allowance: Allowance) -> Result<()> {
-        while let Some(key) = allowance.next_due(&mut self.purges, now_us) {
+        while let Some(key) = allowance.next_due(&mut self.purges, &mut step.rows, now_us)? {
             let (row, head) = self.open(step, &key)?;
             let mut head = head.ok_or_else(damaged)?;
             let expiry_us = self.expiry_us(head.newest_us);
@@ -191,14 +191,14 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let (memo, purges) = if from.memo.is_empty() { Default::default() } else { postcard::from_bytes(from.memo)? };
         self.queues.slot = from.slots.claim(from.stage)?;
-        self.queues.purges = Timers::restore(self.queues.slot, Purpose::Purges, purges, from.state)?;
+        self.queues.purges = Timers::restore(self.queues.slot, Purpose::Purges, purges)?;
         self.sorter.restore(Restore { memo, ..from })
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
         let (memo, purges) = postcard::from_bytes(from.memo)?;
-        let purges = Timers::restore(from.former_slot, Purpose::Purges, purges, from.state)?;
-        self.queues.purges.inherit(purges, |_, key| from.portion.key(key));
+        let purges = Timers::restore(from.former_slot, Purpose::Purges, purges)?;
+        self.queues.purges.inherit(purges, from.state, |_, key| from.portion.key(key))?;
         self.sorter.inherit(Bequest { memo, ..from })
     }
 

@@ -80,7 +80,7 @@ where
     }
 
     fn close_sessions(&mut self, step: &mut Step<'_>, record_count: usize) -> Result<()> {
-        let (due, mut output) = (self.deadlines.advance(step, record_count), self.pipes.output.write());
+        let (due, mut output) = (self.deadlines.advance(step, record_count)?, self.pipes.output.write());
         let Deadlines { watermark_us, timers } = &mut self.deadlines;
         let ids: Vec<_> = due.iter().map(|key| step.keys.add(key)).collect();
         self.open.begin_step(step)?;

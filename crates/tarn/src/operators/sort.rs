@@ -112,7 +112,7 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         admitted_count: usize,
         mut released: impl FnMut(&mut Step<'_>, Peers<T, E>) -> Result<()>,
     ) -> Result<()> {
-        for timer in self.deadlines.advance(step, admitted_count) {
+        for timer in self.deadlines.advance(step, admitted_count)? {
             let (key, time) = timer.split_last_chunk().ok_or_else(damaged)?;
             let peers = self.take(step, key, u64::from_be_bytes(*time))?;
             released(step, peers)?;

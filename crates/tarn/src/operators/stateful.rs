@@ -9,9 +9,10 @@ use crate::context::{Context, StateContext, Timer, TimerContext};
 use crate::encoding::{Data, decode};
 use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
+use crate::migration::Migration;
 use crate::pipe::{Pipe, Rank, Reader, Tag, Writer};
 use crate::queryable::Inspection;
-use crate::step::Step;
+use crate::step::{Keys, Step};
 use std::marker::PhantomData;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -128,21 +129,22 @@ impl<K, S: Data + Default> Memory<K, S> {
         })
     }
 
-    fn take_due(&mut self, step: &mut Step<'_>, limit: usize, due: &mut Due) {
-        self.timers.fire_with_times(step.input.clock_us, limit, |due_us, timer| {
-            due.push(((tag_of(step, timer, self.keeps_lineage), Timer::ProcessingTime(due_us)), ()));
-        });
+    fn take_due(&mut self, step: &mut Step<'_>, limit: usize, due: &mut Due) -> Result<()> {
+        self.timers.fire_with_times(step.rows.unwatched(), step.input.clock_us, limit, |due_us, timer| {
+            due.push(((tag_of(step.keys, timer, self.keeps_lineage), Timer::ProcessingTime(due_us)), ()));
+        })
     }
 
     /// Takes the event-time timers of one time only, since they may set others that are due before the rest.
-    fn take_overdue(&mut self, step: &mut Step<'_>, limit: usize, due: &mut Due) {
+    fn take_overdue(&mut self, step: &mut Step<'_>, limit: usize, due: &mut Due) -> Result<()> {
         if let Some(deadlines) = &mut self.deadlines
             && let Some(due_us) = deadlines.overdue_us()
         {
-            deadlines.timers.fire(due_us, limit, |timer| {
-                due.push(((tag_of(step, timer, self.keeps_lineage), Timer::EventTime(due_us)), ()));
-            });
+            deadlines.timers.fire(step.rows.unwatched(), due_us, limit, |timer| {
+                due.push(((tag_of(step.keys, timer, self.keeps_lineage), Timer::EventTime(due_us)), ()));
+            })?;
         }
+        Ok(())
     }
 
     /// Calls the job's code for each of the timers.
@@ -167,10 +169,10 @@ impl<K, S: Data + Default> Memory<K, S> {
 }
 
 #[inline]
-fn tag_of(step: &mut Step<'_>, timer: &[u8], has_lineage: bool) -> Tag {
+fn tag_of(keys: &mut Keys, timer: &[u8], has_lineage: bool) -> Tag {
     let split = timer.split_first_chunk().filter(|_| has_lineage);
     let (lineage, key) = split.map_or((0, timer), |(lineage, key)| (u64::from_le_bytes(*lineage), key));
-    Tag { rank: Rank::FIRST, key: step.keys.add(key), lineage: Lineage(lineage) }
+    Tag { rank: Rank::FIRST, key: keys.add(key), lineage: Lineage(lineage) }
 }
 
 impl<T: Data, U: Data, K, S: Data + Default, F, G, I, J> Operator for Stateful<T, U, K, S, F, G>
@@ -184,7 +186,7 @@ where
         let ((on_record, _), memory) = (&*self.functions, &mut self.memory);
         let (records, mut output) = (self.input.read(), self.output.write());
         let mut limit = STEP_TIMERS_MAX + records.len();
-        memory.take_due(step, limit, &mut self.due);
+        memory.take_due(step, limit, &mut self.due)?;
         memory.fire(step, &mut self.due, &self.functions, &mut output)?;
         step.attempt_each(records, &mut output, |step, output, tag, record| {
             if step.wants_spot_check() {
@@ -197,11 +199,11 @@ where
         })?;
         // The step's watermark comes after its records.
         memory.deadlines.iter_mut().for_each(|deadlines| _ = deadlines.follow(step));
-        memory.take_overdue(step, limit, &mut self.due);
+        memory.take_overdue(step, limit, &mut self.due)?;
         while !self.due.is_empty() {
             limit -= self.due.len();
             memory.fire(step, &mut self.due, &self.functions, &mut output)?;
-            memory.take_overdue(step, limit, &mut self.due);
+            memory.take_overdue(step, limit, &mut self.due)?;
         }
         memory.deadlines.iter().for_each(|deadlines| deadlines.hold_back(step));
         memory.values.end_step(&mut step.rows)?;
@@ -212,11 +214,15 @@ where
         let (slot, memory) = (from.slots.claim(from.stage)?, &mut self.memory);
         let (timers, purges, deadlines): Memo =
             if from.memo.is_empty() { Default::default() } else { postcard::from_bytes(from.memo)? };
-        (memory.slot, memory.values) = (slot, Values::new(slot)?);
-        memory.timers = Timers::restore(slot, Purpose::Stage, timers, from.state)?;
-        memory.purges.timers = Timers::restore(slot, Purpose::Purges, purges, from.state)?;
-        if let Some(own) = &mut memory.deadlines {
-            *own = Deadlines::load(slot, deadlines, from.state)?;
+        (memory.slot, memory.values) =
+            (slot, Values::migrating(Migration::of(from.stage, from.slots, from.succession))?);
+        memory.timers = Timers::restore(slot, Purpose::Stage, timers)?;
+        memory.purges.timers = Timers::restore(slot, Purpose::Purges, purges)?;
+        let stored = Deadlines::load(slot, deadlines)?;
+        match &mut memory.deadlines {
+            Some(own) => *own = stored,
+            None if stored.timers.next_us().is_some() => return Err(Fault::new(UNTIMED)),
+            None => {}
         }
         Ok(())
     }
@@ -232,16 +238,15 @@ where
             let lineage = if memory.keeps_lineage { &lineage[..] } else { &[] };
             portion.has_key(key).then(|| [lineage, key].concat())
         };
-        memory.timers.inherit(Timers::restore(former_slot, Purpose::Stage, timers, state)?, &mut adopt);
-        let former = Deadlines::load(former_slot, deadlines, state)?;
+        memory.timers.inherit(Timers::restore(former_slot, Purpose::Stage, timers)?, state, &mut adopt)?;
+        let former = Deadlines::load(former_slot, deadlines)?;
         match &mut memory.deadlines {
-            Some(own) => own.absorb(former, adopt),
+            Some(own) => own.absorb(former, state, adopt)?,
             None if former.timers.next_us().is_some() => return Err(Fault::new(UNTIMED)),
             None => {}
         }
-        let purges = Timers::restore(former_slot, Purpose::Purges, purges, state)?;
-        memory.purges.timers.inherit(purges, |_, name| portion.chain(name, slot));
-        Ok(())
+        let purges = Timers::restore(former_slot, Purpose::Purges, purges)?;
+        memory.purges.timers.inherit(purges, state, |_, name| portion.chain(name, slot))
     }
 
     fn check_value(&self, value: &[u8]) -> Result<()> {

@@ -5,6 +5,9 @@
 //! the first cut that it lives to see, and never again; later cuts note only how far it has fired. So a timer crosses
 //! to the standbys once, and a timer with a fixed delay costs an append and no allocation.
 //!
+//! A restore reads no run. The memo says when each *page* of runs has its first timer, and a page is read when that
+//! timer's turn comes. So a task with timers for a month ahead starts as soon as one with none.
+//!
 //! Time is only an argument here, so the same structure follows a watermark for windows.
 
 use super::ENGINE_SLOT;
@@ -14,13 +17,16 @@ use crate::step::KeyBytes;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::Range;
 use tarn_state::{Row, State};
 
 /// The size at which a run is closed.
 const RUN_BYTES: usize = 32 * 1024;
 
-/// What a run's row holds from when it has fired out until its number is used again. So a restore can tell a row that
-/// is missing, and does no more work than there are rows.
+/// How many numbers of runs make a page.
+const PAGE_RUNS: u32 = 256;
+
+/// What a run's row holds from when it has fired out until its number is used again. So a row that is missing shows.
 const VACANT: &[u8] = &[0];
 
 /// A step fires this many timers at most, and one more for each of its records, so that firing keeps up with setting.
@@ -42,7 +48,7 @@ pub(crate) enum Purpose {
 type Owner = [u8; 2];
 
 /// A timer's place in the order of firing.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Turn {
     due_us: u64,
     serial: u64,
@@ -62,13 +68,15 @@ pub(crate) struct Timers {
     strays: BinaryHeap<Reverse<(Turn, KeyBytes)>>,
     /// By the turn of each one's next timer.
     closed: BTreeMap<Turn, Run>,
+    /// The pages that have not been read since the restore, by the turn of each one's first timer.
+    unread: BTreeMap<Turn, Range<u32>>,
     /// The numbers of the stored runs that have fired out since the last cut.
     spent: Vec<u32>,
     /// The numbers below `counts.runs` whose rows are [`VACANT`].
     free: Vec<u32>,
 }
 
-/// The stage's part of the memo.
+/// The stage's part of the memo is this, and then the first turn of each page that has a timer.
 #[derive(Default, Serialize, Deserialize)]
 struct Counts {
     next_serial: u64,
@@ -111,18 +119,26 @@ impl Timers {
     }
 
     pub fn next_us(&self) -> Option<u64> {
-        self.next_turns().into_iter().flatten().min().map(|turn| turn.due_us)
+        self.next_turns().into_iter().chain([self.next_unread()]).flatten().min().map(|turn| turn.due_us)
     }
 
     /// Removes the timers that are due by `now_us`, up to `limit` of them, and gives `fired` their keys in order.
-    pub fn fire(&mut self, now_us: u64, limit: usize, mut fired: impl FnMut(&[u8])) {
-        self.fire_with_times(now_us, limit, |_, key| fired(key));
+    pub fn fire(&mut self, state: &mut State, now_us: u64, limit: usize, mut fired: impl FnMut(&[u8])) -> Result<()> {
+        self.fire_with_times(state, now_us, limit, |_, key| fired(key))
     }
 
     /// Like [`fire`](Self::fire), and also gives when each was due.
-    pub fn fire_with_times(&mut self, now_us: u64, mut limit: usize, mut fired: impl FnMut(u64, &[u8])) {
-        let end = Turn { due_us: now_us, serial: u64::MAX };
+    pub fn fire_with_times(
+        &mut self,
+        state: &mut State,
+        now_us: u64,
+        mut limit: usize,
+        mut fired: impl FnMut(u64, &[u8]),
+    ) -> Result<()> {
+        let last_due = Turn { due_us: now_us, serial: u64::MAX };
         while limit > 0 {
+            let unread = self.next_unread().filter(|turn| *turn <= last_due);
+            let end = unread.unwrap_or(last_due);
             let [open, stray, closed] = self.next_turns().map(|turn| turn.map_or(end, |turn| turn.min(end)));
             if open < stray.min(closed) {
                 self.open.fire_through(stray.min(closed), &mut limit, &mut fired);
@@ -133,18 +149,39 @@ impl Timers {
                 let next_closed = self.closed.keys().next().map_or(end, |turn| *turn);
                 run.fire_through(next_closed.min(open).min(stray), &mut limit, &mut fired);
                 self.shelve(run);
+            } else if let Some(page) = unread.and_then(|turn| self.unread.remove(&turn)) {
+                self.read(page, state)?;
             } else {
                 break;
             }
         }
+        Ok(())
     }
 
-    /// Sets each of `former` again, in order, under the key that `adopt` gives it, if that gives one.
-    pub fn inherit(&mut self, mut former: Timers, mut adopt: impl FnMut(u64, &[u8]) -> Option<Vec<u8>>) {
-        while let Some(due_us) = former.next_us() {
-            former
-                .fire(due_us, usize::MAX, |key| adopt(due_us, key).into_iter().for_each(|key| self.set(due_us, &key)));
+    /// Sets each of `former` again, in order, under the key that `adopt` gives it, if that gives one. `state` is theirs.
+    pub fn inherit(
+        &mut self,
+        mut former: Timers,
+        state: &mut State,
+        mut adopt: impl FnMut(u64, &[u8]) -> Option<Vec<u8>>,
+    ) -> Result<()> {
+        former.fire_with_times(state, u64::MAX, usize::MAX, |due_us, key| {
+            adopt(due_us, key).into_iter().for_each(|key| self.set(due_us, &key))
+        })
+    }
+
+    fn read(&mut self, page: Range<u32>, state: &mut State) -> Result<()> {
+        for number in page {
+            match Run::load(self.owner, number, state)? {
+                Some(run) => self.shelve(run),
+                None => self.free.push(number),
+            }
         }
+        Ok(())
+    }
+
+    fn next_unread(&self) -> Option<Turn> {
+        self.unread.keys().next().copied()
     }
 
     fn next_turns(&self) -> [Option<Turn>; 3] {
@@ -200,7 +237,7 @@ impl Timers {
                 })
             })?;
         }
-        if self.closed.is_empty() {
+        if self.closed.is_empty() && self.unread.is_empty() {
             for &number in &self.free {
                 let row = Part::Timers.row(self.owner, number, state)?;
                 state.clear(row, ENGINE_SLOT);
@@ -209,17 +246,27 @@ impl Timers {
             (self.counts, self.free) = Default::default();
             return Ok(Vec::new());
         }
-        Ok(postcard::to_stdvec(&self.counts)?)
+        let mut pages: Vec<Option<Turn>> = vec![None; self.counts.runs.div_ceil(PAGE_RUNS) as usize];
+        let read = self.closed.iter().filter_map(|(turn, run)| Some((*turn, run.stored?.0)));
+        for (turn, number) in read.chain(self.unread.iter().map(|(turn, page)| (*turn, page.start))) {
+            let first = &mut pages[(number / PAGE_RUNS) as usize];
+            *first = Some(first.map_or(turn, |first| first.min(turn)));
+        }
+        Ok(postcard::to_stdvec(&(&self.counts, pages))?)
     }
 
-    pub fn restore(slot: u8, purpose: Purpose, memo: &[u8], state: &mut State) -> Result<Timers> {
-        let owner = [slot, purpose as u8];
-        let counts = if memo.is_empty() { Counts::default() } else { postcard::from_bytes(memo)? };
-        let mut timers = Timers { owner, counts, ..Timers::default() };
-        for number in 0..timers.counts.runs {
-            match Run::load(owner, number, state)? {
-                Some(run) => timers.shelve(run),
-                None => timers.free.push(number),
+    pub fn restore(slot: u8, purpose: Purpose, memo: &[u8]) -> Result<Timers> {
+        let (counts, pages): (Counts, Vec<Option<Turn>>) =
+            if memo.is_empty() { Default::default() } else { postcard::from_bytes(memo)? };
+        if pages.len() != counts.runs.div_ceil(PAGE_RUNS) as usize {
+            return Err(Fault::new("its stored timers are damaged"));
+        }
+        let mut timers = Timers { owner: [slot, purpose as u8], counts, ..Timers::default() };
+        for (start, first) in (0..timers.counts.runs).step_by(PAGE_RUNS as usize).zip(pages) {
+            let page = start..timers.counts.runs.min(start.saturating_add(PAGE_RUNS));
+            match first {
+                Some(turn) => drop(timers.unread.insert(turn, page)),
+                None => timers.free.extend(page),
             }
         }
         Ok(timers)

@@ -6,6 +6,7 @@
 
 use crate::encoding::{Data, decode, decode_over, encode};
 use crate::fault::{Fault, Result};
+use crate::migration::Migration;
 use crate::rows::Rows;
 use crate::step::{Resolved, Step};
 use std::any::type_name;
@@ -14,6 +15,9 @@ use tarn_state::{Row, same_bytes};
 #[derive(Default)]
 pub(super) struct Values<S> {
     slot: Slot,
+    migration: Migration,
+    /// How many of the step's mentions have had their values migrated.
+    migrated_count: usize,
     scratch: Option<S>,
     /// By the key's number among the repeated ones: the row while its value is decoded, and the value.
     repeated: Vec<(Option<Row>, S)>,
@@ -30,7 +34,12 @@ pub(super) struct Slot {
 
 impl<S: Data + Default> Values<S> {
     pub fn new(slot: u8) -> Result<Self> {
-        Ok(Values { slot: Slot::new::<S>(slot)?, scratch: None, repeated: Vec::new() })
+        Ok(Values { slot: Slot::new::<S>(slot)?, ..Values::default() })
+    }
+
+    /// For a stage that may have values of earlier versions.
+    pub fn migrating(migration: Migration) -> Result<Self> {
+        Ok(Values { slot: Slot::new::<S>(migration.slot)?, migration, ..Values::default() })
     }
 
     pub fn check(&self, value: &[u8]) -> Result<()> {
@@ -40,6 +49,9 @@ impl<S: Data + Default> Values<S> {
     /// Finds the rows of all the keys that the step has mentioned so far.
     pub fn begin_step(&mut self, step: &mut Step<'_>) -> Result<()> {
         step.resolve_keys()?;
+        let new_rows = step.keys.rows_from(self.migrated_count);
+        self.migrated_count += new_rows.len();
+        self.migration.convert(step.rows.unwatched(), new_rows)?;
         // Spare values are kept for their buffers, but not so many that one great step holds memory for good.
         let count = step.keys.repeated_count();
         self.repeated.resize_with(self.repeated.len().clamp(count, 2 * count + 64), Default::default);
@@ -91,6 +103,7 @@ impl<S: Data + Default> Values<S> {
     }
 
     pub fn end_step(&mut self, rows: &mut Rows<'_>) -> Result<()> {
+        self.migrated_count = 0;
         for (row, value) in &mut self.repeated {
             if let Some(row) = row.take() {
                 self.slot.store(rows, row, value)?;

@@ -82,7 +82,7 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> F
     }
 
     fn close_windows(&mut self, step: &mut Step<'_>, touched_count: usize) -> Result<()> {
-        let (due, mut output) = (self.deadlines.advance(step, touched_count), self.pipes.output.write());
+        let (due, mut output) = (self.deadlines.advance(step, touched_count)?, self.pipes.output.write());
         let ids: Vec<_> = due.iter().map(|row_key| step.keys.add(row_key)).collect();
         self.values.begin_step(step)?;
         for (row_key, id) in due.iter().zip(ids) {

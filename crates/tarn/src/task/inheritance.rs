@@ -1,36 +1,82 @@
-//! Taking a task's share of what a task of a stopped job left. Slots are numbered anew, so all goes by stages' names.
+//! Going on from the tasks of a stopped job. A task adopts the state of the one that it replaces, in place, and takes
+//! its share of any other's row by row. Slots differ between tasks, so all goes by stages' names.
 
-use super::{Member, Memo, Task};
+use super::{Member, Memo, Slots, Task};
 use crate::collections::chain;
 use crate::fault::{Fault, blame};
-use crate::operators::{Bequest, ENGINE_SLOT, Operator};
-use std::collections::BTreeMap;
-use tarn_runtime::program::{Failure, Legacy};
+use crate::format::Schemas;
+use crate::operators::{Bequest, ENGINE_SLOT, Operator, Restore};
+use crate::succession::Succession;
+use std::collections::{BTreeMap, BTreeSet};
+use tarn_runtime::program::{Failure, Legacy, Plan};
 use tarn_state::State;
 
 /// The new state gets to flush and evict after this many rows.
 const ROWS_PER_STEP: usize = 1024;
+/// How many of an adopted state's values are tried out. A type that does not fit nearly always shows in the first.
+const VALUES_CHECKED: usize = 2048;
 
 /// A stage that takes on the rows of one slot.
 struct Heir<'a> {
     stage: &'a str,
     operator: &'a dyn Operator,
-    slot: u8,
+    /// The version that wrote the slot's values.
+    version: u32,
 }
 
+/// By the slot that they take on.
+struct Heirs<'a>(BTreeMap<u8, Heir<'a>>);
+
 impl Task {
+    /// Whether it can do without rewriting every row.
+    pub(super) fn may_adopt(&self, former: &Plan, memo: &[u8]) -> bool {
+        // Each stage needs one more slot at most, and so do the schemas.
+        let has_room = |memo: Memo| memo.slots.has_room_for(self.stage_count + 1);
+        !self.succession.rewrites_state_of(former) && postcard::from_bytes(memo).is_ok_and(has_room)
+    }
+
+    pub(super) fn adopt_state(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
+        let Legacy { version, heirs: names, memo, state } = legacy;
+        let Memo { mut slots, parts, keeps_lineage: had_lineage, .. } = self.decode_memo(memo)?;
+        let stays = |stage: &str| names.contains(stage) && self.stage_names().any(|own| own == stage);
+        slots.retain(|owner| stays(owner) || owner == Schemas::SLOT_OWNER);
+        blame(self.first_stage(), || Schemas::forget(&slots, state))?;
+        // Otherwise stages read their timers, and store afresh those that are still theirs.
+        let keeps_timers = !is_rescaled && had_lineage == self.keeps_lineage;
+        let (portion, succession) = (self.portion, &self.succession);
+        for (stage, operator) in Member::stages(&mut self.members) {
+            let part = parts.get(stage).filter(|_| names.contains(stage)).map_or(&[][..], |part| part);
+            let slot = slots.find(stage);
+            blame(stage, || {
+                if succession.migrates(stage, version) {
+                    slots.supersede(stage, version)?;
+                }
+                let (memo, rest) = if keeps_timers && slot.is_some() { (part, &[][..]) } else { (&[][..], part) };
+                operator.restore(Restore { stage, memo, slots: &mut slots, succession, state })?;
+                let slot = slot.unwrap_or_default();
+                let bequest = Bequest { memo: rest, state, former_slot: slot, slot, had_lineage, portion };
+                if rest.is_empty() { Ok(()) } else { operator.inherit(bequest) }
+            })?;
+        }
+        self.with_schemas(|schemas| schemas.restore(&mut slots, state))?;
+        self.slots = slots;
+
+        let heirs = Heirs::of(&self.members, names, &self.slots, self.succession.version);
+        if !keeps_timers {
+            state.retain(|key, slot| heirs.owner_of(key, slot).is_some_and(|(_, key)| portion.has_key(key)))?;
+        }
+        heirs.check_some_values(&self.succession, state)
+    }
+
     pub(super) fn take_share(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
         let Legacy { version, heirs: names, memo, state: left } = legacy;
-        let Memo { slots, parts, keeps_lineage, .. } = blame(self.first_stage(), || Ok(postcard::from_bytes(memo)?))?;
-        let (portion, mut heirs) = (self.portion, BTreeMap::new());
+        let Memo { slots, parts, keeps_lineage, .. } = self.decode_memo(memo)?;
+        let portion = self.portion;
         for (stage, operator) in Member::stages(&mut self.members).filter(|(stage, _)| names.contains(*stage)) {
-            let both = slots.find(stage).zip(self.slots.find(stage));
-            if let Some(memo) = parts.get(stage) {
-                let (former_slot, slot) = both.unwrap_or_default();
-                let bequest = Bequest { memo, state: left, former_slot, slot, had_lineage: keeps_lineage, portion };
-                blame(stage, || operator.inherit(bequest))?;
-            }
-            heirs.extend(both.map(|(former_slot, slot)| (former_slot, Heir { stage, operator: &**operator, slot })));
+            let Some(memo) = parts.get(stage) else { continue };
+            let (former_slot, slot) = slots.find(stage).zip(self.slots.find(stage)).unwrap_or_default();
+            let bequest = Bequest { memo, state: left, former_slot, slot, had_lineage: keeps_lineage, portion };
+            blame(stage, || operator.inherit(bequest))?;
         }
 
         let (mut rows, mut count) = (Vec::new(), 0);
@@ -44,23 +90,58 @@ impl Task {
             }
             Ok(())
         };
+        let heirs = Heirs::of(&self.members, names, &slots, version);
         left.scan(|key, slot, value| {
-            // The engine's other rows are timers, which the stages have just taken.
-            let owner = if slot == ENGINE_SLOT { chain::owner_of(key) } else { Some((slot, key)) };
-            let Some((heir, owning_key)) = owner.and_then(|(slot, key)| Some((heirs.get(&slot)?, key))) else {
+            let Some((heir, _)) = heirs.owner_of(key, slot).filter(|(_, key)| portion.has_key(key)) else {
                 return Ok(());
             };
+            let own_slots = || self.slots.of(heir.stage).map(|(slot, _)| slot);
+            let Some((first_slot, newest_slot)) = own_slots().next().zip(own_slots().last()) else { return Ok(()) };
             blame(heir.stage, || match slot {
-                ENGINE_SLOT if portion.has_key(owning_key) => put(&chain::renamed(key, heir.slot), slot, value),
-                ENGINE_SLOT => Ok(()),
-                _ if !portion.has_key(heir.operator.key_of_row(key)) => Ok(()),
+                ENGINE_SLOT => put(&chain::renamed(key, first_slot), slot, value),
                 _ => {
-                    let converted = self.succession.convert(heir.stage, version, value)?;
-                    let value = converted.as_deref().unwrap_or(value);
-                    heir.operator.check_value(value)?;
-                    put(key, heir.slot, value)
+                    let value = self.succession.convert(heir.stage, heir.version, value)?;
+                    heir.operator.check_value(&value)?;
+                    put(key, newest_slot, &value)
                 }
             })
+        })
+    }
+
+    fn decode_memo(&self, memo: &[u8]) -> Result<Memo, Failure> {
+        blame(self.first_stage(), || Ok(postcard::from_bytes(memo)?))
+    }
+
+    fn stage_names(&self) -> impl Iterator<Item = &str> {
+        self.members.iter().filter(|member| member.is_stage()).map(|member| member.label.stage())
+    }
+}
+
+impl<'a> Heirs<'a> {
+    /// `version` is that of each stage's newest slot.
+    fn of(members: &'a [Member], names: &BTreeSet<String>, slots: &Slots, version: u32) -> Heirs<'a> {
+        let mut heirs = BTreeMap::new();
+        for member in members.iter().filter(|member| member.is_stage() && names.contains(member.label.stage())) {
+            let (stage, operator) = (member.label.stage(), &*member.operator);
+            let heir = |until: Option<u32>| Heir { stage, operator, version: until.unwrap_or(version) };
+            heirs.extend(slots.of(stage).map(|(slot, until)| (slot, heir(until))));
+        }
+        Heirs(heirs)
+    }
+
+    /// The stage and the key that a value belongs to. Timers and broadcast state have none: stages see to those.
+    fn owner_of<'k>(&self, row_key: &'k [u8], slot: u8) -> Option<(&Heir<'a>, &'k [u8])> {
+        if slot == ENGINE_SLOT {
+            return chain::owner_of(row_key).and_then(|(slot, key)| Some((self.0.get(&slot)?, key)));
+        }
+        self.0.get(&slot).map(|heir| (heir, heir.operator.key_of_row(row_key)))
+    }
+
+    /// Finds a missing or mistaken migration while the old version can still go on.
+    fn check_some_values(&self, succession: &Succession, state: &mut State) -> Result<(), Failure> {
+        state.scan_up_to(VALUES_CHECKED, |_, slot, value| {
+            let Some(Heir { stage, operator, version }) = self.0.get(&slot) else { return Ok(()) };
+            blame(stage, || operator.check_value(&succession.convert(stage, *version, value)?))
         })
     }
 }

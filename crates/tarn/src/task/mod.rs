@@ -1,16 +1,19 @@
 //! One primary's operators, as the runtime sees them.
 
 mod inheritance;
+mod slots;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
 pub(crate) mod workbench;
 
-use crate::fault::{Fault, Result, blame};
+pub(crate) use slots::Slots;
+
+use crate::fault::{Result, blame};
 use crate::format::Schemas;
 use crate::graph::{Label, Wiring};
 use crate::operators::shuffle::Entry;
-use crate::operators::{ENGINE_SLOT, Operator, Portion, Restore};
+use crate::operators::{Operator, Portion, Restore};
 use crate::pipe::AnyPipe;
 use crate::rows::{Rows, Watch};
 use crate::spot_check::SpotChecks;
@@ -24,7 +27,7 @@ use std::rc::Rc;
 use tarn_connectors::StreamId;
 use tarn_protocol::{VertexId, Watermark, Watermarks};
 use tarn_runtime::program::{
-    EventProgress, EventTime, Failure, Legacy, Pace, Program, StageMarker, Stages, StepInput, StepOutput,
+    EventProgress, EventTime, Failure, Legacy, Pace, Plan, Program, StageMarker, Stages, StepInput, StepOutput,
 };
 use tarn_state::State;
 
@@ -71,30 +74,10 @@ struct Memo {
     late_records: BTreeMap<String, u64>,
 }
 
-/// A stage's slot, and its part of a task's memo.
-pub(crate) fn part_of_memo(memo: &[u8], stage: &str) -> Result<(u8, bytes::Bytes)> {
+/// A task's slots, and one stage's part of its memo.
+pub(crate) fn part_of_memo(memo: &[u8], stage: &str) -> Result<(Slots, bytes::Bytes)> {
     let Memo { slots, mut parts, .. } = postcard::from_bytes(memo)?;
-    let slot = slots.find(stage).ok_or_else(|| Fault::new("it has no slot in its task's state"))?;
-    Ok((slot, parts.remove(stage).unwrap_or_default()))
-}
-
-/// The stages that have a slot in this task's rows, in the order of their slots. A slot is never given out twice.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Slots(Vec<String>);
-
-impl Slots {
-    fn find(&self, stage: &str) -> Option<u8> {
-        self.0.iter().position(|owner| owner == stage).map(|index| ENGINE_SLOT + 1 + index as u8)
-    }
-
-    pub fn claim(&mut self, stage: &str) -> Result<u8> {
-        let index = self.0.iter().position(|owner| owner == stage).unwrap_or_else(|| {
-            self.0.push(stage.to_owned());
-            self.0.len() - 1
-        });
-        let slot = u8::try_from(usize::from(ENGINE_SLOT) + 1 + index).ok().filter(|slot| *slot < u8::MAX);
-        slot.ok_or_else(|| Fault::new("too many stages have kept state in its task; put a key_by before it"))
-    }
+    Ok((slots, parts.remove(stage).unwrap_or_default()))
 }
 
 impl Task {
@@ -177,9 +160,10 @@ impl Stages for Task {
             [] => Memo::default(),
             _ => blame(self.first_stage(), || Ok(postcard::from_bytes(memo)?))?,
         };
+        let succession = &self.succession;
         for (stage, operator) in Member::stages(&mut self.members) {
             let memo = parts.remove(stage).unwrap_or_default();
-            blame(stage, || operator.restore(Restore { stage, memo: &memo, slots: &mut slots, state }))?;
+            blame(stage, || operator.restore(Restore { stage, memo: &memo, slots: &mut slots, succession, state }))?;
         }
         self.with_schemas(|schemas| schemas.restore(&mut slots, state))?;
         self.slots = slots;
@@ -189,6 +173,14 @@ impl Stages for Task {
         let Some((stage, _)) = parts.pop_first() else { return Ok(()) };
         let reason = "it has timers or lookups outstanding, but is no longer in the job; put it back".to_owned();
         Err(Failure::Stage { stage, reason })
+    }
+
+    fn can_adopt(&self, former: &Plan, memo: &[u8]) -> bool {
+        self.may_adopt(former, memo)
+    }
+
+    fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
+        self.adopt_state(legacy, is_rescaled)
     }
 
     fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {

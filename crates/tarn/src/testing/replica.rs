@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::local::packed;
 use tarn_protocol::{TaskId, Watermark, Watermarks};
-use tarn_runtime::program::{Fetched, Legacy, Pace, Program, Share, Stages, StepInput, StepOutput, TaskSetting};
+use tarn_runtime::program::{Fetched, Legacy, Pace, Plan, Program, Share, Stages, StepInput, StepOutput, TaskSetting};
 use tarn_state::{Pool, State};
 
 /// What a step made: frames for consumers, and messages for sinks.
@@ -67,15 +67,24 @@ impl Replicated {
         Ok(Replicated { recipe, primary, changes: Vec::new(), memo: Vec::new(), log: Vec::new(), has_stepped: false })
     }
 
-    /// Adds its share of what `former` had at its last cut, and goes on as a new primary would.
-    pub fn inherit(&mut self, former: &mut Replicated, heirs: &BTreeSet<String>) -> Result<(), Error> {
-        let (version, Primary { stages, state, .. }) = (former.recipe.setting.plan.version, &mut self.primary);
-        stages.inherit(Legacy { version, heirs, memo: &former.memo, state: &mut former.primary.state }, state)?;
+    /// Takes what the `former` job's tasks had for it at their last cut, and goes on as a new primary would.
+    pub fn inherit(&mut self, former: &Plan, tasks: &mut [Replicated], heirs: &BTreeSet<String>) -> Result<(), Error> {
+        let TaskSetting { plan, vertex, index, .. } = self.recipe.setting.clone();
+        for forebear in plan.forebears(vertex, index, former, heirs) {
+            let Replicated { recipe, changes, memo, .. } = &mut tasks[forebear.task.index()];
+            let mut state = recipe.standby(changes)?;
+            let legacy = Legacy { version: former.version, heirs, memo, state: &mut state };
+            if forebear.is_replaced && self.primary.stages.can_adopt(former, memo) {
+                self.primary.stages = self.recipe.program.instantiate(self.recipe.setting.clone());
+                self.primary.stages.adopt(legacy, forebear.is_rescaled)?;
+                self.primary.state = state;
+            } else {
+                self.primary.stages.inherit(legacy, &mut self.primary.state)?;
+            }
+        }
         self.cut()?;
         // Inheriting forgets changes as it goes, so the standby is made afresh of every row.
-        self.recipe.incarnation += 1;
-        let mut copy =
-            State::create(&self.recipe.pool, self.recipe.dir.with_extension(self.recipe.incarnation.to_string()));
+        let mut copy = self.recipe.standby(&[])?;
         self.primary.state.scan(|key, slot, value| {
             let mut rows = Vec::new();
             copy.resolve(&[key], &mut rows).map(|()| copy.set(rows[0], slot, value))
@@ -182,11 +191,16 @@ impl Replicated {
 }
 
 impl Recipe {
-    /// Makes a standby out of `changes`, and a primary out of that.
-    fn promote(&mut self, changes: &[Bytes], memo: &[u8]) -> Result<Primary, Error> {
+    fn standby(&mut self, changes: &[Bytes]) -> Result<State, Error> {
         self.incarnation += 1;
         let mut state = State::create(&self.pool, self.dir.with_extension(self.incarnation.to_string()));
         changes.iter().try_for_each(|chunk| state.apply(chunk))?;
+        Ok(state)
+    }
+
+    /// Makes a standby out of `changes`, and a primary out of that.
+    fn promote(&mut self, changes: &[Bytes], memo: &[u8]) -> Result<Primary, Error> {
+        let mut state = self.standby(changes)?;
         let mut stages = self.program.instantiate(self.setting.clone());
         stages.restore(memo, &mut state)?;
         state.end_step();

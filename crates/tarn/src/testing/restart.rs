@@ -18,7 +18,7 @@ impl TestRun {
 
         let mut next = TestRun::of(program, parallelism)?;
         for task in &mut next.tasks {
-            self.tasks.iter_mut().try_for_each(|former| task.inherit(former, &heirs))?;
+            task.inherit(&self.plan, &mut self.tasks, &heirs)?;
         }
         // Offsets go on rising, so that no two messages look alike.
         let next_offset = self.partitions.iter().map(|partition| partition.next_offset).max().unwrap_or(0);

@@ -1,0 +1,170 @@
+//! The launcher's part in `tarn upgrade`: it starts the next version's processes beside the running ones.
+//!
+//! The order is a file in the job's folder, and HTTP only names it. So the admin token does not let anyone run a program.
+
+use super::folder::Folder;
+use super::job::Job;
+use super::narrator::say;
+use super::supervisor::Supervisor;
+use super::{Deployment, Leader};
+use crate::client::Failure;
+use anyhow::{Context, Result, bail, ensure};
+use axum::http::StatusCode;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::ffi::OsString;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tarn_runtime::settings::Given;
+use tarn_runtime::status::{Answer, JobState};
+use tokio::sync::{Notify, watch};
+
+const ASK_INTERVAL: Duration = Duration::from_millis(50);
+/// How long the new processes get to start and pass their checks.
+const READY_PATIENCE: Duration = Duration::from_secs(60);
+
+/// What the job is to become. Whatever is left out stays as it is.
+#[derive(Serialize, Deserialize)]
+pub struct Order {
+    /// The binary and its arguments.
+    pub job: Vec<OsString>,
+    pub parallelism: Option<u32>,
+}
+
+impl Order {
+    /// Puts it in the folder of a `tarn run`, and gives its id.
+    pub fn place(&self, dir: &Path) -> Result<u64> {
+        let id = uuid::Uuid::new_v4().as_u64_pair().1;
+        fs::write(path_of(dir, id), serde_json::to_vec(self)?)
+            .with_context(|| format!("cannot write in {}; give the --dir of `tarn run`", dir.display()))?;
+        Ok(id)
+    }
+
+    fn take(dir: &Path, id: u64) -> Result<Order> {
+        let path = path_of(dir, id);
+        let bytes = fs::read(&path).with_context(|| format!("`tarn run` has no such order; its --dir is {dir:?}"))?;
+        fs::remove_file(&path)?;
+        Ok(serde_json::from_slice(&bytes)?)
+    }
+}
+
+fn path_of(dir: &Path, id: u64) -> PathBuf {
+    dir.join(format!("upgrade-{id}.json"))
+}
+
+/// The latest order and how far it has come, which the HTTP API shares with whoever carries it out.
+#[derive(Default)]
+pub struct Upgrades {
+    latest: Mutex<Option<(u64, Result<Answer, String>)>>,
+    ordered: Notify,
+}
+
+impl Upgrades {
+    /// How far the order has come. If it is new, it is set going.
+    pub fn ask(&self, id: u64) -> Result<Answer, String> {
+        match &mut *self.latest.lock() {
+            Some((latest, outcome)) if *latest == id => outcome.clone(),
+            Some((_, Ok(Answer { done: false, .. }))) => Err("another upgrade is under way".into()),
+            latest => {
+                self.ordered.notify_one();
+                let answer = Answer { done: false, message: "checking the new version".into(), again: None };
+                latest.insert((id, Ok(answer))).1.clone()
+            }
+        }
+    }
+
+    pub(super) async fn next_order(&self) -> u64 {
+        self.ordered.notified().await;
+        self.latest.lock().as_ref().map_or(0, |(id, _)| *id)
+    }
+}
+
+/// What an upgrade replaces.
+pub(super) struct Running<'a> {
+    pub job: Job,
+    pub given: Given,
+    pub supervisor: Supervisor,
+    pub folder: &'a Folder,
+    pub leader: Arc<Leader>,
+    pub deployment: watch::Sender<Deployment>,
+}
+
+impl Running<'_> {
+    pub async fn upgrade(&mut self, upgrades: &Upgrades, id: u64) {
+        let tell = |outcome| *upgrades.latest.lock() = Some((id, outcome));
+        let outcome = self.carry_out(id, |answer| tell(Ok(answer))).await.map_err(|error| format!("{error:#}"));
+        say(outcome.as_ref().map_or_else(|why| format!("the upgrade has failed: {why}"), |it| it.message.clone()));
+        tell(outcome);
+    }
+
+    async fn carry_out(&mut self, id: u64, tell: impl Fn(Answer)) -> Result<Answer> {
+        let (order, mut given) = (Order::take(self.folder.path(), id)?, self.given.clone());
+        let job = if order.job.is_empty() { self.job.clone() } else { Job::new(order.job)? };
+        let workers = *self.supervisor.wanted_workers().borrow();
+        order.parallelism.into_iter().for_each(|parallelism| given.set("parallelism", parallelism.to_string()));
+        given.set("workers", workers.to_string());
+        given.set("upgrade", "true");
+        let (settings, plan) = (given.resolve()?, Arc::new(job.describe(&given).await?));
+        self.folder.check(&plan.name, &settings)?;
+        ensure!(job.check(&given).await?, "the new version could not be checked; the job runs on");
+        let mut answer: Answer = self.leader.post("/admin/upgrade", Default::default()).await?;
+
+        say("starting the new version's processes beside the running ones");
+        let mut next = Supervisor::start(job.clone(), &given, self.folder.path(), workers);
+        let next_leader = self.leader.of_others(next.roster());
+        self.supervisor.expect_dismissal(true);
+        if let Err(error) = self.await_takeover(&mut next, &next_leader, &mut answer, &tell).await {
+            self.supervisor.expect_dismissal(false);
+            next.stop().await;
+            return Err(error);
+        }
+        self.leader.follow(next.roster());
+        self.deployment.send_replace(Deployment { plan: plan.clone(), workers: next.wanted_workers() });
+        (self.job, self.given) = (job, given);
+        std::mem::replace(&mut self.supervisor, next).stop().await;
+        self.folder.remember(&plan.name, &settings)?;
+        while !answer.done {
+            self.ask_again(&mut answer, &tell).await?;
+        }
+        Ok(answer)
+    }
+
+    /// Waits until one of the new coordinators leads. It gives up only while the old version can simply run on.
+    async fn await_takeover(
+        &self,
+        next: &mut Supervisor,
+        next_leader: &Leader,
+        answer: &mut Answer,
+        tell: impl Fn(Answer),
+    ) -> Result<()> {
+        let began = Instant::now();
+        while !next_leader.has_ever_led() {
+            self.ask_again(answer, &tell).await?;
+            let is_ready = answer.again.as_ref().is_some_and(|again| again.contains("?after="));
+            match (self.leader.status().await.state, next.refusal()) {
+                (JobState::Running, Some(refusal)) => bail!(refusal),
+                (JobState::Running, None) if !is_ready && began.elapsed() > READY_PATIENCE => {
+                    bail!("after {READY_PATIENCE:?} it is still {}; see the logs", answer.message)
+                }
+                (JobState::Running, None) => {}
+                _ => drop(next_leader.status().await),
+            }
+        }
+        Ok(())
+    }
+
+    async fn ask_again(&self, answer: &mut Answer, tell: impl Fn(Answer)) -> Result<()> {
+        tokio::time::sleep(ASK_INTERVAL).await;
+        let path = answer.again.clone().context("the job did not say how to ask again")?;
+        match self.leader.post::<Answer>(&path, Default::default()).await {
+            Ok(next) => *answer = Answer { again: next.again.or(Some(path)), ..next },
+            Err(Failure::Refused(StatusCode::CONFLICT, why)) => bail!(why),
+            // Nobody leads, for the moment.
+            Err(_) => {}
+        }
+        tell(Answer { done: false, message: answer.message.clone(), again: None });
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! Replacing a running job's processes with those of its next version.
+//!
+//! A process that is started with `--upgrade` is a *successor*. It checks that it could go on from the running job,
+//! makes itself known to that job's coordinators, and waits. It changes nothing, so one that is refused costs nothing.
+//! Once the job has stopped, the new coordinators dismiss the old processes, whose folders and ports the new ones take.
+//!
+//! Safety rests on none of this. What follows the stopping point is the reshaping that any other start would do.
+
+use super::{PINGS_AT_ONCE, conflict, read_notices, read_record};
+use crate::command::Refusal;
+use crate::job::Job;
+use crate::net::{self, Notice, Purpose};
+use crate::threads;
+use anyhow::Result;
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_protocol::Record;
+use tokio::io::AsyncReadExt;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+/// Between attempts at whatever the job's output is waiting for.
+const HASTY_INTERVAL: Duration = Duration::from_millis(5);
+/// In silences: how long the old processes get to exit.
+const EXIT_SILENCES: u32 = 20;
+
+/// A process of the next version, as it introduces itself to the running job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Successor {
+    pub name: String,
+    pub is_worker: bool,
+    /// How many workers its job needs in order to start.
+    pub workers: u32,
+}
+
+/// Whether `record` is that of a job with another plan or other logic.
+pub(crate) fn is_other(job: &Job, record: &Record) -> bool {
+    record.version > 0 && (record.assignment.job != job.description || conflict(job, record).is_some())
+}
+
+/// Refuses a job that could not go on from the other one in `record`, once that has stopped.
+pub(crate) async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
+    job.check_upgrade_of(record)?;
+    crate::history::vet(job, record).await?;
+    job.store_check.require_before_upgrade(job, record).await
+}
+
+/// Waits while another version of the job runs. A coordinator goes on when that has stopped, and a worker when a
+/// coordinator has taken it over. Returns whether it is replacing such a version.
+pub(crate) async fn await_turn(job: &Job, is_worker: bool) -> Result<bool, Refusal> {
+    let me = Successor { name: job.settings.name.clone(), is_worker, workers: job.settings.workers };
+    let (hung_up, mut calls, mut vetted) = (Arc::new(Notify::new()), HashMap::new(), None);
+    let mut pause = HASTY_INTERVAL;
+    loop {
+        let record = read_record(job).await?;
+        let has_stopped = record.progress.awaits_successor();
+        // A job that ends with no stopping point can only be resumed, as by any other start.
+        if record.progress.has_ended() && !has_stopped {
+            return Ok(false);
+        }
+        if !is_other(job, &record) {
+            return Ok(vetted.is_some());
+        }
+        if vetted.as_ref() != Some(&record.assignment.job) {
+            vet(job, &record).await?;
+            vetted = Some(record.assignment.job.clone());
+            tracing::info!("it could go on from the running job, and waits for `tarn upgrade`");
+        }
+        if has_stopped && !is_worker {
+            return Ok(true);
+        }
+        if has_stopped {
+            sleep(pause).await;
+            pause = pause.mul_f32(1.1).min(job.settings.silence);
+            continue;
+        }
+        calls.retain(|_, call: &mut threads::Errand| !call.is_finished());
+        let unknown = read_notices(job).await?.into_iter().filter(|notice| !calls.contains_key(&notice.id));
+        let dial = async |Notice { id, address, .. }| {
+            let purpose = Purpose::Successor { to: id, from: me.clone() };
+            Some((id, timeout(job.settings.silence, net::dial(job, &address, purpose)).await.ok()?.ok()?))
+        };
+        for (id, mut stream) in futures::future::join_all(unknown.map(dial)).await.into_iter().flatten() {
+            let hung_up = hung_up.clone();
+            // The leader hangs up as soon as the job has stopped.
+            let call = async move {
+                let _ = stream.read_u8().await;
+                hung_up.notify_one();
+            };
+            calls.insert(id, threads::Errand::start(&tokio::runtime::Handle::current(), call));
+        }
+        let _ = timeout(job.settings.silence * 2, hung_up.notified()).await;
+    }
+}
+
+/// The ids and addresses of the processes that the control store lists.
+pub(crate) async fn list_processes(job: &Job) -> Result<Vec<(u64, String)>, Refusal> {
+    let (record, notices) = tokio::try_join!(read_record(job), read_notices(job))?;
+    let workers = record.assignment.members.iter().map(|member| (member.id.0, member.address.clone()));
+    Ok(notices.into_iter().map(|notice| (notice.id.0, notice.address)).chain(workers).collect())
+}
+
+/// Asks those of the `processes` that are of another version to exit, and for a while asks again.
+pub(crate) async fn dismiss(job: &Job, processes: &[(u64, String)]) {
+    for _ in 0..EXIT_SILENCES {
+        let ask = async |(to, address): (u64, String)| {
+            drop(net::dial(job, &address, Purpose::Dismissal { to, identity: job.identity.clone() }).await)
+        };
+        stream::iter(processes.to_vec()).for_each_concurrent(PINGS_AT_ONCE, ask).await;
+        sleep(job.settings.silence).await;
+    }
+}
+
+/// Exits, if the control store agrees that this process's job has nothing more to do.
+pub(crate) async fn heed_dismissal(job: &Job) -> Result<()> {
+    let record = job.read_record().await?;
+    if record.progress.awaits_successor() || is_other(job, &record) {
+        threads::exit("the next version of the job is taking over");
+    }
+    Ok(())
+}
+
+/// Takes a folder or a port, which a process that is being dismissed may hold for a moment longer.
+pub(crate) async fn take_over<T>(job: &Job, mut take: impl FnMut() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + job.settings.silence * EXIT_SILENCES;
+    loop {
+        match take() {
+            Err(_) if job.settings.upgrade && Instant::now() < deadline => sleep(HASTY_INTERVAL).await,
+            taken => return taken,
+        }
+    }
+}

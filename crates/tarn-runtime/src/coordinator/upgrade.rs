@@ -1,0 +1,71 @@
+//! The leader's part in `tarn upgrade`: it stops the job once the next version's processes are all waiting.
+
+use super::admin::{Outcome, done};
+use super::resuming::explain_failure;
+use super::{Desk, Process};
+use crate::admission::upgrade::Successor;
+use crate::status::Answer;
+use axum::http::StatusCode;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use tarn_connectors::transport::Socket;
+use tarn_protocol::coordinator::Ending;
+use tarn_protocol::{Course, Epoch, Record, Tick};
+use tokio::io::AsyncReadExt;
+
+/// The successors that are connected, by the numbers of their connections.
+#[derive(Default)]
+pub(super) struct Successors(Mutex<BTreeMap<u64, Successor>>);
+
+impl Successors {
+    /// Who is still missing, if anyone is.
+    fn missing(&self) -> Option<String> {
+        let waiting = self.0.lock();
+        let Some(coordinator) = waiting.values().find(|successor| !successor.is_worker) else {
+            return Some("waiting for a coordinator of the new version; start it with --upgrade".into());
+        };
+        let workers = BTreeSet::from_iter(waiting.values().filter(|it| it.is_worker).map(|it| &it.name)).len();
+        let wanted = coordinator.workers as usize;
+        (workers < wanted).then(|| format!("waiting for the new version's workers: {workers} of {wanted} are ready"))
+    }
+}
+
+/// Counts a successor for as long as it stays connected. To hang up tells it that the job has stopped.
+pub(super) async fn attend(process: &Process, number: u64, successor: Successor, mut stream: Socket) {
+    process.successors.0.lock().insert(number, successor);
+    let mut led = process.led.subscribe();
+    tokio::select! {
+        _ = stream.read_u8() => {}
+        _ = led.wait_for(|led| led.as_ref().is_some_and(|record| record.progress.awaits_successor())) => {}
+    }
+    process.successors.0.lock().remove(&number);
+}
+
+impl Desk {
+    /// `from` is the epoch in which the operator first asked, and `after` the tick at which the successors were ready.
+    pub(super) fn upgrade(&mut self, from: Option<Epoch>, mut after: Option<Tick>) -> Outcome {
+        let Record { assignment, progress, .. } = self.coordinator.record().clone();
+        let from = from.unwrap_or(assignment.epoch);
+        let is_replaced = assignment.reshaped > from;
+        let message = match progress.course {
+            _ if progress.awaits_successor() && !is_replaced => "waiting for the new version to take over".into(),
+            _ if let Some(error) = explain_failure(&progress) => {
+                return Err((StatusCode::CONFLICT, format!("the job has failed: {error}")));
+            }
+            _ if progress.cancelled => return Err((StatusCode::CONFLICT, "the job is cancelled".into())),
+            Course::Reshaping | Course::Resuming { .. } => "waiting for the job to take on its state".into(),
+            _ if is_replaced => return done("the new version is running"),
+            Course::Running if let Some(missing) = self.process.successors.missing() => missing,
+            // The stopping point then has only a moment's changes to save, while output waits.
+            Course::Running if progress.checkpoint <= *after.insert(self.coordinator.want_checkpoint(after)) => {
+                "the new version is ready; saving the state while the job runs on".into()
+            }
+            _ => {
+                self.coordinator.end(Ending::Stop);
+                "stopping the old version".into()
+            }
+        };
+        let query = after.map(|after| format!("?after={after}")).unwrap_or_default();
+        Ok(Answer { done: false, message, again: Some(format!("/admin/upgrade/{}{query}", from.0)) })
+    }
+}

@@ -1,0 +1,47 @@
+//! Which tasks of a stopped job have something for a task of the next.
+//!
+//! Keys and partitions are dealt to tasks by a remainder, as Kafka deals them. So task `j` of `n` can have something
+//! from task `i` of `m` only if `i` and `j` leave the same remainder by the greatest common divisor of `m` and `n`.
+
+use crate::program::Plan;
+use std::collections::BTreeSet;
+use tarn_protocol::{TaskId, VertexId};
+
+/// A task of the stopped job that may have something for a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Forebear {
+    /// Its number in the stopped job.
+    pub task: TaskId,
+    /// Whether the new task replaces it, and so may adopt its state. Only a task's first forebear can be.
+    pub is_replaced: bool,
+    /// Whether its vertex had another parallelism.
+    pub is_rescaled: bool,
+    /// Whether its places in the input are the new task's to go on from.
+    pub has_positions: bool,
+}
+
+impl Plan {
+    /// The forebears of a vertex's task, given the stages that are [`heirs`](crate::program::Program::heirs).
+    pub fn forebears(&self, vertex: VertexId, index: u32, former: &Plan, heirs: &BTreeSet<String>) -> Vec<Forebear> {
+        let (own, topology) = (&self.vertices[vertex.0], former.topology());
+        let is_heir = |stage: &String| heirs.contains(stage) && own.stages.contains(stage);
+        let mut forebears: Vec<Forebear> = Vec::new();
+        for (id, vertex) in former.vertices.iter().enumerate().filter(|(_, it)| it.stages.iter().any(is_heir)) {
+            let divisor = greatest_common_divisor(vertex.shape.parallelism, own.shape.parallelism);
+            let is_rescaled = vertex.shape.parallelism != own.shape.parallelism;
+            let has_positions = vertex.source.is_some() && is_heir(&vertex.stages[0]);
+            for (its_index, task) in (0..).zip(topology.tasks_of(VertexId(id))) {
+                let is_replaced = its_index == index && forebears.first().is_none_or(|first| !first.is_replaced);
+                if its_index % divisor == index % divisor {
+                    let place = if is_replaced { 0 } else { forebears.len() };
+                    forebears.insert(place, Forebear { task, is_replaced, is_rescaled, has_positions });
+                }
+            }
+        }
+        forebears
+    }
+}
+
+fn greatest_common_divisor(one: u32, other: u32) -> u32 {
+    if other == 0 { one } else { greatest_common_divisor(other, one % other) }
+}

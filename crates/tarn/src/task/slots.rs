@@ -1,0 +1,61 @@
+//! Which stage has which slot of a task's rows. A slot is never given out twice, so a new version of the job can keep
+//! the rows as they are: it retires the slots of stages that have gone, and gives a migrated stage one more.
+
+use crate::fault::{Fault, Result};
+use crate::operators::ENGINE_SLOT;
+use serde::{Deserialize, Serialize};
+
+const FIRST_SLOT: u8 = ENGINE_SLOT + 1;
+const SLOTS_MAX: usize = (u8::MAX - FIRST_SLOT) as usize;
+
+/// In the order of their numbers. `None` is a slot that has been retired.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Slots(Vec<Option<Owner>>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Owner {
+    stage: String,
+    /// If the stage has been migrated since, the last version that put values here.
+    until_version: Option<u32>,
+}
+
+impl Slots {
+    /// The stage's first slot, which its timers and collections are named after.
+    pub fn find(&self, stage: &str) -> Option<u8> {
+        self.of(stage).next().map(|(slot, _)| slot)
+    }
+
+    /// The stage's slots, oldest first. All but the last come with the version whose values they hold.
+    pub fn of(&self, stage: &str) -> impl Iterator<Item = (u8, Option<u32>)> {
+        let owners = (FIRST_SLOT..u8::MAX).zip(&self.0).filter_map(|(slot, owner)| Some((slot, owner.as_ref()?)));
+        owners.filter(move |(_, owner)| owner.stage == stage).map(|(slot, owner)| (slot, owner.until_version))
+    }
+
+    pub fn claim(&mut self, stage: &str) -> Result<u8> {
+        self.find(stage).map_or_else(|| self.add(stage), Ok)
+    }
+
+    pub fn has_room_for(&self, count: usize) -> bool {
+        self.0.len() + count <= SLOTS_MAX
+    }
+
+    /// Retires the slots of all other stages. Nothing reads what is left in them.
+    pub fn retain(&mut self, is_kept: impl Fn(&str) -> bool) {
+        self.0.iter_mut().for_each(|owner| drop(owner.take_if(|owner| !is_kept(&owner.stage))));
+    }
+
+    /// Leaves the stage's values where `version` put them, and has new ones go into another slot.
+    pub fn supersede(&mut self, stage: &str, version: u32) -> Result<()> {
+        let Some(owner) = self.0.iter_mut().flatten().rfind(|owner| owner.stage == stage) else { return Ok(()) };
+        owner.until_version = Some(version);
+        self.add(stage).map(drop)
+    }
+
+    fn add(&mut self, stage: &str) -> Result<u8> {
+        if !self.has_room_for(1) {
+            return Err(Fault::new("too many stages have kept state in its task; put a key_by before it"));
+        }
+        self.0.push(Some(Owner { stage: stage.to_owned(), until_version: None }));
+        Ok(ENGINE_SLOT + self.0.len() as u8)
+    }
+}
