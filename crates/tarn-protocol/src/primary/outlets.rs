@@ -197,7 +197,11 @@ impl Outlets {
         }
         self.change(channel, |outlet| {
             outlet.consumed = outlet.consumed.max(ack.consumed);
+            let is_first = !outlet.peer.located;
             outlet.peer.on_ack(ack);
+            if is_first {
+                outlet.owe_for_predecessor();
+            }
         });
     }
 
@@ -294,6 +298,15 @@ impl Outlets {
 }
 
 impl Outlet {
+    /// Frames that an earlier incarnation sent, and that the consumer has not taken, still count against the credit.
+    fn owe_for_predecessor(&mut self) {
+        let first = self.peer.credited.max(self.log.first());
+        for (number, sent) in (first..self.peer.flow.sent).zip(self.log.from(first)) {
+            self.peer.owed.push_back((number, sent.payload.len() + FRAME_OVERHEAD_BYTES));
+            self.peer.owed_bytes += sent.payload.len() + FRAME_OVERHEAD_BYTES;
+        }
+    }
+
     fn is_undelivered(&self) -> bool {
         !self.peer.located || self.peer.flow.acked < self.log.end()
     }

@@ -3,7 +3,7 @@
 //! No call may block. One that starts slow work says which [`Event`] ends it. The driver keeps trying until that work
 //! succeeds or its role is retired, and calls [`Worker::halt`](super::Worker::halt) if it never can.
 
-use crate::message::Message;
+use crate::message::{LocalCopies, Message};
 use crate::{Mark, Record, Role, TaskId, Tick, Waiver, Watermark, Watermarks, WorkerId};
 use bytes::Bytes;
 use std::time::Duration;
@@ -30,6 +30,9 @@ pub trait Driver {
 
     /// The state that was set aside for the role `former` now belongs to a new standby. Ends in [`Event::CaughtUp`].
     fn reuse(&mut self, former: Role, standby: Role);
+
+    /// As [`reuse`](Driver::reuse), for the state of a checkpoint of which it has a [local copy](Event::LocalCopies).
+    fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick);
 
     /// Rule 9: loads a primary's part of a checkpoint, and reads its ledger. Ends in [`Event::Restored`].
     /// [`Tick::ZERO`] is the empty checkpoint. With a `waiver` the ledger is not needed, and the task must
@@ -70,6 +73,16 @@ pub trait Driver {
     /// Whether this round is one in which live steps may be taken at all.
     fn is_step_time(&self) -> bool {
         true
+    }
+
+    /// Whether this round has time for another task's steps. It must have, until some task has taken one.
+    fn has_time(&mut self) -> bool {
+        true
+    }
+
+    /// If a source has more to read than its last step could take, how long ago the next message was written.
+    fn unread_age(&mut self, _primary: Role) -> Option<Duration> {
+        None
     }
 
     /// How many bytes of frames a live step could take now. One frame is given if this is not zero.
@@ -134,6 +147,11 @@ pub trait Driver {
     /// Rule 6: the oldest `size_bytes` of held chunks are a complete cut's. Applies them in order, now or later.
     fn apply(&mut self, standby: Role, size_bytes: usize);
 
+    /// All that a standby has been told to apply so far leads exactly to the cut of this checkpoint. Its state is to be
+    /// snapshotted there, before anything later is applied, and kept as a [local copy](Event::LocalCopies). Unless it
+    /// `is_awaited`, it may be written slowly.
+    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, is_awaited: bool);
+
     /// Applies a chunk to a [reused](Driver::reuse) state, now or later. It may change a part of a row that is stale or
     /// missing here, and such a row will come whole.
     fn apply_to_stale(&mut self, standby: Role, chunk: Bytes);
@@ -171,6 +189,11 @@ pub trait Driver {
     /// Ends in [`Event::Committed`] or [`Event::CommitFailed`].
     fn commit(&mut self, primary: Role, frames: Vec<Bytes>, count: u64, frontier: Tick);
 
+    /// Whether a sink's writer has failed while it had nothing to commit. A [flush](Driver::flush_sink) would then fail.
+    fn has_writer_failed(&mut self, _primary: Role) -> bool {
+        false
+    }
+
     /// Tells a writer whose partitions advance alone that it needs no more of the first `count` frames, and waits a
     /// little for those that it has not confirmed. If it `closes`, it records that it has written no others.
     /// Ends as a commit does, unless it returns false because the store takes each commit whole.
@@ -184,6 +207,8 @@ pub trait Driver {
 pub struct Offer<'a> {
     /// Whether it will be given frames.
     pub has_frames: bool,
+    /// Its frame and that frame's producer, if it has just one. It may then choose to [read only a part](Made::leaves_frame).
+    pub lone_frame: Option<(TaskId, &'a Bytes)>,
     /// The task has consumed every frame that came before this. To act on it is a decision like any other.
     pub watermark: Option<Watermark>,
     /// Those of every vertex, or none. By these a source knows when to read.
@@ -203,6 +228,9 @@ pub struct Made {
     pub sink_parts: Vec<usize>,
     /// A few bytes, to be logged, by which [`Driver::blame`] can tell which stage differs.
     pub witnesses: Vec<u8>,
+    /// Whether the step had a single frame and did not read to its end. The next step that takes a frame of that producer
+    /// is then given the same one, also after a takeover. The driver's memo must say how much of it has been read.
+    pub leaves_frame: bool,
 }
 
 /// The driver's share of a cut.
@@ -236,6 +264,9 @@ pub enum Event {
     CaughtUp(Role),
     /// These are now the tasks whose [snapshots](Driver::copy_snapshot) it could copy cheaply, from old files.
     Leftovers(Vec<TaskId>),
+    /// These are now the checkpoints' states that are on its disk. Each should stay for as long as the worker
+    /// [needs it](super::Worker::needs_local_copy).
+    LocalCopies(Vec<LocalCopies>),
     /// Frames have come back from the archive.
     Unarchived {
         /// Whose.

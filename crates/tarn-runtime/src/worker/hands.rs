@@ -1,8 +1,10 @@
 //! The protocol's [`Driver`] in a real process: each call goes to the part that does that work.
 
 use super::archive::{Archive, Request};
+use super::budget::ROUND_TIME;
 use super::gauges::Gauges;
 use super::holding::Holding;
+use super::intake::Intake;
 use super::liaison::Liaison;
 use super::links::Links;
 use super::running::Running;
@@ -13,6 +15,8 @@ use crate::job::Instance;
 use crate::net::{FromWorker, Phase};
 use crate::threads::{Errand, die};
 use bytes::Bytes;
+use futures::FutureExt;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,7 +24,7 @@ use tarn_connectors::Position;
 use tarn_protocol::message::{Body, Letter, Message, Piece, ToStandby};
 use tarn_protocol::worker::{Changed, Driver, Made, Offer, Pushback};
 use tarn_protocol::{Mark, Role, TaskId, Tick, Waiver, Watermark, WorkerId};
-use tarn_state::State;
+use tarn_state::{CheckpointId, State};
 
 pub(super) struct Hands {
     pub process: Arc<Process>,
@@ -30,6 +34,7 @@ pub(super) struct Hands {
     pub holdings: BTreeMap<Role, Holding>,
     pub links: Links,
     pub liaison: Liaison,
+    pub intake: Intake,
     pub archive: Archive,
     pub gauges: Gauges,
     pub uploads: Uploads,
@@ -39,7 +44,7 @@ pub(super) struct Hands {
     /// Whether this round may take live steps.
     pub is_step_time: bool,
     /// What this round has done, which decides when the next one starts.
-    pub stepped: bool,
+    pub first_step_at: Option<Instant>,
     pub has_backlog: bool,
     /// Whether so many changes and decisions wait for a cut, as when the control store is away, that no more may be made.
     pub needs_cut: bool,
@@ -72,8 +77,13 @@ impl Hands {
 
     /// Ends all that a role does, and gives what is left: its state, with the complete changes that are yet to be applied.
     fn end(&mut self, role: Role) -> Option<Holding> {
-        let mut holding = self.holdings.remove(&role)?;
-        holding.end_loan();
+        if let Some(holding) = self.holdings.get_mut(&role) {
+            holding.end_loan();
+            // A stop ends the role a moment after the stopping point's cut is complete.
+            holding.apply_to_checkpoint(Instant::now() + RECOVERY_TIME);
+            self.take_standbys_snapshots();
+        }
+        let holding = self.holdings.remove(&role)?;
         self.process.snapshots.release(role.task, None);
         self.archive.request(Request::Retire(role));
         let Holding { mut state, mut unapplied, stale_bytes, running, .. } = holding;
@@ -84,6 +94,17 @@ impl Hands {
         }
         unapplied.forget_incomplete();
         Some(Holding { state, stale_bytes, ..Holding::with(unapplied) })
+    }
+
+    /// Takes the snapshots that standbys have begun on reaching a checkpoint's cut.
+    pub fn take_standbys_snapshots(&mut self) {
+        for (role, holding) in &mut self.holdings {
+            if let Some(((tick, snapshot), instance)) = holding.reached_checkpoint.take().zip(self.instance.as_ref()) {
+                let id = CheckpointId { instance: instance.id, tick, task: role.task };
+                let keeping = errands::keep_locally(self.process.clone(), id, false, snapshot.ready().boxed().shared());
+                self.uploads.start_keeping(role.task, Errand::start(&self.process.bulk, keeping));
+            }
+        }
     }
 
     /// Whether the disks are keeping up with this task.
@@ -192,6 +213,13 @@ impl Driver for Hands {
         self.holdings.insert(standby, Holding { is_joining: true, ..holding });
     }
 
+    fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
+        let id = CheckpointId { instance: self.instance().id, tick: checkpoint, task: standby.task };
+        let work = errands::reuse(self.process.clone(), self.instance(), standby, id, self.process.local.get(id));
+        let errand = Errand::start(&self.process.bulk, work);
+        self.holdings.insert(standby, Holding::new(&self.process, standby, errand, true));
+    }
+
     fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>) {
         let restore = errands::restore(self.process.clone(), self.instance(), primary, checkpoint, waiver.is_none());
         let errand = Errand::start(&self.process.bulk, restore);
@@ -256,6 +284,14 @@ impl Driver for Hands {
         self.is_step_time
     }
 
+    fn has_time(&mut self) -> bool {
+        self.first_step_at.is_none_or(|at| at.elapsed() < ROUND_TIME)
+    }
+
+    fn unread_age(&mut self, primary: Role) -> Option<Duration> {
+        self.at_work(primary)?.0.unread_age()
+    }
+
     fn room_bytes(&mut self, primary: Role) -> usize {
         let may_step = self.may_step_live(primary);
         self.at_work(primary).filter(|_| may_step).map_or(0, |(running, state)| state.ready_bytes(running.room_bytes()))
@@ -273,10 +309,12 @@ impl Driver for Hands {
     }
 
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<Made, String> {
-        let (running, state) = self.at_work(primary).ok_or(NOT_STARTED)?;
-        let made = running.run(state, choices, frames)?;
+        self.first_step_at.get_or_insert_with(Instant::now);
+        let (running, state) = self.holdings.get_mut(&primary).and_then(Holding::at_work).ok_or(NOT_STARTED)?;
+        let (intake, links) = (&mut self.intake, &mut self.links);
+        let answer_pings = RefCell::new(|| intake.answer_pings(links, self.process.me.id));
+        let made = running.run(state, choices, frames, &|| answer_pings.borrow_mut()())?;
         let (is_live, was_full) = (running.is_live, running.was_full);
-        self.stepped = true;
         self.has_backlog |= was_full;
         if is_live && !was_full && std::mem::take(&mut self.holding(primary).is_catching_up) {
             self.liaison.mention(FromWorker::Reached(primary.since, Phase::CaughtUp));
@@ -334,7 +372,11 @@ impl Driver for Hands {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
         let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 2 };
         let store = self.instance().checkpoints.of(primary.task).clone().with_upload_time(time);
+        let id = CheckpointId { instance: self.instance().id, tick: checkpoint, task: primary.task };
+        // The local copy comes first, so that it is on the disk before the checkpoint can complete and a stop end the process.
+        let keeping = errands::keep_locally(self.process.clone(), id, true, kept.clone());
         let upload = errands::upload(self.process.clone(), store, primary, checkpoint, kept, part);
+        let upload = keeping.then(|()| upload);
         self.uploads.start(primary.task, Errand::start(&self.process.bulk, upload));
     }
 
@@ -355,6 +397,11 @@ impl Driver for Hands {
 
     fn apply(&mut self, standby: Role, size_bytes: usize) {
         self.holding(standby).unapplied.complete(size_bytes as u64);
+    }
+
+    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, is_awaited: bool) {
+        let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 4 };
+        self.holding(standby).snapshot_when_applied(checkpoint, time);
     }
 
     fn apply_to_stale(&mut self, standby: Role, chunk: Bytes) {
@@ -410,6 +457,10 @@ impl Driver for Hands {
     fn commit(&mut self, primary: Role, frames: Vec<Bytes>, count: u64, frontier: Tick) {
         self.process.counters.commits.add(1);
         self.sink(primary).call(Call::Commit(frames, Position { count, frontier }));
+    }
+
+    fn has_writer_failed(&mut self, primary: Role) -> bool {
+        self.sink(primary).has_failed()
     }
 
     fn flush_sink(&mut self, primary: Role, count: u64, closes: bool) -> bool {

@@ -5,6 +5,7 @@
 //! [`inbox`]. To use more cores, run more workers with the same host label.
 
 mod archive;
+mod budget;
 mod cadence;
 mod connection;
 pub(crate) mod counters;
@@ -19,10 +20,13 @@ mod holding;
 mod http;
 mod inbox;
 mod inheritance;
+mod intake;
 mod leftovers;
 mod liaison;
 mod links;
 mod listener;
+mod local;
+mod parts;
 mod queries;
 mod rounds;
 mod running;
@@ -75,8 +79,10 @@ struct Process {
     fetch_interval: Mutex<Duration>,
     /// The stage that the leader has told it not to run.
     ban: Mutex<Option<net::Ban>>,
+    activity: watchdog::Activity,
     snapshots: seeding::Snapshots,
     leftovers: leftovers::Leftovers,
+    local: Arc<local::LocalCheckpoints>,
     /// A thread for each kind of waiting, so that none is held up by another: the stores on a record's way; the job's
     /// own lookups; and checkpoints. Heartbeats have a fourth.
     stores: Handle,
@@ -112,12 +118,14 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let (inbox, notes) = inbox::Inbox::new(&poll)?;
     let process = Arc::new(Process {
         pool: Pool::new(job.state_memory_bytes())?,
+        local: Arc::new(local::LocalCheckpoints::find(job.settings.dir.join(local::FOLDER))),
         snapshots: seeding::Snapshots::new(job.settings.rebuild_bytes_per_second),
         counters: counters::Counters::default(),
         tray: Mutex::default(),
         health: Mutex::default(),
         fetch_interval: Mutex::new(job.settings.flush_interval),
         ban: Mutex::default(),
+        activity: watchdog::Activity::default(),
         clock: Clock::start(),
         stores: stores.clone(),
         job,
@@ -128,6 +136,8 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         lookups,
         bulk,
     });
+    let local = process.local.clone();
+    threads::before_dying(move || local.warn_successor());
     let woken = process.clone();
     process.pool.wake_with(move || woken.inbox.wake());
     steward::start(process.clone())?;

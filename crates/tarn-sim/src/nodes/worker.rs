@@ -1,12 +1,12 @@
 //! A worker process: its rounds and its heartbeats.
 
-use super::driver::{Hands, Holdings, ROOM_BYTES, Upload};
+use super::driver::{Hands, Holdings, LocalCheckpoints, ROOM_BYTES, Upload};
 use super::{Life, Process};
 use crate::FailureKind;
 use crate::world::{Cargo, Due, Node, Reply, Store, World};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tarn_protocol::message::{Broker, Effort, Hearing, Reach, Report};
+use tarn_protocol::message::{Broker, Effort, Hearing, LocalCopies, Reach, Report};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{CoordinatorId, Member, TaskId, Time, Worker, WorkerId};
 
@@ -14,6 +14,9 @@ use tarn_protocol::{CoordinatorId, Member, TaskId, Time, Worker, WorkerId};
 const ROUND_TIME: Duration = Duration::from_micros(100);
 /// Each of these stores is on a broker of its own.
 const BROKERS: [Store; 2] = [Store::Ledger, Store::Output];
+/// For how many heartbeats a broker that does not answer is still heard, and not yet lost. A silence is ten.
+const GOOD_BEATS: u32 = 5;
+const UNKNOWN_BEATS: u32 = 11;
 
 pub(crate) struct WorkerNode {
     pub process: Process,
@@ -21,6 +24,7 @@ pub(crate) struct WorkerNode {
     pub machine: Worker,
     pub holdings: Holdings,
     leftovers: BTreeSet<TaskId>,
+    pub local: LocalCheckpoints,
     uploads: BTreeMap<TaskId, Upload>,
     index: usize,
     has_turn_coming: bool,
@@ -46,13 +50,15 @@ impl WorkerNode {
             machine: Worker::new(id, world.setup.config.clone(), world.setup.topology.clone()),
             holdings: Holdings::default(),
             leftovers: BTreeSet::new(),
+            local: LocalCheckpoints::new(),
             uploads: BTreeMap::new(),
             index,
             has_turn_coming: false,
             heartbeat_is_due: false,
             last_report: Report::default(),
             accounted_at: Time::ZERO,
-            unanswered_beats: [0; BROKERS.len()],
+            // A broker that has never answered is not heard.
+            unanswered_beats: [GOOD_BEATS + 1; BROKERS.len()],
         }
     }
 
@@ -113,7 +119,9 @@ impl WorkerNode {
             world,
             holdings: &mut self.holdings,
             leftovers: &mut self.leftovers,
+            local: &mut self.local,
             uploads: &mut self.uploads,
+            has_stepped: false,
         };
         for (from, cargo) in self.process.inbox.drain(..) {
             match (from, cargo) {
@@ -133,6 +141,10 @@ impl WorkerNode {
         }
         let leftovers = Event::Leftovers(hands.leftovers.iter().copied().collect());
         machine.on_event(now, &mut hands, leftovers);
+        let instance = hands.world.stores.record.assignment.instance;
+        hands.local.retain(|(checkpoint, task), _| machine.needs_local_copy(instance, *checkpoint, *task));
+        let local = Event::LocalCopies(describe(hands.local, instance));
+        machine.on_event(now, &mut hands, local);
         let busy = machine.poll(now, &mut hands);
         let (report, leader) = (machine.report(now), Node::Coordinator(machine.record().assignment.leader.0 as usize));
         let to_all = std::mem::take(&mut self.heartbeat_is_due);
@@ -158,14 +170,13 @@ impl WorkerNode {
         self.process.life == Life::Running && self.machine.may_exit(self.process.clock(world))
     }
 
-    /// A silence is five heartbeats.
     fn listen(&mut self, world: &World) -> Hearing {
         let mut hearing = Hearing::default();
         for (store, beats) in BROKERS.into_iter().zip(&mut self.unanswered_beats) {
             *beats = if world.can_greet(Node::Worker(self.index), Node::Store(store)) { 0 } else { *beats + 1 };
-            let reach = match beats {
-                ..=2 => Reach::Good,
-                3..=5 => Reach::Unknown,
+            let reach = match *beats {
+                ..=GOOD_BEATS => Reach::Good,
+                beats if beats <= UNKNOWN_BEATS => Reach::Unknown,
                 _ => Reach::Lost,
             };
             hearing.0.push((Broker::Numbered(store as i32), reach));
@@ -182,4 +193,12 @@ impl WorkerNode {
             tasks: primaries.filter_map(cost).collect(),
         }
     }
+}
+
+fn describe(local: &LocalCheckpoints, instance: u64) -> Vec<LocalCopies> {
+    let mut by_checkpoint = BTreeMap::<_, Vec<_>>::new();
+    for ((checkpoint, task), (_, is_primarys)) in local {
+        by_checkpoint.entry(*checkpoint).or_default().push((*task, *is_primarys));
+    }
+    by_checkpoint.into_iter().map(|(checkpoint, tasks)| LocalCopies { instance, checkpoint, tasks }).collect()
 }

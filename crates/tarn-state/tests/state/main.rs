@@ -4,7 +4,9 @@ mod ahead;
 mod cache;
 mod checkpoints;
 mod corruption;
+mod downloads;
 mod leftovers;
+mod local;
 mod model;
 mod scan;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
