@@ -65,6 +65,11 @@ impl Run {
         })
     }
 
+    /// When each fault so far was struck.
+    pub fn faults_us(&self) -> Vec<u64> {
+        self.faults.iter().map(|fault| fault.struck_us).collect()
+    }
+
     /// The time since the last checkpoint completed, or else since the job started.
     pub fn checkpoint_age(&self) -> Duration {
         Duration::from_micros(Span::since(self.engine.watch().checkpoint_us).length_us())

@@ -15,7 +15,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use tarn_connectors::Error;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Role, TaskId, Tick};
-use tarn_state::{CheckpointId, Checkpoints, State, Transfer};
+use tarn_state::{CheckpointId, Checkpoints, Materializer, State, Transfer};
+use tokio::sync::oneshot;
 
 /// Rule 9: loads the checkpoint and the ledger side by side.
 pub(super) async fn restore(process: Arc<Process>, instance: Instance, primary: Role, checkpoint: Tick, replays: bool) {
@@ -138,25 +139,44 @@ pub(super) async fn keep_locally(process: Arc<Process>, id: CheckpointId, is_pri
     off_the_loop(&process, move || local.keep(id, is_primarys, &snapshot)).await.unwrap_or_else(|error| die(error));
 }
 
-pub(super) async fn upload(
-    process: Arc<Process>,
-    store: Checkpoints,
-    primary: Role,
-    cut: Tick,
-    kept: Kept,
-    part: Bytes,
-) {
-    let Ok(snapshot) = unless_disk(kept.await) else { return };
+/// A primary's part of one checkpoint.
+pub(super) struct Upload {
+    pub primary: Role,
+    pub id: CheckpointId,
+    pub kept: Kept,
+    pub part: Bytes,
+    pub base: oneshot::Receiver<Tick>,
+    pub materializer: Materializer,
+}
+
+pub(super) async fn upload(process: Arc<Process>, store: Checkpoints, upload: Upload) {
+    let Upload { primary, id: id @ CheckpointId { tick: cut, task, .. }, kept, part, base, materializer } = upload;
+    let (Ok(snapshot), Ok(base)) = (unless_disk(kept.await), base.await) else { return };
     // A part in a store that no other worker sees would make the checkpoint seem complete.
     process.job.store_check.await_confirmed(crate::admission::Store::Checkpoints).await;
-    let upload = || async { sort(store.upload(primary, cut, &snapshot, part.clone()).await) };
-    match persist("upload a checkpoint", upload).await {
+    let uploaded = async {
+        let files =
+            || async { sort(store.upload_files(task, cut, base, &snapshot, part.clone(), &materializer).await) };
+        let ready = persist("upload a checkpoint", files).await?;
+        persist("upload a checkpoint", || async { sort(store.upload_part(&ready).await) }).await
+    };
+    match uploaded.await {
         Ok(()) => {
+            if let Some(local::Kept { copy, .. }) = process.local.get(id) {
+                let snapshot = snapshot.clone();
+                off_the_loop(&process, move || copy.note_objects(&snapshot)).await;
+            }
             process.tray.lock().uploaded(cut, snapshot.size_bytes() + part.len() as u64);
             process.inbox.done(Event::Uploaded(primary, cut));
+            materializer.follow(snapshot);
         }
         Err(reason) => process.inbox.post(Note::Halt(primary, reason)),
     }
+}
+
+/// Sends the files that a primary's chained parts have done without. If it cannot, its next upload will say why.
+pub(super) async fn materialize(store: Checkpoints, materializer: Materializer) {
+    while persist("upload a task's files", || async { sort(materializer.send_next(&store).await) }).await.is_ok() {}
 }
 
 /// `writers` are the primaries whose steps these are.

@@ -81,6 +81,7 @@ struct Process {
     ban: Mutex<Option<net::Ban>>,
     activity: watchdog::Activity,
     snapshots: seeding::Snapshots,
+    uploaded: Arc<tarn_state::Uploaded>,
     leftovers: leftovers::Leftovers,
     local: Arc<local::LocalCheckpoints>,
     /// A thread for each kind of waiting, so that none is held up by another: the stores on a record's way; the job's
@@ -120,6 +121,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         pool: Pool::new(job.state_memory_bytes())?,
         local: Arc::new(local::LocalCheckpoints::find(job.settings.dir.join(local::FOLDER))),
         snapshots: seeding::Snapshots::new(job.settings.rebuild_bytes_per_second),
+        uploaded: Arc::default(),
         counters: counters::Counters::default(),
         tray: Mutex::default(),
         health: Mutex::default(),

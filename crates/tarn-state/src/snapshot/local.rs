@@ -3,8 +3,8 @@
 //! It is a folder of hard links, so it takes room only for the files that its state has since let go. Its manifest is
 //! written last, once all else is synced. So a folder that has one is whole, even after a loss of power.
 
-use super::Snapshot;
 use super::listing::{self, Listing};
+use super::{Snapshot, delta};
 use crate::error::{At, Error, Result};
 use crate::folder::{self, Folder};
 use crate::sealed::{seal, unseal};
@@ -18,6 +18,8 @@ use std::sync::OnceLock;
 use tarn_protocol::{TaskId, Tick};
 
 const MANIFEST_FILE: &str = "checkpoint.manifest";
+/// The same list of files, as of a later time at which more of them had objects in the store.
+const OBJECTS_FILE: &str = "checkpoint.objects";
 
 /// One task's state as of one checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,8 +56,20 @@ impl LocalCheckpoint {
         for file in snapshot.files() {
             fs::hard_link(snapshot.path_of(file), path.join(&file.listed.name)).at(&snapshot.path_of(file))?;
         }
-        let files = snapshot.files().iter().map(|file| (file.listed.clone(), None)).collect();
-        LocalCheckpoint::finish(path, Manifest { id, is_primarys, files })
+        LocalCheckpoint::finish(path, Manifest { id, is_primarys, files: snapshot.listing() })
+    }
+
+    /// Notes where its `snapshot` has been uploaded to, so that a state that is opened from it need not send those files
+    /// again. That is all that would be lost, so this neither syncs nor fails.
+    pub fn note_objects(&self, snapshot: &Snapshot) {
+        let _ = fs::write(self.path.join(OBJECTS_FILE), seal(&snapshot.listing()));
+    }
+
+    fn noted_objects(&self) -> Option<Listing> {
+        let noted: Listing = unseal(&fs::read(self.path.join(OBJECTS_FILE)).ok()?).ok()?;
+        let is_of_this =
+            noted.iter().map(|(listed, _)| listed).eq(self.manifest.files.iter().map(|(listed, _)| listed));
+        is_of_this.then_some(noted)
     }
 
     /// The same for what was [downloaded](crate::Checkpoints::download) into `dir`, which is moved.
@@ -112,11 +126,13 @@ impl LocalCheckpoint {
         for name in self.manifest.files.iter().map(|(listed, _)| &listed.name) {
             let (from, to) = (self.path.join(name), dir.join(name));
             // RocksDB may write to its other files.
-            let is_immutable = is_table(name) || is_dump(name);
+            let is_immutable = is_table(name) || is_dump(name) || delta::link_of(name).is_some();
             if is_immutable { fs::hard_link(&from, to) } else { fs::copy(&from, to).map(drop) }.at(&from)?;
         }
-        listing::write(&dir, &self.manifest.files)?;
-        State::open_cold(pool, dir)
+        listing::write(&dir, self.noted_objects().as_ref().unwrap_or(&self.manifest.files))?;
+        let mut state = State::open_cold(pool, dir)?;
+        state.begin_at(self.id().task, self.id().tick);
+        Ok(state)
     }
 
     /// No later process will find it. Its files go when it is dropped.
