@@ -31,6 +31,8 @@ pub struct Assignment {
     pub job: String,
     /// The epoch in which that description replaced another, or 0. Channels and sinks count afresh from then on.
     pub reshaped: Epoch,
+    /// The checkpoint that it then went on from.
+    pub stopping_point: Tick,
     /// While the job is reshaping or resuming, the description of the job that made the last checkpoint.
     pub former_job: String,
     /// The latest few times that an operator had the job go on without replay, oldest first.
@@ -118,6 +120,8 @@ pub struct Progress {
     pub checkpoint: Tick,
     /// A later one whose cut is complete and whose parts are being uploaded, or 0.
     pub uploading: Tick,
+    /// Whether an operator is waiting for the next one.
+    pub is_checkpoint_wanted: bool,
     /// How many checkpoints have completed.
     pub checkpoints: u64,
     /// The tick through which the last rollback replays the ledger. `None` until it has fenced every sink.

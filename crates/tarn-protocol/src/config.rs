@@ -109,6 +109,8 @@ pub enum Safeguard {
     KnownBase,
     /// Rule 9: a standby's local copy of a checkpoint is made when it has applied all of that cut.
     StandbyAtCut,
+    /// Rule 11: a new version's standby begins from the stopping point only if its primary took that on unchanged.
+    UnchangedHeir,
     /// A job stops only at a cut at which nothing is in flight.
     RestBeforeStop,
     /// Rule 10: a new incarnation ends the log that it inherited with a seal.

@@ -56,7 +56,7 @@ impl Course {
     }
 
     /// Whether a checkpoint is all that it waits for.
-    pub(crate) fn awaits_checkpoint(self) -> bool {
+    pub fn awaits_checkpoint(self) -> bool {
         matches!(self, Course::AtRest(_) | Course::Reshaping | Course::Resuming { .. })
     }
 }

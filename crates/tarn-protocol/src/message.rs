@@ -211,6 +211,19 @@ impl LocalCopies {
         let wanted = (record.assignment.instance, record.progress.checkpoint);
         all.iter().find(|copies| (copies.instance, copies.checkpoint) == wanted).map_or(&[], |copies| &copies.tasks)
     }
+
+    /// The tasks that a new standby could begin from a local copy of, each with that copy's checkpoint, the later first.
+    ///
+    /// A new version has a checkpoint of its own before it has any standby, so the stopping point counts too.
+    pub(crate) fn reusable(all: &[LocalCopies], record: &Record) -> impl Iterator<Item = (TaskId, Tick)> {
+        let Record { assignment, progress, .. } = record;
+        let earlier = Some(assignment.stopping_point).filter(|tick| *tick != progress.checkpoint);
+        let of_checkpoint = move |tick: Tick| {
+            let copies = all.iter().filter(move |it| (it.instance, it.checkpoint) == (assignment.instance, tick));
+            copies.flat_map(move |copies| copies.tasks.iter().map(move |(task, _)| (*task, tick)))
+        };
+        [progress.checkpoint].into_iter().chain(earlier).flat_map(of_checkpoint)
+    }
 }
 
 /// One of the servers that keep the job's input, output and ledger.

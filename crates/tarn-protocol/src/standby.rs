@@ -102,8 +102,8 @@ impl Standby {
                 cx.doubt_copy(cx.placement(task).primary);
             } else if stale_copies.get(task).is_none() {
                 // It chooses once, since it cannot know which of its offers the primary hears.
-                let has_copy = LocalCopies::restorable(&cx.shared.local, record).iter().any(|(own, _)| *own == task);
-                self.offered_checkpoint = has_copy.then_some(record.progress.checkpoint);
+                let copy = LocalCopies::reusable(&cx.shared.local, record).find(|(own, _)| *own == task);
+                self.offered_checkpoint = copy.map(|(_, checkpoint)| checkpoint);
             }
             let local = self.offered_checkpoint.map(|cut| StaleCopy { cuts: vec![cut], keys: Vec::new() });
             self.reply(cx, FromStandby::Joins(local.or_else(|| stale_copies.get(task).cloned())));

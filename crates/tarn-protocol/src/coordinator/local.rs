@@ -5,6 +5,7 @@
 use super::Coordinator;
 use crate::message::LocalCopies;
 use crate::{Assignment, Course, Member, Record, TaskId, Topology, WorkerId};
+use std::collections::BTreeMap;
 
 /// For each task, the workers that have its state as of the last checkpoint, and whether each had it as the primary.
 pub(super) struct Holders(Vec<Vec<(WorkerId, bool)>>);
@@ -12,22 +13,18 @@ pub(super) struct Holders(Vec<Vec<(WorkerId, bool)>>);
 impl Coordinator {
     /// What these workers last said of their disks.
     pub(super) fn holders<'a>(&self, workers: impl IntoIterator<Item = &'a Member>) -> Holders {
-        let (mut holders, task_count) = (Vec::new(), self.topology.task_count());
+        let mut holders: BTreeMap<TaskId, Vec<_>> = BTreeMap::new();
         for Member { id, .. } in workers {
             let report = self.contacts.get(*id).and_then(|contact| contact.report.as_ref());
             for (task, was_primary) in report.map_or(&[][..], |it| LocalCopies::restorable(&it.local, &self.record)) {
-                // The number has come over the network, and one that is out of range must not size the list.
-                let index = task.index().min(task_count);
-                holders.resize_with(holders.len().max(index + 1), Vec::new);
-                holders[index].push((*id, *was_primary));
+                holders.entry(*task).or_default().push((*id, *was_primary));
             }
         }
-        // In a job of another shape, the same numbers are other tasks.
-        if self.record.progress.course == Course::Reshaping && holders.len() != task_count {
-            holders.clear();
-        }
-        holders.resize_with(task_count, Vec::new);
-        Holders(holders)
+        // In the checkpoint of a job of another shape, the same numbers are other tasks.
+        let is_reshaping = self.record.progress.course == Course::Reshaping;
+        let number = |task: TaskId| if is_reshaping { *self.forebears.get(task.index())? } else { Some(task) };
+        let holders_of = |task| number(task).and_then(|number| holders.get(&number).cloned()).unwrap_or_default();
+        Holders(self.topology.tasks().map(holders_of).collect())
     }
 }
 

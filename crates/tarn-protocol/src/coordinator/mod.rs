@@ -37,7 +37,8 @@ pub use stopping::Ending;
 
 use crate::message::{Effort, Hearing, Order, Report};
 use crate::{
-    Assignment, Config, CoordinatorId, Epoch, Member, Progress, Record, Role, Tick, Time, Topology, Waiver, WorkerId,
+    Assignment, Config, CoordinatorId, Epoch, Member, Progress, Record, Role, TaskId, Tick, Time, Topology, Waiver,
+    WorkerId,
 };
 use contacts::Contacts;
 use effort::Efforts;
@@ -114,6 +115,8 @@ pub struct Coordinator {
     is_superseded: bool,
     /// Whether it is to replace the stopped job, even one with the same description, and has not seen that done.
     is_successor: bool,
+    /// For each task, the one of the stopped job that it replaces.
+    forebears: Vec<Option<TaskId>>,
     /// Whether the control store has yet to answer, and whether it ever has.
     store_is_busy: bool,
     has_read: bool,
@@ -142,6 +145,7 @@ impl Coordinator {
     /// A spare that has read nothing. `job` describes the job, and is stored if this is the first to lead it.
     pub fn new(me: CoordinatorId, job: String, config: Config, topology: Topology) -> Coordinator {
         Coordinator {
+            forebears: topology.tasks().map(Some).collect(),
             efforts: Efforts::default(),
             me,
             job,

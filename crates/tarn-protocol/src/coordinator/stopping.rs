@@ -1,7 +1,7 @@
 //! The leader's part in stopping, cancelling and reshaping a job. `course.rs` has the idea.
 
 use super::{Change, Coordinator};
-use crate::{Assignment, Course, Progress, Tick, Time};
+use crate::{Assignment, Course, Progress, TaskId, Tick, Time};
 
 /// How an operator wants the job to end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +23,12 @@ impl Coordinator {
     /// Has it take over a stopped job of other logic at once, without waiting to see that job's leader gone.
     pub fn succeed(&mut self) {
         self.is_successor = true;
+    }
+
+    /// For a job that is reshaping: says which task of the stopped job each of its own replaces, if any, so that it can be
+    /// put where that one's files are. Until then it goes by their numbers.
+    pub fn set_forebears(&mut self, forebears: Vec<Option<TaskId>>) {
+        self.forebears = forebears;
     }
 
     /// Asks the leader for a checkpoint later than `after`, by default the present tick. Gives the tick that it took.
@@ -48,6 +54,7 @@ impl Coordinator {
     /// Moves the course on, given the cut and the checkpoint that `progress` has just had noted as complete.
     pub(super) fn steer(&self, progress: &mut Progress) {
         progress.cancelled = self.ending == Some(Ending::Cancel);
+        progress.is_checkpoint_wanted = self.pulse.checkpoint_wanted_after >= Some(progress.checkpoint);
         let cut_completes = progress.cut != self.record.progress.cut;
         progress.course = match progress.course {
             Course::Running if self.ending == Some(Ending::Stop) => Course::Stopping,
@@ -74,7 +81,8 @@ impl Coordinator {
         let (old, progress) = (self.next_assignment(), self.record.progress.clone());
         let former_job = if progress.course == Course::Stopped { old.job.clone() } else { old.former_job.clone() };
         let (job, reshaped, members, tasks) = (self.job.clone(), old.epoch, Vec::new(), Vec::new());
-        let assignment = Assignment { job, reshaped, former_job, members, tasks, ..old };
+        let assignment =
+            Assignment { job, reshaped, stopping_point: progress.checkpoint, former_job, members, tasks, ..old };
         let progress = Progress { course: Course::Reshaping, halt: None, cancelled: false, ..progress };
         Change { assignment: Some(assignment.into()), progress, cause: None }
     }

@@ -117,8 +117,13 @@ impl Primary {
 
     /// Starts from another job's stopping point, with no log and every count at zero. The ledger may still have that
     /// job's steps under this task's number, and the seal hides them as it would a zombie's (rule 10).
-    pub fn inherit(cx: &mut Cx, role: Role, memo: Bytes) -> Primary {
-        Primary::without_log(cx, role, Cut { memo, ..Cut::default() })
+    pub fn inherit(cx: &mut Cx, role: Role, memo: Bytes, is_unchanged: bool) -> Primary {
+        let mut primary = Primary::without_log(cx, role, Cut { memo, ..Cut::default() });
+        // Rule 11: a standby can then begin with its local copy of the stopping point.
+        if is_unchanged || !cx.config().keeps(Safeguard::UnchangedHeir) {
+            primary.changed_keys = ChangedKeys::starting_at(cx.progress().checkpoint);
+        }
+        primary
     }
 
     fn without_log(cx: &mut Cx, role: Role, cut: Cut) -> Primary {

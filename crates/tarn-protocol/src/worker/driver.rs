@@ -263,7 +263,14 @@ pub enum Event {
         ledger: Vec<Bytes>,
     },
     /// The state is made, and this is the memo that goes with it.
-    Inherited(Role, Bytes),
+    Inherited {
+        /// The primary.
+        primary: Role,
+        /// What it starts from, beside its rows.
+        memo: Bytes,
+        /// Whether those are exactly the rows that the task of the same number had at the stopping point.
+        is_unchanged: bool,
+    },
     /// A checkpoint's part is in the object store.
     Uploaded(Role, Tick),
     /// A new standby is ready to be listed.

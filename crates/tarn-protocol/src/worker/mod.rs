@@ -26,7 +26,9 @@ pub(crate) use stale_copies::StaleCopies;
 
 use crate::message::{Beat, Body, Letter, LocalCopies, Message, Order, Report, Standing};
 use crate::primary::Primary;
-use crate::{Config, CoordinatorId, Mark, Record, Role, Safeguard, TaskId, Tick, Time, Topology, Watermarks, WorkerId};
+use crate::{
+    Config, CoordinatorId, Mark, Placement, Record, Role, Safeguard, TaskId, Tick, Time, Topology, Watermarks, WorkerId,
+};
 use cx::Post;
 use departure::Departure;
 use gate::Gate;
@@ -120,14 +122,19 @@ impl Worker {
     }
 
     /// Rule 9: whether the local copy of a task's state at `checkpoint` could yet be restored. It could if that is the last
-    /// complete one or may become so, or if a new standby has offered it to its primary.
+    /// complete one or may become so, or if a new standby has offered it to its primary, or may yet.
     pub fn needs_local_copy(&self, instance: u64, checkpoint: Tick, task: TaskId) -> bool {
         let Record { version, assignment, progress } = self.record();
         let may_complete = checkpoint > progress.cut && checkpoint.epoch >= assignment.epoch;
         let is_offered =
             matches!(self.roles.0.get(&task), Some(Duty::Standby(it)) if it.offered_checkpoint == Some(checkpoint));
         let is_current = [progress.checkpoint, progress.uploading].contains(&checkpoint);
-        *version == 0 || instance == assignment.instance && (is_current || may_complete || is_offered)
+        let lacks_standby =
+            |placement: &Placement| placement.promotable(progress.cut).count() < self.shared.config.tolerate;
+        let may_offer = checkpoint == assignment.stopping_point
+            && !matches!(self.roles.0.get(&task), Some(Duty::Primary(_)))
+            && assignment.tasks.get(task.index()).is_some_and(lacks_standby);
+        *version == 0 || instance == assignment.instance && (is_current || may_complete || is_offered || may_offer)
     }
 
     /// Whether the last [`poll`](Worker::poll) left frames waiting for a standby's word (rule 2).
@@ -203,9 +210,9 @@ impl Worker {
                     Err(reason) => *duty = Duty::Halted(primary, reason),
                 }
             }
-            Event::Inherited(primary, memo) => {
+            Event::Inherited { primary, memo, is_unchanged } => {
                 let Some(duty) = roles.restoring(primary) else { return };
-                *duty = Duty::Primary(Box::new(Primary::inherit(cx, primary, memo)));
+                *duty = Duty::Primary(Box::new(Primary::inherit(cx, primary, memo, is_unchanged)));
             }
             Event::Uploaded(role, checkpoint) => {
                 cx.post.uploads.on_uploaded(role.task, checkpoint);
@@ -256,8 +263,8 @@ impl Worker {
     /// What the coordinators should know now.
     pub fn report(&self, now: Time) -> Report {
         let Shared { config, record, local, .. } = &self.shared;
-        let restorable = LocalCopies::restorable(local, record).iter().map(|(task, _)| *task);
-        let unused = restorable.filter(|task| !self.roles.0.contains_key(task));
+        let reusable = LocalCopies::reusable(local, record).map(|(task, _)| task);
+        let unused = reusable.filter(|task| !self.roles.0.contains_key(task));
         let mut report = Report {
             epoch: record.assignment.epoch,
             standing: self.standing(),

@@ -40,11 +40,11 @@ impl Uploads {
         }
     }
 
-    /// Whether `checkpoint` should be hurried: the job stands still for it, or the last one was given up. A slow upload
+    /// Whether `checkpoint` should be hurried: the job stands still for it, an operator waits, or the last one was given up. A slow upload
     /// would be as likely to meet a failure as that was.
     pub fn are_awaited(&self, progress: &Progress, checkpoint: Tick) -> bool {
         let was_given_up = |cut: &Tick| progress.checkpoint < *cut && *cut < checkpoint;
-        progress.course != Course::Running || self.begun.iter().any(was_given_up)
+        progress.course != Course::Running || progress.is_checkpoint_wanted || self.begun.iter().any(was_given_up)
     }
 
     pub fn on_uploaded(&mut self, task: TaskId, checkpoint: Tick) {

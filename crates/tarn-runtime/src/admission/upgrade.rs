@@ -27,6 +27,9 @@ const HASTY_INTERVAL: Duration = Duration::from_millis(5);
 /// In silences: how long the old processes get to exit.
 const EXIT_SILENCES: u32 = 20;
 
+/// A process's last words.
+pub(crate) const DISMISSED: &str = "the next version of the job is taking over";
+
 /// A process of the next version, as it introduces itself to the running job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Successor {
@@ -114,11 +117,12 @@ pub(crate) async fn dismiss(job: &Job, processes: &[(u64, String)]) {
     }
 }
 
-/// Exits, if the control store agrees that this process's job has nothing more to do.
-pub(crate) async fn heed_dismissal(job: &Job) -> Result<()> {
+/// Exits after `last_work`, if the control store agrees that this process's job has nothing more to do.
+pub(crate) async fn heed_dismissal(job: &Job, last_work: impl Future<Output = ()>) -> Result<()> {
     let record = job.read_record().await?;
     if record.progress.awaits_successor() || is_other(job, &record) {
-        threads::exit("the next version of the job is taking over");
+        last_work.await;
+        threads::exit(DISMISSED);
     }
     Ok(())
 }

@@ -104,7 +104,7 @@ async fn attend(process: &Process, number: u64, tcp: TcpStream, ticket: Ticket) 
             super::upgrade::attend(process, number, from, stream).await;
             return Ok(());
         }
-        (_, Purpose::Dismissal { .. }) => return heed_dismissal(&process.job).await,
+        (_, Purpose::Dismissal { .. }) => return heed_dismissal(&process.job, async {}).await,
         _ => return Ok(()),
     };
     ticket.trust();

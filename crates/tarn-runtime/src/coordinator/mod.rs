@@ -110,6 +110,8 @@ struct Desk {
     tidying: Option<Errand>,
     /// Why the output can never be claimed or its sinks fenced, until that is stored.
     halt: Option<(Epoch, String)>,
+    /// The upgrade, by the epoch in which it was asked for, whose first checkpoint is complete.
+    saved_ahead_for: Option<Epoch>,
 }
 
 /// Runs a coordinator until it fails or is sent SIGTERM. It has nothing to hand over: the workers see their connections
@@ -193,6 +195,7 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         marking: None,
         tidying: None,
         halt: None,
+        saved_ahead_for: None,
     };
     let mut alarm = Box::pin(tokio::time::sleep(std::time::Duration::ZERO));
     loop {
@@ -327,6 +330,9 @@ impl Desk {
     }
 
     fn adopt(&mut self, record: Record) -> Result<()> {
+        if record.assignment.reshaped != self.coordinator.record().assignment.reshaped {
+            self.name_forebears(&record);
+        }
         let (Process { job, clock, .. }, old) = (&*self.process, self.coordinator.record().clone());
         let is_same_run = old.version == 0 || record.assignment.instance == old.assignment.instance;
         ensure!(

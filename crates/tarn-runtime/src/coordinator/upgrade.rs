@@ -4,6 +4,7 @@ use super::admin::{Outcome, done};
 use super::resuming::explain_failure;
 use super::{Desk, Process};
 use crate::admission::upgrade::Successor;
+use crate::program::Plan;
 use crate::status::Answer;
 use axum::http::StatusCode;
 use parking_lot::Mutex;
@@ -56,8 +57,7 @@ impl Desk {
             Course::Reshaping | Course::Resuming { .. } => "waiting for the job to take on its state".into(),
             _ if is_replaced => return done("the new version is running"),
             Course::Running if let Some(missing) = self.process.successors.missing() => missing,
-            // The stopping point then has only a moment's changes to save, while output waits.
-            Course::Running if progress.checkpoint <= *after.insert(self.coordinator.want_checkpoint(after)) => {
+            Course::Running if self.is_saving_ahead(from, &mut after) => {
                 "the new version is ready; saving the state while the job runs on".into()
             }
             _ => {
@@ -67,5 +67,31 @@ impl Desk {
         };
         let query = after.map(|after| format!("?after={after}")).unwrap_or_default();
         Ok(Answer { done: false, message, again: Some(format!("/admin/upgrade/{}{query}", from.0)) })
+    }
+
+    /// Takes two checkpoints in a row. The first saves up to a whole interval's changes, and the second those that came
+    /// meanwhile. The stopping point, for which output waits, is then left with a moment's.
+    fn is_saving_ahead(&mut self, from: Epoch, after: &mut Option<Tick>) -> bool {
+        let last = self.coordinator.record().progress.checkpoint;
+        if after.is_some_and(|after| last > after) {
+            if self.saved_ahead_for.replace(from) == Some(from) {
+                return false;
+            }
+            *after = None;
+        }
+        *after = Some(self.coordinator.want_checkpoint(*after));
+        true
+    }
+
+    /// Has each task of a job that is reshaping placed where the files are of the task that it replaces.
+    pub(super) fn name_forebears(&mut self, record: &Record) {
+        let job = &self.process.job;
+        let Ok(former) = serde_json::from_str::<Plan>(&record.assignment.former_job) else { return };
+        let heirs = job.program.heirs(&former).unwrap_or_default();
+        let replaced = |task| {
+            let (vertex, index) = job.topology.locate(task);
+            job.plan.forebears(vertex, index, &former, &heirs).first().filter(|it| it.is_replaced).map(|it| it.task)
+        };
+        self.coordinator.set_forebears(job.topology.tasks().map(replaced).collect());
     }
 }

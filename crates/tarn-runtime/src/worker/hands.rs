@@ -49,6 +49,8 @@ pub(super) struct Hands {
     pub has_backlog: bool,
     /// Whether so many changes and decisions wait for a cut, as when the control store is away, that no more may be made.
     pub needs_cut: bool,
+    /// Whether the job takes no step until it has a checkpoint.
+    pub stands_still: bool,
 }
 
 /// How much of a round one task's recovery may take, since the worker's links and other tasks wait for it.
@@ -57,11 +59,22 @@ const RECOVERY_TIME: Duration = Duration::from_millis(8);
 const RESENDING_TIME: Duration = Duration::from_millis(2);
 /// What a snapshot or an upload is spread over if it is awaited, as by a task that is unprotected meanwhile.
 const HURRIED_TIME: Duration = Duration::from_millis(750);
+/// The same if no record is being processed, so that there is nothing to give way to.
+const STANDSTILL_TIME: Duration = Duration::from_millis(1);
 const NOT_STARTED: &str = "the task's stages could not be started";
 
 impl Hands {
     fn instance(&self) -> Instance {
         self.instance.clone().expect("roles come with an assignment")
+    }
+
+    /// What a snapshot or an upload is spread over.
+    fn time_for(&self, is_awaited: bool, leisurely: Duration) -> Duration {
+        match is_awaited {
+            true if self.stands_still => STANDSTILL_TIME,
+            true => HURRIED_TIME,
+            false => leisurely,
+        }
     }
 
     fn holding(&mut self, role: Role) -> &mut Holding {
@@ -360,7 +373,7 @@ impl Driver for Hands {
     }
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick, is_awaited: bool) {
-        let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 4 };
+        let time = self.time_for(is_awaited, self.process.job.settings.checkpoint_interval / 4);
         let state = self.holding(primary).state.as_mut().expect("it has just been cut");
         let snapshot = state.snapshot_of_cut(primary.task, cut, time);
         self.process.snapshots.keep(primary.task, cut, snapshot);
@@ -372,7 +385,7 @@ impl Driver for Hands {
 
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
-        let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 2 };
+        let time = self.time_for(is_awaited, self.process.job.settings.checkpoint_interval / 2);
         let (process, (name_base, base)) = (self.process.clone(), tokio::sync::oneshot::channel());
         let store = self.instance().checkpoints.of(primary.task).clone().with_counts(process.uploaded.clone());
         let (materializer, _) = self.holding(primary).materializing.get_or_insert_with(|| {
@@ -417,7 +430,7 @@ impl Driver for Hands {
     }
 
     fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, is_awaited: bool) {
-        let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 4 };
+        let time = self.time_for(is_awaited, self.process.job.settings.checkpoint_interval / 4);
         self.holding(standby).snapshot_when_applied(standby.task, checkpoint, time);
     }
 

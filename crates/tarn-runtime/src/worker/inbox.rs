@@ -31,6 +31,8 @@ pub(super) enum Note {
     Done(Event),
     /// This primary cannot go on, and no other could.
     Halt(Role, String),
+    /// The next version needs its folder, as soon as its standbys' copies of the stopping point are in there.
+    Dismissed,
     /// Its roles are to go to other workers.
     Leave {
         then_exit: bool,

@@ -1,5 +1,6 @@
 //! A worker's one port, on which other workers open links and fetch snapshots, and the leader asks for state.
 
+use super::inbox::Note;
 use super::{Process, links, queries, seeding};
 use crate::admission::upgrade;
 use crate::net::{self, Purpose};
@@ -26,7 +27,13 @@ async fn receive(process: Arc<Process>, tcp: TcpStream, ticket: Ticket) -> Resul
             seeding::serve(process, stream, task, cut, has_leftover).await
         }
         Purpose::Query { .. } => queries::serve(process, stream).await,
-        Purpose::Dismissal { .. } => upgrade::heed_dismissal(&process.job).await,
+        Purpose::Dismissal { .. } => {
+            let exit_in_order = async {
+                process.inbox.offer(Note::Dismissed);
+                tokio::time::sleep(process.job.settings.silence).await;
+            };
+            upgrade::heed_dismissal(&process.job, exit_in_order).await
+        }
         Purpose::Control { .. } | Purpose::Ping { .. } | Purpose::StoreCheck { .. } | Purpose::Successor { .. } => {
             Ok(())
         }

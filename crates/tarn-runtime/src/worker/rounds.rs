@@ -19,6 +19,7 @@ use super::links::Links;
 use super::queries::Queries;
 use super::running::Running;
 use super::upkeep::Upkeep;
+use crate::admission::upgrade;
 use crate::net::FromWorker;
 use crate::stores::Stores;
 use crate::threads::{die, exit};
@@ -48,6 +49,7 @@ struct Rounds {
     headroom: Headroom,
     queries: Queries,
     is_exiting: bool,
+    is_dismissed: bool,
 }
 
 pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<Note>, liaison: Liaison) -> Result<()> {
@@ -67,12 +69,24 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
         is_step_time: true,
         has_backlog: false,
         needs_cut: false,
+        stands_still: false,
     };
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
     let (meter, cadence) = (Meter::start(), Cadence::new(Instant::now()));
     let (upkeep, headroom) = (Upkeep::default(), Headroom::new(process.job.settings.memory_bytes));
     let queries = Queries::default();
-    let mut rounds = Rounds { process, worker, hands, meter, cadence, upkeep, headroom, queries, is_exiting: false };
+    let mut rounds = Rounds {
+        process,
+        worker,
+        hands,
+        meter,
+        cadence,
+        upkeep,
+        headroom,
+        queries,
+        is_exiting: false,
+        is_dismissed: false,
+    };
     rounds.review_leftovers();
     let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
     loop {
@@ -99,6 +113,9 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
         if rounds.is_exiting && rounds.worker.may_exit(now) && !rounds.hands.uploads.is_keeping() {
             exit("it was asked to");
         }
+        if rounds.is_dismissed && !rounds.hands.uploads.is_keeping() {
+            exit(upgrade::DISMISSED);
+        }
     }
 }
 
@@ -121,6 +138,7 @@ impl Rounds {
             Note::Borrow(borrower) => self.queries.waiting.push(borrower),
             Note::Done(event) => worker.on_event(now, hands, event),
             Note::Halt(role, reason) => worker.halt(role, reason),
+            Note::Dismissed => self.is_dismissed = true,
             Note::Leave { then_exit } => {
                 worker.leave(now);
                 self.is_exiting |= then_exit;
@@ -173,6 +191,7 @@ impl Rounds {
     fn finish(&mut self, started: Instant, heard_until: Time) -> Duration {
         self.tell_of_local_copies();
         let Rounds { process, worker, hands, cadence, .. } = self;
+        hands.stands_still = worker.record().progress.course.awaits_checkpoint();
         hands.is_step_time = cadence.may_step(started);
         let busy = worker.poll(process.clock.now(), hands) | std::mem::take(&mut hands.has_backlog);
         let busy = busy || hands.intake.has_kept_any();

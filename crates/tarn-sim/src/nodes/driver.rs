@@ -14,6 +14,8 @@ use tarn_protocol::message::{Body, Message};
 use tarn_protocol::worker::{Changed, Driver, Event, Made, Offer};
 use tarn_protocol::{Mark, Role, TaskId, Tick, Watermark, WorkerId, memo_at_rest};
 
+const CHANGED_HEIR_PERMILLE: u32 = 300;
+
 /// How many bytes of frames a step takes, unless the driver balks.
 pub(super) const ROOM_BYTES: usize = 1000;
 /// How often a round sends a row again. So that often takes several cuts.
@@ -110,7 +112,13 @@ impl Hands<'_> {
                 if self.holdings.get(&primary).is_some_and(|holding| holding.is_inheriting) =>
             {
                 self.holding(primary).restore(rows);
-                Ok(Some(Event::Inherited(primary, memo_at_rest(&part).map_err(|reason| (primary, reason))?)))
+                let memo = memo_at_rest(&part).map_err(|reason| (primary, reason))?;
+                // As when keys change owner, a new version may start with rows that the stopping point does not have.
+                let is_unchanged = !self.world.chance(CHANGED_HEIR_PERMILLE);
+                if let Some(rows) = self.holding(primary).rows.as_mut().filter(|_| !is_unchanged) {
+                    rows.insert(u32::MAX - primary.since.0, Default::default());
+                }
+                Ok(Some(Event::Inherited { primary, memo, is_unchanged }))
             }
             Cargo::Reply(reply) => Ok(self.take_reply(from, reply)),
             cargo => unreachable!("a worker was sent {cargo:?}"),

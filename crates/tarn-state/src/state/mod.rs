@@ -65,6 +65,7 @@ pub struct State {
     /// How far eviction has come in the log's oldest segment.
     hand_offset: usize,
     counts: Stats,
+    writes: u64,
 }
 
 /// A state's sizes, and its counts since it was created or opened.
@@ -108,6 +109,7 @@ impl State {
             unsettled: Vec::new(),
             hand_offset: 0,
             counts: Stats::default(),
+            writes: 0,
         }
     }
 
@@ -197,6 +199,11 @@ impl State {
         (self.counts.awaited_reads, self.counts.awaited_time)
     }
 
+    /// A number that rises whenever a row is written.
+    pub fn writes(&self) -> u64 {
+        self.writes
+    }
+
     fn count_reads(&mut self, rows: usize) {
         self.counts.store_reads += rows as u64;
         self.account.pool.count_reads(rows);
@@ -209,6 +216,7 @@ impl State {
     /// Must be called before a row's body changes.
     #[inline]
     fn make_dirty(&mut self, address: Address) {
+        self.writes += 1;
         self.sweeps.collect(&mut self.cache.arena, address);
         // A row that is still dirty has changed since the last sweep began, and was logged then.
         let row = self.cache.arena.row(address);
