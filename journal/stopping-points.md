@@ -21,6 +21,8 @@ return, dealing out state need not be repeatable, and a migration that fails lea
 the greatest common divisor of the two parallelisms. Doubling reads one each. Going from 4 to 5 reads all four, five
 times over: simple, and wasteful for a large state.
 
+[Upgrades](upgrades.md) have since stopped dealing out the rows that keep their owner.
+
 **Measured**, on a shared 32-core Xeon VM that was heavily overloaded. With Kestrel's state spilled to disk (32 MiB for
 each of four workers), going from 4 to 6 took 0.8 s to stop and 1.3 s to reshape, by the launcher's messages. Nothing
 larger than 200 MB of checkpoint has been tried.

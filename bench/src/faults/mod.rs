@@ -52,6 +52,7 @@ const CASES: &[Case] = &[
     short("pause-each-worker", workers::pause_each, "a worker that wakes after its takeover is fenced"),
     short("pause-and-return", workers::pause_and_return, "a woken worker is sent what has changed, and runs on from it"),
     short("lose-both-copies", workers::lose_both_copies, "the job rolls back, and what readers saw still stands"),
+    short("upgrade", operations::upgrade, "new versions take over in turn, whatever dies before, during and after"),
     short("rescale", operations::rescale, "a stopped job goes on at another parallelism, whatever dies meanwhile"),
     short("rolling-restart", operations::rolling_restart, "SIGTERM to each process in turn never leaves a task unprotected"),
     short("drain-and-scale", operations::drain_and_scale, "added workers take load, and a drain outlasts any failure"),

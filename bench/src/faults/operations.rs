@@ -2,6 +2,7 @@
 
 use super::RUN_UP;
 use super::workers::expect_takeover;
+use crate::patience::wait_for;
 use crate::rig::{Signal, Status, Worker};
 use crate::run::{Options, Report, Run};
 use anyhow::{Context, Result, ensure};
@@ -97,6 +98,42 @@ pub fn rescale(name: &str, mut options: Options) -> Result<Report> {
         ensure!(run.destroy(&status.holders_of("score")?)?.rollbacks() > 0, "the job did not roll back");
         Ok(())
     })
+}
+
+/// Each version migrates every card's state, and most cards are still as an earlier version left them when the next comes.
+pub fn upgrade(name: &str, mut options: Options) -> Result<Report> {
+    (options.engine.workers, options.engine.parallelism) = (Some(4), Some(4));
+    Run::conduct(name, &options, |run| {
+        upgrade_with(run, 1, None, |_, _| Ok(()))?;
+        let status = run.engine.await_settled()?;
+        expect_takeover(&run.kill(&status.holders_of("velocity")?[..1])?)?;
+        upgrade_with(run, 2, None, |run, status| run.engine.kill(&status.holders_of("velocity")?[..1]))?;
+        upgrade_with(run, 3, Some(6), |run, status| run.engine.signal(status.leader()?.pid, Signal::SIGKILL))?;
+        upgrade_with(run, 4, Some(3), |run, status| run.engine.destroy(&status.holders_of("velocity")?))?;
+        let status = run.engine.await_settled()?;
+        ensure!(run.destroy(&status.holders_of("velocity")?)?.rollbacks() > 0, "the job did not roll back");
+        run.kill_everything().map(drop)
+    })
+}
+
+/// Upgrades the job, with an injury to the old version as soon as the new one's processes are waiting.
+fn upgrade_with(
+    run: &mut Run,
+    version: u32,
+    parallelism: Option<u32>,
+    injure: fn(&Run, &Status) -> Result<()>,
+) -> Result<()> {
+    const WAITING: &str = "waits for `tarn upgrade`";
+    run.hold(RUN_UP)?;
+    let (before, waited) = (run.engine.await_settled()?, run.engine.count_in_logs(WAITING));
+    run.strike(&format!("tarn upgrade to version {version}"), |run| {
+        let upgrading = run.engine.begin_upgrade(version, parallelism)?;
+        wait_for("a new process to wait", || Ok((run.engine.count_in_logs(WAITING) > waited).then_some(())))?;
+        injure(run, &before)?;
+        run.engine.finish_command(upgrading)?;
+        run.engine.status()
+    })?;
+    Ok(())
 }
 
 /// Ends the job by `command`, with an injury as soon as that has begun, and starts it again.

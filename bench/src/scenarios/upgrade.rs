@@ -4,10 +4,13 @@ use super::large_state::{MB, RATE_PER_WORKER, fill, limit};
 use super::setup::Setup;
 use crate::run::{Report, Run};
 use anyhow::{Result, ensure};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A worker needs this much beside its state.
 const MEMORY_MB_MIN: u64 = 512;
+/// The counters of state that has gone to or from the object store, or whole to a standby.
+const MOVED: [&str; 4] = ["uploaded_bytes", "materialized_bytes", "downloaded_bytes", "copied_bytes"];
 const UPGRADES: usize = 3;
 /// Long enough for each version to leave changes that its successor must save.
 const RUN_UP: Duration = Duration::from_secs(5);
@@ -21,7 +24,7 @@ pub struct Flags {
     /// How many times its memory that is, page cache included. A worker gets 512 MB at least
     #[arg(long, default_value_t = 3.0)]
     times_memory: f64,
-    /// Leave the page cache unlimited, where control groups cannot be made
+    /// Leave the page cache unlimited, where control groups cannot be made or --dir is in memory
     #[arg(long)]
     unconfined: bool,
     /// Have the last upgrade change the parallelism to this
@@ -53,11 +56,17 @@ fn upgrade_in_turn(setup: &Setup, rescale_to: Option<u32>) -> Result<Report> {
     Run::conduct("upgrade", &setup.options, |run| {
         run.engine.await_settled()?;
         run.engine.await_checkpoint()?;
+        run.hold(RUN_UP)?;
+        let mut moved = Vec::new();
         for version in 1..=last {
-            run.hold(RUN_UP)?;
+            let before = run.engine.watch();
             let aftermath = run.upgrade(version, rescale_to.filter(|_| version == last))?;
             ensure!(aftermath.rollbacks() == 0, "the upgrade to version {version} cost a rollback");
+            run.hold(RUN_UP)?;
+            let after = run.engine.watch();
+            moved.push(BTreeMap::from(MOVED.map(|name| (name, after.counter(name) - before.counter(name)))));
         }
-        run.hold(RUN_UP)
+        run.record("moved_by_each_upgrade", serde_json::to_value(moved)?);
+        Ok(())
     })
 }

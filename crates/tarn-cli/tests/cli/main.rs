@@ -27,6 +27,7 @@ mod tables;
 #[path = "../../../tarn-connectors/tests/servers/tokens.rs"]
 mod tokens;
 mod transport;
+mod upgrades;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;

@@ -7,17 +7,17 @@ use std::ops::Range;
 
 const KEYS: u64 = 50;
 
-fn tally(dir: &TempDir, flags: &str, arguments: &str) -> Command {
+pub fn tally(dir: &TempDir, flags: &str, arguments: &str) -> Command {
     tarn_run_job(dir.path(), flags, &example("tally"), arguments)
 }
 
 impl Launcher {
-    fn send(&self, messages: Range<u64>) {
+    pub fn send(&self, messages: Range<u64>) {
         let line = |number| format!("{{\"key\": \"{0}\", \"value\": [{0}, {number}]}}\n", number % KEYS);
         outcome(&mut self.tarn("send in"), &messages.map(line).collect::<String>()).unwrap();
     }
 
-    fn await_output(&self, stream: &str, is_enough: impl Fn(&[Value]) -> bool) -> Vec<Value> {
+    pub fn await_output(&self, stream: &str, is_enough: impl Fn(&[Value]) -> bool) -> Vec<Value> {
         eventually("the output is there", || {
             let lines = outcome(&mut self.tarn(&format!("tail {stream} --no-follow")), "").unwrap();
             let value = |line| serde_json::from_str::<Value>(line).unwrap()["value"].take();
@@ -26,7 +26,7 @@ impl Launcher {
     }
 
     /// Each of the first `count` messages has had the right count, and one echo.
-    fn assert_tallied(&self, count: u64) {
+    pub fn assert_tallied(&self, count: u64) {
         let (mut counted, mut echoes) = (Vec::new(), BTreeMap::<u64, u64>::new());
         for value in self.await_output("out", |values| values.len() as u64 >= 2 * count) {
             match serde_json::from_value::<Vec<u64>>(value).unwrap()[..] {

@@ -16,6 +16,12 @@ struct Arguments {
     /// Leaves out the migration that version 2 needs.
     #[arg(long)]
     careless: bool,
+    /// Adds no stage in version 2.
+    #[arg(long)]
+    same_stages: bool,
+    /// Changes nothing but the id of the job's logic.
+    #[arg(long)]
+    note: Option<String>,
     /// The name of the stage that counts.
     #[arg(long, default_value = "count")]
     stage: String,
@@ -29,7 +35,7 @@ fn describe<Count: Data + Default + Copy + Into<u64> + From<u8> + std::ops::AddA
     let keyed = job.source("read", "in", Json).key_by(|(key, _): &(u64, u64)| *key);
     // The new stage comes first and has a key_by of its own, so every slot and task is numbered anew.
     let keyed = match arguments.release {
-        1 => keyed,
+        _ if arguments.release == 1 || arguments.same_stages => keyed,
         _ => {
             let remember = |message: (u64, u64), last: &mut u64, _: &mut tarn::Context<u64>| {
                 *last = message.1;

@@ -84,8 +84,8 @@ impl Identity {
             (self.binary != job.binary).then_some("its binary").into_iter().chain(names).collect();
         Some(format!(
             "this process differs from the running job in {}; start it with the job's binary and arguments. If the \
-             difference changes no output and no state, add --same-logic-as {job_id}. Otherwise run `tarn stop`, end \
-             all the job's processes, and then start the new ones",
+             difference changes no output and no state, add --same-logic-as {job_id}. Otherwise start the new \
+             processes with --upgrade, and run `tarn upgrade`",
             differences.join(", ")
         ))
     }

@@ -56,3 +56,17 @@ fn a_worker_that_slept_through_an_upgrade_and_its_undoing_gives_up_its_old_roles
     sim.lift(others);
     sim.finish();
 }
+
+#[test]
+fn a_new_version_restores_from_workers_own_disks_and_its_standbys_begin_there_too() {
+    let mut sim = Sim::protected(Setup { leaves_files: true, ..chain(1) });
+    stop(&mut sim);
+    sim.run_for_millis(50);
+    sim.deploy(1);
+    sim.run_until_next(Moment::Operator(Operation::Reshaping));
+    sim.run_until_protected();
+    assert_eq!(sim.count(Moment::RestoredLocally), 3);
+    assert!(sim.count(tarn_protocol::Mark::BeganAtCheckpoint) > 0);
+    sim.crash(sim.primary(MIDDLE));
+    sim.finish();
+}

@@ -112,3 +112,24 @@ fn a_frame_of_two_edges_gives_the_same_output_in_parts_as_whole() {
     }
     assert_eq!((steps, in_parts.sink), (20, whole.sink));
 }
+
+#[test]
+fn a_restore_reads_no_timer_until_its_page_is_due_and_then_misses_none() {
+    let mut subject = Subject::windows();
+    // Each cut stores a run, so these fill several pages.
+    for key in 0..1000 {
+        subject.step(&subject.frame(Event(key, 1000 * u64::from(key + 1))), 0);
+        subject.task.cut(&mut subject.state).unwrap();
+    }
+    let all_bytes = subject.task.timer_bytes();
+    for watermark_us in (0..=11).map(|tenth| tenth * 100_000) {
+        let memo = subject.task.cut(&mut subject.state).unwrap();
+        subject.task = subject.bench.task(1, &memo, &mut subject.state).unwrap();
+        assert_eq!(subject.task.timer_bytes(), 0);
+        subject.step(&subject.frame(Event(0, watermark_us + 500)), watermark_us);
+        assert!(subject.task.timer_bytes() < all_bytes / 2);
+    }
+    subject.step(&[], 2_000_000);
+    subject.task.cut(&mut subject.state).unwrap();
+    assert_eq!(subject.rows(), BTreeSet::new());
+}

@@ -2,6 +2,7 @@
 
 use crate::*;
 use serde::Deserialize;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tarn::collections::ListState;
 use tarn::format::Json;
@@ -86,6 +87,21 @@ fn rescaling_and_adding_a_stage_change_no_output_and_leave_no_row_behind() -> Ou
     Ok(())
 }
 
+#[test]
+fn upgrades_in_place_that_add_and_drop_a_stage_change_no_output() -> Outcome {
+    let (undisturbed, _) = story(true, |_, run| Ok(run))?;
+    let (upgraded, _) = story(false, |second, run| {
+        let job = every_kind(second % 4 < 2);
+        job.version(second as u32 + 1);
+        if second % 4 == 2 {
+            job.discard("extra", second as u32 + 1);
+        }
+        run.restart_as(job, 2)
+    })?;
+    assert_eq!(upgraded, undisturbed);
+    Ok(())
+}
+
 fn counter<S: tarn::Data + Default>(version: u32, stage: &str, add: fn(&mut S)) -> Job {
     let job = Job::new("count");
     job.version(version);
@@ -132,4 +148,85 @@ fn state_is_lost_only_on_purpose() {
 fn an_older_version_and_an_unmigrated_type_are_refused() {
     assert!(next_count(counter::<u8>(0, "count", |_| ())).unwrap_err().contains("its version is 1"));
     assert!(next_count(counter::<u64>(2, "count", |_| ())).unwrap_err().contains("Job::migrate"));
+}
+
+/// Version 1 counts. Each later one converts the count to a longer string, and appends its own number for each record.
+fn marker(version: u32, first_migration: u32, conversions: &'static AtomicUsize) -> Job {
+    if version == 1 {
+        return counter::<u8>(1, "count", |count| *count += 1);
+    }
+    let job = counter::<String>(version, "count", |marks| marks.push('!'));
+    if first_migration <= 2 {
+        job.migrate("count", 2, |count: u8| {
+            conversions.fetch_add(1, Relaxed);
+            format!("{count}")
+        });
+    }
+    (first_migration.max(3)..=version).for_each(|since| job.migrate("count", since, |marks: String| marks + "."));
+    job
+}
+
+fn marks_of(run: &mut TestRun, key: u64) -> String {
+    send(run, "in", [key]);
+    run.step().unwrap();
+    run.take_text("out").pop().unwrap().replace('"', "")
+}
+
+#[test]
+fn an_upgrade_converts_only_a_sample_and_the_rest_as_they_come_whatever_versions_they_have_missed() -> Outcome {
+    static CONVERSIONS: AtomicUsize = AtomicUsize::new(0);
+    let mut run = TestRun::with_faults(marker(1, 2, &CONVERSIONS), 1, 3)?;
+    send(&mut run, "in", 0..20_000);
+    let mut run = run.restart_as(marker(2, 2, &CONVERSIONS), 1)?;
+    assert!(CONVERSIONS.load(Relaxed) < 5000);
+    assert_eq!([marks_of(&mut run, 1), marks_of(&mut run, 1)], ["1!", "1!!"]);
+    let mut run = run.restart_as(marker(3, 2, &CONVERSIONS), 1)?;
+    assert_eq!(marks_of(&mut run, 2), "1.!");
+    let mut run = run.restart_as(marker(4, 2, &CONVERSIONS), 3)?;
+    assert_eq!([1, 2, 3, 20_000].map(|key| marks_of(&mut run, key)), ["1!!..!", "1.!.!", "1..!", "!"]);
+    assert_eq!(run.rows()?, 20_001);
+    Ok(())
+}
+
+#[test]
+fn a_migration_may_be_left_out_only_once_the_state_has_been_rewritten() -> Outcome {
+    static CONVERSIONS: AtomicUsize = AtomicUsize::new(0);
+    let second = || having_counted_one().restart_as(marker(2, 2, &CONVERSIONS), 2);
+    let refusal = second()?.restart_as(marker(3, 3, &CONVERSIONS), 2).err().unwrap().to_string();
+    assert!(refusal.contains("job.migrate(\"count\", 2, ...)"), "{refusal}");
+
+    let third = marker(3, 2, &CONVERSIONS);
+    third.rewrite_state(3);
+    let mut run = second()?.restart_as(third, 2)?.restart_as(marker(4, 4, &CONVERSIONS), 2)?;
+    assert_eq!(marks_of(&mut run, 5), "1..!");
+    Ok(())
+}
+
+#[test]
+fn a_task_that_runs_out_of_slots_has_its_state_rewritten() -> Outcome {
+    static CONVERSIONS: AtomicUsize = AtomicUsize::new(0);
+    let upgrade = |run: TestRun, version| run.restart_as(marker(version, 2, &CONVERSIONS), 2);
+    let mut run = (2..300).try_fold(having_counted_one(), upgrade)?;
+    assert_eq!(marks_of(&mut run, 5), format!("1{}!", ".".repeat(297)));
+    Ok(())
+}
+
+#[test]
+fn a_stage_that_is_discarded_and_put_back_finds_nothing_of_its_old_state() -> Outcome {
+    let version = |version, discarded| {
+        let job = Job::new("two");
+        job.version(version);
+        job.discard("second", discarded);
+        let count = |key: u64, count: &mut u64, _: &mut tarn::Context<u64>| {
+            *count += 1;
+            key * 10 + *count
+        };
+        let keyed = job.source("read", "in", Json).key_by(|key: &u64| *key);
+        keyed.map_with_state("first", count).map_with_state("second", count).sink("out", Json);
+        job
+    };
+    let mut run = TestRun::new(version(1, 1), 2)?;
+    assert_eq!(marks_of(&mut run, 5), "511");
+    assert_eq!(marks_of(&mut run.restart_as(version(2, 2), 2)?, 5), "521");
+    Ok(())
 }

@@ -1,0 +1,135 @@
+//! `tarn upgrade`, under `tarn run` and with processes that are started by hand.
+
+use crate::operations::tally;
+use crate::*;
+use std::fs::{self, File};
+
+impl Launcher {
+    fn upgrade(&self, dir: &TempDir, flags: &str, arguments: &str) -> Command {
+        let mut command = self.tarn(&format!("upgrade {flags}"));
+        command.arg("--dir").arg(dir.path()).arg("--").arg(example("tally")).args(arguments.split_whitespace());
+        command
+    }
+
+    /// One of the workers' counters, once every worker has reported that it restored something.
+    fn counted_since_restore(&self, name: &str) -> u64 {
+        eventually("the workers have reported", || {
+            let status = self.status();
+            let counters = Vec::from_iter(status["workers"].as_array()?.iter().map(|worker| &worker["counters"]));
+            let have_reported = counters.iter().all(|it| it["restored_locally"].as_u64() > Some(0));
+            (status["protected"] == true && have_reported)
+                .then(|| counters.iter().filter_map(|it| it[name].as_u64()).sum())
+        })
+    }
+}
+
+fn having_tallied(dir: &TempDir, count: u64) -> Launcher {
+    let launcher = Launcher::start_as(dir, &mut tally(dir, "--parallelism 2 --partitions 6", ""));
+    launcher.send(0..count);
+    launcher.await_output("out", |values| values.len() as u64 >= count);
+    launcher
+}
+
+#[test]
+fn upgrades_in_a_row_keep_every_count_and_timer_and_download_nothing_unless_keys_move() {
+    let dir = TempDir::new().unwrap();
+    let launcher = having_tallied(&dir, 1000);
+    outcome(&mut launcher.upgrade(&dir, "", "--release 2 --same-stages"), "").unwrap();
+    assert_eq!(launcher.counted_since_restore("downloaded_bytes"), 0);
+    let shown = outcome(&mut launcher.tarn("state count 7"), "").unwrap();
+    assert!(shown.replace(' ', "").contains("\"value\":20"), "a value is shown as migrated: {shown}");
+    launcher.send(1000..2000);
+
+    // Every task is numbered anew.
+    outcome(&mut launcher.upgrade(&dir, "", "--release 3"), "").unwrap();
+    assert_eq!(launcher.counted_since_restore("downloaded_bytes"), 0);
+    launcher.send(2000..3000);
+    // Only the logic differs, and then only the parallelism.
+    outcome(&mut launcher.upgrade(&dir, "", "--release 3 --note x"), "").unwrap();
+    launcher.send(3000..4000);
+    outcome(launcher.tarn("upgrade --parallelism 3").arg("--dir").arg(dir.path()), "").unwrap();
+    launcher.send(4000..5000);
+    assert_eq!(launcher.status()["rollbacks"], 0);
+    drop(launcher);
+    Launcher::start_as(&dir, &mut tally(&dir, "", "--release 3")).assert_tallied(5000);
+}
+
+#[test]
+fn a_refused_upgrade_leaves_the_job_untouched_and_a_failed_one_can_be_taken_back() {
+    let dir = TempDir::new().unwrap();
+    let launcher = having_tallied(&dir, 500);
+    let before = launcher.pids();
+    assert_refused(&mut launcher.upgrade(&dir, "", "--release 2 --stage renamed"), "the running job, which runs on");
+    assert_refused(&mut launcher.upgrade(&dir, "", ""), "of the running job");
+    assert_refused(&mut launcher.tarn("upgrade"), "name the new binary");
+    assert_refused(&mut launcher.upgrade(&TempDir::new().unwrap(), "", "--release 2"), "no such order");
+    assert_eq!((launcher.pids(), &launcher.status()["state"]), (before, &"running".into()));
+
+    assert_refused(&mut launcher.upgrade(&dir, "", "--release 2 --careless"), "Job::migrate");
+    launcher.send(500..1000);
+    outcome(&mut launcher.upgrade(&dir, "", ""), "").unwrap();
+    launcher.assert_tallied(1000);
+}
+
+/// A paused process would outlive its launcher, so dropping this kills them.
+struct Paused([u32; 4]);
+
+impl Drop for Paused {
+    fn drop(&mut self) {
+        self.0.into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    }
+}
+
+/// A process that is started by hand. Dropping it kills it.
+struct ByHand(Child);
+
+impl ByHand {
+    fn await_exit(&mut self) -> Option<i32> {
+        eventually("the process has exited", || self.0.try_wait().unwrap()).code()
+    }
+}
+
+impl Drop for ByHand {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+#[test]
+fn on_a_cluster_the_new_processes_wait_and_then_take_the_old_ones_folders_and_ports() {
+    // The launcher's own processes are paused for good. It only lends its store, and sends and reads the streams.
+    let (dir, folders) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let launcher = having_tallied(&dir, 500);
+    let variables = fs::read_to_string(format!("/proc/{}/environ", launcher.pids()[2])).unwrap();
+    outcome(&mut launcher.tarn("checkpoint"), "").unwrap();
+    let paused = Paused(launcher.pids());
+    paused.0.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let start = |name: &str, words: &str| {
+        let (mut command, log) = (Command::new(example("tally")), folders.path().join(format!("{name}.log")));
+        command.envs(variables.split('\0').filter_map(|variable| variable.split_once('=')));
+        command.envs([("TARN_NAME", name), ("TARN_HOST", name)]).env("TARN_DIR", folders.path().join(name));
+        command.args(words.split_whitespace()).stdin(Stdio::piped());
+        ByHand(command.stderr(File::options().create(true).append(true).open(log).unwrap()).spawn().unwrap())
+    };
+    let start_all = |arguments: &str, flags: &str| {
+        let worker = |name| start(name, &format!("{arguments} worker {flags}"));
+        [start("leader", &format!("{arguments} coordinator --http {port} {flags}")), worker("one"), worker("two")]
+    };
+    let mut old = start_all("", "");
+    launcher.send(500..1000);
+    launcher.await_output("out", |values| values.iter().any(|value| value[1] == 999));
+
+    let elsewhere = format!("--release 2 worker --upgrade --checkpoints {}", folders.path().join("other").display());
+    assert_eq!(start("one", &elsewhere).await_exit(), Some(78));
+    wait_for_text(&folders.path().join("one.log"), "is not shared with the job");
+
+    let _new = start_all("--release 2", "--upgrade");
+    launcher.send(1000..1500);
+    launcher.await_output("out", |values| values.iter().any(|value| value[1] == 1499));
+    assert!(old.iter_mut().all(|process| process.0.try_wait().unwrap().is_none()));
+    assert!(outcome(&mut tarn(&format!("upgrade --url {port}")), "").unwrap().contains("the new version is running"));
+    old.iter_mut().for_each(|process| _ = process.await_exit());
+    launcher.send(1500..2000);
+    launcher.assert_tallied(2000);
+}
