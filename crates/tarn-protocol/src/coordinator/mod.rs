@@ -10,6 +10,7 @@
 mod balance;
 mod checkpoints;
 mod contacts;
+mod disks;
 mod drain;
 mod effort;
 mod election;

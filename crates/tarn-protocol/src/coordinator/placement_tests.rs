@@ -69,6 +69,21 @@ fn of_two_standbys_that_fit_only_singly_one_is_moved_or_else_the_overload_is_nam
     }
 }
 
+#[test]
+fn a_large_task_keeps_its_standby_away_from_a_worker_that_holds_much() {
+    for (size_bytes, expected) in [(1 << 10, 2), (1 << 30, 3)] {
+        let (mut assignment, topology, mut efforts) = measured(&[(0, None, 1), (2, Some(7), 1)]);
+        efforts.sizes_bytes = vec![size_bytes; 2];
+        // As many of the vertex's copies elsewhere, so that only their sizes differ.
+        for worker in 3..7 {
+            assignment.tasks.push(Placement { primary: WorkerId(worker), ..Placement::default() });
+        }
+        let topology = chain(1, topology.task_count() as u32 + 4);
+        let chosen = Load::of(&assignment, &topology, &efforts).best_for_standby(TaskId(0), &assignment.tasks[0], 1);
+        assert_eq!(chosen, Some(WorkerId(expected)));
+    }
+}
+
 fn protected(hosts: u64, workers_each: u64, topology: &Topology) -> Assignment {
     let (mut assignment, mut all) = (Assignment::default(), members(hosts, workers_each));
     // Real ids are random, so neighbours by id are on different hosts.

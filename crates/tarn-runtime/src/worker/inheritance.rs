@@ -65,7 +65,7 @@ impl Heir {
             tracing::info!("task {} goes on from former task {}", role.task, forebear.task);
             let own_dir = state_dir(&process, role);
             let dir = if forebear.is_replaced { own_dir } else { own_dir.with_extension(format!("former-{number}")) };
-            let transfer = process.tray.lock().begin(Work::Restore);
+            let transfer = process.tray.lock().begin(role.task, Work::Restore);
             let (state, part) = load(&process, &instance, forebear.task, checkpoint, dir, &transfer).await?;
             place.send((*forebear, state, memo_at_rest(&part)?));
         }

@@ -10,6 +10,7 @@ pub(crate) use driver::Holding;
 pub(crate) use worker::WorkerNode;
 
 use crate::world::{Cargo, Node, World};
+use tarn_protocol::message::Disk;
 use tarn_protocol::{Time, WorkerId};
 
 /// What every process has.
@@ -18,6 +19,8 @@ pub(crate) struct Process {
     pub slot: usize,
     pub life: Life,
     pub is_starved: bool,
+    /// What a worker says of its disk.
+    pub disk: Option<Disk>,
     /// Of the job's code. Processes of different versions refuse each other.
     pub version: u64,
     /// What has arrived and not been handed over.
@@ -36,7 +39,7 @@ pub(crate) enum Life {
 impl Process {
     fn start(world: &World, slot: usize) -> Process {
         let (version, started_at) = (world.version, world.now);
-        Process { slot, life: Life::Running, is_starved: false, version, inbox: Vec::new(), started_at }
+        Process { slot, life: Life::Running, is_starved: false, disk: None, version, inbox: Vec::new(), started_at }
     }
 
     pub fn clock(&self, world: &World) -> Time {

@@ -187,7 +187,10 @@ impl WorkerNode {
     fn effort(&self, world: &World) -> Effort {
         let primaries = self.holdings.iter().filter(|(_, holding)| holding.is_live).map(|(role, _)| role.task);
         let cost = |task: TaskId| Some((task, *world.setup.costs_permille.get(task.index())?));
+        let size = |task: TaskId| Some((task, *world.setup.sizes_bytes.get(task.index())?));
         Effort {
+            sizes: primaries.clone().filter_map(size).collect(),
+            disk: self.process.disk,
             lost_percent: if self.process.is_starved { 90 } else { 0 },
             is_behind: world.is_overloaded,
             tasks: primaries.filter_map(cost).collect(),

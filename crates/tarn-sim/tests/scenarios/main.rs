@@ -3,6 +3,7 @@
 mod brokers;
 mod checkpoints;
 mod corners;
+mod disks;
 mod evictions;
 mod found;
 mod links;

@@ -53,7 +53,8 @@ fn observe(health: &mut Health, now: Time, from: &Member, troubles: &[Trouble]) 
     let starved =
         troubles.iter().find_map(|it| if let Starved(who, got) = *it { (who == me).then_some(got) } else { None });
     let (lost_percent, permille) = starved.map_or((0, 190), |permille| (75, permille));
-    let effort = Effort { lost_percent, is_behind: has(Behind), tasks: vec![(TaskId(0), permille)] };
+    let effort =
+        Effort { lost_percent, is_behind: has(Behind), tasks: vec![(TaskId(0), permille)], ..Effort::default() };
     health.observe(now, from.id, Evidence::Heartbeat { from, is_deaf: has(Deaf(me)), has_work: true });
     health.observe(now, from.id, Evidence::Unreachable(&accused));
     health.observe(now, from.id, Evidence::Hearing(Hearing(vec![reach(0), reach(1)])));
