@@ -67,7 +67,7 @@ pub(super) async fn reuse(
     id: CheckpointId,
     kept: Option<local::Kept>,
 ) {
-    let (dir, transfer) = (state_dir(&process, standby), process.tray.lock().begin(Work::Restore));
+    let (dir, transfer) = (state_dir(&process, standby), process.tray.lock().begin(standby.task, Work::Restore));
     let state = match open_local(&process, kept, dir.clone()).await {
         Some(state) => state,
         // The primary is sending only what has changed since. If the checkpoint has been pruned, the seat must be given up.

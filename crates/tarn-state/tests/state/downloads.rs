@@ -17,7 +17,7 @@ async fn a_download_goes_on_from_what_is_there_unless_that_is_damaged() {
     let checkpoints = Checkpoints::new(store.path().to_str().unwrap(), "job", 1).unwrap();
     let mut state = worker.create();
     write(&mut state, KEYS, 1).unwrap();
-    checkpoints.upload(PRIMARY, TICK, &snapshot(&mut state), "meta".into()).await.unwrap();
+    checkpoints.upload(PRIMARY.task, TICK, Tick::ZERO, &snapshot(&mut state), "meta".into()).await.unwrap();
     drop(state);
     let download = async || {
         let transfer = Transfer::default();
