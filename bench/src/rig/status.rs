@@ -28,11 +28,10 @@ pub struct Status {
 }
 
 /// A complete checkpoint.
-#[derive(Clone, Copy, Debug, Default, Deserialize)]
-#[serde(default)]
+#[derive(Clone, Copy, Debug, Deserialize)]
 pub struct Checkpoint {
-    pub duration_ms: Option<u64>,
     pub at_unix_ms: u64,
+    pub duration_ms: Option<u64>,
     pub size_bytes: u64,
 }
 

@@ -233,7 +233,7 @@ impl Driver for Hands {
 
     fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
         let id = CheckpointId { instance: self.instance().id, tick: checkpoint, task: standby.task };
-        let work = errands::reuse(self.process.clone(), self.instance(), standby, id, self.process.local.get(id));
+        let work = errands::reuse(self.process.clone(), standby, self.process.local.get(id));
         let errand = Errand::start(&self.process.bulk, work);
         self.holdings.insert(standby, Holding::new(&self.process, standby, errand, true));
     }
@@ -363,17 +363,17 @@ impl Driver for Hands {
         running.cut(state, wanted)
     }
 
-    fn early_changes(&mut self, primary: Role) -> Vec<Bytes> {
-        self.has_backlog |= self.holding(primary).resend_until(Instant::now() + RESENDING_TIME);
+    fn early_changes(&mut self, primary: Role, room_bytes: usize) -> Vec<Bytes> {
+        self.has_backlog |= self.holding(primary).resend_until(Instant::now() + RESENDING_TIME, room_bytes);
         self.at_work(primary).map_or(Vec::new(), |(_, state)| state.take_early_chunks())
     }
 
     fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>) {
-        self.holding(primary).to_resend.extend(keys.into_iter().filter(|keys| !keys.is_empty()));
+        self.holding(primary).to_resend.add(keys);
     }
 
     fn is_resending_rows(&mut self, primary: Role) -> bool {
-        !self.holding(primary).to_resend.is_empty()
+        !self.holding(primary).to_resend.is_done()
     }
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick, is_awaited: bool) {
