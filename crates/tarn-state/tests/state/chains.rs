@@ -2,14 +2,13 @@
 
 use crate::checkpoints::{META, Place, TASK, tick};
 use crate::support::*;
-use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tarn_protocol::{TaskId, Tick};
-use tarn_state::{CheckpointId, Checkpoints, LocalCheckpoint, Materializer, Snapshot, State, Uploaded};
+use tarn_state::{CheckpointId, Checkpoints, LocalCheckpoint, Materializer, Resend, Snapshot, State, Uploaded};
 
 const KEYS: u32 = 4000;
 /// Half of what those keys take.
@@ -116,10 +115,10 @@ impl Task {
         let snapshot = snapshot_at(&mut self.primary, cut);
         self.complete(cut, &snapshot).await;
 
-        for mut keys in [self.primary.take_changed_keys(), self.standby.take_changed_keys()].map(Option::unwrap) {
-            while keys != Bytes::new() {
-                self.primary.resend_some(&mut keys).unwrap();
-            }
+        let mut resend = Resend::default();
+        resend.add([self.primary.take_changed_keys(), self.standby.take_changed_keys()].map(Option::unwrap));
+        while !resend.is_done() {
+            self.primary.resend_some(&mut resend).unwrap();
         }
         self.feed(State::apply_to_stale);
     }
