@@ -32,7 +32,7 @@ Three details follow.
 ## Evidence
 
 In the simulator, a part is lost once the store is pruned for any checkpoint between it and its base. The sabotage `KnownBase` takes the base from whatever
-record the worker has at the cut. SIMULATOR
+record the worker has at the cut. Four seeds in 3,000 then halt, since a rollback finds its checkpoint gone.
 
 `tests/state/chains.rs` runs real states against a real store through trades, copies, returns, rollbacks, late uploads, half-sent files and late prunings, and restores the last
 complete checkpoint after every move. Its sabotage uploads on the base before the true one, and a restore then finds an object missing.
