@@ -17,7 +17,7 @@ const INTERVAL_MS_PER_WORKER = 4;
 const THEME_KEY = "tarn-theme";
 const PARTS = [showSummary, showGraph, showInput, showStateForm, showChart, showRecoveries, showWorkers, showLogs];
 
-/** All that the page is drawn from. `chosen` has the vertex, the worker, the recovery and the waivers that were clicked. */
+/** All that the page is drawn from. `chosen` has the vertex, the worker, the recovery, the waivers and the progress that were clicked. */
 const view = {
   status: null,
   history: { now_unix_ms: Date.now(), commit_delays: [], checkpoints: [], errors: [], output: [] },
@@ -61,7 +61,7 @@ async function kill() {
 }
 
 function choose(event) {
-  const target = event.target.closest("[data-vertex], [data-worker], [data-recovery], [data-waivers]");
+  const target = event.target.closest("[data-vertex], [data-worker], [data-recovery], [data-waivers], [data-progress]");
   if (!target) return;
   const [[kind, value]] = Object.entries(target.dataset);
   view.chosen[kind] = view.chosen[kind] === value ? undefined : value;

@@ -69,7 +69,7 @@ export function showNotices({ status, chosen, trouble, killTrouble }) {
     killTrouble && html("p.notice.warn", killTrouble),
     status?.error && html("p.notice.bad", html("b", "The job has stopped: "), status.error),
     status?.warnings.map((warning) => html("p.notice.warn", html("b", "Warning: "), warning)),
-    status?.progress.map((all) => progress(all, status)),
+    status?.progress.map((all) => progress(all, status, chosen.progress === all.work)),
     status?.waivers.length > 0 && waivers(status.waivers, chosen.waivers),
   );
 }
@@ -98,21 +98,23 @@ function explain(error) {
   return ["This coordinator is a spare. The leader is at ", link, "."];
 }
 
-/** One kind of slow work, and under it the tasks that have the longest to go. */
-function progress(all, { task_progress, vertices }) {
+/** One kind of slow work, and under it each task. Many are listed only when they are asked for. */
+function progress(all, { task_progress, vertices }, isOpen) {
   const what = {
     restore: `Restoring ${counted(all.tasks, "task")}`,
     replay: `Replaying ${counted(all.tasks, "task")}`,
     copy: `Copying state to ${counted(all.tasks, "new standby")}`,
     "catch-up": `Bringing ${counted(all.tasks, "new standby")} up to date`,
   }[all.work];
-  const tasks = task_progress.filter(({ work }) => work === all.work).slice(0, TASKS_SHOWN);
+  const areMany = all.tasks > TASKS_SHOWN;
+  const tasks = task_progress.filter(({ work }) => work === all.work && (isOpen || !areMany));
+  const toggle = html("button.plain", { "data-progress": all.work, "aria-expanded": isOpen }, isOpen ? "Hide" : "Show each");
   const name = ({ vertex, index, worker }) => html("span", `${vertices[vertex]?.stages[0]} ${index} on ${worker}`);
   return html(
     "div.notice.progress",
-    [html("b", what), amount(all)].flat(),
+    html("span", html("b", what), " ", areMany && toggle),
+    amount(all),
     tasks.flatMap((task) => [name(task), ...amount(task)]),
-    all.tasks > tasks.length && html("span", `and ${whole(all.tasks - tasks.length)} more`),
   );
 }
 

@@ -98,6 +98,8 @@ fn six_hundred_workers_fit_on_a_page_and_their_words_are_never_markup() {
         ensure!(browser.count(".squares span")? == 600 && browser.count("#injected")? == 0);
         let height = browser.evaluate("document.body.offsetHeight")?;
         ensure!(height.as_u64() < Some(2400), "the page is {height} pixels high");
+        browser.click("[data-progress='copy']")?;
+        browser.await_text("#notices", "582 on worker-587")?;
         ensure_sound(&browser)
     });
 }
