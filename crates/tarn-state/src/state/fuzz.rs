@@ -2,6 +2,7 @@
 
 use super::State;
 use super::standby::Stored;
+use crate::key_log::LoggedKeys;
 use crate::record::Record;
 use crate::sealed;
 use crate::snapshot::listing::Listed;
@@ -84,6 +85,7 @@ fn whole_snapshots() {
         let list: Vec<_> = files.iter().map(|(name, bytes)| Listed::of_bytes(name, bytes)).collect();
         sealed::send(&mut stream, &list).unwrap();
         files.iter().for_each(|(_, bytes)| stream.extend(*bytes));
+        sealed::send(&mut stream, &LoggedKeys::default()).unwrap();
         let is_copied = State::receive(&pool, place.clone(), &mut &stream[..], &Default::default()).is_ok();
         is_copied & Snapshot::receive(&mut &stream[..], &place).and_then(|()| State::open(&pool, place)).is_ok()
     });
