@@ -55,12 +55,28 @@ A worker whose loop stands still for over a second is still evicted, whatever th
 
 Heartbeats come every 50 ms. The limit is five times the longest gap of the last 30 to 60 s, between 200 ms and `silence`. A gap longer than `silence`
 is a failure and teaches nothing. The gap is the worst of all hosts, so one noisy machine slows every verdict, but never beyond the constant. The whole `silence` applies
-in a job that is unprotected, overloaded or in its first ten seconds of work, and to a task's last copy. `--detection constant` turns this off. The two have not been compared on separate machines.
+in a job that is unprotected, overloaded or in its first ten seconds of work, and to a task's last copy. `--detection constant` turns this off.
 
 **A short silence needs the control store as a witness.** A leader whose host is deaf can still send. At 500 ms one of its reads was always hanging by then.
 At 200 ms its swap could go first, evict the sound host of two, and leave every last copy on the deaf one. So the leader reads the store once a worker is 100 ms late, and acts early only if that was answered.
 
 One worker's return used to give all others a new silence. Now it does so only if most were out of touch, when the fault was probably the leader's.
+
+## At tenth scale
+
+[The figures](../docs/scaling.md#a-worker-or-the-leader-fails) are of two long runs on 60 VMs. The first had a margin of three, and **evicted two workers in ten calm minutes.**
+
+| its evidence | cost |
+| --- | --- |
+| No heartbeat for 329 ms, when the longest recent gap had been 101 | A worst wait of 0.76 s, and 1.3 s unprotected |
+| Four links of one machine were silent both ways, while its heartbeats came | 1.73 s, and 3.2 s |
+
+So the longest recent gap says little about the next: the tail is long. The short silence had bought 0.1 to 0.2 s of each silent fault. The margin is now five, which on those VMs
+is nearly always the whole `silence`, and gives less only where heartbeats are very punctual. The second eviction looks like a moment's loss of packets, which TCP's doubling waits draw out. Links and
+heartbeats now retransmit after 60 ms and do not back off at first. The second run had both changes and no eviction, so it cannot tell them apart, and ten minutes is a small sample. Its workers
+also used a tenth more CPU and its median wait was higher, which the quicker retransmission may have caused.
+
+Neither run evicted a machine that was starved by 16 to 60 busy processes. The waits stayed under a second.
 
 ## The audit's findings
 

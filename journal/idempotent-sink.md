@@ -58,3 +58,9 @@ At [tenth scale](../docs/scaling.md#kafka-at-tenth-scale), in turn on the same V
 The sink was measured only together with the other changes of that time. `35d65e0` did far better there than the 399 ms above, which came from other VMs.
 [On one machine](../docs/scaling.md#on-one-machine), with 512 sinks and one broker, the p99 fell from 5 s or more to between 524 and 782 ms.
 At `1d50ed8` the fault suite's 58 cases other than the soak passed with each sink; the logs are in `bench/results`.
+
+## An idle writer that had failed
+
+[The audit](audit-of-the-sink.md) stopped the input, and then Kafka for 45 s. The writer failed while it was renewing its bookmark, and nobody heard, since the sink had nothing to commit. So the
+bookmark went on listing partitions until retention emptied them, and the next input failed the job. A sink now watches its writer between commits too, and opens again at once. `bench/audit/run
+idle-after-outage` failed before that, and passes now.
