@@ -14,8 +14,8 @@ pub trait Brokers: Send + Sync {
     /// Whether this instance of the job has written to the cluster.
     async fn has_job(&self) -> Result<bool>;
 
-    /// Tells which brokers answer, until it is dropped.
-    async fn watch_brokers(&self, silence: Duration, tell: Box<dyn FnMut(Hearing) + Send>);
+    /// Tells which brokers answer, until it is dropped. Those that were lost at the `last` hearing must answer first.
+    async fn watch_brokers(&self, silence: Duration, last: Hearing, tell: Box<dyn FnMut(Hearing) + Send>);
 
     /// Sets the least time between small fetches.
     fn set_fetch_interval(&self, interval: Duration);

@@ -98,8 +98,8 @@ impl Kafka {
     }
 
     /// Tells, a few times in each `silence` and for ever, which brokers have answered this process within one.
-    pub async fn watch_brokers(&self, silence: Duration, tell: impl FnMut(Hearing)) {
-        self.client.watch(silence, self.job.workers, tell).await
+    pub async fn watch_brokers(&self, silence: Duration, last: Hearing, tell: impl FnMut(Hearing)) {
+        self.client.watch(silence, self.job.workers, last, tell).await
     }
 
     /// Keeps the fetches of readers that have caught up this far apart, or further while the brokers are slow. Readers
@@ -140,8 +140,8 @@ impl crate::Brokers for Kafka {
         Kafka::has_job(self).await
     }
 
-    async fn watch_brokers(&self, silence: Duration, tell: Box<dyn FnMut(Hearing) + Send>) {
-        Kafka::watch_brokers(self, silence, tell).await
+    async fn watch_brokers(&self, silence: Duration, last: Hearing, tell: Box<dyn FnMut(Hearing) + Send>) {
+        Kafka::watch_brokers(self, silence, last, tell).await
     }
 
     fn set_fetch_interval(&self, interval: Duration) {

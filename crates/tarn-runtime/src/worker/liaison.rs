@@ -11,12 +11,13 @@ use crate::retry::{Backoff, persist};
 use crate::stores::warn_until_kafka_answers;
 use crate::threads::{self, Errand};
 use anyhow::Result;
+use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::Brokers;
 use tarn_connectors::transport::Socket;
-use tarn_protocol::message::{Order, Report};
+use tarn_protocol::message::{Hearing, Order, Report};
 use tarn_protocol::{CoordinatorId, Record, Time, Worker, wire};
 use tokio::io::{BufReader, ReadHalf, WriteHalf};
 use tokio::runtime::Handle;
@@ -31,6 +32,7 @@ pub(super) struct Liaison {
     outbox: Outbox,
     _errands: [Errand; 2],
     watching_brokers: Option<Errand>,
+    last_hearing: Arc<Mutex<Hearing>>,
 }
 
 #[derive(Clone)]
@@ -49,7 +51,7 @@ impl Liaison {
         let finding = Errand::start(&runtime, find_coordinators(process.clone(), outbox.clone()));
         let checking = Errand::start(&process.stores, finish_store_check(process.clone()));
         super::watchdog::start(process, outbox.news.clone())?;
-        Ok(Liaison { outbox, _errands: [finding, checking], watching_brokers: None })
+        Ok(Liaison { outbox, _errands: [finding, checking], watching_brokers: None, last_hearing: Arc::default() })
     }
 
     pub fn report(&self, worker: &Worker, now: Time) {
@@ -60,10 +62,14 @@ impl Liaison {
     /// From now on, tells the leader which brokers answer this worker.
     pub fn watch_brokers(&mut self, process: &Process, kafka: Arc<dyn Brokers>) {
         let (news, silence) = (self.outbox.news.clone(), process.job.settings.silence);
-        let tell = move |hearing| _ = news.send(FromWorker::Hearing(hearing));
+        let (last, latest) = (self.last_hearing.lock().clone(), self.last_hearing.clone());
+        let tell = Box::new(move |hearing| {
+            latest.lock().clone_from(&hearing);
+            let _ = news.send(FromWorker::Hearing(hearing));
+        });
         // On the thread that reads the answers, so that a busy one is not taken for a silent broker.
         self.watching_brokers =
-            Some(Errand::start(&process.stores, async move { kafka.watch_brokers(silence, Box::new(tell)).await }));
+            Some(Errand::start(&process.stores, async move { kafka.watch_brokers(silence, last, tell).await }));
     }
 
     /// Tells the leader something that it can do without.

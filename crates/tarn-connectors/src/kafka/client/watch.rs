@@ -47,6 +47,12 @@ struct Quiet {
 impl Quiet {
     /// A broker that has only just been listed, or listed again, has not been heard.
     const UNHEARD: Quiet = Quiet { rounds: GOOD_ROUNDS, owing_rounds: 0, interest: Interest::None };
+    /// One that an earlier client of this process had lost. It is asked again in the next round.
+    const LOST: Quiet = Quiet {
+        rounds: LOST_ROUNDS,
+        owing_rounds: LOST_ROUNDS.next_multiple_of(ROUNDS_PER_QUESTION),
+        interest: Interest::Need,
+    };
 
     fn after_round(self, has_answered: bool, interest: Interest) -> Quiet {
         let interest = interest.max(self.interest);
@@ -71,15 +77,30 @@ impl Quiet {
 
 impl Client {
     /// Calls `tell` a few times in each `silence`, for ever. About `workers` processes do the same.
-    pub async fn watch(self: &Arc<Client>, silence: Duration, workers: u32, mut tell: impl FnMut(Hearing)) {
-        let (mut quiets, mut questions) = (BTreeMap::<Broker, Quiet>::new(), JoinSet::new());
+    ///
+    /// What was lost at the `last` hearing stays so until it answers. An evicted worker makes a new client, and would
+    /// otherwise be let back in before that had found out for itself.
+    pub async fn watch(
+        self: &Arc<Client>,
+        silence: Duration,
+        workers: u32,
+        last: Hearing,
+        mut tell: impl FnMut(Hearing),
+    ) {
+        let lost = last.0.into_iter().filter(|(_, reach)| *reach == Reach::Lost);
+        let (mut quiets, mut questions) = (BTreeMap::from_iter(lost.map(|(it, _)| (it, Quiet::LOST))), JoinSet::new());
         let rounds_per_turn = u64::from(workers / WORKERS_PER_TURN).max(1);
         for round in RandomState::new().hash_one(()) % rounds_per_turn.. {
             sleep(silence / ROUNDS_PER_SILENCE).await;
             while questions.try_join_next().is_some() {}
             let (asked, answered) = (self.pool.take_asked(), self.pool.take_answered());
             let before = std::mem::take(&mut quiets);
-            let known = self.brokers().into_iter().map(|broker| (Broker::Numbered(broker.id), Some(broker.address)));
+            let brokers = self.brokers();
+            if brokers.is_empty() {
+                // Nothing yet says that any has left the cluster.
+                quiets.clone_from(&before);
+            }
+            let known = brokers.into_iter().map(|broker| (Broker::Numbered(broker.id), Some(broker.address)));
             for (turn, (broker, address)) in (round..).zip(known.chain([(Broker::Any, None)])) {
                 let has_answered = address.as_ref().map_or(!answered.is_empty(), |it| answered.contains(it));
                 let is_needed = rounds_per_turn == 1 || address.as_ref().is_none_or(|it| asked.contains(it));
