@@ -215,10 +215,13 @@ struct Churn {
 
 impl Churn {
     fn frame(&self, task: usize, number: u64) -> Bytes {
-        self.keys
-            .iter()
-            .flat_map(|key| frame(0, key.as_bytes(), [0, 1].map(|it| format!("{task} {}", 2 * number + it))))
-            .collect()
+        self.in_each_partition([0, 1].map(|it| format!("{task} {}", 2 * number + it)))
+    }
+
+    /// A zombie's frames too. One for a single partition that is ahead of the others would be skipped there, and so be
+    /// confirmed with nothing written. No successor counts on that in a job, but here they share `confirmed`.
+    fn in_each_partition(&self, values: [String; 2]) -> Bytes {
+        self.keys.iter().flat_map(|key| frame(0, key.as_bytes(), values.clone())).collect()
     }
 
     /// Does as a sink does. A zombie writes `zombie`, which is what another history's output would be to a reader.
@@ -245,8 +248,11 @@ impl Churn {
                     writer.flush(count, false).await
                 } else {
                     let is_zombie = successor_is_open.load(SeqCst) > incarnation;
-                    let next =
-                        if is_zombie { frame(0, self.keys[0].as_bytes(), ["zombie"]) } else { self.frame(task, count) };
+                    let next = if is_zombie {
+                        self.in_each_partition(["zombie"; 2].map(String::from))
+                    } else {
+                        self.frame(task, count)
+                    };
                     count += 1;
                     writer.commit(&[next], position(count)).await
                 };
