@@ -22,8 +22,9 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 use std::{fs, thread};
 
-/// The first batch is cut into ranges that are no smaller than this, so a state with next to no memory has fewer.
-const FIRST_TABLE_BYTES_MIN: usize = 16 << 10;
+/// The first batch is cut into ranges that are no smaller than this. Every table costs a file, a sync and an edit of the
+/// manifest, so a worker whose memory allows only small batches has fewer ranges.
+const FIRST_TABLE_BYTES_MIN: usize = 2 << 20;
 /// A scan has this much memory for each sorted run. Left alone, it asks the disk for a block or two at a time.
 const SCAN_READAHEAD_BYTES: RangeInclusive<usize> = 16 << 10..=256 << 10;
 /// All of them together get this fraction of the pool's budget, since a worker may mend several states at once.
