@@ -10,7 +10,7 @@ SCENARIO ?= steady
 # The cluster cases need root, and fail without it unless SKIP_CLUSTER=1 is given.
 FAULTS := target/release/tarn-bench faults $(if $(filter 1,$(SKIP_CLUSTER)),--skip-cluster)
 
-.PHONY: build test lint demo bench faults fuzz sim
+.PHONY: wheel test-python build test lint demo bench faults fuzz sim
 .NOTPARALLEL:
 
 # Leaves tarn, kestrel and tarn-bench in target/release.
@@ -24,6 +24,17 @@ test: lint build
 	$(CHECKED) test $(WHOLE) --lib --bins fuzz::
 	$(CHECKED) test $(WHOLE) --test seeds --test scenarios
 	$(FAULTS) --short
+	$(MAKE) test-python
+
+# Leaves in dist/ one wheel for Python 3.11 and later, which has the tarn command in it.
+wheel: build
+	scripts/python wheel
+
+# Tests the wheel as a user would have it: installed, and away from the sources.
+test-python: wheel
+	scripts/servers install kafka registry postgres
+	$(CARGO) clippy --release --locked -p tarn-python --features python -- -D warnings
+	scripts/python test
 
 lint:
 	$(CARGO) fmt --all --check

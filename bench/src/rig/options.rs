@@ -1,7 +1,7 @@
 //! How to start the engine, and with what job.
 
 use super::flink::FlinkState;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -27,6 +27,9 @@ pub struct EngineOptions {
     /// Where `tarn` and the job's binary are [default: beside this program]
     #[arg(long)]
     pub bin_dir: Option<PathBuf>,
+    /// A program to run in place of `kestrel`, such as examples/python/kestrel.py
+    #[arg(long, value_name = "FILE")]
+    pub kestrel: Option<PathBuf>,
     /// Run Flink in place of Tarn, through Kafka, with its state kept this way
     #[arg(long, value_name = "STATE")]
     pub flink: Option<FlinkState>,
@@ -104,6 +107,9 @@ impl EngineOptions {
 
     /// Where one of the engine's or the job's programs is.
     pub fn binary(&self, name: &str) -> Result<PathBuf> {
+        if let Some(other) = self.kestrel.as_ref().filter(|_| name == "kestrel") {
+            return other.canonicalize().with_context(|| format!("there is no {}", other.display()));
+        }
         let beside_this = std::env::current_exe()?.with_file_name(name);
         let path = self.bin_dir.as_ref().map_or(beside_this, |folder| folder.join(name));
         ensure!(path.is_file(), "there is no {}; run `make build`, or pass --bin-dir", path.display());

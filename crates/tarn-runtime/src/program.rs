@@ -373,6 +373,8 @@ pub struct StepOutput {
     pub unrepeatable: Vec<Unrepeatable>,
     /// How long they took.
     pub checking: Duration,
+    /// Time that a step with fewer records would have taken too, such as the overhead of a call to a model.
+    pub fixed_cost: Duration,
 }
 
 /// A stage that did two different things, given the same record and state.

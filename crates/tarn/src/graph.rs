@@ -2,6 +2,7 @@
 
 use crate::encoding::{Data, find_flaw};
 use crate::format::Schemas;
+use crate::interpreter::Interpreter;
 use crate::loading::{LoadOrder, Turn};
 use crate::operators::Operator;
 use crate::operators::shuffle::Inlet;
@@ -15,6 +16,7 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::rc::Rc;
+use std::sync::Arc;
 use tarn_connectors::{StartingOffsets, StreamId, Table, TokenProvider};
 use tarn_protocol::VertexId;
 use tarn_runtime::program::{Failure, Plan, PlannedVertex, Program, Stages, TaskSetting};
@@ -43,6 +45,7 @@ pub(crate) struct Graph {
     pub timed_output: Option<String>,
     pub token_provider: Option<TokenProvider>,
     pub warm_ups: Vec<Box<dyn Fn() + Send + Sync>>,
+    pub interpreter: Option<Arc<dyn Interpreter>>,
     /// Makes witnesses cover every record and every write to state, at a cost that only a test can bear.
     pub is_scrutinized: bool,
     /// For each stage whose state can be asked for, how it is shown.

@@ -42,6 +42,7 @@
 //! relied on, whatever its hasher, so use a `BTreeMap` in records and state. A running job tries a sample of its
 //! records again, and warns of a stage that breaks the rule. A replay whose output differs stops the job.
 
+mod batched;
 mod changelog;
 pub mod collections;
 mod context;
@@ -54,6 +55,7 @@ pub mod format;
 mod fuzz;
 mod graph;
 pub mod http;
+pub mod interpreter;
 mod job;
 mod kafka;
 mod keyed;
@@ -77,6 +79,7 @@ pub mod testing;
 mod time;
 mod windowed;
 
+pub use batched::BatchSize;
 pub use changelog::Broadcast;
 pub use context::{Context, StateContext, Timer, TimerContext};
 pub use dead_letter::DeadLetter;

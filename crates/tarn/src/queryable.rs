@@ -141,8 +141,8 @@ impl Graph {
 
     pub(crate) fn locate_key(&self, stage: &str, key: &RawValue) -> Result<Located, LocateError> {
         let (vertex, &View { key_type, parse_key, .. }) = self.find_view(stage)?;
-        let (key, json) =
-            parse_key(key).map_err(|reason| LocateError::Key { stage: stage.into(), key_type, reason })?;
+        let parsed = self.interpreter.as_ref().map_or_else(|| parse_key(key), |it| it.parse_key(stage, key));
+        let (key, json) = parsed.map_err(|reason| LocateError::Key { stage: stage.into(), key_type, reason })?;
         Ok(Located { vertex, key, json })
     }
 

@@ -58,6 +58,8 @@ impl Job {
             .with_context(|| format!("cannot run {binary}; give the path of a built job after --"))?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "{binary} refused to start ({})\n{}", output.status, complaint.trim_end());
-        serde_json::from_slice(&output.stdout).with_context(|| not_a_job("printed no plan"))
+        // A script may have printed something of its own first.
+        let start = output.stdout.windows(3).rposition(|bytes| bytes == b"\n{\n").unwrap_or(0);
+        serde_json::from_slice(&output.stdout[start..]).with_context(|| not_a_job("printed no plan"))
     }
 }

@@ -337,7 +337,8 @@ impl Running {
         (self.stepping, self.replaying) = (self.stepping + took, self.replaying + took);
         self.reading += read_time - reads_before.1;
         let is_few = reads - reads_before.0 <= OVERLAPPED_READS;
-        let excused = checking + if is_few { read_time - reads_before.1 } else { Duration::ZERO };
+        let fixed_cost = std::mem::take(&mut self.output.fixed_cost);
+        let excused = checking + fixed_cost + if is_few { read_time - reads_before.1 } else { Duration::ZERO };
         let timers = std::mem::take(&mut self.output.timers);
         let has_timers_left = timers_max.is_some_and(|most| timers >= most as usize);
         self.was_full = self.budget.note(started, took.saturating_sub(excused), taken_bytes, timers) || has_timers_left;

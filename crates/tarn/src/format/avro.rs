@@ -108,14 +108,31 @@ impl Avro {
     pub fn subject(self, subject: &str) -> Avro {
         Avro { subject: Some(subject.to_owned()), ..self }
     }
-}
 
-impl<T: DeserializeOwned> Decode<T> for Avro {
-    fn decode(&self, message: Message<'_>) -> Result<T, Error> {
+    /// For a format that wraps this one and decodes by other means: a message's schema id, and its datum.
+    pub fn split<'a>(&self, message: Message<'a>) -> Result<(u32, &'a [u8]), Error> {
         let (id, datum) = split_header(message.payload()?)?;
         if self.registry.rejects(id) {
             return Err(format!("the job rejects schema id {id}").into());
         }
+        Ok((id, datum))
+    }
+
+    /// For such a format, in a source task: the text of the schema with this id, and of those that it refers to.
+    pub fn writer_schema(&self, id: u32) -> Option<(String, Vec<String>)> {
+        self.decoders.as_ref()?.schemas.get(id).map(|schema| (schema.text, schema.referenced))
+    }
+
+    /// For a format that wraps this one and encodes by other means: writes what comes before the datum.
+    pub fn put_header(&self, draft: &mut Draft) -> Result<(), Error> {
+        put_header(SchemaId::get(&self.id)?, draft.value());
+        Ok(())
+    }
+}
+
+impl<T: DeserializeOwned> Decode<T> for Avro {
+    fn decode(&self, message: Message<'_>) -> Result<T, Error> {
+        let (id, datum) = self.split(message)?;
         let unknown = || format!("schema {id} has not been fetched; a format that wraps Avro must pass on for_task");
         let Decoders { schemas, made } = &**self.decoders.as_ref().ok_or_else(unknown)?;
         let mut made = made.lock();
@@ -134,7 +151,7 @@ impl<T: DeserializeOwned> Decode<T> for Avro {
 
 impl<T: Serialize> Encode<T> for Avro {
     fn encode(&self, record: &T, draft: &mut Draft) -> Result<(), Error> {
-        put_header(SchemaId::get(&self.id)?, draft.value());
+        self.put_header(draft)?;
         self.own.writer.borrow_dependent().write_ser(draft.value(), record)?;
         Ok(())
     }

@@ -9,6 +9,7 @@ pub(crate) mod workbench;
 use crate::fault::{Fault, Result, blame};
 use crate::format::Schemas;
 use crate::graph::{Label, Wiring};
+use crate::interpreter::{Interpreter, Occasion, within};
 use crate::operators::shuffle::Entry;
 use crate::operators::{ENGINE_SLOT, Operator, Portion, Restore};
 use crate::pipe::AnyPipe;
@@ -21,6 +22,7 @@ use rand_xoshiro::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use tarn_connectors::StreamId;
 use tarn_protocol::{VertexId, Watermark, Watermarks};
 use tarn_runtime::program::{
@@ -48,6 +50,8 @@ pub(crate) struct Task {
     /// If one of its formats uses a schema registry.
     schemas: Option<Schemas>,
     scratch: Vec<u8>,
+    /// Unless the task is inside it.
+    interpreter: Option<Arc<dyn Interpreter>>,
 }
 
 struct Member {
@@ -134,6 +138,7 @@ impl Task {
             watch: Watch::new(graph.is_scrutinized),
             checks: SpotChecks::default(),
             scratch: Vec::new(),
+            interpreter: graph.interpreter.clone(),
             schemas: Some(wiring.schemas).filter(Schemas::is_needed),
         }
     }
@@ -144,6 +149,13 @@ impl Task {
 
     fn with_schemas(&mut self, work: impl FnOnce(&mut Schemas) -> Result<()>) -> Result<(), Failure> {
         self.schemas.as_mut().map_or(Ok(()), |schemas| blame(self.members[0].label.stage(), || work(schemas)))
+    }
+
+    fn in_interpreter<T>(&mut self, occasion: Occasion, work: impl FnOnce(&mut Task) -> T) -> T {
+        let Some(interpreter) = self.interpreter.take() else { return work(self) };
+        let result = within(&*interpreter, occasion, || work(self));
+        self.interpreter = Some(interpreter);
+        result
     }
 
     /// The stage to blame for what concerns the whole task.
@@ -192,7 +204,7 @@ impl Stages for Task {
     }
 
     fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
-        self.take_share(legacy, state)
+        self.in_interpreter(Occasion::Upgrade, |task| task.take_share(legacy, state))
     }
 
     fn awaits_answers(&self) -> bool {
@@ -277,6 +289,10 @@ impl Stages for Task {
     }
 
     fn run(&mut self, mut input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure> {
+        if self.interpreter.is_some() {
+            let occasion = Occasion::Step { clock_us: input.clock_us };
+            return self.in_interpreter(occasion, |task| task.run(input, state, output));
+        }
         self.with_schemas(|schemas| schemas.learn(&mut input.answers))?;
         self.keys.clear();
         output.witnesses.clear();

@@ -6,7 +6,7 @@ use tarn_protocol::{VertexId, Watermark};
 use tarn_runtime::program::Share;
 
 /// A step's input. A source task reads one partition, whose number is its index.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct Inbox {
     /// Each [packed](tarn_connectors::local::packed), with its offset.
     pub messages: Vec<(u64, Vec<u8>)>,

@@ -1,6 +1,7 @@
 //! Runs a job inside a test: no servers, a clock that the test moves, and crashes on demand.
 
 mod inputs;
+mod recording;
 mod replica;
 mod restart;
 

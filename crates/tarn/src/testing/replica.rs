@@ -3,6 +3,7 @@
 use super::inputs::Inbox;
 use crate::Error;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -22,7 +23,9 @@ pub(super) struct Replicated {
     changes: Vec<Bytes>,
     memo: Vec<u8>,
     /// The steps since the last cut, each with its output.
-    log: Vec<(Logged, StepOutput)>,
+    log: Vec<(Logged, Output)>,
+    /// The logs that cuts have ended, if it is recording.
+    earlier: Option<Vec<Span>>,
     has_stepped: bool,
     /// That of its last step.
     clock_us: u64,
@@ -48,6 +51,30 @@ struct Primary {
     told: (Option<Share>, Watermark),
 }
 
+/// A task's cuts, and its steps after each.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Recording {
+    changes: Vec<Bytes>,
+    spans: Vec<Span>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Span {
+    /// How many of the changes make the state that it starts from.
+    change_count: usize,
+    memo: Vec<u8>,
+    log: Vec<(Logged, Output)>,
+}
+
+/// What a replay of a step must give again.
+#[derive(Clone, Serialize, Deserialize)]
+struct Output {
+    channels: Vec<Vec<u8>>,
+    sink: Vec<u8>,
+    witnesses: Vec<u8>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 struct Logged {
     clock_us: u64,
     seed: u64,
@@ -72,6 +99,7 @@ impl Replicated {
             changes: Vec::new(),
             memo: Vec::new(),
             log: Vec::new(),
+            earlier: None,
             has_stepped: false,
             clock_us: 0,
         })
@@ -150,7 +178,27 @@ impl Replicated {
         std::mem::take(&mut self.primary.busy)
     }
 
+    pub fn start_recording(&mut self) {
+        self.earlier.get_or_insert_default();
+    }
+
+    pub fn recording(&self) -> Recording {
+        let spans = self.earlier.iter().flatten().cloned().chain([self.span()]).collect();
+        Recording { changes: self.changes.clone(), spans }
+    }
+
+    pub fn check_recording(&mut self, Recording { changes, spans }: Recording) -> Result<(), Error> {
+        let mut spans = spans.iter().rev().filter(|span| !span.log.is_empty());
+        spans.try_for_each(|span| self.recipe.replay(&changes[..span.change_count], &span.memo, &span.log).map(drop))
+    }
+
+    fn span(&self) -> Span {
+        Span { change_count: self.changes.len(), memo: self.memo.clone(), log: self.log.clone() }
+    }
+
     pub fn cut(&mut self) -> Result<usize, Error> {
+        let ended = self.earlier.is_some().then(|| self.span());
+        self.earlier.iter_mut().zip(ended).for_each(|(earlier, ended)| earlier.push(ended));
         let Primary { stages, state, .. } = &mut self.primary;
         self.memo = stages.cut(state)?;
         state.end_step();
@@ -173,10 +221,16 @@ impl Replicated {
     }
 
     fn replay(&mut self) -> Result<Primary, Error> {
-        let mut successor = self.recipe.promote(&self.changes, &self.memo)?;
-        for (step, original) in &self.log {
+        self.recipe.replay(&self.changes, &self.memo, &self.log)
+    }
+}
+
+impl Recipe {
+    fn replay(&mut self, changes: &[Bytes], memo: &[u8], log: &[(Logged, Output)]) -> Result<Primary, Error> {
+        let mut successor = self.promote(changes, memo)?;
+        for (step, original) in log {
             let replayed = successor.run(step)?;
-            let stages = &self.recipe.setting.plan.vertices[self.recipe.setting.vertex.0].stages;
+            let stages = &self.setting.plan.vertices[self.setting.vertex.0].stages;
             let witness = replayed.witnesses.iter().zip(&original.witnesses).position(|(now, then)| now != then);
             let witness = witness.map(|byte| byte * stages.len() / original.witnesses.len());
             if witness.is_some() || (&replayed.channels, &replayed.sink) != (&original.channels, &original.sink) {
@@ -190,9 +244,7 @@ impl Replicated {
         }
         Ok(successor)
     }
-}
 
-impl Recipe {
     /// Makes a standby out of `changes`, and a primary out of that.
     fn promote(&mut self, changes: &[Bytes], memo: &[u8]) -> Result<Primary, Error> {
         self.incarnation += 1;
@@ -214,7 +266,7 @@ impl Recipe {
 }
 
 impl Primary {
-    fn run(&mut self, step: &Logged) -> Result<StepOutput, Error> {
+    fn run(&mut self, step: &Logged) -> Result<Output, Error> {
         let Logged { clock_us, seed, ref answers, ref inbox } = *step;
         let messages = inbox.messages.iter().map(|(offset, raw)| Fetched {
             is_truncated: false,
@@ -242,11 +294,6 @@ impl Primary {
         self.state.end_step();
         self.state.maintain()?;
         let StepOutput { channels, sink, witnesses, .. } = &self.output;
-        Ok(StepOutput {
-            channels: channels.clone(),
-            sink: sink.clone(),
-            witnesses: witnesses.clone(),
-            ..StepOutput::default()
-        })
+        Ok(Output { channels: channels.clone(), sink: sink.clone(), witnesses: witnesses.clone() })
     }
 }

@@ -1,0 +1,193 @@
+//! How Python values become bytes between stages and in state.
+//!
+//! The bytes name their types, so a value comes back exactly as it went, with no type hint: `3` stays `3` and a tuple a
+//! tuple. Equal values give equal bytes, and decoding makes objects only of classes that the process already has.
+
+use crate::classes::Class;
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+
+const NONE: u8 = 0;
+const FALSE: u8 = 1;
+const TRUE: u8 = 2;
+const NATURAL: u8 = 3;
+const NEGATIVE: u8 = 4;
+/// Any other integer, in hexadecimal.
+const HUGE: u8 = 5;
+const FLOAT: u8 = 6;
+const TEXT: u8 = 7;
+const BYTES: u8 = 8;
+const LIST: u8 = 9;
+const TUPLE: u8 = 10;
+const DICT: u8 = 11;
+const OBJECT: u8 = 12;
+
+/// Keeps a value that contains itself from overflowing the stack.
+const DEPTH_MAX: usize = 100;
+
+pub fn encode(value: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(128);
+    put(value, &mut bytes, 0).map(|()| bytes)
+}
+
+pub fn decode<'py>(py: Python<'py>, bytes: &[u8]) -> PyResult<Bound<'py, PyAny>> {
+    Decoder { py, bytes, is_migrating: false }.take()
+}
+
+/// Decodes what an earlier version of the job stored.
+pub fn decode_old<'py>(py: Python<'py>, bytes: &[u8]) -> PyResult<Bound<'py, PyAny>> {
+    Decoder { py, bytes, is_migrating: true }.take()
+}
+
+fn put(value: &Bound<'_, PyAny>, bytes: &mut Vec<u8>, depth: usize) -> PyResult<()> {
+    if depth > DEPTH_MAX {
+        return Err(PyTypeError::new_err(format!("a value is nested more than {DEPTH_MAX} deep, or contains itself")));
+    }
+    if value.is_exact_instance_of::<PyInt>() {
+        if let Ok(number) = value.extract::<u64>() {
+            put_head(NATURAL, number, bytes);
+        } else if let Ok(number) = value.extract::<i64>() {
+            put_head(NEGATIVE, !number as u64, bytes);
+        } else {
+            put_field(HUGE, value.call_method1("__format__", ("x",))?.extract::<&str>()?.as_bytes(), bytes);
+        }
+    } else if let Ok(text) = value.cast_exact::<PyString>() {
+        put_field(TEXT, text.to_str()?.as_bytes(), bytes);
+    } else if let Ok(number) = value.cast_exact::<PyFloat>() {
+        bytes.push(FLOAT);
+        bytes.extend(number.value().to_le_bytes());
+    } else if value.is_none() {
+        bytes.push(NONE);
+    } else if let Ok(truth) = value.cast_exact::<PyBool>() {
+        bytes.push(if truth.is_true() { TRUE } else { FALSE });
+    } else if let Ok(list) = value.cast_exact::<PyList>() {
+        put_head(LIST, list.len() as u64, bytes);
+        list.iter().try_for_each(|item| put(&item, bytes, depth + 1))?;
+    } else if let Ok(tuple) = value.cast_exact::<PyTuple>() {
+        put_head(TUPLE, tuple.len() as u64, bytes);
+        tuple.iter_borrowed().try_for_each(|item| put(&item, bytes, depth + 1))?;
+    } else if let Ok(raw) = value.cast_exact::<PyBytes>() {
+        put_field(BYTES, raw.as_bytes(), bytes);
+    } else if let Ok(dict) = value.cast_exact::<PyDict>() {
+        put_head(DICT, dict.len() as u64, bytes);
+        dict.iter()
+            .try_for_each(|(key, item)| put(&key, bytes, depth + 1).and_then(|()| put(&item, bytes, depth + 1)))?;
+    } else {
+        put_object(value, bytes, depth)?;
+    }
+    Ok(())
+}
+
+fn put_object(object: &Bound<'_, PyAny>, bytes: &mut Vec<u8>, depth: usize) -> PyResult<()> {
+    let (py, class) = (object.py(), Class::of(object)?);
+    let Some(dump) = &class.dump else {
+        put_head(OBJECT, class.fields.len() as u64, bytes);
+        bytes.extend(class.id.to_le_bytes());
+        return class.fields.iter().try_for_each(|field| put(&object.getattr(field)?, bytes, depth + 1));
+    };
+    let dumped = dump.bind(py).call1((object,))?;
+    if class.build.is_none() {
+        return put(&dumped, bytes, depth + 1);
+    }
+    let parts = dumped.cast::<PyTuple>()?;
+    put_head(OBJECT, parts.len() as u64, bytes);
+    bytes.extend(class.id.to_le_bytes());
+    parts.iter().try_for_each(|part| put(&part, bytes, depth + 1))
+}
+
+/// A tag, and a number with seven bits to a byte.
+#[inline]
+fn put_head(tag: u8, mut number: u64, bytes: &mut Vec<u8>) {
+    bytes.push(tag);
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
+}
+
+fn put_field(tag: u8, field: &[u8], bytes: &mut Vec<u8>) {
+    put_head(tag, field.len() as u64, bytes);
+    bytes.extend_from_slice(field);
+}
+
+struct Decoder<'py, 'a> {
+    py: Python<'py>,
+    bytes: &'a [u8],
+    is_migrating: bool,
+}
+
+impl<'py, 'a> Decoder<'py, 'a> {
+    fn take(&mut self) -> PyResult<Bound<'py, PyAny>> {
+        let py = self.py;
+        Ok(match *self.bytes.split_off_first().ok_or_else(damaged)? {
+            NONE => py.None().into_bound(py),
+            tag @ (FALSE | TRUE) => PyBool::new(py, tag == TRUE).to_owned().into_any(),
+            NATURAL => self.number()?.into_pyobject(py)?.into_any(),
+            NEGATIVE => (!(self.number()? as i64)).into_pyobject(py)?.into_any(),
+            HUGE => py.get_type::<PyInt>().call1((self.text()?, 16))?,
+            FLOAT => PyFloat::new(py, f64::from_bits(self.word()?)).into_any(),
+            TEXT => self.text()?.into_any(),
+            BYTES => PyBytes::new(py, self.field()?).into_any(),
+            LIST => PyList::new(py, self.length().and_then(|count| self.several(count))?)?.into_any(),
+            TUPLE => PyTuple::new(py, self.length().and_then(|count| self.several(count))?)?.into_any(),
+            DICT => {
+                let dict = PyDict::new(py);
+                (0..self.length()?).try_for_each(|_| dict.set_item(self.take()?, self.take()?))?;
+                dict.into_any()
+            }
+            OBJECT => {
+                let count = self.length()?;
+                let class = Class::with_id(py, self.word()?, self.is_migrating)?;
+                class.build.as_ref().ok_or_else(damaged)?.bind(py).call1(PyTuple::new(py, self.several(count)?)?)?
+            }
+            _ => return Err(damaged()),
+        })
+    }
+
+    fn several(&mut self, count: usize) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        let mut items = Vec::with_capacity(count);
+        for _ in 0..count {
+            items.push(self.take()?);
+        }
+        Ok(items)
+    }
+
+    #[inline]
+    fn number(&mut self) -> PyResult<u64> {
+        let mut number = 0;
+        for shift in (0..u64::BITS).step_by(7) {
+            let byte = *self.bytes.split_off_first().ok_or_else(damaged)?;
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(number);
+            }
+        }
+        Err(damaged())
+    }
+
+    /// Whatever it counts takes a byte or more each, so a length that lies is found before anything is allocated.
+    fn length(&mut self) -> PyResult<usize> {
+        usize::try_from(self.number()?).ok().filter(|length| *length <= self.bytes.len()).ok_or_else(damaged)
+    }
+
+    fn word(&mut self) -> PyResult<u64> {
+        let word = self.bytes.split_off(..size_of::<u64>()).and_then(<[u8]>::first_chunk).ok_or_else(damaged)?;
+        Ok(u64::from_le_bytes(*word))
+    }
+
+    fn field(&mut self) -> PyResult<&'a [u8]> {
+        let length = self.length()?;
+        self.bytes.split_off(..length).ok_or_else(damaged)
+    }
+
+    fn text(&mut self) -> PyResult<Bound<'py, PyString>> {
+        PyString::from_bytes(self.py, self.field()?)
+    }
+}
+
+#[cold]
+fn damaged() -> PyErr {
+    PyValueError::new_err("stored bytes are no Python value; were they written by a job in another language?")
+}

@@ -1,0 +1,143 @@
+//! A key's collections, and broadcast state, for the call that is under way.
+
+use crate::context::Access;
+use crate::keys::{self, Key};
+use crate::record::{Encoded, Record};
+use pyo3::prelude::*;
+use std::time::Duration;
+use tarn::StateContext;
+use tarn::collections::{Declared, ListState, MapState, ValueState};
+
+type Object<'py> = Bound<'py, PyAny>;
+
+/// The name and time to live of a value, a list or a map.
+#[pyclass(frozen)]
+pub struct Collection {
+    name: &'static str,
+    time_to_live: Option<Duration>,
+}
+
+fn in_state<T>(work: impl FnOnce(&mut StateContext<'_, Key>) -> T) -> PyResult<T> {
+    Access::require("a stage with state has collections", |access| access.state().map(work))
+}
+
+fn opened<'py>(py: Python<'py>, value: &Encoded) -> PyResult<Object<'py>> {
+    crate::codec::decode(py, &value.0)
+}
+
+/// In a list, since the value may itself be `None`.
+fn found(py: Python<'_>, values: impl IntoIterator<Item = Encoded>) -> PyResult<Vec<Object<'_>>> {
+    values.into_iter().map(|value| opened(py, &value)).collect()
+}
+
+impl Collection {
+    fn declared<C>(&self) -> Declared<C> {
+        let declared = Declared::new(self.name);
+        self.time_to_live.map_or(declared, |time| declared.time_to_live(time))
+    }
+
+    fn value(&self) -> ValueState<Encoded> {
+        self.declared()
+    }
+
+    fn list(&self) -> ListState<Encoded> {
+        self.declared()
+    }
+
+    fn map(&self) -> MapState<Encoded, Encoded> {
+        self.declared()
+    }
+
+    pub fn show_in(&self, kind: &str, stream: tarn::Stream<Record, Key>) -> tarn::Stream<Record, Key> {
+        match kind {
+            "value" => stream.queryable(self.value()),
+            "list" => stream.queryable(self.list()),
+            _ => stream.queryable(self.map()),
+        }
+    }
+}
+
+#[pymethods]
+impl Collection {
+    /// The package makes one for each name and time, so few names are leaked.
+    #[new]
+    fn new(name: String, time_to_live: Option<Duration>) -> Collection {
+        Collection { name: name.leak(), time_to_live }
+    }
+
+    fn value_get<'py>(&self, py: Python<'py>) -> PyResult<Vec<Object<'py>>> {
+        found(py, in_state(|cx| cx.value(self.value()).get())?)
+    }
+
+    fn value_set(&self, value: Object<'_>) -> PyResult<()> {
+        Encoded::of(&value).and_then(|value| in_state(|cx| cx.value(self.value()).set(&value)))
+    }
+
+    fn value_clear(&self) -> PyResult<()> {
+        in_state(|cx| cx.value(self.value()).clear())
+    }
+
+    fn list_push(&self, value: Object<'_>) -> PyResult<()> {
+        Encoded::of(&value).and_then(|value| in_state(|cx| cx.list(self.list()).push(&value)))
+    }
+
+    fn list_pop_front<'py>(&self, py: Python<'py>) -> PyResult<Vec<Object<'py>>> {
+        found(py, in_state(|cx| cx.list(self.list()).pop_front())?)
+    }
+
+    fn list_items<'py>(&self, py: Python<'py>, most: usize) -> PyResult<Vec<Object<'py>>> {
+        found(py, in_state(|cx| Vec::from_iter(cx.list(self.list()).iter().take(most)))?)
+    }
+
+    fn list_len(&self) -> PyResult<usize> {
+        in_state(|cx| cx.list(self.list()).len())
+    }
+
+    fn list_clear(&self) -> PyResult<()> {
+        in_state(|cx| cx.list(self.list()).clear())
+    }
+
+    fn map_get<'py>(&self, key: Object<'py>) -> PyResult<Vec<Object<'py>>> {
+        let encoded = Encoded::of(&key)?;
+        found(key.py(), in_state(|cx| cx.map(self.map()).get(&encoded))?)
+    }
+
+    fn map_insert(&self, key: Object<'_>, value: Object<'_>) -> PyResult<()> {
+        let (key, value) = (Encoded::of(&key)?, Encoded::of(&value)?);
+        in_state(|cx| cx.map(self.map()).insert(&key, &value))
+    }
+
+    fn map_remove(&self, key: Object<'_>) -> PyResult<bool> {
+        Encoded::of(&key).and_then(|key| in_state(|cx| cx.map(self.map()).remove(&key).is_some()))
+    }
+
+    fn map_keys<'py>(&self, py: Python<'py>) -> PyResult<Vec<Object<'py>>> {
+        found(py, in_state(|cx| Vec::from_iter(cx.map(self.map()).iter().map(|(key, _)| key)))?)
+    }
+
+    fn map_len(&self) -> PyResult<usize> {
+        in_state(|cx| cx.map(self.map()).len())
+    }
+
+    fn map_clear(&self) -> PyResult<()> {
+        in_state(|cx| cx.map(self.map()).clear())
+    }
+}
+
+fn in_broadcast<T>(work: impl FnOnce(&crate::context::BroadcastMap) -> T) -> PyResult<T> {
+    Access::require("the stage that was given broadcast state may read it", |access| match access {
+        Access::State(_, map) => map.map(work),
+        _ => None,
+    })
+}
+
+#[pyfunction]
+pub fn broadcast_get(key: Object<'_>) -> PyResult<Vec<Object<'_>>> {
+    let encoded = keys::encode(&key)?;
+    found(key.py(), in_broadcast(|map| map.get(&encoded).cloned())?)
+}
+
+#[pyfunction]
+pub fn broadcast_keys(py: Python<'_>) -> PyResult<Vec<Object<'_>>> {
+    in_broadcast(|map| Vec::from_iter(map.keys().cloned()))?.iter().map(|key| keys::decode(py, key)).collect()
+}

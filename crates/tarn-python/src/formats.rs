@@ -1,0 +1,281 @@
+//! Formats. The engine handles keys, headers, tombstones and schema registries, and Python turns payloads into objects.
+
+use crate::function::{Function, OrFail, python};
+use crate::record::Record;
+use crate::{helper, keys};
+use bytes::{Buf, BufMut};
+use prost::DecodeError;
+use prost::encoding::{DecodeContext, WireType};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use pyo3::types::PyBytes;
+use std::sync::Arc;
+use tarn::Error;
+use tarn::format::{
+    Avro, Changelog, Decode, Draft, Encode, Envelope, Header, Message, Protobuf, ProtobufWriter, Rejected,
+    SchemaRegistry, Schemas, WithMetadata,
+};
+
+type Object = Py<PyAny>;
+
+pub fn invalid(error: impl ToString) -> PyErr {
+    PyValueError::new_err(error.to_string())
+}
+
+#[pyclass(frozen)]
+pub struct Registry(SchemaRegistry);
+
+#[pymethods]
+impl Registry {
+    #[new]
+    fn new(
+        urls: Option<&str>,
+        basic_auth: Option<(String, String)>,
+        trust: Option<&[u8]>,
+        client_certificate: Option<&[u8]>,
+        auto_register: bool,
+        reject_ids: Vec<u32>,
+    ) -> PyResult<Registry> {
+        let registry = urls.map_or_else(SchemaRegistry::from_env, SchemaRegistry::new).map_err(invalid)?;
+        let registry = basic_auth.iter().fold(registry, |it, (user, password)| it.basic_auth(user, password));
+        let registry = trust.into_iter().try_fold(registry, SchemaRegistry::trust).map_err(invalid)?;
+        let registry =
+            client_certificate.into_iter().try_fold(registry, SchemaRegistry::client_certificate).map_err(invalid)?;
+        Ok(Registry(reject_ids.into_iter().fold(registry, SchemaRegistry::reject_id).auto_register(auto_register)))
+    }
+}
+
+#[pyclass(frozen)]
+#[derive(Clone)]
+pub struct Format(Arc<Kind>);
+
+/// Each function decodes a payload for a source, or encodes one for a sink.
+enum Kind {
+    Plain(Arc<Object>),
+
+    Avro(Avro, Arc<Object>),
+    ProtobufReader(Arc<Object>),
+    ProtobufWriter(ProtobufWriter, Arc<Object>),
+    /// With the class `Envelope`.
+    WithMetadata(WithMetadata<Format>, Arc<Object>),
+    Changelog(Changelog<Format, Format>),
+}
+
+impl From<Kind> for Format {
+    fn from(kind: Kind) -> Format {
+        Format(Arc::new(kind))
+    }
+}
+
+#[pymethods]
+impl Format {
+    #[staticmethod]
+    fn plain(function: Object) -> Format {
+        Kind::Plain(function.into()).into()
+    }
+
+    /// For a source, `codec` is a dictionary of decoders by schema id, with a method `learn` that adds one.
+    #[staticmethod]
+    fn avro(registry: &Registry, schema: &str, subject: Option<&str>, codec: Object) -> PyResult<Format> {
+        let avro = subject.into_iter().fold(Avro::new(&registry.0, schema).map_err(invalid)?, Avro::subject);
+        Ok(Kind::Avro(avro, codec.into()).into())
+    }
+
+    #[staticmethod]
+    fn protobuf_reader(function: Object) -> Format {
+        Kind::ProtobufReader(function.into()).into()
+    }
+
+    #[staticmethod]
+    fn protobuf_writer(
+        registry: &Registry,
+        schema: &str,
+        name: &str,
+        subject: Option<&str>,
+        references: Vec<(String, String, i32)>,
+        function: Object,
+    ) -> PyResult<Format> {
+        let writer = Protobuf::writer(&registry.0, schema, name).map_err(invalid)?;
+        let writer = subject.into_iter().fold(writer, ProtobufWriter::subject);
+        let writer =
+            references.iter().fold(writer, |it, (import, subject, version)| it.reference(import, subject, *version));
+        Ok(Kind::ProtobufWriter(writer, function.into()).into())
+    }
+
+    #[staticmethod]
+    fn with_metadata(values: &Format, envelope: Object) -> Format {
+        Kind::WithMetadata(WithMetadata(values.clone()), envelope.into()).into()
+    }
+
+    #[staticmethod]
+    fn changelog(keys: &Format, values: &Format) -> Format {
+        Kind::Changelog(Changelog(keys.clone(), values.clone())).into()
+    }
+}
+
+fn headers_of(headers: Vec<Header>) -> Vec<(String, Option<Vec<u8>>)> {
+    headers.into_iter().map(|header| (header.name, header.value)).collect()
+}
+
+impl Decode<Object> for Format {
+    fn decode(&self, message: Message<'_>) -> Result<Object, Error> {
+        python(|py| {
+            let decoded = match &*self.0 {
+                Kind::Plain(decode) => decode.call1(py, (message.payload()?,)),
+                Kind::Avro(avro, decoders) => {
+                    let ((id, datum), decoders) = (avro.split(message)?, decoders.bind(py));
+                    let decode =
+                        decoders.get_item(id).or_else(|_| decoders.call_method1("learn", (id, avro.writer_schema(id))));
+                    decode.and_then(|decode| decode.call1((datum,))).map(Bound::unbind)
+                }
+                Kind::ProtobufReader(decode) | Kind::ProtobufWriter(_, decode) => {
+                    let Payload(payload) = Protobuf.decode(message)?;
+                    decode.call1(py, (payload,))
+                }
+                Kind::WithMetadata(format, class) => {
+                    let Envelope::<Object> { key, value, headers, timestamp_ms, partition, offset } =
+                        format.decode(message)?;
+                    class.call1(py, (key, value, headers_of(headers), timestamp_ms, partition, offset))
+                }
+                Kind::Changelog(format) => {
+                    let change: (Object, Option<Object>) = format.decode(message)?;
+                    change.into_pyobject(py).map(|pair| pair.into_any().unbind())
+                }
+            };
+            decoded.or_reason(py)
+        })
+    }
+
+    fn for_task(&self, schemas: &mut Schemas) -> Option<Format> {
+        let kind = match &*self.0 {
+            Kind::Avro(avro, codec) => Kind::Avro(Decode::<()>::for_task(avro, schemas)?, codec.clone()),
+            Kind::WithMetadata(format, class) => {
+                Kind::WithMetadata(Decode::<Envelope<Object>>::for_task(format, schemas)?, class.clone())
+            }
+            Kind::Changelog(format) => Kind::Changelog(Decode::<(Object, Option<Object>)>::for_task(format, schemas)?),
+            Kind::Plain(_) | Kind::ProtobufReader(_) | Kind::ProtobufWriter(..) => return None,
+        };
+        Some(kind.into())
+    }
+}
+
+/// What a sink needs of an `Envelope`.
+#[derive(FromPyObject)]
+struct Outgoing {
+    key: Option<PyBackedBytes>,
+    value: Option<Object>,
+    headers: Vec<(String, Option<PyBackedBytes>)>,
+}
+
+impl Encode<Object> for Format {
+    fn encode(&self, record: &Object, draft: &mut Draft) -> Result<(), Error> {
+        python(|py| {
+            let append = |encode: &Object, bytes: &mut Vec<u8>| {
+                let payload = encode.bind(py).call1((record,));
+                payload
+                    .and_then(|payload| Ok(bytes.extend_from_slice(payload.cast::<PyBytes>()?.as_bytes())))
+                    .or_reason(py)
+            };
+            match &*self.0 {
+                Kind::Plain(encode) => append(encode, draft.value()),
+                Kind::Avro(avro, encode) => avro.put_header(draft).and_then(|()| append(encode, draft.value())),
+                Kind::ProtobufWriter(writer, encode) => {
+                    let mut payload = Payload::default();
+                    append(encode, &mut payload.0).and_then(|()| writer.encode(&payload, draft))
+                }
+                Kind::WithMetadata(format, _) => {
+                    let Outgoing { key, value, headers } = record.extract(py).or_reason(py)?;
+                    let headers =
+                        headers.into_iter().map(|(name, value)| Header { name, value: value.map(|it| it.to_vec()) });
+                    let key = key.map(|key| key.to_vec());
+                    format.encode(&Envelope { key, headers: headers.collect(), ..Envelope::new([], value) }, draft)
+                }
+                Kind::ProtobufReader(_) | Kind::Changelog(_) => Err("its format is only for sources".into()),
+            }
+        })
+    }
+
+    fn for_task(&self, stream: &str, schemas: &mut Schemas) -> Option<Format> {
+        let kind = match &*self.0 {
+            Kind::Avro(avro, encode) => Kind::Avro(Encode::<()>::for_task(avro, stream, schemas)?, encode.clone()),
+            Kind::ProtobufWriter(writer, encode) => {
+                Kind::ProtobufWriter(Encode::<Payload>::for_task(writer, stream, schemas)?, encode.clone())
+            }
+            Kind::WithMetadata(format, class) => {
+                Kind::WithMetadata(Encode::<Envelope<Object>>::for_task(format, stream, schemas)?, class.clone())
+            }
+            Kind::Plain(_) | Kind::ProtobufReader(_) | Kind::Changelog(_) => return None,
+        };
+        Some(kind.into())
+    }
+}
+
+/// A source's format, and what gives a record's event time.
+pub struct Reading(pub Format, pub Option<Arc<Function>>);
+
+impl Decode<Record> for Reading {
+    fn decode(&self, message: Message<'_>) -> Result<Record, Error> {
+        python(|py| {
+            let value = Decode::<Object>::decode(&self.0, message)?.into_bound(py);
+            let time_us = self.1.as_ref().map_or(Ok(0), |time_of| time_of.call(py, &[&value]).extract());
+            time_us.and_then(|time_us| Record::new(time_us, value)).or_reason(py)
+        })
+    }
+
+    fn for_task(&self, schemas: &mut Schemas) -> Option<Reading> {
+        Some(Reading(Decode::<Object>::for_task(&self.0, schemas)?, self.1.clone()))
+    }
+}
+
+pub struct Writing(pub Format);
+
+impl Encode<Record> for Writing {
+    fn encode(&self, record: &Record, draft: &mut Draft) -> Result<(), Error> {
+        python(|py| {
+            if let Some(key) = keys::in_message(py, draft.message().key.unwrap_or_default()).or_reason(py)? {
+                draft.set_key(Some(&key));
+            }
+            self.0.encode(&record.peek(py).unbind(), draft)
+        })
+    }
+
+    fn for_task(&self, stream: &str, schemas: &mut Schemas) -> Option<Writing> {
+        Encode::<Object>::for_task(&self.0, stream, schemas).map(Writing)
+    }
+}
+
+pub fn record_of_reject(Rejected { message, reason }: Rejected) -> Record {
+    python(|py| {
+        let value = (!message.is_tombstone).then_some(message.value);
+        let fields = (message.key, value, headers_of(message.headers), message.timestamp_ms, reason);
+        helper(py, "tarn.records", "Rejected").and_then(|class| Record::new(0, class.call1(fields)?)).or_fail(py)
+    })
+}
+
+/// A Protobuf message that only Python looks into.
+#[derive(Default)]
+struct Payload(Vec<u8>);
+
+impl prost::Message for Payload {
+    fn encode_raw(&self, bytes: &mut impl BufMut) {
+        bytes.put_slice(&self.0);
+    }
+
+    fn merge(&mut self, bytes: impl Buf) -> Result<(), DecodeError> {
+        self.0.put(bytes);
+        Ok(())
+    }
+
+    fn merge_field(&mut self, _: u32, _: WireType, _: &mut impl Buf, _: DecodeContext) -> Result<(), DecodeError> {
+        unreachable!("`merge` takes the whole message")
+    }
+
+    fn encoded_len(&self) -> usize {
+        self.0.len()
+    }
+
+    fn clear(&mut self) {
+        self.0.clear();
+    }
+}

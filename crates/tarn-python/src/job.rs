@@ -1,0 +1,152 @@
+//! Describing a job, and running it as one of its processes.
+
+use crate::classes::Class;
+use crate::formats::{Format, Reading, invalid, record_of_reject};
+use crate::function::{Function, OrFail, python};
+use crate::record::{Encoded, Initial};
+use crate::stream::Stream;
+use crate::{codec, context, keys};
+use clap::Parser;
+use pyo3::exceptions::PyException;
+use pyo3::prelude::*;
+use serde_json::value::RawValue;
+use std::ffi::{OsStr, OsString};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+use tarn::interpreter::{Interpreter, Occasion};
+use tarn::{OAuthToken, Watermarks};
+use tarn_runtime::{Arguments, Command, REFUSED_EXIT_CODE};
+
+pyo3::create_exception!(tarn, PlanError, PyException, "What is wrong with the description of a job.");
+
+/// A Tarn job. To run it on this machine: tarn run -- python SCRIPT [job's arguments]
+#[derive(Parser)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+}
+
+struct CPython {
+    /// Gives the key, and its JSON, for a stage's name and the JSON that an operator gave.
+    parse_key: Py<PyAny>,
+}
+
+impl Interpreter for CPython {
+    fn enter(&self, occasion: Occasion, work: &mut dyn FnMut()) {
+        python(|_| context::during(Some(occasion), work));
+    }
+
+    fn parse_key(&self, stage: &str, given: &RawValue) -> Result<(Vec<u8>, Box<RawValue>), String> {
+        let parse = |py: Python<'_>| -> PyResult<_> {
+            let (key, json): (Bound<'_, PyAny>, String) =
+                self.parse_key.bind(py).call1((stage, given.get()))?.extract()?;
+            Ok((keys::encode(&key)?, RawValue::from_string(json).map_err(invalid)?))
+        };
+        python(|py| parse(py).map_err(|error| error.to_string()))
+    }
+}
+
+#[pyclass(unsendable)]
+pub struct Job(tarn::Job);
+
+impl Job {
+    pub fn take(&mut self) -> tarn::Job {
+        std::mem::replace(&mut self.0, tarn::Job::new(""))
+    }
+}
+
+#[pymethods]
+impl Job {
+    #[new]
+    fn new(name: &str, version: u32, dead_letters: Option<&str>, parse_key: Py<PyAny>) -> Job {
+        Class::forget_ids();
+        let job = tarn::Job::new(name);
+        job.interpreter(CPython { parse_key });
+        job.version(version);
+        dead_letters.into_iter().for_each(|stream| job.dead_letters(stream));
+        Job(job)
+    }
+
+    fn source(&self, name: &str, stream: &str, format: &Format) -> Stream {
+        self.0.source(name, stream, Reading(format.clone(), None)).into()
+    }
+
+    fn source_with_rejects(&self, name: &str, stream: &str, format: &Format) -> (Stream, Stream) {
+        let (records, rejects) = self.0.source_with_rejects(name, stream, Reading(format.clone(), None));
+        (records.into(), rejects.convert(record_of_reject).into())
+    }
+
+    fn timed_source(
+        &self,
+        name: &str,
+        stream: &str,
+        format: &Format,
+        time_of: Function,
+        lag: Duration,
+        idle_after: Option<Duration>,
+    ) -> Stream {
+        let watermarks = idle_after.into_iter().fold(Watermarks::lagging(lag), Watermarks::idle_after);
+        self.0.timed_source(name, stream, Reading(format.clone(), Some(Arc::new(time_of))), watermarks).into()
+    }
+
+    fn starting_offsets(&self, stage: &str, offsets: &str) -> PyResult<()> {
+        offsets.parse().map(|offsets| self.0.starting_offsets(stage, offsets)).map_err(invalid)
+    }
+
+    fn migrate(&self, stage: &str, since: u32, convert: Function, initial: Bound<'_, PyAny>) -> PyResult<()> {
+        let initial = Initial::new(&initial)?;
+        self.0.migrate(stage, since, move |old: bytes::Bytes| {
+            let mut new = Encoded::default();
+            if !old.is_empty() {
+                python(|py| {
+                    initial.store(&convert.call(py, &[&codec::decode_old(py, &old).or_fail_job(py)]), &mut new)
+                });
+            }
+            new
+        });
+        Ok(())
+    }
+
+    fn discard(&self, stage: &str, since: u32) {
+        self.0.discard(stage, since);
+    }
+
+    /// `provider` gives a token, and when it expires in seconds since 1970.
+    fn kafka_oauth_tokens(&self, provider: Py<PyAny>) {
+        let provider = Arc::new(provider);
+        self.0.kafka_oauth_tokens(move || {
+            let provider = provider.clone();
+            let provide = move || {
+                python(|py| {
+                    provider.call0(py).and_then(|token| token.extract(py)).map_err(|error: PyErr| error.to_string())
+                })
+            };
+            async {
+                let (value, expiry_s): (String, Option<f64>) = tokio::task::spawn_blocking(provide).await??;
+                let since_1970 = expiry_s.map(Duration::try_from_secs_f64).transpose()?;
+                Ok(OAuthToken { value, expires_at: since_1970.map(|time| UNIX_EPOCH + time) })
+            }
+        });
+    }
+
+    /// Is the process that `words` ask for, and gives its exit code. All the job's processes must agree on `identity`.
+    /// `warm_up` is called only in a worker, before it joins.
+    fn run(
+        &mut self,
+        py: Python<'_>,
+        words: Vec<OsString>,
+        identity: Vec<(String, String)>,
+        warm_up: Py<PyAny>,
+    ) -> PyResult<u8> {
+        let CommandLine { command } = CommandLine::parse_from(words);
+        let program = self.take().build().map_err(|error| PlanError::new_err(error.to_string()))?;
+        let mut arguments = Arguments::default();
+        identity.into_iter().for_each(|(name, value)| arguments.add(name, [OsStr::new(&value)]));
+        if let Command::Worker(_) = command {
+            warm_up.call0(py)?;
+        }
+        let code = py.detach(|| tarn_runtime::run(command, program, arguments));
+        Ok([0, REFUSED_EXIT_CODE].into_iter().find(|known| ExitCode::from(*known) == code).unwrap_or(1))
+    }
+}

@@ -1,0 +1,103 @@
+//! The stages with a value for each key, and those that look records up in a changelog.
+
+use crate::context::Access;
+use crate::function::{Emitted, Function, OrFail, emitted, python};
+use crate::keys::{self, Key};
+use crate::record::{Encoded, Initial, Record};
+use crate::stream::{Keyed, Stream, any_key};
+use pyo3::exceptions::PyTypeError;
+use pyo3::prelude::*;
+use pyo3::types::PyTuple;
+use std::sync::Arc;
+use tarn::Timer;
+
+/// Calls a function with the record, if there is one, and the key's state, which it changes in place.
+fn update(
+    function: &Function,
+    record: Option<&Record>,
+    time_us: u64,
+    (initial, state): (&Initial, &mut Encoded),
+    access: Access,
+) -> Emitted {
+    python(|py| {
+        let value = initial.open(py, state);
+        let records = access.open(|| {
+            let result = match record {
+                Some(record) => function.call(py, &[&record.open(py), &value]),
+                None => function.call(py, &[&value]),
+            };
+            emitted(time_us, result).or_fail(py)
+        });
+        initial.store(&value, state);
+        records
+    })
+}
+
+pub fn process(
+    stream: Keyed,
+    name: &str,
+    initial: &Bound<'_, PyAny>,
+    on_record: Function,
+    on_timer: Option<Function>,
+) -> PyResult<Stream> {
+    let initial = Arc::new(Initial::new(initial)?);
+    let Some(on_timer) = on_timer else {
+        let stream = stream.process(name, move |record, state, cx| {
+            update(&on_record, Some(&record), record.time_us, (&initial, state), Access::State(cx, None))
+        });
+        return Ok(stream.into());
+    };
+    let for_timers = initial.clone();
+    let stream = stream.process_with_timers(
+        name,
+        move |record, state, cx| {
+            update(&on_record, Some(&record), record.time_us, (&initial, state), Access::Timers(cx))
+        },
+        move |state, cx| {
+            // The earliest time at which the output is not late for the stages after this.
+            let time_us = match cx.timer() {
+                Some(Timer::EventTime(due_us)) => due_us.saturating_sub(1),
+                _ => cx.watermark_us(),
+            };
+            update(&on_timer, None, time_us, (&for_timers, state), Access::Timers(cx))
+        },
+    );
+    Ok(stream.into())
+}
+
+pub fn process_with_broadcast(
+    stream: Keyed,
+    name: &str,
+    initial: &Bound<'_, PyAny>,
+    on_record: Function,
+    broadcast: &str,
+    changes: &Stream,
+) -> PyResult<Stream> {
+    let initial = Initial::new(initial)?;
+    let broadcast = any_key!(changes, it => it.convert(change).broadcast(broadcast));
+    let stream = stream.process_with_broadcast(name, broadcast, move |record, state, map, cx| {
+        update(&on_record, Some(&record), record.time_us, (&initial, state), Access::State(cx, Some(map)))
+    });
+    Ok(stream.into())
+}
+
+pub fn join_table(stream: Keyed, name: &str, table: &Stream, join: Function) -> Stream {
+    let join = move |record: Record, value: Option<&Encoded>| {
+        python(|py| {
+            let value = value.map_or_else(|| py.None().into_bound(py), |value| value.open(py));
+            Record::new(record.time_us, join.call(py, &[&record.open(py), &value])).or_fail(py)
+        })
+    };
+    any_key!(table, it => stream.join_table(name, it.convert(change), join).into())
+}
+
+/// A changelog's record: a key, and its new value or `None`.
+fn change(record: Record) -> (Key, Option<Encoded>) {
+    let split = |pair: Bound<'_, PyAny>| {
+        let no_pair = || PyTypeError::new_err("a changelog's records must be pairs of a key and its value, or None");
+        let (key, value): (Bound<'_, PyAny>, Option<Bound<'_, PyAny>>) =
+            pair.cast::<PyTuple>().map_err(|_| no_pair())?.extract()?;
+        Ok((keys::encode(&key)?, value.as_ref().map(Encoded::of).transpose()?))
+    };
+    python(|py| split(record.peek(py)).or_fail(py))
+}

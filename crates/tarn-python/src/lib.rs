@@ -1,0 +1,41 @@
+//! The engine as the Python module `tarn._native`. Jobs use the package in `python/tarn`, which wraps it.
+//!
+//! Every operator is the `tarn` crate's own, made with a closure that calls a Python function. Records and state are
+//! bytes between those calls, so each call gets its own copy, and sees exactly what a standby would see.
+#![cfg(feature = "python")]
+
+mod classes;
+mod codec;
+mod collections;
+mod context;
+mod formats;
+mod function;
+mod job;
+mod keyed;
+mod keys;
+mod lookups;
+mod record;
+mod stream;
+mod testing;
+mod timed;
+
+use pyo3::prelude::*;
+
+#[pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        collections::{Collection, broadcast_get, broadcast_keys},
+        context::{key, now_us, random_word, set_timer, suspend_checks, timer, watermark_us},
+        formats::{Format, Registry},
+        job::{Job, PlanError},
+        lookups::{Calls, HttpService},
+        stream::Stream,
+        testing::{JobFailed, TestRun},
+    };
+}
+
+/// Something that the package defines in Python.
+fn helper<'py>(py: Python<'py>, module: &str, name: &str) -> PyResult<Bound<'py, PyAny>> {
+    py.import(module)?.getattr(name)
+}

@@ -1,0 +1,128 @@
+//! Python values as the engine's operators hold them.
+
+use crate::function::{OrFail, python};
+use crate::{codec, context, helper};
+use pyo3::prelude::*;
+use serde::de::Error as _;
+use serde::ser::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
+use tarn::Timed;
+
+/// A value as [`codec`] encodes it. As state it is empty while the key's value is the default.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Encoded(pub Vec<u8>);
+
+impl Encoded {
+    pub fn of(value: &Bound<'_, PyAny>) -> PyResult<Encoded> {
+        codec::encode(value).map(Encoded)
+    }
+
+    /// Stops the job if it cannot be decoded, since no record is to blame for that.
+    pub fn open<'py>(&self, py: Python<'py>) -> Bound<'py, PyAny> {
+        codec::decode(py, &self.0).or_fail_job(py)
+    }
+
+    fn to_json(&self, py: Python<'_>) -> PyResult<String> {
+        match &self.0[..] {
+            [] => Ok("null".to_owned()),
+            bytes => helper(py, "tarn.formats", "_json_text")?.call1((codec::decode(py, bytes)?,))?.extract(),
+        }
+    }
+}
+
+impl Serialize for Encoded {
+    /// Dead letters, tables and `tarn state` get JSON.
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if !serializer.is_human_readable() {
+            return serializer.serialize_bytes(&self.0);
+        }
+        let json = python(|py| self.to_json(py).map_err(|error| error.to_string())).map_err(S::Error::custom)?;
+        RawValue::from_string(json).map_err(S::Error::custom)?.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Encoded {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Encoded, D::Error> {
+        let bytes = Vec::from(bytes::Bytes::deserialize(deserializer)?);
+        if context::is_upgrading() && !bytes.is_empty() {
+            python(|py| codec::decode(py, &bytes).map(drop).map_err(|error| D::Error::custom(error.to_string())))?;
+        }
+        Ok(Encoded(bytes))
+    }
+}
+
+/// The value that a key's state starts with.
+pub struct Initial(Encoded);
+
+impl Initial {
+    pub fn new(value: &Bound<'_, PyAny>) -> PyResult<Initial> {
+        Encoded::of(value).map(Initial)
+    }
+
+    pub fn open<'py>(&self, py: Python<'py>, state: &Encoded) -> Bound<'py, PyAny> {
+        if state.0.is_empty() { &self.0 } else { state }.open(py)
+    }
+
+    pub fn store(&self, value: &Bound<'_, PyAny>, state: &mut Encoded) {
+        *state = Encoded::of(value).or_fail(value.py());
+        if *state == self.0 {
+            state.0.clear();
+        }
+    }
+}
+
+/// A record, with the event time that it got at its source or from the stage that made it.
+pub struct Record {
+    pub time_us: u64,
+    pub encoded: Encoded,
+    /// The object that was encoded, if nothing else can change it. It saves a key function or a sink from decoding.
+    object: Option<Py<PyAny>>,
+}
+
+impl Record {
+    pub fn new(time_us: u64, value: Bound<'_, PyAny>) -> PyResult<Record> {
+        Ok(Record { time_us, encoded: Encoded::of(&value)?, object: Some(value.unbind()) })
+    }
+
+    pub fn encoded(time_us: u64, encoded: Encoded) -> Record {
+        Record { time_us, encoded, object: None }
+    }
+
+    /// A copy that the job's code may change.
+    pub fn open<'py>(&self, py: Python<'py>) -> Bound<'py, PyAny> {
+        self.encoded.open(py)
+    }
+
+    /// For the record's last use, or one that only reads it.
+    pub fn peek<'py>(&self, py: Python<'py>) -> Bound<'py, PyAny> {
+        self.object.as_ref().map_or_else(|| self.open(py), |object| object.bind(py).clone())
+    }
+}
+
+impl Clone for Record {
+    fn clone(&self) -> Record {
+        Record::encoded(self.time_us, self.encoded.clone())
+    }
+}
+
+impl Timed for Record {
+    fn event_time_us(&self) -> u64 {
+        self.time_us
+    }
+}
+
+impl Serialize for Record {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match serializer.is_human_readable() {
+            true => self.encoded.serialize(serializer),
+            false => (self.time_us, &self.encoded).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Record {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Record, D::Error> {
+        Deserialize::deserialize(deserializer).map(|(time_us, encoded)| Record::encoded(time_us, encoded))
+    }
+}

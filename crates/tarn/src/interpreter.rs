@@ -1,0 +1,74 @@
+//! What a binding needs in order to write stages in another language. The Python package is built on this.
+
+use crate::context::Context;
+use crate::encoding::Data;
+use crate::fault::Fault;
+use crate::flow::Feed;
+use crate::graph::Label;
+use crate::operators::stateless::FlatMap;
+use crate::{Job, Stream};
+use serde_json::value::RawValue;
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+/// The runtime of the language in which a job's stages are written.
+pub trait Interpreter: Send + Sync + 'static {
+    /// Must call `work` once, on this thread. This is the place to take a lock that would cost too much for each record.
+    fn enter(&self, occasion: Occasion, work: &mut dyn FnMut());
+
+    /// For `tarn state`: the bytes of the key that was given as JSON, and the key as it was understood.
+    fn parse_key(&self, stage: &str, given: &RawValue) -> Result<(Vec<u8>, Box<RawValue>), String>;
+}
+
+/// Why a task is about to call the job's code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Occasion {
+    /// For a step, live or replayed.
+    Step {
+        /// What [`Context::now_us`] gives throughout.
+        clock_us: u64,
+    },
+    /// To take on the state of a job that has stopped. Each value that is decoded should be checked.
+    Upgrade,
+}
+
+/// Leaves a function that has no way to return an error. The record becomes a dead letter, or else stops the job.
+pub fn fail_record(reason: String) -> ! {
+    Fault::of_record(reason).escape()
+}
+
+/// Like [`fail_record`], but stops the job even if it has dead letters.
+pub fn fail_job(reason: String) -> ! {
+    Fault::new(reason).escape()
+}
+
+pub(crate) fn within<T>(interpreter: &dyn Interpreter, occasion: Occasion, work: impl FnOnce() -> T) -> T {
+    let (mut work, mut result) = (Some(work), None);
+    interpreter.enter(occasion, &mut || result = work.take().map(|work| work()));
+    result.expect("an interpreter does its work once")
+}
+
+impl Job {
+    /// Says that the job's functions call into `interpreter`.
+    pub fn interpreter(&self, interpreter: impl Interpreter) {
+        self.graph.borrow_mut().interpreter = Some(Arc::new(interpreter));
+    }
+}
+
+impl<T: Data, K: 'static> Stream<T, K> {
+    /// Gives each record another type without adding a stage. A failure goes by the name of the stage before.
+    pub fn convert<U: Data>(self, convert: impl Fn(T) -> U + Send + Sync + 'static) -> Stream<U, K> {
+        let graph = &mut *self.graph.borrow_mut();
+        let feed = self.flow.place(graph);
+        let (input, output) = (feed.port, graph.add_port(feed.port.vertex));
+        graph.links.pass(&feed, output);
+        let map = Arc::new(move |record: T, _: &mut Context<K>| Ok([convert(record)]));
+        graph.add_node(input.vertex, Label::After(feed.stage.clone()), move |wiring| FlatMap {
+            input: wiring.reader(input),
+            output: wiring.writer(output),
+            map: map.clone(),
+            key: PhantomData,
+        });
+        Stream::new(&self.graph, vec![Feed { port: output, route: feed.route.onward(), stage: feed.stage }])
+    }
+}

@@ -1,0 +1,62 @@
+"""Exactly-once stream processing that recovers in moments.
+
+A job reads streams, passes their records through named stages, and writes streams. Start at `Job`, and go on to
+`Stream`. `docs/python.md` in Tarn's repository has the rest.
+
+After a crash, a standby runs the last moments again and must make the same output. So a stage may depend only on its
+record, its state and its `Context`. Inside a stage `time.time`, `random` and `uuid.uuid4` answer from that context.
+"""
+
+from tarn import _ambient
+from tarn._ambient import unchecked
+from tarn._errors import NotRepeatable
+from tarn._native import PlanError
+from tarn.context import Context, ListState, MapState, Timer, ValueState
+from tarn.formats import Changelog, Format, Json, Raw, Text, WithMetadata
+from tarn.job import Job, main
+from tarn.lookups import NOT_ASKED, TIMED_OUT, Http, Refusal, Request, Unanswered
+from tarn.models import Model
+from tarn.records import Envelope, Joined, Record, Rejected, Rolling, State, Totals, Window
+from tarn.schemas import Avro, Protobuf, SchemaRegistry
+from tarn.stream import Broadcast, Stream
+
+__all__ = [
+    "NOT_ASKED",
+    "TIMED_OUT",
+    "Avro",
+    "Broadcast",
+    "Changelog",
+    "Context",
+    "Envelope",
+    "Format",
+    "Http",
+    "Job",
+    "Joined",
+    "Json",
+    "ListState",
+    "MapState",
+    "Model",
+    "NotRepeatable",
+    "PlanError",
+    "Protobuf",
+    "Raw",
+    "Record",
+    "Refusal",
+    "Rejected",
+    "Request",
+    "Rolling",
+    "SchemaRegistry",
+    "State",
+    "Stream",
+    "Text",
+    "Timer",
+    "Totals",
+    "Unanswered",
+    "ValueState",
+    "Window",
+    "WithMetadata",
+    "main",
+    "unchecked",
+]
+
+_ambient.install()

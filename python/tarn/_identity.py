@@ -1,0 +1,53 @@
+"""All that could make one process compute something else than another. Processes that differ in it refuse each other."""
+
+import hashlib
+import os
+import platform
+import re
+import sys
+from collections.abc import Iterable
+from pathlib import Path
+
+from tarn import _native, _sources
+from tarn.models import Model
+
+# NumPy, BLAS and the C library choose their code by these, and the last bits of their results differ with it.
+NUMERIC_FEATURES = re.compile(r"avx.*|fma.*|f16c|amx.*|sse4.*|ssse3|asimd.*|sve.*|bf16|i8mm")
+NUMERIC_VARIABLES = ("NPY_DISABLE_CPU_FEATURES", "NPY_ENABLE_CPU_FEATURES", "OPENBLAS_CORETYPE", "MKL_CBWR")
+INSTALLERS = ("pip", "setuptools", "wheel", "uv")
+
+
+def identity(models: Iterable[Model[object]]) -> dict[str, str]:
+    """By the words with which a refusal names each part."""
+    parts = {
+        "its Python": f"{sys.version} {sys.flags.optimize} {platform.libc_ver()}",
+        "its hash seed": os.environ.get("PYTHONHASHSEED", ""),
+        "its processor's features": processor(),
+        "its build of Tarn": _digest([Path(_native.__file__), *sorted(Path(__file__).parent.glob("*.py"))]),
+    }
+    texts = _sources.remember()
+    for file, module in _sources.own_modules().items():
+        name = "its script" if module.__name__ == "__main__" else f"module {module.__name__}"
+        parts[name] = hashlib.sha256(texts.get(file, b"")).hexdigest()
+    parts |= {f"library {name}": version for name, version in _libraries().items()}
+    return parts | {f"model {number} ({model.path.name})": model.digest for number, model in enumerate(models, 1)}
+
+
+def processor() -> str:
+    found = re.search(r"^(?:flags|Features)\s*:(.*)$", Path("/proc/cpuinfo").read_text(), re.MULTILINE)
+    features = sorted(filter(NUMERIC_FEATURES.fullmatch, found[1].split() if found else ()))
+    return repr((platform.machine(), features, [os.environ.get(name) for name in NUMERIC_VARIABLES]))
+
+
+def _libraries() -> dict[str, str]:
+    """All that are installed, since a model's loader or a stage may import one at any time."""
+    versions: dict[str, str] = {}
+    for folder in sys.path:
+        for path in sorted(Path(folder).glob("*.dist-info")):
+            name, _, version = path.stem.lower().partition("-")
+            versions.setdefault(name, version)
+    return {name: version for name, version in versions.items() if name not in INSTALLERS}
+
+
+def _digest(paths: Iterable[Path]) -> str:
+    return hashlib.sha256(b"".join(hashlib.sha256(path.read_bytes()).digest() for path in paths)).hexdigest()

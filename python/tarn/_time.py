@@ -1,0 +1,28 @@
+"""Python's times and durations, and the engine's microseconds since 1970."""
+
+from datetime import UTC, datetime, timedelta
+
+Duration = timedelta | float
+"""A `timedelta`, or a number of seconds."""
+
+Time = datetime | int
+"""A `datetime` that has a time zone, or microseconds since 1970."""
+
+EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+MICROSECOND = timedelta(microseconds=1)
+
+
+def to_timedelta(duration: Duration) -> timedelta:
+    return duration if isinstance(duration, timedelta) else timedelta(seconds=duration)
+
+
+def to_micros(time: Time) -> int:
+    if not isinstance(time, datetime):
+        return time
+    if time.tzinfo is None:
+        raise ValueError(f"{time} has no time zone, so workers could read it differently; give it one")
+    return (time - EPOCH) // MICROSECOND
+
+
+def from_micros(time_us: int) -> datetime:
+    return EPOCH + timedelta(microseconds=time_us)

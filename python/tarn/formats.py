@@ -1,0 +1,131 @@
+"""How the messages of a stream become records, and records become messages. `schemas` has Avro and Protobuf."""
+
+from typing import Any, Generic, TypeVar, overload
+
+import msgspec
+
+from tarn import _native
+from tarn.records import Envelope
+
+T = TypeVar("T")
+K = TypeVar("K")
+V = TypeVar("V")
+
+
+class Format(Generic[T]):
+    """Derive from this for a format of your own, with `decode`, `encode` or both. They must be repeatable."""
+
+    record_type: Any = Any
+    """What it decodes, if that is known."""
+
+    def decode(self, payload: bytes) -> T:
+        """The record in a message's value. An exception rejects the message."""
+        raise NotImplementedError
+
+    def encode(self, record: T) -> bytes:
+        """The value of a record's message."""
+        raise NotImplementedError
+
+    def _reader(self) -> _native.Format:
+        return self._plain("decode")
+
+    def _writer(self) -> _native.Format:
+        return self._plain("encode")
+
+    def _plain(self, method: str) -> _native.Format:
+        function = getattr(self, method)
+        if getattr(function, "__func__", None) is getattr(Format, method):
+            raise _native.PlanError(f"the format {type(self).__name__} cannot {method}; give it a method of that name")
+        return _native.Format.plain(function)
+
+
+def _to_builtin(value: Any) -> Any:
+    if type(value).__module__ == "numpy":
+        return value.tolist()
+    if type(value).__name__ == "deque":
+        return list(value)
+    if hasattr(value, "SerializeToString"):
+        from google.protobuf.json_format import MessageToDict
+
+        return MessageToDict(value, preserving_proto_field_name=True)
+    raise TypeError(f"a {type(value).__qualname__} cannot be written as JSON")
+
+
+_JSON = msgspec.json.Encoder(enc_hook=_to_builtin)
+
+
+def _json_text(value: object) -> str:
+    return _JSON.encode(value).decode()
+
+
+class Json(Format[T]):
+    """One JSON document in each message. A source checks it against `record_type`, and rejects what does not fit."""
+
+    @overload
+    def __init__(self: "Json[Any]") -> None: ...
+    @overload
+    def __init__(self, record_type: type[T]) -> None: ...
+    def __init__(self, record_type: Any = Any) -> None:
+        self.record_type = record_type
+        # Attributes and not methods, so that no Python frame lies between the engine and msgspec.
+        vars(self).update(decode=msgspec.json.Decoder(record_type).decode, encode=_JSON.encode)
+
+
+class Raw(Format[bytes]):
+    """Bytes as they are."""
+
+    record_type = bytes
+
+    def decode(self, payload: bytes) -> bytes:
+        return payload
+
+    def encode(self, record: bytes) -> bytes:
+        return record
+
+
+class Text(Format[str]):
+    """UTF-8, with no quotes around it. Most topics' keys are like that."""
+
+    record_type = str
+
+    def decode(self, payload: bytes) -> str:
+        return payload.decode()
+
+    def encode(self, record: str) -> bytes:
+        return record.encode()
+
+
+class WithMetadata(Format[Envelope[T]]):
+    """Adds to any format a message's key, headers, timestamp, partition and offset, and tombstones.
+
+    A source gives `Envelope`s. A sink takes those, or `Rejected` messages, and writes their keys and not the stream's.
+    """
+
+    record_type = Envelope
+
+    def __init__(self, values: Format[T] | type[T]) -> None:
+        self.values = format_of(values)
+
+    def _reader(self) -> _native.Format:
+        return _native.Format.with_metadata(self.values._reader(), Envelope)
+
+    def _writer(self) -> _native.Format:
+        return _native.Format.with_metadata(self.values._writer(), Envelope)
+
+
+class Changelog(Format[tuple[K, V | None]]):
+    """Reads a compacted topic: each message as its key and its value, or `None` for a tombstone.
+
+    That is what `Stream.join_table` and `Stream.broadcast` take.
+    """
+
+    def __init__(self, keys: Format[K] | type[K], values: Format[V] | type[V]) -> None:
+        self.keys, self.values = format_of(keys), format_of(values)
+
+    def _reader(self) -> _native.Format:
+        return _native.Format.changelog(self.keys._reader(), self.values._reader())
+
+
+def format_of(given: Format[T] | type[T]) -> Format[T]:
+    """A type stands for JSON of that type."""
+    return given if isinstance(given, Format) else Json(given)

@@ -1,0 +1,225 @@
+"""Where the description of a job starts, and how a script runs it."""
+
+import argparse
+import asyncio
+import inspect
+import contextlib
+import itertools
+import json
+import os
+import sys
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from datetime import datetime
+from pathlib import Path
+from typing import Any, NoReturn, TypeVar
+
+import msgspec
+
+from tarn import _ambient, _hints, _native, _process, _sources, _vetting
+from tarn._time import Duration, Time, to_micros, to_timedelta
+from tarn.context import CONTEXT
+from tarn.formats import Format, _json_text, format_of
+from tarn.lookups import AsyncService, event_loop
+from tarn.models import Model
+from tarn.records import Rejected
+from tarn.stream import Stream
+
+T = TypeVar("T")
+F = TypeVar("F", bound=Callable[[], Any])
+
+
+class Job:
+    """A graph of stages, from sources to sinks. Jobs that share servers must have different names.
+
+    Raise `version` whenever a stage would give other output or keep other state than before.
+
+    With `dead_letters`, a record on which a stage raises an exception is written to that stream, once, and its key's
+    state is as if it had never come. Without, such a record stops the job.
+    """
+
+    def __init__(self, name: str, *, version: int = 0, dead_letters: str | None = None) -> None:
+        self.name, self.version, self.dead_letters = name, version, dead_letters
+        # The engine's job can be run only once, so this keeps the calls that make one. Each may use earlier results.
+        self._calls: list[Callable[[_native.Job, list[Any]], Any]] = []
+        self._functions: list[tuple[str, Callable[..., Any]]] = []
+        self._names: set[str] = set()
+        self._key_types: dict[str, Any] = {}
+        self._initial_states: dict[str, Any] = {}
+        self._formats: dict[tuple[str, str], Format[Any]] = {}
+        self._models: list[Model[object]] = []
+        self._services: list[AsyncService] = []
+        self._on_start: list[Callable[[], Any]] = []
+
+    def source(
+        self,
+        stream: str,
+        format: Format[T] | type[T],
+        *,
+        name: str | None = None,
+        start: str | None = None,
+        time: str | Callable[[T], Time] | None = None,
+        lag: Duration = 0,
+        idle_after: Duration | None = None,
+    ) -> Stream[T]:
+        """Reads `stream`. A type in place of a format means JSON of that type.
+
+        A message that cannot be decoded is a dead letter, or else stops the job. A new source begins at `start`:
+        `earliest`, `latest`, a time such as `2030-01-01T00:00:00Z`, `group:NAME` or `group:NAME,FALLBACK`.
+
+        `time` is the field or function that gives a record's event time, as a `datetime` or in microseconds since 1970.
+        What comes of the record keeps that time. The watermark follows `lag` behind, and does not wait for a partition
+        that has had nothing new for `idle_after`.
+        """
+        name, format = self._note_source(name, stream, format, start)
+        if time is None:
+            return Stream(
+                self, self._add(lambda job, _: job.source(name, stream, format._reader())), format.record_type
+            )
+        get = _hints.field_getter(time, format.record_type) if isinstance(time, str) else time
+        self._function(name, get)
+        timing = (
+            (lambda record: to_micros(get(record)), []),
+            to_timedelta(lag),
+            None if idle_after is None else to_timedelta(idle_after),
+        )
+        made = self._add(lambda job, _: job.timed_source(name, stream, format._reader(), *timing))
+        return Stream(self, made, format.record_type)
+
+    def source_with_rejects(
+        self, stream: str, format: Format[T] | type[T], *, name: str | None = None, start: str | None = None
+    ) -> tuple[Stream[T], Stream[Rejected]]:
+        """Like `source`, but the messages that cannot be decoded come out as a second stream."""
+        name, format = self._note_source(name, stream, format, start)
+        records, rejects = self._add_pair(lambda job, _: job.source_with_rejects(name, stream, format._reader()))
+        return Stream(self, records, format.record_type), Stream(self, rejects, Rejected)
+
+    def model(self, path: str | os.PathLike[str], load: Callable[[Path], T]) -> Model[T]:
+        """Has each worker call `load(path)` as it starts. Processes whose files differ refuse each other."""
+        model = Model(Path(path), load)
+        self._models.append(model)
+        return model
+
+    def on_start(self, function: F) -> F:
+        """Has each worker call `function` before it joins. An `async def` runs on the lookups' event loop.
+
+        Standbys start too, so this is the place to connect to a service: a takeover then need not wait for it.
+        """
+        self._on_start.append(function)
+        return function
+
+    def migrate(self, stage: str, convert: Callable[[Any], object], *, since: int) -> None:
+        """Says that the state of `stage` changed in version `since`, and how to convert each key's.
+
+        If a class's fields have changed, keep the old class under another name. `convert` is given one of those.
+        """
+        self._add(lambda job, _: job.migrate(stage, since, (convert, []), self._initial_states.get(stage)))
+
+    def discard(self, stage: str, *, since: int) -> None:
+        """Says that whatever `stage` kept before version `since` is not wanted."""
+        self._add(lambda job, _: job.discard(stage, since))
+
+    def kafka_oauth_tokens(self, provider: Callable[[], tuple[str, datetime | None]]) -> None:
+        """Has `provider` make a token, and say when it expires, for `--kafka-option sasl.mechanism=OAUTHBEARER`."""
+
+        def provide() -> tuple[str, float | None]:
+            token, expiry = provider()
+            return token, None if expiry is None else expiry.timestamp()
+
+        self._add(lambda job, _: job.kafka_oauth_tokens(provide))
+
+    def main(self) -> NoReturn:
+        """Is the process that the command line asks for. Run the script with `tarn run -- python SCRIPT`."""
+        _process.restart_if_unsafe()
+        _process.serve(self, sys.argv[1:], {})
+
+    def _note_source(
+        self, name: str | None, stream: str, given: Format[T] | type[T], start: str | None
+    ) -> tuple[str, Format[T]]:
+        stage, format = name or f"read-{stream}", format_of(given)
+        self._names.add(stage)
+        self._formats["read", stream] = format
+        self._function(stage, format.decode)
+        if start is not None:
+            self._add(lambda job, _: job.starting_offsets(stage, start))
+        return stage, format
+
+    def _add(self, call: Callable[[_native.Job, list[Any]], Any]) -> int:
+        self._calls.append(call)
+        return len(self._calls) - 1
+
+    def _add_pair(self, call: Callable[[_native.Job, list[Any]], Any]) -> tuple[int, int]:
+        pair = self._add(call)
+        return self._add(lambda _, made: made[pair][0]), self._add(lambda _, made: made[pair][1])
+
+    def _name(self, given: str | None, function: object, kind: str, *, has_state: bool) -> str:
+        """State is found by its stage's name, so only stages without any are numbered."""
+        name = given or _hints.name_of(function)
+        if has_state and name is None:
+            raise _native.PlanError(f"a {kind} stage keeps state, which is found by its name; give it name=")
+        if not has_state and given is None:
+            first = name or kind
+            names = itertools.chain([first], (f"{first}-{number}" for number in itertools.count(2)))
+            name = next(it for it in names if it not in self._names)
+        assert name is not None
+        self._names.add(name)
+        return name
+
+    def _function(
+        self, stage: str, function: Callable[..., Any], context_after: int | None = None
+    ) -> tuple[Any, list[Any]]:
+        """A function as the engine takes it: with the context, if it has a parameter after `context_after` others."""
+        if inspect.iscoroutinefunction(function):
+            raise _native.PlanError(f'stage "{stage}" is an async def, which a replay cannot repeat; use lookup')
+        self._functions.append((stage, function))
+        return function, [CONTEXT] if context_after is not None and _hints.takes_more(function, context_after) else []
+
+    def _build(self) -> _native.Job:
+        _sources.remember()
+        _ambient.guard()
+        _ambient.rebind()
+        if mistakes := [it for stage, function in self._functions for it in _vetting.mistakes(stage, function)]:
+            raise _native.PlanError(f'job "{self.name}" cannot run: {"; and ".join(mistakes)}')
+        job = _native.Job(self.name, self.version, self.dead_letters, self._parse_key)
+        made: list[Any] = []
+        for call in self._calls:
+            made.append(call(job, made))
+        return job
+
+    def _warm_up(self) -> None:
+        for model in self._models:
+            _ = model.value
+        for service in self._services:
+            service.start()
+        for function in self._on_start:
+            if asyncio.iscoroutine(result := function()):
+                asyncio.run_coroutine_threadsafe(result, event_loop()).result()
+
+    def _parse_key(self, stage: str, given: str) -> tuple[object, str]:
+        """A shell has only text. So unless the key is known to be text, text that is JSON is read as JSON."""
+        key, key_type = json.loads(given), self._key_types.get(stage, Any)
+        if isinstance(key, str) and key_type is not str:
+            with contextlib.suppress(ValueError):
+                key = json.loads(key)
+        if key_type is bytes:
+            key = str(key).encode()
+        else:
+            key = msgspec.convert(key, tuple if key_type is Any and isinstance(key, list) else key_type)
+        return key, _json_text(key)
+
+
+def main(
+    describe: Callable[[argparse.Namespace], Job], parser: argparse.ArgumentParser, *, per_process: Iterable[str] = ()
+) -> NoReturn:
+    """Like `Job.main`, for a job that has arguments of its own. They may stand on either side of Tarn's.
+
+    A process with other values than the running job's is refused, but for the flags in `per_process`, which must change
+    no output and no state, except through the answers to lookups.
+    """
+    _process.restart_if_unsafe()
+    parser.allow_abbrev = False
+    arguments, words = parser.parse_known_args()
+    shared = {f"--{name.replace('_', '-')}": repr(value) for name, value in vars(arguments).items()}
+    for flag in per_process:
+        if shared.pop(flag, None) is None:
+            parser.error(f'there is no argument "{flag}" to be per-process; write the flag with its dashes')
+    _process.serve(describe(arguments), words, shared)

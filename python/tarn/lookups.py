@@ -1,0 +1,115 @@
+"""Asking the outside world, with `Stream.lookup`. Answers are logged, so a service's code may do anything."""
+
+import asyncio
+import enum
+import functools
+import threading
+from collections.abc import Awaitable, Callable, Mapping
+from typing import Any, Final, Generic, NamedTuple, TypeVar
+
+import msgspec
+
+from tarn import _errors, _native
+from tarn.formats import _json_text
+from tarn.records import Record
+
+A = TypeVar("A")
+
+
+class Unanswered(enum.Enum):
+    """How a lookup ended, if not with an answer."""
+
+    NOT_ASKED = enum.auto()
+    TIMED_OUT = enum.auto()
+
+
+NOT_ASKED: Final = Unanswered.NOT_ASKED
+"""The record needed no call."""
+TIMED_OUT: Final = Unanswered.TIMED_OUT
+"""The whole timeout passed without an answer, or every attempt that was allowed failed."""
+
+
+class Refusal(Record):
+    """An HTTP API's final answer, if that is not what was expected. The status is 0 if no request could be made."""
+
+    status: int
+    reason: str
+
+
+class Request(NamedTuple):
+    """What to ask an `Http` API, relative to its URL. Each part of the path is escaped, so it may come from a record."""
+
+    path: list[str]
+    query: list[tuple[str, str]]
+    body: str | None
+
+    @staticmethod
+    def get(*path: object, query: Mapping[str, object] | None = None) -> "Request":
+        return Request(list(map(str, path)), [(name, str(value)) for name, value in (query or {}).items()], None)
+
+    @staticmethod
+    def post(*path: object, json: object, query: Mapping[str, object] | None = None) -> "Request":
+        return Request.get(*path, query=query)._replace(body=_json_text(json))
+
+
+class Http(Generic[A]):
+    """An API whose answers are JSON of `answer_type`. The engine makes the calls, which need no GIL.
+
+    Each has an `Idempotency-Key` header. It is tried again after a broken connection or a status of 408, 429 or 5xx.
+    """
+
+    def __init__(self, url: str, answer_type: type[A], *, headers: Mapping[str, str] | None = None) -> None:
+        self._decode = msgspec.json.Decoder(answer_type).decode
+        self._native = _native.HttpService(url, list((headers or {}).items()), self._outcome)
+
+    def _outcome(self, status: int | None, text: str) -> A | Refusal:
+        try:
+            return self._decode(text) if status is None else Refusal(status, text)
+        except msgspec.ValidationError as error:
+            return Refusal(200, f"the body is not the JSON that was expected: {error}")
+
+
+class Limits(NamedTuple):
+    """See `Limits` in `lookups.rs`."""
+
+    timeout: Any
+    concurrency: int | None
+    waiting_max: int | None
+    attempts_max: int | None
+    backoff: Any
+
+
+@functools.cache
+def event_loop() -> asyncio.AbstractEventLoop:
+    """The one loop on which all of a process's services run."""
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, name="tarn-lookups", daemon=True).start()
+    return loop
+
+
+class AsyncService:
+    """Runs the engine's calls to one `async def` function."""
+
+    def __init__(self, function: Callable[..., Awaitable[Any]], takes_id: bool) -> None:
+        self.calls, self._function, self._takes_id = _native.Calls(), function, takes_id
+        self._running: dict[int, asyncio.Task[None]] = {}
+
+    def start(self) -> None:
+        event_loop().call_soon_threadsafe(event_loop().add_reader, self.calls.fileno(), self._take)
+
+    def _take(self) -> None:
+        new, abandoned = self.calls.take()
+        for number, request, id in new:
+            self._running[number] = asyncio.create_task(self._call(number, request, id))
+        for number in abandoned:
+            if task := self._running.pop(number, None):
+                task.cancel()
+
+    async def _call(self, number: int, request: Any, id: int) -> None:
+        try:
+            arguments = (request, f"{id:032x}") if self._takes_id else (request,)
+            self.calls.answer(number, await self._function(*arguments))
+        except (Exception, asyncio.CancelledError) as error:
+            self.calls.fail(number, _errors.with_traceback(error))
+        finally:
+            self._running.pop(number, None)

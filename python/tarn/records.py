@@ -1,0 +1,91 @@
+"""The classes that a job's records and state are made of, and those of the records that Tarn makes."""
+
+from collections.abc import Sequence
+from datetime import datetime
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from tarn._time import from_micros
+
+T = TypeVar("T")
+U = TypeVar("U")
+
+Headers = Sequence[tuple[str, bytes | None]]
+
+
+class Record(msgspec.Struct):
+    """Declares a record's fields, as a dataclass does. Dataclasses and named tuples work too, a little more slowly."""
+
+
+class State(msgspec.Struct):
+    """Declares what a stage keeps for a key. Every field needs a default, and while all have it the key takes no room."""
+
+
+class Window(Record, Generic[T]):
+    """What one key's records in one window came to. Its event time is the window's last microsecond."""
+
+    key: Any
+    start_us: int
+    end_us: int
+    value: T
+
+    @property
+    def start(self) -> datetime:
+        """The first time in the window."""
+        return from_micros(self.start_us)
+
+    @property
+    def end(self) -> datetime:
+        """The first time after it."""
+        return from_micros(self.end_us)
+
+
+class Joined(Record, Generic[T, U]):
+    """Two records that an interval join has matched. Its event time is the later of theirs."""
+
+    left: T
+    right: U
+
+
+class Totals(Record):
+    """The count and the sum of some integers."""
+
+    count: int
+    sum: int
+
+    @property
+    def mean(self) -> float:
+        return self.sum / self.count
+
+
+class Rolling(Record, Generic[T, U]):
+    """A record with its key's rolling aggregates, one for each range."""
+
+    record: T
+    aggregates: list[U]
+
+
+class Envelope(Record, Generic[T]):
+    """A value with the rest of its message. A value of `None` is a tombstone. See `WithMetadata`."""
+
+    key: bytes | None
+    value: T | None
+    headers: Headers = ()
+    timestamp_ms: int | None = None
+    partition: int = 0
+    offset: int = 0
+
+    def header(self, name: str) -> bytes | None:
+        """The value of the last header of this name."""
+        return next((value for other, value in reversed(self.headers) if other == name), None)
+
+
+class Rejected(Record):
+    """A message that a source could not decode. A sink with `WithMetadata(Raw())` writes it as it came."""
+
+    key: bytes | None
+    value: bytes | None
+    headers: Headers
+    timestamp_ms: int | None
+    reason: str

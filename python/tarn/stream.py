@@ -1,0 +1,431 @@
+"""Streams and their stages. Each method only describes a stage, which the engine's own operator then runs."""
+
+from __future__ import annotations
+
+import typing
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeVar, overload
+
+from tarn import _hints
+from tarn._native import PlanError
+from tarn._time import Duration, to_timedelta
+from tarn.context import BroadcastView, Collection, Context
+from tarn.formats import Format, Json, WithMetadata
+from tarn.lookups import AsyncService, Http, Limits, Refusal, Request, Unanswered
+from tarn.records import Joined, Rolling, Totals, Window
+
+if TYPE_CHECKING:
+    from tarn.job import Job
+
+T = TypeVar("T", covariant=True)  # noqa: PLC0105
+U = TypeVar("U")
+R = TypeVar("R")
+S = TypeVar("S")
+K = TypeVar("K")
+V = TypeVar("V")
+Q = TypeVar("Q")
+A = TypeVar("A")
+
+Stateless = Callable[[R], U] | Callable[[R, Context], U]
+Stateful = Callable[[R, S], U] | Callable[[R, S, Context], U]
+OnTimer = Callable[[S], U] | Callable[[S, Context], U]
+WithBroadcast = Callable[[R, S, Mapping[K, V]], U] | Callable[[R, S, Mapping[K, V], Context], U]
+Service = Callable[[Q], Awaitable[A]] | Callable[[Q, str], Awaitable[A]]
+
+
+class Accumulator(Protocol):
+    """An aggregate that values can be taken out of again, oldest first. An exception in either method stops the job."""
+
+    def add(self, value: Any, /) -> None: ...
+
+    def retract(self, value: Any, /) -> None: ...
+
+
+Aggregate = TypeVar("Aggregate", bound=Accumulator)
+
+UNKEYED = object()
+
+
+class Broadcast(Generic[K, V]):
+    """A dictionary that every task of a stage has a whole copy of. See `Stream.process_with_broadcast`."""
+
+    def __init__(self, name: str, changes: Stream[tuple[K, V | None]]) -> None:
+        self.name, self.changes = name, changes
+
+
+class Stream(Generic[T]):
+    """Records on their way through a job. Any number of stages may read one stream, and each gets its own copies.
+
+    A stage is named after its function, unless it is given a `name`. Errors, metrics and state go by that name. A function
+    that has one more parameter than it needs is given the `Context`.
+    """
+
+    def __init__(self, job: Job, index: int, record_type: Any = Any, key_type: Any = UNKEYED) -> None:
+        self._job, self._index, self._record_type, self._key_type = job, index, record_type, key_type
+
+    def map(self, function: Stateless[T, U], *, name: str | None = None) -> Stream[U]:
+        """Turns each record into another."""
+        return self._stateless("map", function, name, _hints.result_type(function))
+
+    def flat_map(self, function: Stateless[T, Iterable[U]], *, name: str | None = None) -> Stream[U]:
+        """Turns each record into any number of others."""
+        return self._stateless("flat_map", function, name, _hints.result_type(function, of_each=True))
+
+    def filter(self, keep: Stateless[T, object], *, name: str | None = None) -> Stream[T]:
+        """Keeps the records for which `keep` is true."""
+        return self._stateless("filter", keep, name, self._record_type)
+
+    def map_batch(
+        self, function: Stateless[list[T], Iterable[U]], *, size: int | None = None, name: str | None = None
+    ) -> Stream[U]:
+        """Like `map` for many records at once, as a model wants them. It must give one result for each, in order.
+
+        A batch is all the records of one step, so none waits for others. With `size` every batch has that many, and is
+        filled with copies if need be: then not even the last bits of a score depend on the load. If the function
+        raises, it is given that batch's records singly, so that only those at fault become dead letters.
+        """
+        return self._stateless("map_batch", function, name, _hints.result_type(function, of_each=True), size)
+
+    @overload
+    def split(self, choose: type[U], *, name: str | None = None) -> tuple[Stream[U], Stream[Any]]: ...  # type: ignore[overload-overlap]
+    @overload
+    def split(self, choose: Stateless[T, object], *, name: str | None = None) -> tuple[Stream[T], Stream[T]]: ...
+    def split(self, choose: Any, *, name: str | None = None) -> tuple[Stream[Any], Stream[Any]]:
+        """Gives the records of a class, or those for which a function is true, and then the rest.
+
+        For a side output, have any stage give records of another class, and split those off.
+        """
+        stage = self._job._name(name, choose, "split", has_state=False)
+        is_class = isinstance(choose, type)
+        function = self._job._function(stage, (lambda record: isinstance(record, choose)) if is_class else choose, 1)
+        return self._pair("split", (choose, Any) if is_class else (self._record_type,) * 2, stage, function)
+
+    def key_by(self, key: str | Callable[[T], object]) -> Stream[T]:
+        """Gives each record a key, by a field's name or a function, and sends all records with equal keys to one task.
+
+        Keys are equal only if their types are too: `1`, `1.0` and `"1"` are three keys.
+        """
+        key_type = _hints.field_type(self._record_type, key) if isinstance(key, str) else _hints.result_type(key)
+        keyed = self._then("key_by", self._record_type, self._getter("key_by", key))
+        return Stream(self._job, keyed._index, self._record_type, key_type)
+
+    def union(self, other: Stream[U]) -> Stream[T | U]:
+        """The records of both streams, in the order of their arrival. They may be of different classes."""
+        if (self._key_type is UNKEYED) != (other._key_type is UNKEYED):
+            raise PlanError("only one of a union's streams has a key; call key_by on both, or after the union")
+        return self._then("union", self._record_type if self._record_type == other._record_type else Any, other)
+
+    def parallelism(self, tasks: int) -> Stream[T]:
+        """Runs the stages from the last `key_by` or source to the next `key_by` as this many tasks."""
+        return self._then("parallelism", self._record_type, tasks)
+
+    def load_first(self) -> Stream[T]:
+        """Has this stream's sources read to their end before the job's other sources start."""
+        return self._then("load_first", self._record_type)
+
+    def sink(self, stream: str, format: Format[Any] | None = None, *, timed: bool = False) -> None:
+        """Writes each record to `stream`, exactly once, as JSON unless there is a `format`.
+
+        Its message has the record's key: text and bytes as they are, an integer as eight little-endian bytes, and
+        anything else as JSON. If `timed`, it also has the record's event time as its timestamp.
+        """
+        chosen = self._job._formats["write", stream] = format or Json()
+        self._job._function(f"sink {stream}", chosen.encode)
+        self._job._add(lambda _, made: made[self._index].sink(stream, chosen._writer(), timed))
+
+    def sink_to_table(self, table: str, *, upsert: bool = False, writers: int | None = None) -> None:
+        """Writes each record to a PostgreSQL table, exactly once. Its fields go in the columns that have their names."""
+        self._then("sink_to_table", Any, table, upsert, writers)
+
+    @overload
+    def process(
+        self,
+        function: Stateful[T, S, Iterator[U]],
+        *,
+        on_timer: OnTimer[S, Iterator[U] | U | None] | None = None,
+        state: Callable[[], S] | None = None,
+        name: str | None = None,
+    ) -> Stream[U]: ...
+    @overload
+    def process(
+        self,
+        function: Stateful[T, S, None],
+        *,
+        on_timer: OnTimer[S, Iterator[U]],
+        state: Callable[[], S] | None = None,
+        name: str | None = None,
+    ) -> Stream[U]: ...
+    @overload
+    def process(
+        self,
+        function: Stateful[T, S, U | None],
+        *,
+        on_timer: OnTimer[S, Iterator[U] | U | None] | None = None,
+        state: Callable[[], S] | None = None,
+        name: str | None = None,
+    ) -> Stream[U]: ...
+    def process(
+        self, function: Any, *, on_timer: Any = None, state: Any = None, name: str | None = None
+    ) -> Stream[Any]:
+        """Calls `function(record, state)` with the state that this stage keeps for the record's key.
+
+        It changes the state in place, and returns a record or `None`, or else yields any number. The state starts as
+        `state()`, which by default is the class in the function's type hint. A hint of `None` means no state but
+        collections. `on_timer(state)` is called for the timers that the context sets, and gives records likewise.
+        """
+        stage, initial = self._stateful("process", function, state, name)
+        timer_function = on_timer and self._job._function(stage, on_timer, 1)
+        result_type = _hints.result_type(function, of_each=True)
+        return self._then(
+            "process", result_type, stage, initial, self._job._function(stage, function, 2), timer_function
+        )
+
+    def queryable(self, collection: Collection) -> Stream[T]:
+        """Has `tarn state` show a collection of the stage that makes this stream."""
+        return self._then("queryable", self._record_type, collection._kind, collection._native)
+
+    def reorder(self, number: str | Callable[[T], int], *, first: int, name: str) -> Stream[T]:
+        """Releases each key's records in the order of their numbers, which run from `first` without gaps."""
+        stage = self._keyed_stage(name, None, "reorder")
+        return self._then("reorder", self._record_type, stage, first, self._getter(stage, number))
+
+    @overload
+    def lookup(
+        self,
+        service: Http[A],
+        *,
+        ask: Callable[[T], Request | None],
+        finish: Callable[[T, A | Refusal | Unanswered], U],
+        name: str | None = None,
+        timeout: Duration = ...,
+        concurrency: int = ...,
+        waiting_max: int = ...,
+        attempts_max: int = ...,
+        backoff: tuple[Duration, Duration] = ...,
+    ) -> Stream[U]: ...
+    @overload
+    def lookup(
+        self,
+        service: Service[Q, A],
+        *,
+        ask: Callable[[T], Q | None],
+        finish: Callable[[T, A | Unanswered], U],
+        name: str | None = None,
+        timeout: Duration = ...,
+        concurrency: int = ...,
+        waiting_max: int = ...,
+        attempts_max: int = ...,
+        backoff: tuple[Duration, Duration] = ...,
+    ) -> Stream[U]: ...
+    def lookup(
+        self,
+        service: Any,
+        *,
+        ask: Any,
+        finish: Any,
+        name: str | None = None,
+        timeout: Duration | None = None,
+        concurrency: int | None = None,
+        waiting_max: int | None = None,
+        attempts_max: int | None = None,
+        backoff: tuple[Duration, Duration] | None = None,
+    ) -> Stream[Any]:
+        """Asks a service about each record for which `ask` gives a request, and has `finish` combine record and outcome.
+
+        The service is an `Http` API or an `async def` function. If that has a second parameter, it is given an
+        idempotency key, which no failure changes. After an exception it is called again, with `backoff` (5 to 500 ms),
+        until `timeout` (10 s) or `attempts_max`. The outcome is its answer, `NOT_ASKED` or `TIMED_OUT`.
+
+        Each task has up to `concurrency` (1,024) calls under way, and `waiting_max` (16,384) records waiting. A key's
+        records leave in the order in which they came. Answers are logged, so a replay makes no call.
+        """
+        stage = self._keyed_stage(name or _hints.name_of(service), finish, "lookup")
+        if isinstance(service, Http):
+            native: object = service._native
+        else:
+            self._job._services.append(AsyncService(service, _hints.takes_more(service, 1)))
+            native = self._job._services[-1].calls
+        pauses = backoff and (to_timedelta(backoff[0]), to_timedelta(backoff[1]))
+        limits = Limits(
+            None if timeout is None else to_timedelta(timeout), concurrency, waiting_max, attempts_max, pauses
+        )
+        functions = self._job._function(stage, ask), self._job._function(stage, finish)
+        return self._then("lookup", _hints.result_type(finish), stage, native, limits, *functions)
+
+    def join_table(
+        self, table: Stream[tuple[Any, V | None]], join: Callable[[T, V | None], U], *, name: str | None = None
+    ) -> Stream[U]:
+        """Has `join` combine each record with the value that `table` has for its key, or `None`.
+
+        Each record of `table` is a key and its new value, or `None` to delete it, as `Changelog` reads them. The
+        table's sources are loaded before this stream's start, unless they have `time` or feed this stream too.
+        """
+        stage = self._keyed_stage(name, join, "join_table")
+        return self._then("join_table", _hints.result_type(join), stage, table, self._job._function(stage, join))
+
+    def broadcast(self: Stream[tuple[K, V | None]], name: str) -> Broadcast[K, V]:
+        """Makes broadcast state of a changelog. It is kept in memory, under a stage's name of its own."""
+        self._job._names.add(name)
+        return Broadcast(name, self)
+
+    @overload
+    def process_with_broadcast(
+        self,
+        broadcast: Broadcast[K, V],
+        function: WithBroadcast[T, S, K, V, Iterator[U]],
+        *,
+        state: Callable[[], S] | None = None,
+        name: str | None = None,
+    ) -> Stream[U]: ...
+    @overload
+    def process_with_broadcast(
+        self,
+        broadcast: Broadcast[K, V],
+        function: WithBroadcast[T, S, K, V, U | None],
+        *,
+        state: Callable[[], S] | None = None,
+        name: str | None = None,
+    ) -> Stream[U]: ...
+    def process_with_broadcast(
+        self, broadcast: Broadcast[Any, Any], function: Any, *, state: Any = None, name: str | None = None
+    ) -> Stream[Any]:
+        """Like `process`, and also shows the function the broadcast state: `function(record, state, mapping)`."""
+        stage, initial = self._stateful("process_with_broadcast", function, state, name)
+        called = function, [BroadcastView(), *self._job._function(stage, function, 3)[1]]
+        result_type = _hints.result_type(function, of_each=True)
+        return self._then(
+            "process_with_broadcast", result_type, stage, initial, called, broadcast.name, broadcast.changes
+        )
+
+    def window(
+        self,
+        length: Duration,
+        fold: Callable[[A, T], A | None],
+        *,
+        every: Duration | None = None,
+        initial: Callable[[], A] | None = None,
+        name: str | None = None,
+    ) -> tuple[Stream[Window[A]], Stream[T]]:
+        """Folds each key's records into a value for each window, and gives that once the watermark reaches its end.
+
+        Windows tumble, or with `every` they slide. `fold(value, record)` changes the value in place, or returns a new
+        one. It starts as `initial()`, which by default is the class in the function's type hint. Like every stage that
+        goes by event time, this gives its results and then the records that came too late.
+        """
+        stage = self._keyed_stage(name, fold, "window")
+        times = to_timedelta(length), to_timedelta(length if every is None else every)
+        return self._with_late(
+            "window", Window, stage, *times, _initial(stage, fold, 0, initial), self._job._function(stage, fold)
+        )
+
+    def session_window(
+        self,
+        gap: Duration,
+        fold: Callable[[A, T], A | None],
+        merge: Callable[[A, A], A | None],
+        *,
+        initial: Callable[[], A] | None = None,
+        name: str | None = None,
+    ) -> tuple[Stream[Window[A]], Stream[T]]:
+        """Like `window`, for runs of records that are each less than `gap` after the one before.
+
+        A record may close the gap between two sessions, and then `merge(earlier, later)` joins their values.
+        """
+        stage = self._keyed_stage(name, fold, "session_window")
+        functions = self._job._function(stage, fold), self._job._function(stage, merge)
+        return self._with_late(
+            "session_window", Window, stage, to_timedelta(gap), _initial(stage, fold, 0, initial), *functions
+        )
+
+    def interval_join(
+        self, other: Stream[U], *, before: Duration, after: Duration, name: str
+    ) -> tuple[Stream[Joined[T, U]], Stream[T | U]]:
+        """Pairs each record with every one of `other` that has its key and happened from `before` earlier to `after` later."""
+        stage = self._keyed_stage(other._keyed_stage(name, None, "interval_join"), None, "interval_join")
+        return self._pair("interval_join", (Joined, Any), stage, other, to_timedelta(before), to_timedelta(after))
+
+    def sort_by_time(
+        self, tie_break: str | Callable[[T], Any] | None = None, *, name: str
+    ) -> tuple[Stream[T], Stream[T]]:
+        """Releases each key's records in the order of their event times, once the watermark has passed them."""
+        stage = self._keyed_stage(name, None, "sort_by_time")
+        return self._with_late("sort_by_time", self._record_type, stage, tie_break and self._getter(stage, tie_break))
+
+    @overload
+    def rolling(
+        self, ranges: Sequence[Duration], value: str | Callable[[T], int], *, name: str
+    ) -> tuple[Stream[Rolling[T, Totals]], Stream[T]]: ...
+    @overload
+    def rolling(
+        self,
+        ranges: Sequence[Duration],
+        value: str | Callable[[T], Any],
+        *,
+        accumulator: Callable[[], Aggregate],
+        name: str,
+    ) -> tuple[Stream[Rolling[T, Aggregate]], Stream[T]]: ...
+    def rolling(
+        self, ranges: Sequence[Duration], value: Any, *, accumulator: Any = None, name: str
+    ) -> tuple[Stream[Any], Stream[T]]:
+        """Gives each record the count, sum and mean of its key's values over each of `ranges`, up to its own time.
+
+        This is SQL's `OVER (PARTITION BY key ORDER BY time RANGE BETWEEN range PRECEDING AND CURRENT ROW)`. For another
+        aggregate, give a `State` class that has the methods `add` and `retract`.
+        """
+        stage, times = self._keyed_stage(name, None, "rolling"), list(map(to_timedelta, ranges))
+        empty = accumulator and accumulator()
+        for method in (empty.add, empty.retract) if accumulator else ():
+            self._job._function(stage, method)
+        return self._with_late("rolling", Rolling, stage, times, self._getter(stage, value), empty)
+
+    def _call(self, method: str, arguments: tuple[Any, ...]) -> Callable[[Any, list[Any]], Any]:
+        if any(isinstance(it, Stream) and it._job is not self._job for it in arguments):
+            raise PlanError(f"{method} needs two streams of the same job")
+        return lambda _, made: getattr(made[self._index], method)(
+            *(made[it._index] if isinstance(it, Stream) else it for it in arguments)
+        )
+
+    def _then(self, method: str, record_type: Any, *arguments: Any) -> Stream[Any]:
+        return Stream(self._job, self._job._add(self._call(method, arguments)), record_type, self._key_type)
+
+    def _pair(self, method: str, record_types: tuple[Any, Any], *arguments: Any) -> tuple[Stream[Any], Stream[Any]]:
+        first, second = self._job._add_pair(self._call(method, arguments))
+        return Stream(self._job, first, record_types[0], self._key_type), Stream(
+            self._job, second, record_types[1], self._key_type
+        )
+
+    def _with_late(self, method: str, record_type: Any, *arguments: Any) -> tuple[Stream[Any], Stream[Any]]:
+        return self._pair(method, (record_type, self._record_type), *arguments)
+
+    def _getter(self, stage: str, field: str | Callable[[T], Any]) -> Any:
+        return self._job._function(
+            stage, _hints.field_getter(field, self._record_type) if isinstance(field, str) else field
+        )
+
+    def _stateless(self, method: str, function: Any, name: str | None, record_type: Any, *more: Any) -> Stream[Any]:
+        stage = self._job._name(name, function, method, has_state=False)
+        return self._then(method, record_type, stage, self._job._function(stage, function, 1), *more)
+
+    def _keyed_stage(self, name: str | None, function: Any, method: str) -> str:
+        stage = self._job._name(name, function, method, has_state=True)
+        if self._key_type is UNKEYED:
+            raise PlanError(f'stage "{stage}" needs a key; call key_by before {method}')
+        self._job._key_types[stage] = self._key_type
+        return stage
+
+    def _stateful(self, method: str, function: Any, state: Any, name: str | None) -> tuple[str, object]:
+        stage = self._keyed_stage(name, function, method)
+        initial = self._job._initial_states[stage] = _initial(stage, function, 1, state)
+        if isinstance(initial, int | float | str | bytes | tuple):
+            kind = type(initial).__name__
+            raise PlanError(
+                f'the state of stage "{stage}" is a {kind}, which cannot be changed in place; put it in a tarn.State'
+            )
+        return stage, initial
+
+
+def _initial(stage: str, function: Any, index: int, make: Callable[[], object] | None) -> object:
+    hint = make or _hints.parameter_type(function, index)
+    if hint is Any:
+        raise PlanError(f'stage "{stage}" does not say what its state is; give that parameter a type hint')
+    return None if hint is None else (typing.get_origin(hint) or hint)()
