@@ -32,7 +32,7 @@ wheel: build
 
 # Tests the wheel as a user would have it: installed, and away from the sources.
 test-python: wheel
-	scripts/servers install kafka registry postgres
+	scripts/servers install registry
 	$(CARGO) clippy --release --locked -p tarn-python --features python -- -D warnings
 	scripts/python test
 

@@ -66,7 +66,7 @@ export function showNotices({ status, chosen, trouble, killTrouble }) {
     byId("notices"),
     trouble && html("p.notice.warn", explain(trouble)),
     killTrouble && html("p.notice.warn", killTrouble),
-    status?.error && html("p.notice.bad", html("b", "The job has stopped: "), status.error),
+    status?.error && html("p.notice.bad.verbatim", html("b", "The job has stopped: "), status.error),
     status?.warnings.map((warning) => html("p.notice.warn", html("b", "Warning: "), warning)),
     status?.progress.map(progress),
     status?.waivers.length > 0 && waivers(status.waivers, chosen.waivers),

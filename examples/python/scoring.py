@@ -23,6 +23,8 @@ import msgspec
 import numpy as np
 import tarn
 from numpy.typing import NDArray
+from sklearn.ensemble import HistGradientBoostingClassifier
+from threadpoolctl import threadpool_limits
 
 BATCH_SIZE = 256
 
@@ -90,8 +92,6 @@ def describe_all(payments: Iterable[Payment]) -> list[Case]:
 
 
 def train(path: Path) -> None:
-    from sklearn.ensemble import HistGradientBoostingClassifier
-
     payments, labels = zip(*generate(30_000, seed=1), strict=True)
     features = np.array([case.features for case in describe_all(payments)])
     joblib.dump(HistGradientBoostingClassifier(max_iter=40, random_state=0).fit(features, np.array(labels)), path)
@@ -111,6 +111,8 @@ PARSER.add_argument("--model", type=Path, default=Path("model.joblib"))
 PARSER.add_argument("--count", type=int, default=100_000, help="how many payments to generate or compare")
 
 if __name__ == "__main__":
+    # A job has one thread for these libraries anyway, and the batch should compute as the job does.
+    threadpool_limits(1)
     given, words = PARSER.parse_known_args()
     match words:
         case ["train"]:

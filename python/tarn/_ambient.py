@@ -8,6 +8,7 @@ import functools
 import os
 import random
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from types import FrameType
@@ -156,6 +157,14 @@ def install() -> None:
         seed(self, _word() if a is None and now_us() is not None and not _is_harmless() else a, version)
 
     random.Random.seed = seed_from_context  # type: ignore[method-assign]
+    start = threading.Thread.start
+
+    def start_audited(self: threading.Thread) -> None:
+        # Not every Python raises the event itself.
+        _audit("_thread.start_new_thread", ())
+        start(self)
+
+    threading.Thread.start = start_audited  # type: ignore[method-assign]
 
 
 @functools.cache

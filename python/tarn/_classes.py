@@ -5,8 +5,10 @@ fields have changed is never filled with what an earlier version stored.
 """
 
 import collections
+import copy
 import dataclasses
 import enum
+import functools
 import sys
 import zlib
 from collections.abc import Callable, Iterator
@@ -42,8 +44,8 @@ def _dump_zone(zone: timezone) -> tuple[timedelta]:
 _CLOCK_FIELDS = ("hour", "minute", "second", "microsecond", "tzinfo", "fold")
 _FIELDS: dict[type, tuple[tuple[str, ...], Function]] = {
     date: (("year", "month", "day"), date),
-    time: (_CLOCK_FIELDS, lambda *parts: time(*parts[:-1], fold=parts[-1])),  # type: ignore[misc]
-    datetime: (("year", "month", "day", *_CLOCK_FIELDS), lambda *parts: datetime(*parts[:-1], fold=parts[-1])),  # type: ignore[misc]
+    time: (_CLOCK_FIELDS, lambda *parts: time(*parts[:-1], fold=parts[-1])),
+    datetime: (("year", "month", "day", *_CLOCK_FIELDS), lambda *parts: datetime(*parts[:-1], fold=parts[-1])),
     timedelta: (("days", "seconds", "microseconds"), timedelta),
     ZoneInfo: (("key",), ZoneInfo),
     UUID: (("bytes",), lambda raw: UUID(bytes=raw)),
@@ -87,7 +89,8 @@ def _all_classes() -> Iterator[type]:
     seen: dict[type, None] = {}
     left: list[type] = [object]
     while left:
-        for cls in type.__subclasses__(left.pop()):
+        subclasses: list[type] = type.__subclasses__(left.pop())
+        for cls in subclasses:
             if cls not in seen:
                 seen[cls] = None
                 left.append(cls)
@@ -105,14 +108,14 @@ def _layout(cls: Any) -> Layout | None:
         return by_fields(*_FIELDS[cls])
     if cls in _DUMPS:
         return by_dump(*_DUMPS[cls])
-    bases = {f"{base.__module__}.{base.__name__}" for base in type.mro(cls)}
+    bases = {f"{base.__module__}.{base.__name__}" for base in cls.__mro__}
     if msgspec.Struct in cls.__mro__:
         names = cls.__struct_fields__
         is_plain = cls.__match_args__ == names and not hasattr(cls, "__post_init__")
-        return by_fields(names, cls if is_plain else _filler(cls, names, _blank_struct, msgspec.structs.force_setattr))
+        return by_fields(names, cls if is_plain else functools.partial(_build_struct, cls))
     if any("__dataclass_fields__" in vars(base) for base in cls.__mro__):
         names = tuple(field.name for field in dataclasses.fields(cls))
-        return by_fields(names, _filler(cls, names, object.__new__, object.__setattr__))
+        return by_fields(names, functools.partial(_build_dataclass, cls, names))
     if "builtins.tuple" in bases and hasattr(cls, "_fields"):
         return by_fields(cls._fields, lambda *parts: tuple.__new__(cls, parts))
     if enum.Enum in cls.__mro__:
@@ -128,20 +131,23 @@ def _layout(cls: Any) -> Layout | None:
     return None
 
 
-def _filler(cls: type, names: tuple[str, ...], blank: Function, set_field: Function) -> Function:
-    """Rebuilds without `__init__` and `__post_init__`, which have done their work on the original."""
-
-    def build(*parts: object) -> object:
-        built = blank(cls)
-        for name, part in zip(names, parts, strict=True):
-            set_field(built, name, part)
-        return built
-
-    return build
+def _build_dataclass(cls: type, names: tuple[str, ...], *parts: object) -> object:
+    """Leaves out `__init__` and `__post_init__`, which have done their work on the original."""
+    built: object = object.__new__(cls)
+    for name, part in zip(names, parts, strict=True):
+        object.__setattr__(built, name, part)
+    return built
 
 
-def _blank_struct(cls: Any) -> Any:
-    return msgspec.Struct.__new__(cls)
+def _build_struct(cls: Any, *parts: object) -> object:
+    fields = dict(zip(cls.__struct_fields__, parts, strict=True))
+    if not hasattr(cls, "__post_init__"):
+        return cls(**fields)
+    # A struct cannot be made without running that again, so what it does is undone.
+    built = cls(**copy.deepcopy(fields))
+    for name, part in fields.items():
+        msgspec.structs.force_setattr(built, name, part)
+    return built
 
 
 def _dump_array(array: Any) -> tuple[str, tuple[int, ...], bytes]:

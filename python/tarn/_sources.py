@@ -29,7 +29,7 @@ def is_tarn(file: str) -> bool:
 @functools.cache
 def is_own(file: str) -> bool:
     path = Path(file).resolve()
-    return not (file.startswith("<") or is_tarn(file) or any(map(path.is_relative_to, _LIBRARY_FOLDERS)))
+    return file.endswith(".py") and not (is_tarn(file) or any(map(path.is_relative_to, _LIBRARY_FOLDERS)))
 
 
 def own_modules() -> dict[str, ModuleType]:

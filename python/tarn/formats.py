@@ -3,7 +3,6 @@
 from typing import Any, Generic, TypeVar, overload
 
 import msgspec
-
 from tarn import _native
 from tarn.records import Envelope
 

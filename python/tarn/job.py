@@ -2,19 +2,18 @@
 
 import argparse
 import asyncio
-import inspect
 import contextlib
+import inspect
 import itertools
 import json
 import os
 import sys
-from collections.abc import Awaitable, Callable, Iterable, Sequence
-from datetime import datetime
+from collections.abc import Callable, Iterable
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
 import msgspec
-
 from tarn import _ambient, _hints, _native, _process, _sources, _vetting
 from tarn._time import Duration, Time, to_micros, to_timedelta
 from tarn.context import CONTEXT
@@ -77,7 +76,7 @@ class Job:
             )
         get = _hints.field_getter(time, format.record_type) if isinstance(time, str) else time
         self._function(name, get)
-        timing = (
+        timing: tuple[Any, timedelta, timedelta | None] = (
             (lambda record: to_micros(get(record)), []),
             to_timedelta(lag),
             None if idle_after is None else to_timedelta(idle_after),

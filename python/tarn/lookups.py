@@ -8,7 +8,6 @@ from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, Final, Generic, NamedTuple, TypeVar
 
 import msgspec
-
 from tarn import _errors, _native
 from tarn.formats import _json_text
 from tarn.records import Record

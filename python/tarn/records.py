@@ -5,7 +5,6 @@ from datetime import datetime
 from typing import Any, Generic, TypeVar
 
 import msgspec
-
 from tarn._time import from_micros
 
 T = TypeVar("T")

@@ -9,7 +9,6 @@ from typing import Any, TypeVar, overload
 from uuid import UUID
 
 import msgspec
-
 from tarn import _native
 from tarn.formats import Format, _to_builtin
 

@@ -10,14 +10,14 @@ from tarn import _hints
 from tarn._native import PlanError
 from tarn._time import Duration, to_timedelta
 from tarn.context import BroadcastView, Collection, Context
-from tarn.formats import Format, Json, WithMetadata
+from tarn.formats import Format, Json
 from tarn.lookups import AsyncService, Http, Limits, Refusal, Request, Unanswered
 from tarn.records import Joined, Rolling, Totals, Window
 
 if TYPE_CHECKING:
     from tarn.job import Job
 
-T = TypeVar("T", covariant=True)  # noqa: PLC0105
+T = TypeVar("T", covariant=True)
 U = TypeVar("U")
 R = TypeVar("R")
 S = TypeVar("S")
@@ -87,7 +87,7 @@ class Stream(Generic[T]):
         return self._stateless("map_batch", function, name, _hints.result_type(function, of_each=True), size)
 
     @overload
-    def split(self, choose: type[U], *, name: str | None = None) -> tuple[Stream[U], Stream[Any]]: ...  # type: ignore[overload-overlap]
+    def split(self, choose: type[U], *, name: str | None = None) -> tuple[Stream[U], Stream[Any]]: ...
     @overload
     def split(self, choose: Stateless[T, object], *, name: str | None = None) -> tuple[Stream[T], Stream[T]]: ...
     def split(self, choose: Any, *, name: str | None = None) -> tuple[Stream[Any], Stream[Any]]:

@@ -15,11 +15,10 @@ from pathlib import Path
 from types import TracebackType
 from typing import Any, Self, TypeVar, overload
 
-
 from tarn import _native, _sources
 from tarn._native import JobFailed
 from tarn._time import Duration, from_micros, to_timedelta
-from tarn.formats import Changelog, Format, Json, WithMetadata, format_of
+from tarn.formats import Changelog, Format, WithMetadata, format_of
 from tarn.job import Job
 from tarn.records import Envelope, Headers
 

@@ -1,0 +1,75 @@
+import asyncio
+import json
+import threading
+from functools import partial
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import tarn
+from support import Start, wait_for
+
+attempts: list[tuple[int, str]] = []
+cancelled: list[int] = []
+
+
+async def square(number: int, id: str) -> int:
+    attempts.append((number, id))
+    if number == 2 and len([it for it in attempts if it[0] == 2]) < 3:
+        raise ConnectionError
+    try:
+        await asyncio.sleep(60 if number == 3 else 0.05 / number)
+    except asyncio.CancelledError:
+        cancelled.append(number)
+        raise
+    return number * number
+
+
+def squares() -> tarn.Job:
+    job = tarn.Job("squares")
+    numbers = job.source("in", int).key_by(lambda _: "all")
+    numbers.lookup(square, ask=lambda it: it or None, finish=lambda _, outcome: str(outcome), timeout=3).sink("out")
+    return job
+
+
+def test_async_calls_are_retried_under_one_id_and_leave_in_order(tarn_run: Start) -> None:
+    run = tarn_run(squares, faults=False)
+    run.send("in", 1, 0, 2, 3, 4)
+    run.step()
+    run.crash()
+    run.step_until("out", 5)
+    assert run.take("out") == ["1", str(tarn.NOT_ASKED), "4", str(tarn.TIMED_OUT), "16"]
+    assert len(set(attempts)) == 4 < len(attempts)
+    wait_for(lambda: 3 in cancelled)
+    count = len(attempts)
+    run.crash()
+    run.step()
+    assert len(attempts) == count, "a replay made a call"
+
+
+class Names(BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        body = json.dumps(7 if "odd" in self.path else f"{self.path} {self.headers['x-team']}").encode()
+        self.send_response(404 if "gone" in self.path else 200)
+        self.send_header("content-length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+def names(port: int) -> tarn.Job:
+    job, api = tarn.Job("names"), tarn.Http(f"http://127.0.0.1:{port}/v1", str, headers={"x-team": "fraud"})
+    job.source("in", str).key_by(lambda _: 0).lookup(
+        api,
+        ask=lambda user: tarn.Request.get("users", user, query={"n": 1}),
+        finish=lambda _, outcome: outcome.status if isinstance(outcome, tarn.Refusal) else outcome,
+        name="name",
+    ).sink("out")
+    return job
+
+
+def test_an_http_api_answers_or_refuses(tarn_run: Start) -> None:
+    with ThreadingHTTPServer(("127.0.0.1", 0), Names) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        run = tarn_run(partial(names, server.server_port))
+        run.send("in", "a/b", "gone", "odd")
+        run.step_until("out", 3)
+        assert run.take("out") == ["/v1/users/a%2Fb?n=1 fraud", 404, 200]
+        server.shutdown()

@@ -1,0 +1,157 @@
+"""Jobs as real processes, which are killed."""
+
+import base64
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import threading
+import urllib.request
+from pathlib import Path
+
+import pytest
+from support import EXAMPLES, PATIENCE_S, PROGRAMS, ROOT, Launcher, server, wait_for
+
+JOBS = Path(__file__).parent / "jobs"
+
+
+def python(*words: object, folder: Path, input: str | None = None) -> str:
+    command = [sys.executable, *map(str, words)]
+    return subprocess.run(command, cwd=folder, input=input, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def test_the_readmes_job_runs_from_the_wheel_alone(tmp_path: Path) -> None:
+    [code] = re.findall(r"```python\n(.*?)```", (ROOT / "README.md").read_text(), re.DOTALL)
+    assert code == (EXAMPLES / "cards.py").read_text()
+    (tmp_path / "cards.py").write_text(code)
+    python("-m", "venv", "new", folder=tmp_path)
+    subprocess.run([tmp_path / "new/bin/pip", "install", "--quiet", *ROOT.glob("dist/tarn-*.whl")], check=True)
+    with Launcher(tmp_path, "cards.py", programs=tmp_path / "new/bin") as job:
+        job.await_protection()
+        job.send("payments", *({"card": "4000", "cents": cents} for cents in (5, 6, 7)))
+        job.kill(0)
+        job.send("payments", {"card": "4000", "cents": 99})
+        assert [verdict["suspicious"] for verdict in job.values("verdicts", 4)] == [False, False, False, True]
+        wait_for(lambda: "[5,6,7,99]" in re.sub(r"\s", "", job.tarn("state", "judge", "4000")))
+
+
+@pytest.mark.parametrize("page", ["tutorial-python.md", "python.md"])
+def test_the_docs_show_code_that_is_tested(page: str) -> None:
+    code = "".join(path.read_text() for path in [*EXAMPLES.glob("*.py"), *Path(__file__).parent.rglob("*.py")])
+    blocks = re.findall(r"```python\n(.*?)```", (ROOT / "docs" / page).read_text(), re.DOTALL)
+    assert blocks and [block for block in blocks if block not in code] == []
+
+
+def test_a_new_project_passes_its_test(tmp_path: Path) -> None:
+    subprocess.run([PROGRAMS / "tarn", "new", "--python", "visits"], cwd=tmp_path, check=True)
+    assert "1 passed" in python("-m", "pytest", folder=tmp_path / "visits")
+    assert json.loads(python("job.py", "describe", folder=tmp_path / "visits"))["name"] == "visits"
+
+
+def test_a_models_scores_equal_those_of_a_batch_through_kills(tmp_path: Path) -> None:
+    script = EXAMPLES / "scoring.py"
+    python(script, "train", folder=tmp_path)
+    lines = python(script, "generate", folder=tmp_path).splitlines(keepends=True)
+    with Launcher(tmp_path, script) as job:
+        for turn in range(4):
+            job.await_protection()
+            # In the middle of a flow of payments, so that the kill finds work under way.
+            kill = threading.Thread(target=job.kill, args=[turn])
+            for start in range(turn * 25_000, (turn + 1) * 25_000, 1000):
+                job.tarn("send", "payments", input="".join(lines[start : start + 1000]))
+                if start % 25_000 == 5000:
+                    kill.start()
+            kill.join()
+        scores = "\n".join(job.lines("scores", len(lines)))
+        assert (job.status()["takeovers"], job.status()["rollbacks"]) == (4, 0)
+    assert "of which 100000 equal" in python(script, "compare", folder=tmp_path, input=scores)
+
+
+def test_python_kestrel_passes_the_checker_through_kills() -> None:
+    flags = ["--kestrel", EXAMPLES / "kestrel.py", "--embedded", "--workers=3", "--rate=2000", "--faults=3"]
+    command = [ROOT / "target/release/tarn-bench", "crash", *flags, "--checkpoint-interval=5s"]
+    subprocess.run(list(map(str, command)), check=True, env=os.environ | {"PATH": f"{PROGRAMS}:{os.environ['PATH']}"})
+
+
+def test_the_status_shows_a_traceback_and_a_fixed_script_goes_on(tmp_path: Path) -> None:
+    script = Path(shutil.copy(JOBS / "shares.py", tmp_path))
+    with Launcher(tmp_path, script) as job:
+        job.await_protection()
+        job.send("in", 4)
+        assert job.values("out", 1) == [[3, "0", 1]]
+        job.send("in", 0)
+        error = wait_for(lambda: job.status().get("error"))
+        assert error.startswith('stage "share" failed: ZeroDivisionError')
+        assert re.search(r'File "shares.py", line \d+, in share\n    return 12 // people', error)
+    script.write_text(script.read_text().replace("12 // people", "12 // (people or 1)"))
+    with Launcher(tmp_path, script) as job:
+        job.await_protection()
+        assert sorted(it[0] for it in job.values("out", 2)) == [3, 12]
+
+
+def test_processes_that_differ_are_refused(tmp_path: Path) -> None:
+    script, model = Path(shutil.copy(JOBS / "shares.py", tmp_path)), tmp_path / "weights"
+    (tmp_path / "more/left_pad-1.0.dist-info").mkdir(parents=True)
+    model.write_text("1")
+
+    def refusal(**variables: str) -> str:
+        """Starts a worker as the launcher would, and gives what it is said to differ in."""
+        pairs = Path(f"/proc/{job.status()['workers'][0]['pid']}/environ").read_text().split("\0")
+        own = {"TARN_NAME": "guest", "TARN_DIR": str(tmp_path / "guest"), "TARN_EXIT_WITH_STDIN": "false"}
+        settings = dict(pair.split("=", 1) for pair in pairs if pair) | own | variables
+        done = subprocess.run(
+            [sys.executable, script, "worker"],
+            env=settings,
+            cwd=tmp_path,
+            capture_output=True,
+            text=True,
+            timeout=PATIENCE_S,
+        )
+        assert done.returncode == 78, done.stderr
+        return str(re.findall("differs from the running job in (.*?);", done.stderr)[-1])
+
+    with Launcher(tmp_path, script) as job:
+        job.await_protection()
+        assert refusal(PYTHONPATH=str(tmp_path / "more")) == "library left_pad"
+        assert refusal(PYTHONOPTIMIZE="1") == "its Python"
+        assert refusal(PYTHONHASHSEED="5") == "its hash seed"
+        assert refusal(OPENBLAS_CORETYPE="Nehalem") == "its processor's features"
+        model.write_text("2")
+        script.write_text(script.read_text() + "\n")
+        assert refusal() == "its script, model 1 (weights)"
+
+
+def test_a_changed_class_is_refused_until_its_state_is_migrated(tmp_path: Path) -> None:
+    script = Path(shutil.copy(EXAMPLES / "cards.py", tmp_path))
+    with Launcher(tmp_path, script) as job:
+        job.await_protection()
+        job.send("payments", *({"card": "a", "cents": cents} for cents in (5, 6, 7)))
+        job.values("verdicts", 3)
+        job.tarn("stop")
+    script.write_text(script.read_text().replace("recent", "amounts").replace('"cards"', '"cards", version=1'))
+    with Launcher(tmp_path, script) as job:
+        wait_for(lambda: "Job::migrate" in job.log.read_text() + str(job.status().get("error")))
+    old = "class OldCard(tarn.State):\n    recent: list[int] = []\n"
+    migration = 'job.migrate("judge", lambda old: Card(old.recent), since=1)\n'
+    script.write_text(script.read_text().replace("job.main()", f"{old}{migration}job.main()"))
+    with Launcher(tmp_path, script) as job:
+        job.await_protection()
+        job.send("payments", {"card": "a", "cents": 99})
+        assert job.values("verdicts", 4)[-1]["suspicious"]
+
+
+def test_avro_and_protobuf_go_through_a_real_registry(tmp_path: Path) -> None:
+    fields = [{"name": "shop", "type": "string"}, {"name": "cents", "type": "int"}, {"name": "gone", "type": "int"}]
+    older = json.dumps({"schema": json.dumps({"type": "record", "name": "Sale", "fields": fields})}).encode()
+    with server("registry", tmp_path / "registry", 27600) as address:
+        url = f"http://{address}/apis/ccompat/v6"
+        kind = {"content-type": "application/vnd.schemaregistry.v1+json"}
+        with urllib.request.urlopen(urllib.request.Request(f"{url}/subjects/in-value/versions", older, kind)) as answer:
+            message = b"\0" + json.load(answer)["id"].to_bytes(4) + b"\x02a\x0e\x02"
+        with Launcher(tmp_path, JOBS / "schemas.py", url) as job:
+            job.await_protection()
+            job.tarn("send", "in", input=json.dumps({"value_base64": base64.b64encode(message).decode()}))
+            assert job.values("from-avro", 1) == [{"shop": "a", "cents": 7, "at": "1970-01-01T00:00:00Z"}]
+            assert job.values("from-protobuf", 1) == [7]
