@@ -23,7 +23,7 @@ function checkpoints(newestFirst) {
 
 function error({ at_unix_ms, process, message, count }) {
   const when = `${timeOfDay(at_unix_ms)} on ${process}${count > 1 ? `, ${whole(count)} times in all` : ""}`;
-  return html("p", html("small", when), message);
+  return html("p.verbatim", html("small", when), message);
 }
 
 function message({ stream, key, value }) {

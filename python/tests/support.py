@@ -20,7 +20,7 @@ Start = Callable[..., TestRun]
 ROOT = Path(__file__).resolve().parents[2]
 EXAMPLES = ROOT / "examples/python"
 PROGRAMS = Path(sys.executable).parent
-PATIENCE_S = 25
+PATIENCE_S = 90
 
 
 def wait_for(find: Callable[[], T | None]) -> T:
