@@ -111,7 +111,12 @@ class Job:
 
         If a class's fields have changed, keep the old class under another name. `convert` is given one of those.
         """
+        self._function(stage, convert)
         self._add(lambda job, _: job.migrate(stage, since, (convert, []), self._initial_states.get(stage)))
+
+    def rewrite_state(self, *, since: int) -> None:
+        """Has the upgrade to version `since` convert every value at once, so that later versions can drop `migrate`."""
+        self._add(lambda job, _: job.rewrite_state(since))
 
     def discard(self, stage: str, *, since: int) -> None:
         """Says that whatever `stage` kept before version `since` is not wanted."""

@@ -14,7 +14,8 @@ minio_install() {
 minio_launch() {
     [ "$count" = 1 ] || fail "minio has only one member"
     mkdir -p data/checkpoints
-    MINIO_ROOT_USER=tarn MINIO_ROOT_PASSWORD=tarn-secret MINIO_BROWSER=off MINIO_UPDATE=off \
+    # It would keep deleted objects for five minutes, which is several times a large job's state.
+    MINIO_API_DELETE_CLEANUP_INTERVAL=5s MINIO_ROOT_USER=tarn MINIO_ROOT_PASSWORD=tarn-secret MINIO_BROWSER=off MINIO_UPDATE=off \
         launch "$home/minio" server data --address "$(endpoint 1)" --certs-dir certs
 }
 

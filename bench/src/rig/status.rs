@@ -13,16 +13,29 @@ use std::fmt;
 pub struct Status {
     pub state: String,
     pub error: Option<String>,
+    pub warnings: Vec<String>,
     pub protected: bool,
+    /// The hosts that are yet to get their primaries back.
+    #[serde(default)]
+    pub on_probation: Vec<String>,
     pub takeovers: u64,
     pub rollbacks: u64,
     pub handovers: u64,
     pub epoch: u64,
     pub checkpoints: u64,
+    pub last_checkpoint: Option<Checkpoint>,
     pub refused_commits: u64,
     pub workers: Vec<Worker>,
     pub coordinators: Vec<Coordinator>,
     pub recoveries: Vec<Recovery>,
+}
+
+/// A complete checkpoint.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Checkpoint {
+    pub at_unix_ms: u64,
+    pub duration_ms: Option<u64>,
+    pub size_bytes: u64,
 }
 
 /// A worker that is up.

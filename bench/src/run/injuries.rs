@@ -65,6 +65,11 @@ impl Run {
         })
     }
 
+    /// When each fault so far was struck.
+    pub fn faults_us(&self) -> Vec<u64> {
+        self.faults.iter().map(|fault| fault.struck_us).collect()
+    }
+
     /// The time since the last checkpoint completed, or else since the job started.
     pub fn checkpoint_age(&self) -> Duration {
         Duration::from_micros(Span::since(self.engine.watch().checkpoint_us).length_us())
@@ -88,10 +93,17 @@ impl Run {
 
     /// Stops a worker until others are running its tasks, and then wakes it, still believing them to be its own.
     pub fn pause(&mut self, victim: &Worker) -> Result<Aftermath> {
+        self.pause_for(victim, Duration::ZERO)
+    }
+
+    /// The same, but for this long at least.
+    pub fn pause_for(&mut self, victim: &Worker, least: Duration) -> Result<Aftermath> {
         self.strike(&format!("SIGSTOP, then SIGCONT, to {}", describe(&[victim])), |run| {
             run.engine.signal(victim.pid, Signal::SIGSTOP)?;
+            let paused_at = Instant::now();
             let noticed = run.engine.await_dismissal(&[victim])?;
             run.engine.await_status("its tasks to be live elsewhere", Status::is_running)?;
+            sleep(least.saturating_sub(paused_at.elapsed()));
             run.engine.signal(victim.pid, Signal::SIGCONT)?;
             Ok(noticed)
         })
@@ -108,6 +120,16 @@ impl Run {
                 run.engine.signal(victim.pid, Signal::SIGCONT)?;
                 sleep(CRAWL_SLICE);
             }
+            run.engine.status()
+        })
+    }
+
+    /// Replaces Kestrel with this version of itself, perhaps at another parallelism.
+    pub fn upgrade(&mut self, version: u32, parallelism: Option<u32>) -> Result<Aftermath> {
+        let rescaling = parallelism.map(|count| format!(" at parallelism {count}")).unwrap_or_default();
+        self.strike(&format!("tarn upgrade to version {version}{rescaling}"), |run| {
+            let upgrading = run.engine.begin_upgrade(version, parallelism)?;
+            run.engine.finish_command(upgrading)?;
             run.engine.status()
         })
     }

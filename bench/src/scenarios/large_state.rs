@@ -1,15 +1,18 @@
 //! `large-state`: kills, with far more state than memory.
 
-use super::campaign::{Victims, expect_no_rollback, spread, wage};
+use super::campaign::{REST, Victims, expect_no_rollback, spread, wage};
 use super::setup::Setup;
+use crate::clock::millis;
 use crate::run::{Options, Report, Run};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use nix::sys::statvfs::statvfs;
+use serde_json::json;
+use std::time::Duration;
 
 pub const PROFILE_BYTES: u64 = 2048;
 pub const MB: u64 = 1_000_000;
 /// Kestrel's own density.
-const RATE_PER_WORKER: u64 = 4200;
+pub const RATE_PER_WORKER: u64 = 4200;
 const STATE_MB_MAX: u64 = 13_000;
 /// The disk holds a primary, a standby, two checkpoints, and what compactions and moves have in hand.
 const COPIES_ON_DISK: u64 = 11;
@@ -29,9 +32,9 @@ pub struct Flags {
     /// Leave the page cache unlimited, where control groups cannot be made
     #[arg(long)]
     unconfined: bool,
-    /// Pause each victim until it has been replaced, instead of killing it
-    #[arg(long)]
-    pause: bool,
+    /// Pause each victim until it has been replaced, and for this long at least, instead of killing it
+    #[arg(long, value_name = "TIME", num_args = 0..=1, default_missing_value = "0s", value_parser = humantime::parse_duration)]
+    pause: Option<Duration>,
     #[command(flatten)]
     setup: Setup,
 }
@@ -71,7 +74,7 @@ pub fn limit(options: &mut Options, memory_bytes: u64) {
     }
 }
 
-fn injure(setup: &Setup, pause: bool) -> Result<Report> {
+fn injure(setup: &Setup, pause: Option<Duration>) -> Result<Report> {
     Run::conduct("large-state", &setup.options, |run| {
         let mut victims = Victims::of(run)?;
         let (moments, mut copied_bytes) = (spread(run, setup.faults_for(victims.role_count())), Vec::new());
@@ -79,13 +82,38 @@ fn injure(setup: &Setup, pause: bool) -> Result<Report> {
             // Each victim has its full share of the tasks again.
             let status = run.engine.await_settled()?;
             let (victim, before) = (victims.next(&status)?, run.engine.watch().counter("copied_bytes"));
-            let aftermath = if pause { run.pause(victim)? } else { run.kill(&[victim])? };
+            let aftermath = if let Some(least) = pause { run.pause_for(victim, least)? } else { run.kill(&[victim])? };
             copied_bytes.push(run.engine.watch().counter("copied_bytes") - before);
             expect_no_rollback(run, &aftermath)
         })?;
+        if setup.options.engine.flink.is_none() {
+            record_next_checkpoints(run)?;
+        }
         run.record("copied_bytes_until_protected", copied_bytes);
         run.record("copied_bytes", run.engine.watch().counter("copied_bytes"));
         run.record("state_reads", run.engine.watch().counter("state_reads"));
         Ok(())
     })
+}
+
+/// For each fault, the first complete checkpoint that began after it. And what all of them uploaded, to compare.
+fn record_next_checkpoints(run: &mut Run) -> Result<()> {
+    let faults_us = run.faults_us();
+    let has_all = |_: &_| faults_us.iter().all(|at_us| run.engine.watch().completion_after(*at_us).is_some());
+    run.engine.await_status("a checkpoint after the last fault", has_all)?;
+    run.hold(REST)?;
+    let (watch, mut figures) = (run.engine.watch(), Vec::new());
+    for at_us in faults_us {
+        let next = watch.completion_after(at_us).context("a checkpoint has been forgotten")?;
+        figures.push(json!({
+            "complete_after_ms": millis(next.span.until_us - at_us),
+            "uploaded_mb": next.uploaded_bytes / MB,
+            "size_mb": next.size_bytes / MB,
+            "chained_parts": next.chained_parts,
+        }));
+    }
+    run.record("next_checkpoints", figures);
+    run.record("uploaded_mb_by_checkpoint", Vec::from_iter(watch.completions.iter().map(|it| it.uploaded_bytes / MB)));
+    run.record("materialized_bytes", watch.counter("materialized_bytes"));
+    Ok(())
 }

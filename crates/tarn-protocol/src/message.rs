@@ -176,8 +176,12 @@ pub struct Report {
     pub awaits_frontier: bool,
     /// Its joining standbys that have nearly caught up.
     pub caught_up: Vec<Role>,
+    /// Those that never will, since their primaries send only changes to a copy that has proved damaged.
+    pub stuck: Vec<Role>,
     /// The tasks for which it has a stale copy or old files, which would spare a new standby there most of the copying.
     pub leftovers: Vec<TaskId>,
+    /// What its disk has of the latest checkpoints, which a rollback need not download.
+    pub local: Vec<LocalCopies>,
     /// A takeover failed rule 8's check, so the job must roll back.
     pub lost_decisions: bool,
     /// Why the job must stop, if it must.
@@ -190,6 +194,38 @@ pub struct Report {
     pub misses_leader: bool,
     /// It asks to be relieved of its roles, and to be given no others.
     pub leaving: bool,
+}
+
+/// The tasks whose state as of one checkpoint is on a worker's own disk (rule 9).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LocalCopies {
+    /// Of the job that made it. A worker that has just started does not know whether that is the present one.
+    pub instance: u64,
+    /// The checkpoint, which need not be complete.
+    pub checkpoint: Tick,
+    /// Each task, and whether the copy was its primary's.
+    pub tasks: Vec<(TaskId, bool)>,
+}
+
+impl LocalCopies {
+    /// Those of `all` that are of the last complete checkpoint.
+    pub(crate) fn restorable<'a>(all: &'a [LocalCopies], record: &Record) -> &'a [(TaskId, bool)] {
+        let wanted = (record.assignment.instance, record.progress.checkpoint);
+        all.iter().find(|copies| (copies.instance, copies.checkpoint) == wanted).map_or(&[], |copies| &copies.tasks)
+    }
+
+    /// The tasks that a new standby could begin from a local copy of, each with that copy's checkpoint, the later first.
+    ///
+    /// A new version has a checkpoint of its own before it has any standby, so the stopping point counts too.
+    pub(crate) fn reusable(all: &[LocalCopies], record: &Record) -> impl Iterator<Item = (TaskId, Tick)> {
+        let Record { assignment, progress, .. } = record;
+        let earlier = Some(assignment.stopping_point).filter(|tick| *tick != progress.checkpoint);
+        let of_checkpoint = move |tick: Tick| {
+            let copies = all.iter().filter(move |it| (it.instance, it.checkpoint) == (assignment.instance, tick));
+            copies.flat_map(move |copies| copies.tasks.iter().map(move |(task, _)| (*task, tick)))
+        };
+        [progress.checkpoint].into_iter().chain(earlier).flat_map(of_checkpoint)
+    }
 }
 
 /// One of the servers that keep the job's input, output and ledger.
@@ -263,6 +299,19 @@ pub struct Effort {
     pub is_behind: bool,
     /// The thousandths of a core that each primary cost.
     pub tasks: Vec<(TaskId, u16)>,
+    /// The bytes in each primary's rows.
+    pub sizes: Vec<(TaskId, u64)>,
+    /// Its disk, if that has a limit.
+    pub disk: Option<Disk>,
+}
+
+/// A worker's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disk {
+    /// What its copies of tasks may take: what it uses and what is free, less what it keeps in hand.
+    pub capacity_bytes: u64,
+    /// So little is free that it takes no more changes, which holds up the job.
+    pub is_full: bool,
 }
 
 /// From the leading coordinator to a worker.

@@ -25,6 +25,8 @@ pub struct Class {
 struct Known {
     by_address: HashMap<usize, &'static Class>,
     by_id: HashMap<u64, &'static Class>,
+    /// The classes that stand in for those of an earlier version.
+    by_old_id: HashMap<u64, &'static Class>,
 }
 
 /// Never held while Python runs, which may give the GIL to a thread that wants this.
@@ -44,9 +46,18 @@ impl Class {
         if let Some(class) = KNOWN.lock().by_id.get(&id) {
             return Ok(class);
         }
+        if is_migrating && let Some(class) = KNOWN.lock().by_old_id.get(&id) {
+            return Ok(class);
+        }
         let find = |is_migrating| Class::learn(helper(py, "tarn._classes", "find")?.call1((id, is_migrating))?);
         let found = find(false).inspect(|class| _ = KNOWN.lock().by_id.insert(id, class));
-        found.or_else(|error| if is_migrating { find(true) } else { Err(error) })
+        found.or_else(|error| {
+            if is_migrating {
+                find(true).inspect(|class| _ = KNOWN.lock().by_old_id.insert(id, class))
+            } else {
+                Err(error)
+            }
+        })
     }
 
     fn learn(layout: Bound<'_, PyAny>) -> PyResult<&'static Class> {
@@ -62,5 +73,6 @@ impl Class {
         let known = &mut *KNOWN.lock();
         known.by_address.clear();
         known.by_id.clear();
+        known.by_old_id.clear();
     }
 }

@@ -172,10 +172,9 @@ impl Encode<Object> for Format {
     fn encode(&self, record: &Object, draft: &mut Draft) -> Result<(), Error> {
         python(|py| {
             let append = |encode: &Object, bytes: &mut Vec<u8>| {
-                let payload = encode.bind(py).call1((record,));
-                payload
-                    .and_then(|payload| Ok(bytes.extend_from_slice(payload.cast::<PyBytes>()?.as_bytes())))
-                    .or_reason(py)
+                let payload = encode.bind(py).call1((record,)).or_reason(py)?;
+                bytes.extend_from_slice(payload.cast::<PyBytes>().map_err(PyErr::from).or_reason(py)?.as_bytes());
+                Ok::<(), Error>(())
             };
             match &*self.0 {
                 Kind::Plain(encode) => append(encode, draft.value()),

@@ -108,6 +108,10 @@ impl Job {
         Ok(())
     }
 
+    fn rewrite_state(&self, since: u32) {
+        self.0.rewrite_state(since);
+    }
+
     fn discard(&self, stage: &str, since: u32) {
         self.0.discard(stage, since);
     }

@@ -67,12 +67,13 @@ pub fn lookup(
 }
 
 type Object<'py> = Bound<'py, PyAny>;
+type RequestOf<R> = fn(&Object<'_>) -> PyResult<R>;
 
 fn add<S: Service>(
     stream: Keyed,
     name: &str,
     lookup: Lookup<S>,
-    (ask, request_of): (Function, fn(&Object<'_>) -> PyResult<S::Request>),
+    (ask, request_of): (Function, RequestOf<S::Request>),
     (finish, open): (
         Function,
         impl for<'py> Fn(Python<'py>, S::Answer) -> PyResult<Object<'py>> + Send + Sync + 'static,

@@ -1,5 +1,6 @@
 //! How a job's processes open connections to each other, and what a worker and a coordinator say on theirs.
 
+use crate::admission::upgrade::Successor;
 use crate::admission::{Identity, Store};
 use crate::amendment::Amendment;
 use crate::clock::Reading;
@@ -9,6 +10,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 use tarn_connectors::transport::Socket;
 use tarn_protocol::message::{Effort, Hearing, Order, Report};
@@ -45,6 +47,10 @@ pub(crate) enum Purpose {
     StoreCheck { to: CoordinatorId, store: Store },
     /// The leader asks for a key's state.
     Query { to: WorkerId },
+    /// A process of the next version waits for the job to stop.
+    Successor { to: CoordinatorId, from: Successor },
+    /// A coordinator of the next version asks the worker or coordinator with this id to exit.
+    Dismissal { to: u64, identity: Identity },
 }
 
 /// How to reach a coordinator, as posted in the control store.
@@ -94,7 +100,7 @@ pub(crate) enum Offence {
 pub(crate) enum FromWorker {
     Clock(Reading),
     Report(Report),
-    Effort(Effort),
+    Effort(Box<Effort>),
     Hearing(Hearing),
     Counters(BTreeMap<String, u64>),
     Readings(Box<Readings>),
@@ -117,7 +123,7 @@ pub(crate) struct Readings {
     pub tasks: BTreeMap<TaskId, (u64, Load)>,
     /// Those of its live primaries that read input or go by event time.
     pub positions: BTreeMap<TaskId, TaskPosition>,
-    pub progress: Vec<Progress>,
+    pub progress: Vec<(TaskId, Progress)>,
     pub commit_delays: Delays,
     /// The size of each part that it has uploaded, and its checkpoint.
     pub uploads: Vec<(Tick, u64)>,
@@ -219,11 +225,14 @@ pub(crate) async fn welcome(
         greeting.context("it sent no greeting")?.context("its greeting is not Tarn's, or only one end has --tls")?;
     let why = if version == wire::VERSION {
         let (name, fingerprint, purpose): (String, u64, Purpose) = wire::decode(&rest)?;
-        if name != job.plan.name || !is_for_me(&purpose) {
+        let is_alike =
+            |other: &Identity| fingerprint == job.fingerprint && other.conflict_with(&job.identity).is_none();
+        let is_misdirected = matches!(&purpose, Purpose::Dismissal { identity, .. } if is_alike(identity));
+        if name != job.plan.name || !is_for_me(&purpose) || is_misdirected {
             write(&mut stream, &Welcome::NotMe).await?;
             bail!("it meant to reach another process");
         }
-        if fingerprint != job.fingerprint {
+        if fingerprint != job.fingerprint && !matches!(purpose, Purpose::Successor { .. } | Purpose::Dismissal { .. }) {
             format!("the job there is {}; start the same code with the same --parallelism", outline(&job.plan))
         } else if let Purpose::Control { identity, .. } = &purpose
             && let Some(why) = identity.conflict_with(&job.identity)
@@ -244,4 +253,19 @@ pub(crate) async fn welcome(
 /// far apart during a partition that a healed one goes unnoticed for as long again.
 pub(crate) fn give_up_after(stream: &Socket, timeout: Duration) -> std::io::Result<()> {
     socket2::SockRef::from(stream.tcp()).set_tcp_user_timeout(Some(timeout))
+}
+
+/// Has the kernel send a lost packet again soon. By default it waits 200 ms and then twice as long each time, so a moment's
+/// loss looks like a failure.
+#[expect(unsafe_code)]
+pub(crate) fn retransmit_promptly(stream: &Socket) {
+    /// From Linux 6.15 on.
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    /// Longer than an acknowledgement is usually put off.
+    const RTO_MIN_US: libc::c_int = 60_000;
+    // A kernel that refuses either is only slower to recover.
+    let _ = socket2::SockRef::from(stream.tcp()).set_tcp_thin_linear_timeouts(true);
+    let (value, size_bytes) = (std::ptr::from_ref(&RTO_MIN_US).cast(), size_of_val(&RTO_MIN_US) as libc::socklen_t);
+    // SAFETY: the socket is open, and `value` points to that many bytes, which are only read.
+    unsafe { libc::setsockopt(stream.tcp().as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, size_bytes) };
 }

@@ -32,6 +32,8 @@ pub(crate) struct Step<'a> {
     /// The name of the operator that is running.
     pub stage: &'a str,
     pub dead_letters: Option<StreamId>,
+    /// How many dead letters the running operator has made in this step.
+    pub letter_count: u64,
     pub checks: &'a mut SpotChecks,
 }
 
@@ -148,6 +150,11 @@ impl Keys {
         let upcoming = self.mentions.get(key.0 as usize + PREFETCH_MENTIONS).map(|later| later.row);
         let Mention { row, repeated } = self.mentions[key.0 as usize];
         Resolved { row, repeated, upcoming }
+    }
+
+    /// The row of each mention that has been resolved, but for the first `skipped`.
+    pub fn rows_from(&self, skipped: usize) -> impl ExactSizeIterator<Item = Row> + Clone {
+        self.mentions[skipped..].iter().map(|mention| mention.row)
     }
 
     pub fn repeated_count(&self) -> usize {

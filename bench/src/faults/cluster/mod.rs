@@ -44,6 +44,7 @@ pub const CASES: &[Case] = &[
     long("signal-each-role", roles::signal, "a worker or leader that is killed or paused is replaced"),
     long("power-each-role", roles::power, "a machine may lose power, or be swapped for an empty one"),
     long("power-all", roles::power_all, "after a power cut to every machine, what readers saw still stands"),
+    long("power-all-in-place", roles::power_all_in_place, "after such a cut, no state is downloaded or copied"),
     long("neighbours-1", overlaps::neighbours_1, "two neighbours cause a rollback only if something was lost"),
     long("neighbours-waiting", overlaps::neighbours_waiting, "with pessimistic carry, only a last standby can be lost"),
     long("neighbours-2", overlaps::neighbours_2, "where two failures are tolerated, two never cause a rollback"),
@@ -65,6 +66,7 @@ pub const CASES: &[Case] = &[
     short("zombie", zombie::run, "a woken worker's frames, commits and ledger writes arrive, and all are refused"),
     short("clock-jumps", clocks::run, "clocks that jump an hour either way change no answer"),
     short("full-disk", disks::full, "a worker whose disk is full is replaced, and returns when there is room"),
+    short("scarce-disk", disks::scarce, "workers that are short of disk make way or push back, and say so"),
     short("corrupt-checkpoint", losses::checkpoint, "a damaged checkpoint stops the job, which names the object"),
     short("tidying", operations::tidying, "old checkpoints and ledger records are removed"),
     short("launcher-power-loss", launcher::power_loss, "`tarn run` has synced whatever it acknowledged or showed"),
@@ -120,9 +122,11 @@ fn expect_no_recovery(aftermath: &Aftermath) -> Result<()> {
     Ok(())
 }
 
-/// Destroys every copy of a task, so that the job must restore its checkpoint and replay its ledger.
+/// Destroys every copy of a task, and empties the other workers' local copies of checkpoints, so that the job must
+/// restore its whole checkpoint from the store and replay its ledger.
 fn force_rollback(run: &mut Run) -> Result<()> {
     let status = run.engine.await_settled()?;
+    status.workers.iter().try_for_each(|worker| super::local::empty_copies(run, worker))?;
     let aftermath = run.destroy(&status.holders_of("merchant")?)?;
     ensure!(aftermath.rollbacks() > 0, "every copy of a task was destroyed, yet the job did not roll back");
     Ok(())

@@ -45,11 +45,11 @@ fn choose_move(task: TaskId, placement: &Placement, leaving: &[WorkerId], load: 
     let departing = placement.workers().filter(|worker| leaving.contains(worker)).last()?;
     let staying = || (0..load.len()).filter(|index| !leaving.contains(&load.worker(*index)));
     // Either move needs a place for one more standby.
-    staying().find(|index| load.is_free_for(placement, *index))?;
+    staying().find(|index| load.is_free_for(task, placement, *index))?;
     if departing != placement.primary {
         return Some(Move::StandbyFrom(departing));
     }
-    let fits = |index: &usize| load.can_take(placement, *index);
+    let fits = |index: &usize| load.can_take(task, placement, *index);
     let to = staying().filter(fits).min_by_key(|index| load.cost_of_primary(task, *index))?;
     load.move_primary(task, load.index(departing), to);
     Some(Move::PrimaryTo(load.worker(to)))

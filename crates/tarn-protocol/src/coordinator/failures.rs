@@ -86,8 +86,11 @@ impl Coordinator {
         self.needs_rollback_since = self.needs_rollback_since.or(Some(now)).filter(|_| available > 0);
         let Some(since) = self.needs_rollback_since else { return false };
         let (assignment, policy) = (&self.record.assignment, &self.health.policy);
-        let wait = if assignment.tasks.is_empty() { policy.aftermath } else { policy.settling };
         let gone = |time| self.health.heartbeats.gone(now, assignment, time).len();
+        // Machines boot one after another, and the last may bring a checkpoint that would take longer to download.
+        let is_booting =
+            gone(policy.silence) == assignment.members.len() && self.holders(self.available(now)).are_partial();
+        let wait = if assignment.tasks.is_empty() || is_booting { policy.aftermath } else { policy.settling };
         (available >= self.config.workers || now >= since + wait) && gone(policy.return_wait) == gone(policy.silence)
     }
 
@@ -112,6 +115,10 @@ impl Coordinator {
             next.epoch.0 += UNCLAIMED_EPOCHS_MAX;
         }
         roles::roll_back(&mut next, &mut progress, &self.topology, self.available(now).cloned().collect());
+        let holders = self.holders(&next.members);
+        if !holders.is_empty() {
+            holders.place(&self.record, &mut next, &self.topology);
+        }
         self.needs_rollback_since = None;
         Change { assignment: Some(next.into()), progress, cause: Some(cause) }
     }
@@ -141,6 +148,7 @@ impl Coordinator {
             Fault::Deaf => "stopped hearing the leader",
             Fault::Unreachable => "stopped answering other workers",
             Fault::CutFromBroker => "was cut off from a broker",
+            Fault::DiskFull => "ran out of disk space",
             Fault::Starved => "was far too slow",
         };
         let name = |worker: &WorkerId| self.record.assignment.member(*worker).map_or("a worker", |it| &it.name);

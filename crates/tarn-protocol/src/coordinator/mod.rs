@@ -10,6 +10,7 @@
 mod balance;
 mod checkpoints;
 mod contacts;
+mod disks;
 mod drain;
 mod effort;
 mod election;
@@ -18,6 +19,7 @@ mod groups;
 mod health;
 mod leading;
 mod load;
+mod local;
 mod pace;
 mod pairs;
 #[cfg(test)]
@@ -36,7 +38,8 @@ pub use stopping::Ending;
 
 use crate::message::{Effort, Hearing, Order, Report};
 use crate::{
-    Assignment, Config, CoordinatorId, Epoch, Member, Progress, Record, Role, Tick, Time, Topology, Waiver, WorkerId,
+    Assignment, Config, CoordinatorId, Epoch, Member, Progress, Record, Role, TaskId, Tick, Time, Topology, Waiver,
+    WorkerId,
 };
 use contacts::Contacts;
 use effort::Efforts;
@@ -111,6 +114,10 @@ pub struct Coordinator {
     replayable: Option<Record>,
     /// Whether it has seen its job reshaped into another.
     is_superseded: bool,
+    /// Whether it is to replace the stopped job, even one with the same description, and has not seen that done.
+    is_successor: bool,
+    /// For each task, the one of the stopped job that it replaces.
+    forebears: Vec<Option<TaskId>>,
     /// Whether the control store has yet to answer, and whether it ever has.
     store_is_busy: bool,
     has_read: bool,
@@ -139,6 +146,7 @@ impl Coordinator {
     /// A spare that has read nothing. `job` describes the job, and is stored if this is the first to lead it.
     pub fn new(me: CoordinatorId, job: String, config: Config, topology: Topology) -> Coordinator {
         Coordinator {
+            forebears: topology.tasks().map(Some).collect(),
             efforts: Efforts::default(),
             me,
             job,
@@ -156,6 +164,7 @@ impl Coordinator {
             waiver: None,
             replayable: None,
             is_superseded: false,
+            is_successor: false,
             store_is_busy: false,
             has_read: false,
             store_asked_at: None,
@@ -203,6 +212,12 @@ impl Coordinator {
     /// Whether it leads, and every task has been live since it was appointed.
     pub fn all_are_live(&self) -> bool {
         self.is_leader() && self.pulse.all_are_live(&self.record.assignment)
+    }
+
+    /// The hosts that have failed again and again, and that no primary is moved to yet.
+    pub fn hosts_on_probation(&self, now: Time) -> BTreeSet<String> {
+        let members = self.health.on_probation(now).into_iter().filter_map(|id| self.record.assignment.member(id));
+        members.map(|member| member.host.clone()).collect()
     }
 
     /// Takes a worker's report.
@@ -309,6 +324,8 @@ impl Coordinator {
                     self.propose(now, self.replace_code());
                 }
             }
+        } else if self.is_successor && self.has_read && !self.store_is_busy {
+            self.propose(now, self.reshape());
         } else if self.has_read
             && !self.store_is_busy
             && let Some(bid) = self.bid(now)
@@ -378,6 +395,7 @@ impl Coordinator {
             (self.leader_seen_at, self.needs_rollback_since, self.fencing) = (now, None, None);
         }
         self.is_superseded |= old.assignment.job == self.job && assignment.job != self.job;
+        self.is_successor &= progress.awaits_successor() && assignment.identity != self.identity;
         if assignment.leader != self.me || progress.has_ended() {
             self.ending = None;
         }

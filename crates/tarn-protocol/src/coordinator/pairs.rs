@@ -19,7 +19,7 @@ pub(super) fn arrange(next: &mut Assignment, topology: &Topology, load: &mut Loa
 pub(super) fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) -> bool {
     let can_go = |load: &Load, task: TaskId, to: usize| {
         let placement = &next.tasks[task.index()];
-        placement.primary == load.worker(to) || load.can_take(placement, to) && load.is_trusted(to)
+        placement.primary == load.worker(to) || load.can_take(task, placement, to) && load.is_trusted(to)
     };
     let homes = Layout::of(next, topology, load).joined(load, can_go);
     for (placement, home) in next.tasks.iter_mut().zip(homes) {
@@ -47,7 +47,7 @@ pub(super) fn plan_standbys(next: &mut Assignment, topology: &Topology, load: &m
         let from = lone_seats(own, other).into_iter().max_by_key(|from| load.standbys[*from]);
         let Some(from) = from.filter(|_| own.primary == other.primary) else { continue };
         let fits = |to: &usize| {
-            load.is_free_for(own, *to)
+            load.is_free_for(source, own, *to)
                 && load.could_promote(source, *to)
                 && load.is_no_worse(source, own, from, *to)
                 && stays_even(from, *to)

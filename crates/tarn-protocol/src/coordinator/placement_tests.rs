@@ -4,7 +4,7 @@ use super::effort::Efforts;
 use super::load::Load;
 use super::{relief, roles, standbys};
 use crate::message::Effort;
-use crate::{Assignment, Member, Move, Placement, Progress, Seat, TaskId, Time, Topology, Vertex, VertexId, WorkerId};
+use crate::{Assignment, Member, Move, Placement, Progress, Seat, TaskId, Topology, Vertex, VertexId, WorkerId};
 use std::collections::BTreeSet;
 
 fn members(hosts: u64, workers_each: u64) -> Vec<Member> {
@@ -31,7 +31,7 @@ fn measured(tasks: &[(u64, Option<u64>, u16)]) -> (Assignment, Topology, Efforts
         let standbys = Vec::from_iter(standby.map(|it| Seat::joining(WorkerId(it), assignment.epoch)));
         assignment.tasks.push(Placement { primary: WorkerId(primary), standbys, ..Placement::default() });
         let effort = Effort { tasks: vec![(task, percent * 10)], ..Effort::default() };
-        (0..500).for_each(|_| efforts.on_effort(Time::ZERO, &assignment, WorkerId(primary), effort.clone()));
+        (0..500).for_each(|_| efforts.on_effort(&assignment, WorkerId(primary), effort.clone()));
     }
     (assignment, chain(1, tasks.len() as u32), efforts)
 }
@@ -66,6 +66,21 @@ fn of_two_standbys_that_fit_only_singly_one_is_moved_or_else_the_overload_is_nam
         relief::plan(&mut assignment, &mut load);
         let moving = assignment.tasks.iter().filter(|it| it.moving == Some(Move::StandbyFrom(WorkerId(2))));
         assert_eq!(moving.count(), moves, "{own_percent}% among {others_percent}%");
+    }
+}
+
+#[test]
+fn a_large_task_keeps_its_standby_away_from_a_worker_that_holds_much() {
+    for (size_bytes, expected) in [(1 << 10, 2), (1 << 30, 3)] {
+        let (mut assignment, topology, mut efforts) = measured(&[(0, None, 1), (2, Some(7), 1)]);
+        efforts.sizes_bytes = vec![size_bytes; 2];
+        // As many of the vertex's copies elsewhere, so that only their sizes differ.
+        for worker in 3..7 {
+            assignment.tasks.push(Placement { primary: WorkerId(worker), ..Placement::default() });
+        }
+        let topology = chain(1, topology.task_count() as u32 + 4);
+        let chosen = Load::of(&assignment, &topology, &efforts).best_for_standby(TaskId(0), &assignment.tasks[0], 1);
+        assert_eq!(chosen, Some(WorkerId(expected)));
     }
 }
 

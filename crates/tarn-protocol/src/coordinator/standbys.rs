@@ -36,10 +36,13 @@ pub(super) fn fill(next: &mut Assignment, topology: &Topology, efforts: &Efforts
 /// whether it seated any.
 pub(super) fn reuse_leftovers(
     next: &mut Assignment,
+    topology: &Topology,
+    efforts: &Efforts,
     contacts: &Contacts,
     tolerate: usize,
     reusing: &mut BTreeSet<Role>,
 ) -> bool {
+    let mut load = None;
     let seats = |task: TaskId| next.tasks.get(task.index()).into_iter().flat_map(|placement| &placement.standbys);
     reusing.retain(|role| seats(role.task).any(|seat| seat.since == role.since));
     let report = |worker| contacts.get(worker).and_then(|contact| contact.report.as_ref());
@@ -47,7 +50,11 @@ pub(super) fn reuse_leftovers(
     let staying = next.members.iter().filter(|member| !next.leaving.contains(&member.id));
     let offers = staying.flat_map(|member| leftovers(member.id).iter().map(|task| (member.id, *task)));
     let mut seated = false;
-    for (worker, task) in offers.collect::<Vec<_>>() {
+    let mut offers = Vec::from_iter(offers);
+    // A local copy of a checkpoint can return by changed keys, where other files must be compared row by row.
+    let local = |worker| report(worker).into_iter().flat_map(|report| &report.local).flat_map(|copies| &copies.tasks);
+    offers.sort_by_cached_key(|(worker, task)| !local(*worker).any(|(own, _)| own == task));
+    for (worker, task) in offers {
         let Some(mut placement) = next.tasks.get(task.index()).filter(|it| it.moving.is_none()).cloned() else {
             continue;
         };
@@ -65,13 +72,31 @@ pub(super) fn reuse_leftovers(
             placement.standbys.remove(index);
         }
         let was_seated = next.tasks[task.index()].seat(worker).is_some();
-        if !was_seated && placement.workers().all(|other| !next.share_host(other, worker)) {
+        if was_seated || placement.workers().any(|other| next.share_host(other, worker)) {
+            continue;
+        }
+        let load = load.get_or_insert_with(|| Load::of(next, topology, efforts));
+        if load.has_disk_for(task, load.index(worker)) {
+            load.add_standby(task, placement.primary, worker);
             placement.standbys.push(Seat::joining(worker, next.epoch));
             reusing.insert(Role { task, since: next.epoch });
             (next.tasks[task.index()], seated) = (placement, true);
         }
     }
     seated
+}
+
+/// Unseats the joining standbys that say that they will never catch up. Returns whether there were any.
+pub(super) fn drop_stuck(next: &mut Assignment, contacts: &Contacts, now: Epoch) -> bool {
+    let mut dropped = false;
+    for (task, placement) in (0..).map(TaskId).zip(&mut next.tasks) {
+        let is_stuck = |seat: &mut Seat| {
+            let stuck = contacts.report(seat.worker, now).map_or(&[][..], |report| &report.stuck);
+            seat.listed.is_none() && stuck.contains(&Role { task, since: seat.since })
+        };
+        dropped |= placement.standbys.extract_if(.., is_stuck).count() > 0;
+    }
+    dropped
 }
 
 /// Lists the joining standbys that have caught up, by their reports of the epoch `now`. Each epoch costs a cut, so

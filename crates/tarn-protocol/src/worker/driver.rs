@@ -3,7 +3,7 @@
 //! No call may block. One that starts slow work says which [`Event`] ends it. The driver keeps trying until that work
 //! succeeds or its role is retired, and calls [`Worker::halt`](super::Worker::halt) if it never can.
 
-use crate::message::Message;
+use crate::message::{LocalCopies, Message};
 use crate::{Mark, Record, Role, TaskId, Tick, Waiver, Watermark, Watermarks, WorkerId};
 use bytes::Bytes;
 use std::time::Duration;
@@ -30,6 +30,10 @@ pub trait Driver {
 
     /// The state that was set aside for the role `former` now belongs to a new standby. Ends in [`Event::CaughtUp`].
     fn reuse(&mut self, former: Role, standby: Role);
+
+    /// As [`reuse`](Driver::reuse), for the state of a checkpoint of which it has a [local copy](Event::LocalCopies).
+    /// It may end in [`Event::CopyUnusable`] instead.
+    fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick);
 
     /// Rule 9: loads a primary's part of a checkpoint, and reads its ledger. Ends in [`Event::Restored`].
     /// [`Tick::ZERO`] is the empty checkpoint. With a `waiver` the ledger is not needed, and the task must
@@ -110,8 +114,9 @@ pub trait Driver {
     /// Rule 5: records a cut. Changes since the last one are only given if they are `wanted`. An error stops the job.
     fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String>;
 
-    /// The first chunks of the next cut's changes, if it would rather not keep them until then.
-    fn early_changes(&mut self, primary: Role) -> Vec<Bytes>;
+    /// The first chunks of the next cut's changes, if it would rather not keep them until then. Rows that are
+    /// [sent again](Driver::resend_rows) may add about `room_bytes` to them.
+    fn early_changes(&mut self, primary: Role, room_bytes: usize) -> Vec<Bytes>;
 
     /// Rule 11: puts the rows of these [keys](Changed::keys) among the changes, whole, a few at a time. A key that has no
     /// row goes as a deletion.
@@ -127,9 +132,15 @@ pub trait Driver {
     /// No standby will ask for this snapshot any more. An upload that has begun goes on.
     fn release_snapshot(&mut self, primary: Role, cut: Tick);
 
-    /// Uploads a kept snapshot and `part`, giving up on the task's earlier upload. Ends in [`Event::Uploaded`], even if
-    /// the role has ended by then.
+    /// Uploads a kept snapshot and `part` once its [base](Driver::name_base) is named, giving up on the task's earlier
+    /// upload. Ends in [`Event::Uploaded`], even if the role has ended by then.
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool);
+
+    /// If the task's upload completes a checkpoint, the one before that is `base`. Its part may use that one's files.
+    fn name_base(&mut self, task: TaskId, base: Tick);
+
+    /// This checkpoint is complete, so no earlier one will be a base again.
+    fn note_checkpoint(&mut self, _complete: Tick) {}
 
     /// Gives up on a task's upload.
     fn cancel_upload(&mut self, task: TaskId);
@@ -143,6 +154,11 @@ pub trait Driver {
 
     /// Rule 6: the oldest `size_bytes` of held chunks are a complete cut's. Applies them in order, now or later.
     fn apply(&mut self, standby: Role, size_bytes: usize);
+
+    /// All that a standby has been told to apply so far leads exactly to the cut of this checkpoint. Its state is to be
+    /// snapshotted there, before anything later is applied, and kept as a [local copy](Event::LocalCopies). Unless it
+    /// `is_awaited`, it may be written slowly.
+    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, is_awaited: bool);
 
     /// Applies a chunk to a [reused](Driver::reuse) state, now or later. It may change a part of a row that is stale or
     /// missing here, and such a row will come whole.
@@ -249,13 +265,25 @@ pub enum Event {
         ledger: Vec<Bytes>,
     },
     /// The state is made, and this is the memo that goes with it.
-    Inherited(Role, Bytes),
+    Inherited {
+        /// The primary.
+        primary: Role,
+        /// What it starts from, beside its rows.
+        memo: Bytes,
+        /// Whether those are exactly the rows that the task of the same number had at the stopping point.
+        is_unchanged: bool,
+    },
     /// A checkpoint's part is in the object store.
     Uploaded(Role, Tick),
     /// A new standby is ready to be listed.
     CaughtUp(Role),
+    /// A new standby's local copy of a checkpoint was damaged, so it will never catch up.
+    CopyUnusable(Role),
     /// These are now the tasks whose [snapshots](Driver::copy_snapshot) it could copy cheaply, from old files.
     Leftovers(Vec<TaskId>),
+    /// These are now the checkpoints' states that are on its disk. Each should stay for as long as the worker
+    /// [needs it](super::Worker::needs_local_copy).
+    LocalCopies(Vec<LocalCopies>),
     /// Frames have come back from the archive.
     Unarchived {
         /// Whose.

@@ -24,9 +24,11 @@ pub(crate) use cx::{Cx, Shared};
 pub use driver::{Changed, Driver, Event, Made, Offer};
 pub(crate) use stale_copies::StaleCopies;
 
-use crate::message::{Beat, Body, Letter, Message, Order, Report, Standing};
+use crate::message::{Beat, Body, Letter, LocalCopies, Message, Order, Report, Standing};
 use crate::primary::Primary;
-use crate::{Config, CoordinatorId, Mark, Record, Role, Safeguard, TaskId, Tick, Time, Topology, Watermarks, WorkerId};
+use crate::{
+    Config, CoordinatorId, Mark, Placement, Record, Role, Safeguard, TaskId, Tick, Time, Topology, Watermarks, WorkerId,
+};
 use cx::Post;
 use departure::Departure;
 use gate::Gate;
@@ -56,8 +58,9 @@ impl Worker {
     /// A worker that has no roles and has read no assignment.
     pub fn new(me: WorkerId, config: Config, topology: Topology) -> Worker {
         let (record, heard, frontier) = (Record::default(), Tick::ZERO, Tick::ZERO);
+        let (watermarks, local) = Default::default();
         Worker {
-            shared: Shared { me, config, topology, record, heard, frontier, watermarks: Watermarks::default() },
+            shared: Shared { me, config, topology, record, heard, frontier, watermarks, local },
             post: Post::default(),
             roles: Roles::default(),
             stale_copies: StaleCopies::default(),
@@ -116,6 +119,22 @@ impl Worker {
     pub fn uncut_steps(&self, primary: Role) -> Option<std::ops::Range<u64>> {
         let Duty::Primary(held) = self.roles.0.get(&primary.task)? else { return None };
         held.uncut_steps().filter(|_| held.role == primary)
+    }
+
+    /// Rule 9: whether the local copy of a task's state at `checkpoint` could yet be restored. It could if that is the last
+    /// complete one or may become so, or if a new standby has offered it to its primary, or may yet.
+    pub fn needs_local_copy(&self, instance: u64, checkpoint: Tick, task: TaskId) -> bool {
+        let Record { version, assignment, progress } = self.record();
+        let may_complete = checkpoint > progress.cut && checkpoint.epoch >= assignment.epoch;
+        let is_offered =
+            matches!(self.roles.0.get(&task), Some(Duty::Standby(it)) if it.offered_checkpoint == Some(checkpoint));
+        let is_current = [progress.checkpoint, progress.uploading].contains(&checkpoint);
+        let lacks_standby =
+            |placement: &Placement| placement.promotable(progress.cut).count() < self.shared.config.tolerate;
+        let may_offer = checkpoint == assignment.stopping_point
+            && !matches!(self.roles.0.get(&task), Some(Duty::Primary(_)))
+            && assignment.tasks.get(task.index()).is_some_and(lacks_standby);
+        *version == 0 || instance == assignment.instance && (is_current || may_complete || is_offered || may_offer)
     }
 
     /// Whether the last [`poll`](Worker::poll) left frames waiting for a standby's word (rule 2).
@@ -178,9 +197,15 @@ impl Worker {
         match event {
             Event::InLedger(write) => self.ledger.confirm(write, roles),
             Event::Leftovers(tasks) => self.leftovers = tasks,
+            Event::LocalCopies(local) => self.shared.local = local,
             Event::CaughtUp(role) => {
                 if let Some(Duty::Standby(standby)) = roles.0.get_mut(&role.task) {
                     standby.caught_up |= standby.role == role;
+                }
+            }
+            Event::CopyUnusable(role) => {
+                if let Some(Duty::Standby(standby)) = roles.0.get_mut(&role.task) {
+                    standby.is_stuck |= standby.role == role;
                 }
             }
             Event::Restored { primary, part, ledger } => {
@@ -190,9 +215,9 @@ impl Worker {
                     Err(reason) => *duty = Duty::Halted(primary, reason),
                 }
             }
-            Event::Inherited(primary, memo) => {
+            Event::Inherited { primary, memo, is_unchanged } => {
                 let Some(duty) = roles.restoring(primary) else { return };
-                *duty = Duty::Primary(Box::new(Primary::inherit(cx, primary, memo)));
+                *duty = Duty::Primary(Box::new(Primary::inherit(cx, primary, memo, is_unchanged)));
             }
             Event::Uploaded(role, checkpoint) => {
                 cx.post.uploads.on_uploaded(role.task, checkpoint);
@@ -242,14 +267,17 @@ impl Worker {
 
     /// What the coordinators should know now.
     pub fn report(&self, now: Time) -> Report {
-        let Shared { config, record, .. } = &self.shared;
+        let Shared { config, record, local, .. } = &self.shared;
+        let reusable = LocalCopies::reusable(local, record).map(|(task, _)| task);
+        let unused = reusable.filter(|task| !self.roles.0.contains_key(task));
         let mut report = Report {
             epoch: record.assignment.epoch,
             standing: self.standing(),
             row: self.tree.row_standing(),
             unreachable: self.post.links.unreachable(now, config),
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
-            leftovers: self.stale_copies.tasks().chain(self.leftovers.iter().copied()).collect(),
+            leftovers: self.stale_copies.tasks().chain(self.leftovers.iter().copied()).chain(unused).collect(),
+            local: local.clone(),
             misses_leader: self.led_at.is_none_or(|at| now >= at + config.least_silence()),
             leaving: self.departure.is_some(),
             ..Report::default()
@@ -265,6 +293,7 @@ impl Worker {
                 Duty::Standby(standby) => {
                     let seat = record.assignment.tasks[task.index()].seat(self.shared.me);
                     let joining = seat.is_some_and(|seat| seat.listed.is_none());
+                    report.stuck.extend(standby.is_stuck.then_some(standby.role));
                     report.caught_up.extend((joining && standby.has_caught_up()).then_some(standby.role));
                 }
                 Duty::Appointed(_) | Duty::Restoring(_) => {}

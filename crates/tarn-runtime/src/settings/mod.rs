@@ -81,6 +81,12 @@ pub struct Settings {
     #[arg(long, value_name = "LOGIC-ID", value_parser = NonEmptyStringValueParser::new())]
     pub same_logic_as: Option<String>,
 
+    /// If another version of the job is running, wait beside it, and take over when `tarn upgrade` stops it
+    #[arg(long, value_name = "BOOL", action = clap::ArgAction::Set, default_value = "false")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true", hide_default_value = true)]
+    #[arg(value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
+    pub upgrade: bool,
+
     /// A worker's memory budget; by default a share of the machine's
     #[arg(long = "memory", value_name = "SIZE", value_parser = values::size, default_value = "1GiB")]
     #[arg(hide_default_value = true)]
@@ -208,7 +214,7 @@ pub enum Carry {
 /// How long the leader waits for a worker's heartbeats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Detection {
-    /// Three times the longest recent gap between heartbeats: at least two fifths of `silence`, and at most all of it
+    /// Five times the longest recent gap between heartbeats: at least two fifths of `silence`, and at most all of it
     Adaptive,
     /// Always `silence`
     Constant,

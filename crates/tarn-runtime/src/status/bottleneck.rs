@@ -126,6 +126,7 @@ mod tests {
                 status.vertices[vertex].load.include(load);
                 worker.busy_percent += busy_percent;
                 worker.tasks.push(TaskStatus {
+                    size_bytes: 0,
                     stages,
                     vertex,
                     index,

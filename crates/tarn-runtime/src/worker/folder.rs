@@ -1,4 +1,5 @@
-//! A worker's folder. A restarted worker is a new worker (rule 11), so nothing that it finds there is believed.
+//! A worker's folder. A restarted worker is a new worker (rule 11), so nothing that it finds there is believed
+//! without its checksum.
 
 use super::leftovers::Leftovers;
 use anyhow::{Context, Result, bail, ensure};
@@ -6,7 +7,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 /// With less free than this, a worker would only take on roles in order to fail at them.
-const FREE_BYTES_MIN: u64 = 8 << 20;
+pub(super) const FREE_BYTES_MIN: u64 = 8 << 20;
 const RUN_PREFIX: &str = "run-";
 
 /// Locks `dir`, and makes a folder in it for this process. Those of earlier ones go in the background, less their
@@ -25,6 +26,7 @@ pub(super) fn claim(dir: &Path) -> Result<(PathBuf, Leftovers, File)> {
     let remove = |old: &[PathBuf]| old.iter().for_each(|old| drop(fs::remove_dir_all(old)));
     if free_bytes(dir).with_context(context)? < FREE_BYTES_MIN {
         remove(&old);
+        remove(&[dir.join(super::local::FOLDER)]);
         let free = free_bytes(dir).with_context(context)?;
         ensure!(free >= FREE_BYTES_MIN, "the disk of {} is full, with {free} bytes free; make room", dir.display());
     }
@@ -36,7 +38,7 @@ pub(super) fn claim(dir: &Path) -> Result<(PathBuf, Leftovers, File)> {
     Ok((own, leftovers, lock))
 }
 
-fn free_bytes(dir: &Path) -> Result<u64> {
+pub(super) fn free_bytes(dir: &Path) -> Result<u64> {
     let disk = rustix::fs::statvfs(dir)?;
     Ok(disk.f_bavail * disk.f_frsize)
 }

@@ -2,6 +2,7 @@
 
 use super::archive::{Archive, Request};
 use super::budget::ROUND_TIME;
+use super::errands::Upload;
 use super::gauges::Gauges;
 use super::holding::Holding;
 use super::intake::Intake;
@@ -15,6 +16,7 @@ use crate::job::Instance;
 use crate::net::{FromWorker, Phase};
 use crate::threads::{Errand, die};
 use bytes::Bytes;
+use futures::FutureExt;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,7 +25,7 @@ use tarn_connectors::Position;
 use tarn_protocol::message::{Body, Letter, Message, Piece, ToStandby};
 use tarn_protocol::worker::{Changed, Driver, Made, Offer, Pushback};
 use tarn_protocol::{Mark, Role, TaskId, Tick, Waiver, Watermark, WorkerId};
-use tarn_state::State;
+use tarn_state::{CheckpointId, Materializer, State};
 
 pub(super) struct Hands {
     pub process: Arc<Process>,
@@ -47,6 +49,8 @@ pub(super) struct Hands {
     pub has_backlog: bool,
     /// Whether so many changes and decisions wait for a cut, as when the control store is away, that no more may be made.
     pub needs_cut: bool,
+    /// Whether the job takes no step until it has a checkpoint.
+    pub stands_still: bool,
 }
 
 /// How much of a round one task's recovery may take, since the worker's links and other tasks wait for it.
@@ -55,11 +59,22 @@ const RECOVERY_TIME: Duration = Duration::from_millis(8);
 const RESENDING_TIME: Duration = Duration::from_millis(2);
 /// What a snapshot or an upload is spread over if it is awaited, as by a task that is unprotected meanwhile.
 const HURRIED_TIME: Duration = Duration::from_millis(750);
+/// The same if no record is being processed, so that there is nothing to give way to.
+const STANDSTILL_TIME: Duration = Duration::from_millis(1);
 const NOT_STARTED: &str = "the task's stages could not be started";
 
 impl Hands {
     fn instance(&self) -> Instance {
         self.instance.clone().expect("roles come with an assignment")
+    }
+
+    /// What a snapshot or an upload is spread over.
+    fn time_for(&self, is_awaited: bool, leisurely: Duration) -> Duration {
+        match is_awaited {
+            true if self.stands_still => STANDSTILL_TIME,
+            true => HURRIED_TIME,
+            false => leisurely,
+        }
     }
 
     fn holding(&mut self, role: Role) -> &mut Holding {
@@ -76,8 +91,13 @@ impl Hands {
 
     /// Ends all that a role does, and gives what is left: its state, with the complete changes that are yet to be applied.
     fn end(&mut self, role: Role) -> Option<Holding> {
-        let mut holding = self.holdings.remove(&role)?;
-        holding.end_loan();
+        if let Some(holding) = self.holdings.get_mut(&role) {
+            holding.end_loan();
+            // A stop ends the role a moment after the stopping point's cut is complete.
+            holding.apply_to_checkpoint(Instant::now() + RECOVERY_TIME);
+            self.take_standbys_snapshots();
+        }
+        let holding = self.holdings.remove(&role)?;
         self.process.snapshots.release(role.task, None);
         self.archive.request(Request::Retire(role));
         let Holding { mut state, mut unapplied, stale_bytes, running, .. } = holding;
@@ -88,6 +108,17 @@ impl Hands {
         }
         unapplied.forget_incomplete();
         Some(Holding { state, stale_bytes, ..Holding::with(unapplied) })
+    }
+
+    /// Takes the snapshots that standbys have begun on reaching a checkpoint's cut.
+    pub fn take_standbys_snapshots(&mut self) {
+        for (role, holding) in &mut self.holdings {
+            if let Some(((tick, snapshot), instance)) = holding.reached_checkpoint.take().zip(self.instance.as_ref()) {
+                let id = CheckpointId { instance: instance.id, tick, task: role.task };
+                let keeping = errands::keep_locally(self.process.clone(), id, false, snapshot.ready().boxed().shared());
+                self.uploads.start_keeping(role.task, Errand::start(&self.process.bulk, keeping));
+            }
+        }
     }
 
     /// Whether the disks are keeping up with this task.
@@ -117,7 +148,11 @@ impl Hands {
 
     /// What keeps all of this worker's primaries from taking live steps.
     pub fn pushback(&self) -> Option<Pushback> {
-        if self.archive.is_full() { Some(Pushback::Disk) } else { self.needs_cut.then_some(Pushback::Cuts) }
+        if self.archive.is_full() || self.process.disk_space.is_full() {
+            Some(Pushback::Disk)
+        } else {
+            self.needs_cut.then_some(Pushback::Cuts)
+        }
     }
 
     fn sink(&mut self, role: Role) -> &mut Sink {
@@ -194,6 +229,13 @@ impl Driver for Hands {
     fn reuse(&mut self, former: Role, standby: Role) {
         let holding = self.holdings.remove(&former).expect("it has been set aside");
         self.holdings.insert(standby, Holding { is_joining: true, ..holding });
+    }
+
+    fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
+        let id = CheckpointId { instance: self.instance().id, tick: checkpoint, task: standby.task };
+        let work = errands::reuse(self.process.clone(), standby, self.process.local.get(id));
+        let errand = Errand::start(&self.process.bulk, work);
+        self.holdings.insert(standby, Holding::new(&self.process, standby, errand, true));
     }
 
     fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>) {
@@ -321,22 +363,23 @@ impl Driver for Hands {
         running.cut(state, wanted)
     }
 
-    fn early_changes(&mut self, primary: Role) -> Vec<Bytes> {
-        self.has_backlog |= self.holding(primary).resend_until(Instant::now() + RESENDING_TIME);
+    fn early_changes(&mut self, primary: Role, room_bytes: usize) -> Vec<Bytes> {
+        self.has_backlog |= self.holding(primary).resend_until(Instant::now() + RESENDING_TIME, room_bytes);
         self.at_work(primary).map_or(Vec::new(), |(_, state)| state.take_early_chunks())
     }
 
     fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>) {
-        self.holding(primary).to_resend.extend(keys.into_iter().filter(|keys| !keys.is_empty()));
+        self.holding(primary).to_resend.add(keys);
     }
 
     fn is_resending_rows(&mut self, primary: Role) -> bool {
-        !self.holding(primary).to_resend.is_empty()
+        !self.holding(primary).to_resend.is_done()
     }
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick, is_awaited: bool) {
-        let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 4 };
-        let snapshot = self.holding(primary).state.as_mut().expect("it has just been cut").snapshot_over(time);
+        let time = self.time_for(is_awaited, self.process.job.settings.checkpoint_interval / 4);
+        let state = self.holding(primary).state.as_mut().expect("it has just been cut");
+        let snapshot = state.snapshot_of_cut(primary.task, cut, time);
         self.process.snapshots.keep(primary.task, cut, snapshot);
     }
 
@@ -346,10 +389,29 @@ impl Driver for Hands {
 
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
-        let time = if is_awaited { HURRIED_TIME } else { self.process.job.settings.checkpoint_interval / 2 };
-        let store = self.instance().checkpoints.of(primary.task).clone().with_upload_time(time);
-        let upload = errands::upload(self.process.clone(), store, primary, checkpoint, kept, part);
-        self.uploads.start(primary.task, Errand::start(&self.process.bulk, upload));
+        let time = self.time_for(is_awaited, self.process.job.settings.checkpoint_interval / 2);
+        let (process, (name_base, base)) = (self.process.clone(), tokio::sync::oneshot::channel());
+        let store = self.instance().checkpoints.of(primary.task).clone().with_counts(process.uploaded.clone());
+        let (materializer, _) = self.holding(primary).materializing.get_or_insert_with(|| {
+            let materializer = Materializer::default();
+            (materializer.clone(), Errand::start(&process.bulk, errands::materialize(store.clone(), materializer)))
+        });
+        let materializer = materializer.clone();
+        let id = CheckpointId { instance: self.instance().id, tick: checkpoint, task: primary.task };
+        // The local copy comes first, so that it is on the disk before the checkpoint can complete and a stop end the process.
+        let keeping = errands::keep_locally(process.clone(), id, true, kept.clone());
+        let upload = Upload { primary, id, kept, part, base, materializer };
+        let upload = keeping.then(move |()| errands::upload(process, store.with_upload_time(time), upload));
+        self.uploads.start(primary.task, Errand::start(&self.process.bulk, upload), name_base);
+    }
+
+    fn name_base(&mut self, task: TaskId, base: Tick) {
+        self.uploads.name_base(task, base);
+    }
+
+    fn note_checkpoint(&mut self, complete: Tick) {
+        let states = self.holdings.values_mut().filter_map(|holding| holding.state.as_mut());
+        states.for_each(|state| state.forget_before(complete));
     }
 
     fn cancel_upload(&mut self, task: TaskId) {
@@ -364,11 +426,19 @@ impl Driver for Hands {
     }
 
     fn hold(&mut self, standby: Role, chunk: Bytes) {
-        self.holding(standby).unapplied.push(chunk).unwrap_or_else(|error| die(error));
+        let is_disk_full = self.process.disk_space.is_full();
+        let holding = self.holding(standby);
+        holding.overdraft_bytes = if is_disk_full { holding.overdraft_bytes + chunk.len() as u64 } else { 0 };
+        holding.unapplied.push(chunk).unwrap_or_else(|error| die(error));
     }
 
     fn apply(&mut self, standby: Role, size_bytes: usize) {
         self.holding(standby).unapplied.complete(size_bytes as u64);
+    }
+
+    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, is_awaited: bool) {
+        let time = self.time_for(is_awaited, self.process.job.settings.checkpoint_interval / 4);
+        self.holding(standby).snapshot_when_applied(standby.task, checkpoint, time);
     }
 
     fn apply_to_stale(&mut self, standby: Role, chunk: Bytes) {
@@ -384,7 +454,8 @@ impl Driver for Hands {
     }
 
     fn is_behind(&mut self, standby: Role) -> bool {
-        self.holding(standby).is_behind()
+        let is_disk_full = self.process.disk_space.is_full();
+        self.holding(standby).is_behind(is_disk_full)
     }
 
     fn archive(&mut self, primary: Role, channel: usize, first: u64, frames: Vec<Bytes>) {

@@ -8,10 +8,10 @@ use super::unapplied::Unapplied;
 use crate::threads::{Errand, die};
 use bytes::Bytes;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tarn_protocol::worker::Pushback;
-use tarn_protocol::{Repairs, Role};
-use tarn_state::State;
+use tarn_protocol::{Repairs, Role, TaskId, Tick};
+use tarn_state::{Materializer, PendingSnapshot, Resend, State};
 
 /// Changes that wait to be applied go to disk beyond this, as they do while a large state is being copied.
 const UNAPPLIED_MEMORY_BYTES_MAX: u64 = 16 << 20;
@@ -21,6 +21,8 @@ const UNAPPLIED_MEMORY_DIVISOR: u64 = 24;
 const OVERDUE_BYTES_MAX: u64 = 16 << 20;
 /// One that is joining does so only to spare its disk.
 const JOINING_OVERDUE_BYTES_MAX: u64 = 4 << 30;
+/// On a full disk it still takes this much, so that the cuts of a job that is held up complete, and checkpoints free files.
+const OVERDRAFT_BYTES_MAX: u64 = 2 << 20;
 
 pub(super) struct Holding {
     /// `None` while it is being restored or copied, or is on loan to a query.
@@ -29,8 +31,13 @@ pub(super) struct Holding {
     pub unapplied: Unapplied,
     /// How many of its first bytes are for a state that was stale, and may not fit its rows.
     pub stale_bytes: u64,
-    /// Lists of keys whose rows a primary has yet to send whole.
-    pub to_resend: Vec<Bytes>,
+    /// The changes that a standby has been sent since its disk was full.
+    pub overdraft_bytes: u64,
+    /// The checkpoint whose cut lies among those changes.
+    pub coming_checkpoint: Option<ComingCheckpoint>,
+    /// A standby's snapshot as of the last checkpoint that it has reached, until the round takes it.
+    pub reached_checkpoint: Option<(Tick, PendingSnapshot)>,
+    pub to_resend: Resend,
     /// What a primary will start from, once every change has been applied.
     pub memo: Option<Bytes>,
     /// Where its source must start other than the memo says.
@@ -39,10 +46,21 @@ pub(super) struct Holding {
     pub is_joining: bool,
     pub running: Option<Running>,
     pub sink: Option<Sink>,
+    /// What sends a primary's files in the background, from its first checkpoint on.
+    pub materializing: Option<(Materializer, Errand)>,
     /// Whether this primary has yet to clear what queued up while it recovered.
     pub is_catching_up: bool,
     /// A restore or a copy, which ends when this is dropped.
     pub _errand: Option<Errand>,
+}
+
+pub(super) struct ComingCheckpoint {
+    task: TaskId,
+    cut: Tick,
+    /// How much is left to apply before it.
+    after_bytes: u64,
+    /// What its snapshot may be spread over.
+    time: Duration,
 }
 
 pub(super) fn state_dir(process: &Process, role: Role) -> PathBuf {
@@ -64,12 +82,16 @@ impl Holding {
             loan: None,
             unapplied,
             stale_bytes: 0,
-            to_resend: Vec::new(),
+            overdraft_bytes: 0,
+            coming_checkpoint: None,
+            reached_checkpoint: None,
+            to_resend: Resend::default(),
             memo: None,
             repairs: Repairs::default(),
             is_joining: false,
             running: None,
             sink: None,
+            materializing: None,
             is_catching_up: false,
             _errand: None,
         }
@@ -87,8 +109,15 @@ impl Holding {
         }
     }
 
-    pub fn is_behind(&self) -> bool {
-        self.unapplied.overdue_bytes() > if self.is_joining { JOINING_OVERDUE_BYTES_MAX } else { OVERDUE_BYTES_MAX }
+    /// The size of its rows, if it is a primary that has started.
+    pub fn primary_bytes(&self) -> Option<u64> {
+        self.running.as_ref().and(self.state.as_ref()).map(|state| state.stats().size_bytes)
+    }
+
+    pub fn is_behind(&self, is_disk_full: bool) -> bool {
+        (is_disk_full && self.overdraft_bytes > OVERDRAFT_BYTES_MAX)
+            || self.unapplied.overdue_bytes()
+                > if self.is_joining { JOINING_OVERDUE_BYTES_MAX } else { OVERDUE_BYTES_MAX }
     }
 
     /// Whether there are changes that could be applied now.
@@ -107,10 +136,33 @@ impl Holding {
     }
 
     pub fn apply_until(&mut self, deadline: Instant) {
+        self.snapshot_if_at_checkpoint();
         self.read_ahead();
         while self.can_apply() && Instant::now() < deadline {
             self.apply_one();
+            self.snapshot_if_at_checkpoint();
             self.read_ahead();
+        }
+    }
+
+    /// The complete changes that it has now end at `cut`. An earlier checkpoint that it has yet to reach is skipped.
+    pub fn snapshot_when_applied(&mut self, task: TaskId, cut: Tick, time: Duration) {
+        self.coming_checkpoint =
+            Some(ComingCheckpoint { task, cut, after_bytes: self.unapplied.complete_bytes(), time });
+    }
+
+    /// Applies changes only if a checkpoint's cut is among them.
+    pub fn apply_to_checkpoint(&mut self, deadline: Instant) {
+        if self.coming_checkpoint.is_some() {
+            self.apply_until(deadline);
+        }
+    }
+
+    fn snapshot_if_at_checkpoint(&mut self) {
+        if let Some(state) = &mut self.state
+            && let Some(coming) = self.coming_checkpoint.take_if(|coming| coming.after_bytes == 0)
+        {
+            self.reached_checkpoint = Some((coming.cut, state.snapshot_of_cut(coming.task, coming.cut, coming.time)));
         }
     }
 
@@ -131,16 +183,16 @@ impl Holding {
         (running.room_bytes() == 0).then_some(Pushback::Lookups).or_else(|| running.pushback())
     }
 
-    /// Puts some more rows among the changes, for a standby that is returning. Returns whether more are left.
-    pub fn resend_until(&mut self, deadline: Instant) -> bool {
-        while let Some((state, keys)) =
-            self.state.as_mut().filter(|it| !it.is_congested()).zip(self.to_resend.last_mut())
+    /// Puts about `room_bytes` more of rows among the changes, for a standby that is returning. Returns whether time ran
+    /// out first.
+    pub fn resend_until(&mut self, deadline: Instant, room_bytes: usize) -> bool {
+        while !self.to_resend.is_done()
+            && let Some(state) = self.state.as_mut().filter(|it| !it.is_congested() && it.uncut_bytes() < room_bytes)
         {
             if Instant::now() >= deadline {
                 return true;
             }
-            state.resend_some(keys).unwrap_or_else(|error| die(error));
-            self.to_resend.pop_if(|keys| keys.is_empty());
+            state.resend_some(&mut self.to_resend).unwrap_or_else(|error| die(error));
         }
         false
     }
@@ -155,6 +207,41 @@ impl Holding {
         let Some(chunk) = self.unapplied.pop().unwrap_or_else(|error| die(error)) else { return };
         let applied = if self.stale_bytes > 0 { state.apply_to_stale(&chunk) } else { state.apply(&chunk) };
         self.stale_bytes = self.stale_bytes.saturating_sub(chunk.len() as u64);
+        self.coming_checkpoint.iter_mut().for_each(|coming| coming.after_bytes -= chunk.len() as u64);
         applied.unwrap_or_else(|error| die(error));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+    use tarn_state::Pool;
+
+    #[test]
+    fn a_returning_standby_is_sent_each_row_once_and_only_as_there_is_room() {
+        const ROWS: usize = 20_000;
+        const ROW_BYTES: usize = 1000;
+        const ROOM_BYTES: usize = 1 << 20;
+        let (dir, pool) = (tempfile::tempdir().unwrap(), Pool::new(1 << 30).unwrap());
+        let (mut state, mut rows) = (State::create(&pool, dir.path().join("task")), Vec::new());
+        for key in 0..ROWS {
+            state.resolve(&[&key.to_le_bytes()], &mut rows).unwrap();
+            state.set(rows[key], 0, &[1; ROW_BYTES]);
+            state.end_step();
+        }
+        state.cut(false);
+        let keys = state.take_changed_keys().unwrap();
+        let mut holding = Holding { state: Some(state), ..Holding::with(Unapplied::new(dir.path().into(), 0)) };
+        holding.to_resend.add(vec![keys; 3]);
+
+        let mut sent_bytes = 0;
+        while !holding.to_resend.is_done() {
+            holding.resend_until(Instant::now() + Duration::from_secs(3600), ROOM_BYTES);
+            let cut_bytes: usize = holding.state.as_mut().unwrap().cut(true).iter().map(Bytes::len).sum();
+            assert!(cut_bytes < 2 * ROOM_BYTES, "one cut has {cut_bytes} bytes");
+            sent_bytes += cut_bytes;
+        }
+        assert_eq!(sent_bytes / (ROWS * ROW_BYTES), 1);
     }
 }

@@ -7,7 +7,7 @@ use crate::admission;
 use crate::command::{Refusal, exit_refused};
 use crate::job::Job;
 use crate::net::{self, DialError, FromWorker, Notice, Purpose, ToWorker};
-use crate::retry::{self, Backoff, persist};
+use crate::retry::{Backoff, persist};
 use crate::stores::warn_until_kafka_answers;
 use crate::threads::{self, Errand};
 use anyhow::Result;
@@ -172,6 +172,7 @@ enum Never {}
 async fn converse(process: &Process, outbox: &Outbox, coordinator: CoordinatorId, stream: Socket) -> Result<Never> {
     let patience = process.job.settings.silence * GIVE_UP_SILENCES;
     net::give_up_after(&stream, patience)?;
+    net::retransmit_promptly(&stream);
     let (reader, mut writer) = tokio::io::split(stream);
     let (mut reader, asked_at) = (BufReader::new(reader), Instant::now());
     net::write(&mut writer, &FromWorker::Clock(process.clock.reading())).await?;
@@ -227,7 +228,7 @@ async fn send_reports(
         let was_orphaned = report.orphaned;
         let counters = (leader == to && counted_at.elapsed() >= COUNTERS_INTERVAL).then(|| {
             counted_at = Instant::now();
-            [FromWorker::Counters(process.counters.by_name()), FromWorker::Warnings(retry::warnings())]
+            [FromWorker::Counters(process.counters.by_name()), FromWorker::Warnings(process.warnings())]
         });
         for said in
             [FromWorker::Report(report)].into_iter().chain(counters.into_iter().flatten()).chain(mentioned.take())

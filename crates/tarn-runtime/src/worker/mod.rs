@@ -9,10 +9,12 @@ mod budget;
 mod cadence;
 mod connection;
 pub(crate) mod counters;
+mod disk_space;
 mod effort;
 mod errands;
 mod excerpts;
 mod folder;
+mod forecasts;
 mod gauges;
 mod hands;
 mod headroom;
@@ -25,6 +27,7 @@ mod leftovers;
 mod liaison;
 mod links;
 mod listener;
+mod local;
 mod parts;
 mod queries;
 mod rounds;
@@ -42,11 +45,12 @@ mod watchdog;
 
 pub(crate) use running::{Memo, offsets_read};
 
+use crate::admission::upgrade;
 use crate::clock::Clock;
 use crate::job::Job;
 use crate::program::Program;
 use crate::settings::Settings;
-use crate::{net, threads};
+use crate::{net, retry, threads};
 use anyhow::Result;
 use parking_lot::Mutex;
 use std::path::PathBuf;
@@ -68,6 +72,7 @@ struct Process {
     clock: Clock,
     /// Where roles keep their files. It starts empty, but for leftovers.
     dir: PathBuf,
+    disk_space: disk_space::DiskSpace,
     pool: Pool,
     inbox: inbox::Inbox,
     counters: counters::Counters,
@@ -79,12 +84,20 @@ struct Process {
     ban: Mutex<Option<net::Ban>>,
     activity: watchdog::Activity,
     snapshots: seeding::Snapshots,
+    uploaded: Arc<tarn_state::Uploaded>,
     leftovers: leftovers::Leftovers,
+    local: Arc<local::LocalCheckpoints>,
     /// A thread for each kind of waiting, so that none is held up by another: the stores on a record's way; the job's
     /// own lookups; and checkpoints. Heartbeats have a fourth.
     stores: Handle,
     lookups: Handle,
     bulk: Handle,
+}
+
+impl Process {
+    fn warnings(&self) -> Vec<String> {
+        self.disk_space.warning().into_iter().chain(retry::warnings()).collect()
+    }
 }
 
 /// Runs a worker until it fails, or has been sent SIGTERM and has handed over its tasks.
@@ -93,10 +106,16 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         // If it is refused, the worker only takes more memory.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }
-    let (dir, leftovers, _lock) = folder::claim(&settings.dir)?;
     let (stores, lookups, bulk) = (threads::runtime("stores")?, threads::runtime("lookups")?, threads::bulk_runtime()?);
     let _inside = stores.enter();
-    let listener = net::listen(settings.listen)?;
+    let job = Job::new(settings, program.clone())?;
+    lookups.block_on(async { program.warm_up() });
+    if job.settings.upgrade {
+        stores.block_on(upgrade::await_turn(&job, true))?;
+    }
+    let settings = &job.settings;
+    let (dir, leftovers, _lock) = stores.block_on(upgrade::take_over(&job, || folder::claim(&settings.dir)))?;
+    let listener = stores.block_on(upgrade::take_over(&job, || net::listen(settings.listen)))?;
     let me = Member {
         id: WorkerId(rand::random()),
         name: settings.name.clone(),
@@ -105,12 +124,14 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         pid: std::process::id(),
     };
     tracing::info!("worker {} on host {} is listening at {}", me.name, me.host, me.address);
-    let job = Job::new(settings, program.clone())?;
     let poll = mio::Poll::new()?;
     let (inbox, notes) = inbox::Inbox::new(&poll)?;
     let process = Arc::new(Process {
+        disk_space: disk_space::DiskSpace::new(&dir)?,
         pool: Pool::new(job.state_memory_bytes())?,
+        local: Arc::new(local::LocalCheckpoints::find(job.settings.dir.join(local::FOLDER))),
         snapshots: seeding::Snapshots::new(job.settings.rebuild_bytes_per_second),
+        uploaded: Arc::default(),
         counters: counters::Counters::default(),
         tray: Mutex::default(),
         health: Mutex::default(),
@@ -127,12 +148,15 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         lookups,
         bulk,
     });
+    let local = process.local.clone();
+    threads::before_dying(move || local.warn_successor());
     let woken = process.clone();
     process.pool.wake_with(move || woken.inbox.wake());
     steward::start(process.clone())?;
-    process.lookups.block_on(async { program.warm_up() });
+    disk_space::watch(process.clone())?;
     let _listening = threads::Errand::start(&stores, listener::serve(process.clone(), listener));
-    let _serving = process.job.settings.http.map(|address| http::start(process.clone(), address)).transpose()?;
+    let serve = || process.job.settings.http.map(|address| http::start(process.clone(), address)).transpose();
+    let _serving = stores.block_on(upgrade::take_over(&process.job, serve))?;
     let liaison = liaison::Liaison::start(process.clone())?;
     let _heeding = threads::Errand::start(&stores, heed(process.clone(), signal(SignalKind::terminate())?));
     rounds::run(process, poll, notes, liaison)

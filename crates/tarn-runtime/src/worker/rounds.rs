@@ -19,6 +19,7 @@ use super::links::Links;
 use super::queries::Queries;
 use super::running::Running;
 use super::upkeep::Upkeep;
+use crate::admission::upgrade;
 use crate::net::FromWorker;
 use crate::stores::Stores;
 use crate::threads::{die, exit};
@@ -29,9 +30,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 use tarn_connectors::certificates::first_expiry_unix_seconds;
-use tarn_protocol::message::Order;
+use tarn_protocol::message::{Effort, Order};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Record, Role, Time, Worker};
+use tarn_state::State;
 
 /// A round that writes to more links than this is followed by a longer wait, which bounds a worker's packets a second.
 const WRITES_PER_FLUSH_INTERVAL: u32 = 10;
@@ -48,6 +50,7 @@ struct Rounds {
     headroom: Headroom,
     queries: Queries,
     is_exiting: bool,
+    is_dismissed: bool,
 }
 
 pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<Note>, liaison: Liaison) -> Result<()> {
@@ -67,12 +70,24 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
         is_step_time: true,
         has_backlog: false,
         needs_cut: false,
+        stands_still: false,
     };
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
     let (meter, cadence) = (Meter::start(), Cadence::new(Instant::now()));
     let (upkeep, headroom) = (Upkeep::default(), Headroom::new(process.job.settings.memory_bytes));
     let queries = Queries::default();
-    let mut rounds = Rounds { process, worker, hands, meter, cadence, upkeep, headroom, queries, is_exiting: false };
+    let mut rounds = Rounds {
+        process,
+        worker,
+        hands,
+        meter,
+        cadence,
+        upkeep,
+        headroom,
+        queries,
+        is_exiting: false,
+        is_dismissed: false,
+    };
     rounds.review_leftovers();
     let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
     loop {
@@ -96,8 +111,11 @@ pub(super) fn run(process: Arc<Process>, mut poll: mio::Poll, notes: Receiver<No
                 .for_each(|(peer, message)| rounds.worker.on_message(now, &mut rounds.hands, peer, message));
         }
         wait = rounds.finish(started, now);
-        if rounds.is_exiting && rounds.worker.may_exit(now) {
+        if rounds.is_exiting && rounds.worker.may_exit(now) && !rounds.hands.uploads.is_keeping() {
             exit("it was asked to");
+        }
+        if rounds.is_dismissed && !rounds.hands.uploads.is_keeping() {
+            exit(upgrade::DISMISSED);
         }
     }
 }
@@ -121,6 +139,7 @@ impl Rounds {
             Note::Borrow(borrower) => self.queries.waiting.push(borrower),
             Note::Done(event) => worker.on_event(now, hands, event),
             Note::Halt(role, reason) => worker.halt(role, reason),
+            Note::Dismissed => self.is_dismissed = true,
             Note::Leave { then_exit } => {
                 worker.leave(now);
                 self.is_exiting |= then_exit;
@@ -171,7 +190,9 @@ impl Rounds {
 
     /// Does the round's work. Returns how long the next may wait for something to happen.
     fn finish(&mut self, started: Instant, heard_until: Time) -> Duration {
+        self.tell_of_local_copies();
         let Rounds { process, worker, hands, cadence, .. } = self;
+        hands.stands_still = worker.record().progress.course.awaits_checkpoint();
         hands.is_step_time = cadence.may_step(started);
         let busy = worker.poll(process.clock.now(), hands) | std::mem::take(&mut hands.has_backlog);
         let busy = busy || hands.intake.has_kept_any();
@@ -215,6 +236,7 @@ impl Rounds {
         let Rounds { process, worker, hands, upkeep, .. } = self;
         let has_more = upkeep.run(hands.holdings.values_mut().collect(), started.elapsed(), spare_until)
             | hands.uploads.maintain(&process.leftovers);
+        hands.take_standbys_snapshots();
         let has_joined = |holding: &mut Holding| holding.is_up_to_date() && std::mem::take(&mut holding.is_joining);
         let caught_up: Vec<Role> =
             hands.holdings.iter_mut().filter_map(|(role, it)| has_joined(it).then_some(*role)).collect();
@@ -226,6 +248,7 @@ impl Rounds {
         if self.meter.elapsed() >= process.job.settings.silence / 2 {
             self.take_readings();
             self.review_leftovers();
+            self.process.local.review(&self.worker, &self.process.pool, &self.process.bulk);
         }
         has_more | self.queries.tend(&self.worker, &mut self.hands.holdings)
     }
@@ -236,8 +259,14 @@ impl Rounds {
         let record = worker.record();
         let is_whole = record.assignment.member(process.me.id).is_some()
             && record.is_protected(process.job.settings.tolerate as usize);
-        let tasks = process.leftovers.review(!is_whole);
+        let tasks = process.leftovers.review(!is_whole && !process.disk_space.is_short());
         worker.on_event(process.clock.now(), hands, Event::Leftovers(tasks));
+    }
+
+    fn tell_of_local_copies(&mut self) {
+        if let Some(copies) = self.process.local.take_news() {
+            self.worker.on_event(self.process.clock.now(), &mut self.hands, Event::LocalCopies(copies));
+        }
     }
 
     fn take_readings(&mut self) {
@@ -260,12 +289,22 @@ impl Rounds {
             (task, std::mem::take(&mut running.stepping))
         };
         let stepping = running.map(account).collect();
-        hands.liaison.mention(FromWorker::Effort(meter.take(stepping, waits, is_behind)));
+        let size = |(role, it): (&Role, &Holding)| Some((role.task, it.primary_bytes()?));
+        let (sizes, disk) = (Vec::from_iter(hands.holdings.iter().filter_map(size)), process.disk_space.account());
+        process.counters.primary_bytes.set(sizes.iter().map(|(_, size_bytes)| size_bytes).sum());
+        let effort = Effort { sizes, disk: Some(disk), ..meter.take(stepping, waits, is_behind) };
+        hands.liaison.mention(FromWorker::Effort(Box::new(effort)));
         hands.links.shrink_now_and_then();
         let states = hands.holdings.values().filter_map(|holding| holding.state.as_ref());
-        process.counters.state_disk_bytes.set(states.map(|state| state.stats().stored_bytes).sum());
+        let (stored_bytes, cached_bytes) =
+            states.map(State::stats).fold((0, 0), |sums, it| (sums.0 + it.stored_bytes, sums.1 + it.cached_bytes));
+        process.counters.state_disk_bytes.set(stored_bytes);
+        process.disk_space.review(process, stored_bytes, cached_bytes);
         process.counters.standby_lag_bytes.set(hands.holdings.values().map(|it| it.unapplied.complete_bytes()).sum());
         process.counters.copied_bytes.set(process.snapshots.copied_bytes.load(Relaxed));
+        process.counters.uploaded_bytes.set(process.uploaded.awaited_bytes.load(Relaxed));
+        process.counters.materialized_bytes.set(process.uploaded.background_bytes.load(Relaxed));
+        process.counters.chained_parts.set(process.uploaded.chained_parts.load(Relaxed));
         process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
         process.counters.sent_log_disk_bytes.set(hands.archive.sizes.disk_bytes.load(Relaxed));
         process.counters.sent_log_disk_frames.set(hands.archive.sizes.disk_frames.load(Relaxed));

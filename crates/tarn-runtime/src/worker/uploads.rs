@@ -3,28 +3,50 @@
 use super::leftovers::Leftovers;
 use crate::threads::{Errand, die};
 use std::collections::BTreeMap;
-use tarn_protocol::TaskId;
+use tarn_protocol::{TaskId, Tick};
 use tarn_state::State;
+use tokio::sync::oneshot;
 
 #[derive(Default)]
 pub(super) struct Uploads {
     errands: BTreeMap<TaskId, Errand>,
-    /// States that have no role left, but have yet to write the snapshot that an upload waits for.
+    /// For those that wait to hear which checkpoint they follow.
+    bases: BTreeMap<TaskId, oneshot::Sender<Tick>>,
+    /// Those that only keep a standby's snapshot as a local copy.
+    keeping: Vec<(TaskId, Errand)>,
+    /// States that have no role left, but have yet to write the snapshot that one of those errands waits for.
     writing: Vec<(TaskId, State)>,
 }
 
 impl Uploads {
-    pub fn start(&mut self, task: TaskId, upload: Errand) {
+    pub fn start(&mut self, task: TaskId, upload: Errand, base: oneshot::Sender<Tick>) {
         self.errands.insert(task, upload);
+        self.bases.insert(task, base);
+    }
+
+    pub fn name_base(&mut self, task: TaskId, base: Tick) {
+        self.bases.remove(&task).into_iter().for_each(|upload| _ = upload.send(base));
+    }
+
+    pub fn start_keeping(&mut self, task: TaskId, errand: Errand) {
+        self.keeping.retain(|(_, errand)| !errand.is_finished());
+        self.keeping.push((task, errand));
+    }
+
+    /// Whether a standby's local copy is still being written.
+    pub fn is_keeping(&self) -> bool {
+        self.keeping.iter().any(|(_, errand)| !errand.is_finished())
     }
 
     pub fn cancel(&mut self, task: TaskId) {
         self.errands.remove(&task);
+        self.bases.remove(&task);
     }
 
     /// Leaves a state's files to `leftovers`, as soon as no upload needs the state itself.
     pub fn let_go(&mut self, leftovers: &Leftovers, task: TaskId, state: State) {
-        match self.errands.get(&task).is_some_and(|upload| !upload.is_finished()) && state.is_writing() {
+        let keeping = self.keeping.iter().filter(|(own, _)| *own == task).map(|(_, errand)| errand);
+        match keeping.chain(self.errands.get(&task)).any(|errand| !errand.is_finished()) && state.is_writing() {
             true => self.writing.push((task, state)),
             false => leftovers.keep(task, state),
         }

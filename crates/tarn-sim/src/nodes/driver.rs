@@ -14,6 +14,8 @@ use tarn_protocol::message::{Body, Message};
 use tarn_protocol::worker::{Changed, Driver, Event, Made, Offer};
 use tarn_protocol::{Mark, Role, TaskId, Tick, Watermark, WorkerId, memo_at_rest};
 
+const CHANGED_HEIR_PERMILLE: u32 = 300;
+
 /// How many bytes of frames a step takes, unless the driver balks.
 pub(super) const ROOM_BYTES: usize = 1000;
 /// How often a round sends a row again. So that often takes several cuts.
@@ -40,16 +42,31 @@ pub(crate) struct Holding {
     /// By channel and number.
     pub archive: BTreeMap<(usize, u64), Bytes>,
     is_inheriting: bool,
+    /// Its rows stand for a local copy that could not be opened, and must never be used.
+    is_damaged: bool,
+    /// What a restore found on the worker's disk. Only the rest of the part then comes from the store.
+    local_rows: Option<Rows>,
     writer: Option<u64>,
     /// In its place, if the output store has no transactions.
     appender: Option<Appender>,
 }
 
+impl Holding {
+    fn restore(&mut self, downloaded: Rows) {
+        self.rows = self.local_rows.take().or(Some(downloaded));
+    }
+}
+
 /// A part that is being sent to the object store, which it reaches only if its worker lives for long enough.
 pub(crate) struct Upload {
     checkpoint: Tick,
-    call: Option<Call>,
+    contents: Option<(Role, Rows, Bytes)>,
+    is_awaited: bool,
+    base: Tick,
 }
+
+/// The states of checkpoints on a worker's disk, and whether each was a primary's.
+pub(crate) type LocalCheckpoints = BTreeMap<(Tick, TaskId), (Rows, bool)>;
 
 pub(super) struct Hands<'a> {
     pub me: Node,
@@ -57,6 +74,7 @@ pub(super) struct Hands<'a> {
     pub world: &'a mut World,
     pub holdings: &'a mut Holdings,
     pub leftovers: &'a mut BTreeSet<TaskId>,
+    pub local: &'a mut LocalCheckpoints,
     pub uploads: &'a mut BTreeMap<TaskId, Upload>,
     pub has_stepped: bool,
 }
@@ -73,7 +91,11 @@ impl Hands<'_> {
             }
             Cargo::Upload(task, checkpoint) => {
                 let upload = self.uploads.get_mut(&task).filter(|upload| upload.checkpoint == checkpoint);
-                upload.and_then(|it| it.call.take()).into_iter().for_each(|call| self.world.call(self.me, call));
+                if let Some(Upload { contents, base, .. }) = upload
+                    && let Some((primary, rows, part)) = contents.take()
+                {
+                    self.world.call(self.me, Call::Upload { primary, checkpoint, base: *base, rows, part });
+                }
                 Ok(None)
             }
             Cargo::Unarchive { primary, channel, first, limit_bytes } => {
@@ -91,8 +113,14 @@ impl Hands<'_> {
             Cargo::Reply(Reply::Downloaded(primary, Some((rows, part))))
                 if self.holdings.get(&primary).is_some_and(|holding| holding.is_inheriting) =>
             {
-                self.holding(primary).rows = Some(rows);
-                Ok(Some(Event::Inherited(primary, memo_at_rest(&part).map_err(|reason| (primary, reason))?)))
+                self.holding(primary).restore(rows);
+                let memo = memo_at_rest(&part).map_err(|reason| (primary, reason))?;
+                // As when keys change owner, a new version may start with rows that the stopping point does not have.
+                let is_unchanged = !self.world.chance(CHANGED_HEIR_PERMILLE);
+                if let Some(rows) = self.holding(primary).rows.as_mut().filter(|_| !is_unchanged) {
+                    rows.insert(u32::MAX - primary.since.0, Default::default());
+                }
+                Ok(Some(Event::Inherited { primary, memo, is_unchanged }))
             }
             Cargo::Reply(reply) => Ok(self.take_reply(from, reply)),
             cargo => unreachable!("a worker was sent {cargo:?}"),
@@ -123,7 +151,7 @@ impl Hands<'_> {
                 appender(self.holdings, sink, writer)?.on_waited(self.world, order)
             }
             Reply::Downloaded(primary, Some((rows, part))) => {
-                self.holdings.get_mut(&primary)?.rows = Some(rows);
+                self.holdings.get_mut(&primary)?.restore(rows);
                 self.world.call(self.me, Call::ReadLedger(primary, Some(part)));
                 None
             }
@@ -157,6 +185,18 @@ impl Hands<'_> {
 
     fn begin(&mut self, role: Role, holding: Holding) {
         assert!(self.holdings.insert(role, holding).is_none(), "a role starts once");
+    }
+
+    fn keep_locally(&mut self, task: TaskId, checkpoint: Tick, rows: Rows, is_primarys: bool) {
+        if self.world.setup.leaves_files {
+            self.local.insert((checkpoint, task), (rows, is_primarys));
+        }
+    }
+
+    fn open_local(&mut self, task: TaskId, checkpoint: Tick) -> Option<Rows> {
+        let (rows, _) = self.local.get(&(checkpoint, task))?;
+        self.world.note(Moment::RestoredLocally, Some(task));
+        Some(rows.clone())
     }
 
     fn check_split(&mut self, what: &str, frames: &[Bytes], limit_bytes: usize) {
@@ -200,7 +240,7 @@ impl Driver for Hands<'_> {
     }
 
     fn set_aside(&mut self, role: Role) -> Option<Bytes> {
-        let holding = self.holding(role);
+        let holding = Some(self.holding(role)).filter(|holding| !holding.is_damaged)?;
         let (rows, keys) = match &mut holding.stages {
             Some(stages) => (stages.rows.clone(), stages.cut(false).keys),
             None => (holding.rows.clone()?, Some(Bytes::new())),
@@ -216,21 +256,42 @@ impl Driver for Hands<'_> {
         self.later(self.me, Cargo::Reply(Reply::Event(Event::CaughtUp(standby))));
     }
 
+    fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
+        let (rows, _) = self.local.get(&(checkpoint, standby.task)).expect("a copy that was offered is needed").clone();
+        self.leftovers.remove(&standby.task);
+        self.begin(standby, Holding { rows: Some(rows), ..Holding::default() });
+        let is_damaged = self.world.chance(self.world.setup.balk_permille);
+        if is_damaged {
+            self.local.remove(&(checkpoint, standby.task));
+            self.holding(standby).is_damaged = true;
+        }
+        let event = if is_damaged { Event::CopyUnusable(standby) } else { Event::CaughtUp(standby) };
+        self.later(self.me, Cargo::Reply(Reply::Event(event)));
+    }
+
+    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, _: bool) {
+        if let Some(rows) = self.holding(standby).rows.clone() {
+            self.keep_locally(standby.task, checkpoint, rows, false);
+        }
+    }
+
     fn restore(&mut self, primary: Role, checkpoint: Tick, _: Option<&tarn_protocol::Waiver>) {
-        let is_empty = checkpoint == Tick::ZERO;
-        self.begin(primary, Holding { rows: is_empty.then(Rows::new), ..Holding::default() });
+        let (is_empty, local_rows) = (checkpoint == Tick::ZERO, self.open_local(primary.task, checkpoint));
+        self.begin(primary, Holding { rows: is_empty.then(Rows::new), local_rows, ..Holding::default() });
         let call = if is_empty { Call::ReadLedger(primary, None) } else { Call::Download(primary, checkpoint) };
         self.world.call(self.me, call);
     }
 
     /// Every version of the simulated job has the same tasks, so each inherits from its namesake.
     fn inherit(&mut self, primary: Role, _: &str, checkpoint: Tick) {
-        self.begin(primary, Holding { is_inheriting: true, ..Holding::default() });
+        let local_rows = self.open_local(primary.task, checkpoint);
+        self.begin(primary, Holding { is_inheriting: true, local_rows, ..Holding::default() });
         self.world.call(self.me, Call::Download(primary, checkpoint));
     }
 
     fn promote(&mut self, standby: Role, primary: Role) {
         let holding = self.holdings.remove(&standby).expect("only a standby that has state is promoted");
+        assert!(!holding.is_damaged, "a standby that has not caught up is never promoted");
         assert!(holding.held.is_empty(), "what is held has been applied or forgotten by then");
         self.begin(primary, holding);
     }
@@ -343,9 +404,9 @@ impl Driver for Hands<'_> {
         Ok(changed)
     }
 
-    fn early_changes(&mut self, primary: Role) -> Vec<Bytes> {
+    fn early_changes(&mut self, primary: Role, room_bytes: usize) -> Vec<Bytes> {
         let is_due = self.holding(primary).is_ready && self.world.chance(self.world.setup.balk_permille);
-        if self.holding(primary).is_ready && self.world.chance(RESEND_PERMILLE) {
+        if self.holding(primary).is_ready && self.world.chance(RESEND_PERMILLE) && room_bytes > 0 {
             self.stages(primary).resend_one();
         }
         if is_due { self.stages(primary).take_changes(true) } else { Vec::new() }
@@ -372,10 +433,16 @@ impl Driver for Hands<'_> {
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
         let holding = self.holding(primary);
         let rows = holding.snapshots.get(&checkpoint).expect("only a kept snapshot is uploaded").clone();
-        let call = Some(Call::Upload(primary, checkpoint, rows, part));
-        self.uploads.insert(primary.task, Upload { checkpoint, call });
-        let delay = self.world.up_to(self.world.setup.upload_time / if is_awaited { 4 } else { 1 });
-        let cargo = Cargo::Upload(primary.task, checkpoint);
+        self.keep_locally(primary.task, checkpoint, rows.clone(), true);
+        let contents = Some((primary, rows, part));
+        self.uploads.insert(primary.task, Upload { checkpoint, contents, is_awaited, base: Tick::ZERO });
+    }
+
+    fn name_base(&mut self, task: TaskId, base: Tick) {
+        let upload = self.uploads.get_mut(&task).expect("only an upload that has begun has a base");
+        upload.base = base;
+        let delay = self.world.up_to(self.world.setup.upload_time / if upload.is_awaited { 4 } else { 1 });
+        let cargo = Cargo::Upload(task, upload.checkpoint);
         self.world.schedule(delay, Due::Arrival(Packet { from: self.me, to: self.me, cargo }));
     }
 

@@ -1,12 +1,12 @@
 //! A worker process: its rounds and its heartbeats.
 
-use super::driver::{Hands, Holdings, ROOM_BYTES, Upload};
+use super::driver::{Hands, Holdings, LocalCheckpoints, ROOM_BYTES, Upload};
 use super::{Life, Process};
 use crate::FailureKind;
 use crate::world::{Cargo, Due, Node, Reply, Store, World};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tarn_protocol::message::{Broker, Effort, Hearing, Reach, Report};
+use tarn_protocol::message::{Broker, Effort, Hearing, LocalCopies, Reach, Report};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{CoordinatorId, Member, TaskId, Time, Worker, WorkerId};
 
@@ -24,6 +24,7 @@ pub(crate) struct WorkerNode {
     pub machine: Worker,
     pub holdings: Holdings,
     leftovers: BTreeSet<TaskId>,
+    pub local: LocalCheckpoints,
     uploads: BTreeMap<TaskId, Upload>,
     index: usize,
     has_turn_coming: bool,
@@ -49,6 +50,7 @@ impl WorkerNode {
             machine: Worker::new(id, world.setup.config.clone(), world.setup.topology.clone()),
             holdings: Holdings::default(),
             leftovers: BTreeSet::new(),
+            local: LocalCheckpoints::new(),
             uploads: BTreeMap::new(),
             index,
             has_turn_coming: false,
@@ -117,6 +119,7 @@ impl WorkerNode {
             world,
             holdings: &mut self.holdings,
             leftovers: &mut self.leftovers,
+            local: &mut self.local,
             uploads: &mut self.uploads,
             has_stepped: false,
         };
@@ -138,6 +141,10 @@ impl WorkerNode {
         }
         let leftovers = Event::Leftovers(hands.leftovers.iter().copied().collect());
         machine.on_event(now, &mut hands, leftovers);
+        let instance = hands.world.stores.record.assignment.instance;
+        hands.local.retain(|(checkpoint, task), _| machine.needs_local_copy(instance, *checkpoint, *task));
+        let local = Event::LocalCopies(describe(hands.local, instance));
+        machine.on_event(now, &mut hands, local);
         let busy = machine.poll(now, &mut hands);
         let (report, leader) = (machine.report(now), Node::Coordinator(machine.record().assignment.leader.0 as usize));
         let to_all = std::mem::take(&mut self.heartbeat_is_due);
@@ -180,10 +187,21 @@ impl WorkerNode {
     fn effort(&self, world: &World) -> Effort {
         let primaries = self.holdings.iter().filter(|(_, holding)| holding.is_live).map(|(role, _)| role.task);
         let cost = |task: TaskId| Some((task, *world.setup.costs_permille.get(task.index())?));
+        let size = |task: TaskId| Some((task, *world.setup.sizes_bytes.get(task.index())?));
         Effort {
+            sizes: primaries.clone().filter_map(size).collect(),
+            disk: self.process.disk,
             lost_percent: if self.process.is_starved { 90 } else { 0 },
             is_behind: world.is_overloaded,
             tasks: primaries.filter_map(cost).collect(),
         }
     }
+}
+
+fn describe(local: &LocalCheckpoints, instance: u64) -> Vec<LocalCopies> {
+    let mut by_checkpoint = BTreeMap::<_, Vec<_>>::new();
+    for ((checkpoint, task), (_, is_primarys)) in local {
+        by_checkpoint.entry(*checkpoint).or_default().push((*task, *is_primarys));
+    }
+    by_checkpoint.into_iter().map(|(checkpoint, tasks)| LocalCopies { instance, checkpoint, tasks }).collect()
 }

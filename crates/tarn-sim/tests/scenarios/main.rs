@@ -3,9 +3,11 @@
 mod brokers;
 mod checkpoints;
 mod corners;
+mod disks;
 mod evictions;
 mod found;
 mod links;
+mod local;
 mod operations;
 mod pace;
 mod pairs;

@@ -3,6 +3,7 @@
 mod ahead;
 #[cfg(test)]
 mod fuzz;
+mod logging;
 mod open;
 mod peek;
 mod resend;
@@ -12,10 +13,12 @@ mod step;
 mod upkeep;
 
 pub use peek::Peek;
+pub use resend::Resend;
 
-use crate::cache::{Address, Area, Cache};
+use crate::cache::{Address, Area, Cache, Flag};
 use crate::changes::{Changes, Row};
 use crate::folder::{self, Folder};
+use crate::key_log::KeyLog;
 use crate::pace::Pace;
 use crate::pool::{Account, Pool};
 use crate::snapshot::{PendingSnapshot, Promise};
@@ -48,6 +51,7 @@ const FREED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
 pub struct State {
     cache: Cache,
     changes: Changes,
+    key_log: KeyLog,
     sweeps: Sweeps,
     store: Store,
     ahead: Ahead,
@@ -62,6 +66,7 @@ pub struct State {
     /// How far eviction has come in the log's oldest segment.
     hand_offset: usize,
     counts: Stats,
+    writes: u64,
 }
 
 /// A state's sizes, and its counts since it was created or opened.
@@ -71,6 +76,8 @@ pub struct Stats {
     pub cached_rows: u64,
     /// The cache's memory.
     pub cached_bytes: u64,
+    /// About how large all its rows are, wherever they are, without stale versions.
+    pub size_bytes: u64,
     /// The length of the store's files.
     pub stored_bytes: u64,
     /// Rows that have been looked for in the store.
@@ -94,6 +101,7 @@ impl State {
         State {
             cache: Cache::new(pool.spares()),
             changes: Changes::default(),
+            key_log: KeyLog::default(),
             sweeps: Sweeps::new(false),
             store: Store::new(pool, Folder::own(folder::sibling(&dir, "store"))),
             ahead: Ahead::default(),
@@ -104,6 +112,7 @@ impl State {
             unsettled: Vec::new(),
             hand_offset: 0,
             counts: Stats::default(),
+            writes: 0,
         }
     }
 
@@ -183,6 +192,7 @@ impl State {
         Stats {
             cached_rows: self.cache.rows() as u64,
             cached_bytes: self.cached_bytes() as u64,
+            size_bytes: self.store.written().row_bytes.max(self.cache.arena.live_bytes() as u64),
             stored_bytes: self.store.written().stored_bytes,
             ..self.counts
         }
@@ -193,19 +203,30 @@ impl State {
         (self.counts.awaited_reads, self.counts.awaited_time)
     }
 
+    /// A number that rises whenever a row is written.
+    pub fn writes(&self) -> u64 {
+        self.writes
+    }
+
     fn count_reads(&mut self, rows: usize) {
         self.counts.store_reads += rows as u64;
         self.account.pool.count_reads(rows);
     }
 
     fn cached_bytes(&self) -> usize {
-        self.cache.allocated_bytes() + self.changes.allocated_bytes()
+        self.cache.allocated_bytes() + self.changes.allocated_bytes() + self.key_log.size_bytes()
     }
 
     /// Must be called before a row's body changes.
     #[inline]
     fn make_dirty(&mut self, address: Address) {
+        self.writes += 1;
         self.sweeps.collect(&mut self.cache.arena, address);
+        // A row that is still dirty has changed since the last sweep began, and was logged then.
+        let row = self.cache.arena.row(address);
+        if !row.header.is(Flag::Dirty) {
+            self.key_log.push(row.key(), row.header.body_bytes());
+        }
         self.cache.arena.mark_dirty(address, self.sweeps.generation());
     }
 

@@ -1,17 +1,21 @@
 //! One primary's operators, as the runtime sees them.
 
 mod inheritance;
+mod slots;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
 pub(crate) mod workbench;
 
-use crate::fault::{Fault, Result, blame};
+pub(crate) use slots::Slots;
+
+use crate::dead_letter::LetterWarnings;
+use crate::fault::{Result, blame};
 use crate::format::Schemas;
 use crate::graph::{Label, Wiring};
 use crate::interpreter::{Interpreter, Occasion, within};
 use crate::operators::shuffle::Entry;
-use crate::operators::{ENGINE_SLOT, Operator, Portion, Restore};
+use crate::operators::{Operator, Portion, Restore};
 use crate::pipe::AnyPipe;
 use crate::rows::{Rows, Watch};
 use crate::spot_check::SpotChecks;
@@ -26,7 +30,7 @@ use std::sync::Arc;
 use tarn_connectors::StreamId;
 use tarn_protocol::{VertexId, Watermark, Watermarks};
 use tarn_runtime::program::{
-    EventProgress, EventTime, Failure, Legacy, Pace, Program, StageMarker, Stages, StepInput, StepOutput,
+    EventProgress, EventTime, Failure, Legacy, Pace, Plan, Program, StageMarker, Stages, StepInput, StepOutput,
 };
 use tarn_state::State;
 
@@ -62,6 +66,7 @@ struct Member {
     /// That of its output after the last step.
     watermark: Watermark,
     late_records: u64,
+    letters: LetterWarnings,
 }
 
 /// What a cut holds beside state. Everything in it goes by a stage's name.
@@ -75,30 +80,10 @@ struct Memo {
     late_records: BTreeMap<String, u64>,
 }
 
-/// A stage's slot, and its part of a task's memo.
-pub(crate) fn part_of_memo(memo: &[u8], stage: &str) -> Result<(u8, bytes::Bytes)> {
+/// A task's slots, and one stage's part of its memo.
+pub(crate) fn part_of_memo(memo: &[u8], stage: &str) -> Result<(Slots, bytes::Bytes)> {
     let Memo { slots, mut parts, .. } = postcard::from_bytes(memo)?;
-    let slot = slots.find(stage).ok_or_else(|| Fault::new("it has no slot in its task's state"))?;
-    Ok((slot, parts.remove(stage).unwrap_or_default()))
-}
-
-/// The stages that have a slot in this task's rows, in the order of their slots. A slot is never given out twice.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Slots(Vec<String>);
-
-impl Slots {
-    fn find(&self, stage: &str) -> Option<u8> {
-        self.0.iter().position(|owner| owner == stage).map(|index| ENGINE_SLOT + 1 + index as u8)
-    }
-
-    pub fn claim(&mut self, stage: &str) -> Result<u8> {
-        let index = self.0.iter().position(|owner| owner == stage).unwrap_or_else(|| {
-            self.0.push(stage.to_owned());
-            self.0.len() - 1
-        });
-        let slot = u8::try_from(usize::from(ENGINE_SLOT) + 1 + index).ok().filter(|slot| *slot < u8::MAX);
-        slot.ok_or_else(|| Fault::new("too many stages have kept state in its task; put a key_by before it"))
-    }
+    Ok((slots, parts.remove(stage).unwrap_or_default()))
 }
 
 impl Task {
@@ -167,7 +152,8 @@ impl Task {
 impl Member {
     fn new(label: Label, operator: Box<dyn Operator>, wiring: &mut Wiring<'_>) -> Member {
         let (marker, outputs) = (StageMarker::of(label.stage()), std::mem::take(&mut wiring.written));
-        Member { label, marker, operator, outputs, watermark: Watermark::default(), late_records: 0 }
+        let (watermark, letters) = (Watermark::default(), LetterWarnings::default());
+        Member { label, marker, operator, outputs, watermark, late_records: 0, letters }
     }
 
     fn is_stage(&self) -> bool {
@@ -189,9 +175,10 @@ impl Stages for Task {
             [] => Memo::default(),
             _ => blame(self.first_stage(), || Ok(postcard::from_bytes(memo)?))?,
         };
+        let succession = &self.succession;
         for (stage, operator) in Member::stages(&mut self.members) {
             let memo = parts.remove(stage).unwrap_or_default();
-            blame(stage, || operator.restore(Restore { stage, memo: &memo, slots: &mut slots, state }))?;
+            blame(stage, || operator.restore(Restore { stage, memo: &memo, slots: &mut slots, succession, state }))?;
         }
         self.with_schemas(|schemas| schemas.restore(&mut slots, state))?;
         self.slots = slots;
@@ -201,6 +188,14 @@ impl Stages for Task {
         let Some((stage, _)) = parts.pop_first() else { return Ok(()) };
         let reason = "it has timers or lookups outstanding, but is no longer in the job; put it back".to_owned();
         Err(Failure::Stage { stage, reason })
+    }
+
+    fn can_adopt(&self, former: &Plan, memo: &[u8]) -> bool {
+        self.may_adopt(former, memo)
+    }
+
+    fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
+        self.in_interpreter(Occasion::Upgrade, |task| task.adopt_state(legacy, is_rescaled))
     }
 
     fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
@@ -299,11 +294,12 @@ impl Stages for Task {
         let random = Xoshiro256PlusPlus::seed_from_u64(input.seed ^ self.salt);
         let (rows, keys, dead_letters) = (Rows::new(state, &mut self.watch), &mut self.keys, self.dead_letters);
         let (watermark, checks) = (input.watermark, &mut self.checks);
-        let mut step = Step { input, output, rows, keys, random, watermark, stage: "", dead_letters, checks };
+        let mut step =
+            Step { input, output, rows, keys, random, watermark, stage: "", dead_letters, letter_count: 0, checks };
         if input.is_sampled {
             blame(self.members[0].label.stage(), || step.finish_trials(|stage| StageMarker::of(stage).enter()))?;
         }
-        for Member { label, marker, operator, outputs, watermark, late_records } in &mut self.members {
+        for Member { label, marker, operator, outputs, watermark, late_records, letters } in &mut self.members {
             marker.enter();
             step.stage = label.stage();
             blame(label.stage(), || {
@@ -315,6 +311,7 @@ impl Stages for Task {
             })?;
             *watermark = step.watermark;
             *late_records += std::mem::take(&mut step.output.late_records);
+            letters.add(label.stage(), std::mem::take(&mut step.letter_count));
         }
         self.watermark = self.watermark.and(Some(step.watermark));
         output.witnesses.resize(output.witnesses.len().max(self.stage_count), 0);

@@ -43,6 +43,7 @@ impl Health {
         // Slowness is never worth a rollback, nor a task's last standby.
         let is_spare = || assignment.members.len() > self.tolerate + 1 && record.is_protected(self.tolerate);
         suspicions.extend(self.suspect_starved(assignment).filter(|it| is_spare() && survives(record, &it.workers)));
+        suspicions.extend(self.suspect_full(assignment).filter(|it| survives(record, &it.workers)));
 
         // More suspects than failures are tolerated point to the load or the network, and evictions add to both.
         let hosts = BTreeSet::from_iter(suspicions.iter().map(|it| &it.host).chain(&self.hosts.spent));

@@ -53,7 +53,8 @@ fn observe(health: &mut Health, now: Time, from: &Member, troubles: &[Trouble]) 
     let starved =
         troubles.iter().find_map(|it| if let Starved(who, got) = *it { (who == me).then_some(got) } else { None });
     let (lost_percent, permille) = starved.map_or((0, 190), |permille| (75, permille));
-    let effort = Effort { lost_percent, is_behind: has(Behind), tasks: vec![(TaskId(0), permille)] };
+    let effort =
+        Effort { lost_percent, is_behind: has(Behind), tasks: vec![(TaskId(0), permille)], ..Effort::default() };
     health.observe(now, from.id, Evidence::Heartbeat { from, is_deaf: has(Deaf(me)), has_work: true });
     health.observe(now, from.id, Evidence::Unreachable(&accused));
     health.observe(now, from.id, Evidence::Hearing(Hearing(vec![reach(0), reach(1)])));
@@ -100,7 +101,7 @@ fn resets_and_silences() {
         ("a reset", &[(0..EVER, Dies(2))], "replace Reset 2 at 0"),
         ("a silence", &[(0..EVER, Silent(2))], "replace Silent 2 at 175"),
         ("a short one", &[(0..150, Silent(2))], "none"),
-        ("after a gap of 125 ms", &[(0..100, Silent(4)), (1000..EVER, Silent(2))], "replace Silent 2 at 1350"),
+        ("after a gap of 75 ms", &[(0..50, Silent(4)), (1000..EVER, Silent(2))], "replace Silent 2 at 1350"),
         ("with no word from the store", &[(0..EVER, Silent(2)), (0..EVER, StoreSilent)], "replace Silent 2 at 475"),
         ("in overload", &[(0..EVER, Behind), (5000..EVER, Silent(2))], "replace Silent 2 at 5475"),
         ("both copies of a task", &[(0..EVER, Silent(2)), (0..EVER, Silent(3))], "roll back for Silent 2, Silent 3 at 475"),
