@@ -54,6 +54,7 @@ Python's Kestrel had eight workers on eight cores, at 35,114 payments a second, 
 | `crash` | 10 | 1.52 s |
 | `silence` | 12 | 1.98 s, with the cores 87% full. That leaves no margin |
 | `rollback` | | The run was cut off after seven minutes, before its check. The last rollback held output up for 23 s |
+| `rollback`, with four workers on a busy VM, 3,000 a second and checkpoints every 10 s | 10 | 7.0 s, and every verdict was right |
 
 ## Wrong guesses
 
