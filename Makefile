@@ -11,7 +11,7 @@ SINKS ?= idempotent transactional
 # The cluster cases need root, and fail without it unless SKIP_CLUSTER=1 is given.
 FAULTS := target/release/tarn-bench faults $(if $(filter 1,$(SKIP_CLUSTER)),--skip-cluster)
 
-.PHONY: build test lint demo bench faults fuzz sim
+.PHONY: wheel test-python build test lint demo bench faults fuzz sim
 .NOTPARALLEL:
 
 # Leaves tarn, kestrel and tarn-bench in target/release.
@@ -26,6 +26,17 @@ test: lint build
 	$(CHECKED) test $(WHOLE) --test seeds --test scenarios
 	$(FAULTS) --short
 	$(FAULTS) --sink transactional kill-through-kafka
+	$(MAKE) test-python
+
+# Leaves in dist/ one wheel for Python 3.11 and later, which has the tarn command in it.
+wheel: build
+	scripts/python wheel
+
+# Tests the wheel as a user would have it: installed, and away from the sources.
+test-python: wheel
+	scripts/servers install registry
+	$(CARGO) clippy --release --locked -p tarn-python --features python -- -D warnings
+	scripts/python test
 
 lint:
 	$(CARGO) fmt --all --check

@@ -67,7 +67,7 @@ export function showNotices({ status, chosen, trouble, killTrouble }) {
     byId("notices"),
     trouble && html("p.notice.warn", explain(trouble)),
     killTrouble && html("p.notice.warn", killTrouble),
-    status?.error && html("p.notice.bad", html("b", "The job has stopped: "), status.error),
+    status?.error && html("p.notice.bad.verbatim", html("b", "The job has stopped: "), status.error),
     status?.warnings.map((warning) => html("p.notice.warn", html("b", "Warning: "), warning)),
     status?.progress.map((all) => progress(all, status, chosen.progress === all.work)),
     status?.waivers.length > 0 && waivers(status.waivers, chosen.waivers),

@@ -13,6 +13,7 @@ use crate::dead_letter::LetterWarnings;
 use crate::fault::{Result, blame};
 use crate::format::Schemas;
 use crate::graph::{Label, Wiring};
+use crate::interpreter::{Interpreter, Occasion, within};
 use crate::operators::shuffle::Entry;
 use crate::operators::{Operator, Portion, Restore};
 use crate::pipe::AnyPipe;
@@ -25,6 +26,7 @@ use rand_xoshiro::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use tarn_connectors::StreamId;
 use tarn_protocol::{VertexId, Watermark, Watermarks};
 use tarn_runtime::program::{
@@ -52,6 +54,8 @@ pub(crate) struct Task {
     /// If one of its formats uses a schema registry.
     schemas: Option<Schemas>,
     scratch: Vec<u8>,
+    /// Unless the task is inside it.
+    interpreter: Option<Arc<dyn Interpreter>>,
 }
 
 struct Member {
@@ -119,6 +123,7 @@ impl Task {
             watch: Watch::new(graph.is_scrutinized),
             checks: SpotChecks::default(),
             scratch: Vec::new(),
+            interpreter: graph.interpreter.clone(),
             schemas: Some(wiring.schemas).filter(Schemas::is_needed),
         }
     }
@@ -129,6 +134,13 @@ impl Task {
 
     fn with_schemas(&mut self, work: impl FnOnce(&mut Schemas) -> Result<()>) -> Result<(), Failure> {
         self.schemas.as_mut().map_or(Ok(()), |schemas| blame(self.members[0].label.stage(), || work(schemas)))
+    }
+
+    fn in_interpreter<T>(&mut self, occasion: Occasion, work: impl FnOnce(&mut Task) -> T) -> T {
+        let Some(interpreter) = self.interpreter.take() else { return work(self) };
+        let result = within(&*interpreter, occasion, || work(self));
+        self.interpreter = Some(interpreter);
+        result
     }
 
     /// The stage to blame for what concerns the whole task.
@@ -183,11 +195,11 @@ impl Stages for Task {
     }
 
     fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
-        self.adopt_state(legacy, is_rescaled)
+        self.in_interpreter(Occasion::Upgrade, |task| task.adopt_state(legacy, is_rescaled))
     }
 
     fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
-        self.take_share(legacy, state)
+        self.in_interpreter(Occasion::Upgrade, |task| task.take_share(legacy, state))
     }
 
     fn awaits_answers(&self) -> bool {
@@ -272,6 +284,10 @@ impl Stages for Task {
     }
 
     fn run(&mut self, mut input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure> {
+        if self.interpreter.is_some() {
+            let occasion = Occasion::Step { clock_us: input.clock_us };
+            return self.in_interpreter(occasion, |task| task.run(input, state, output));
+        }
         self.with_schemas(|schemas| schemas.learn(&mut input.answers))?;
         self.keys.clear();
         output.witnesses.clear();
