@@ -1,6 +1,23 @@
 # Where the wait goes when a worker dies
 
-## The runs
+## The latest runs
+
+Through one Kafka broker, at `8a36e6d`, each once, on an eight-core VM of its own that ran nothing else. Eight workers had four cores, and
+the broker and the clients the other four. The reports are in `bench/results/recovery-eight-cores.jsonl`.
+
+| scenario | peak, and rate | worst wait after each fault, ms | promise of 2 s |
+| --- | --- | --- | --- |
+| `crash` | 395,555; 276,888 | 228, 245, 306, 265, 594, 319, 373, 286, 1,293, 1,553 | met |
+| `rolling` | 535,187; 374,630 | 306, 306, 236, 267, 333, 323, 357, 334, 618, 280 | met |
+| `coordinator` | 382,673; 267,871 | killed: 194 to 245; paused: 643 to 698 | met |
+| `silence` | 317,856; 222,499 | 764, 1,221, 576, 581, 851, 1,029, 654, 1,498, 968, 1,137, 1,062, 1,038 | met |
+| `neighbours` | 215,484; 150,838 | 291, 428, 368, 697, 1,302, 409, 1,719, 805, **6,163**, **36,934** | **missed** |
+
+Every verdict of the first four was right. Those of `neighbours` could not be checked: the broker died near the end, probably of a full disk.
+`calm` passed at full length, with no takeover, a worst wait of 417 ms and 31,432,975 right verdicts. It ran at the default of 40,000 a second
+and then three times that, which is far below the peak.
+
+## The earlier runs
 
 Through one Kafka broker, with eight workers on three cores of a shared 32-core Xeon VM, at `669183d` with `855fb9b`. The broker and
 the clients had three or four more. The reports are in `bench/results/recovery.jsonl`, and no verdict that was checked was wrong.
@@ -23,7 +40,7 @@ stopped after ten faults, had three waits over 2 s and a worst of 6.2. At 125,00
 
 **`calm` failed, by one false alarm.** It ran at full length, on two cores at 115,695 a second (70% of 165,279). The ten minutes and the
 overload had no alarm, the backlog cleared in 223 s, and all 119,691,155 verdicts were right. But in the warm-up a sound worker was
-evicted as too slow. [That is mended](detection.md), and the full length has not been run since.
+evicted as too slow. [That is mended](detection.md), and the full length has since passed at a lower rate.
 
 **`rollback` met its aim narrowly**, in the one run with ten faults and checked answers: at `b64f3db`, on three cores with files in memory, at 70% of a
 peak of 218,377. Its worst wait was 25.3 s. The gap grows with each fault, as the faults come later in the interval. Most earlier runs outgrew
