@@ -17,6 +17,28 @@ Every verdict of the first four was right. Those of `neighbours` could not be ch
 `calm` passed at full length, with no takeover, a worst wait of 417 ms and 31,432,975 right verdicts. It ran at the default of 40,000 a second
 and then three times that, which is far below the peak.
 
+### Why `neighbours` missed
+
+Its takeovers were quick: but for the last, the frontier moved again within 110 ms. The waits grew afterwards, while new standbys were
+copied. By then the state had spilled. `tarn run` splits half of a machine's memory between its workers, and rows get a little under half of a
+worker's budget, which was about 1 GB there. At `tolerate` 2 every row is held three times, and after a double kill six workers may hold them all.
+
+To tell spilling from copying, we ran the scenario twice with the same inputs and only `--memory` changed. That was at `1380ecc`, with 640-byte
+profiles and 70,000 a second, on three cores of an overloaded machine, and with files in memory so that no disk could fill. So only the contrast counts.
+
+| `--memory` | worst wait after each fault, ms | protected again, at worst | share of the cores: reading and spilling, and copying |
+| --- | --- | --- | --- |
+| 4 GiB | 333, 261, 287, 301, 308, 435, 389, 353, 661, 484 | 8.9 s | 3%, 11% |
+| 1 GiB | 416, 370, 292, 574, 1,230, 1,050, **74,369** | 28 s | 32%, 7% |
+
+The first was correct. The second is read from its progress lines, and was stopped before its verdicts had been checked. After its seventh fault
+it did about 51,000 a second, with no core idle, and so never caught up while the load lasted.
+
+So copying is not enough to cause the miss, and spilling is. A job that spills has a lower peak, and a rate that was 70% of the old one
+can be above the new one. A failure brings that moment forward, and [a spilled state stays spilled](#three-ways-to-fall-behind-for-good).
+**This is not mended.** Two things might help, and neither has been tried: placing standbys by the memory that a worker has left, and taking a state back out of
+RocksDB once it fits again. Whether the last two faults of `crash` were slow for the same reason is not known. Its largest worker had 1.2 GB resident.
+
 ## The earlier runs
 
 Through one Kafka broker, with eight workers on three cores of a shared 32-core Xeon VM, at `669183d` with `855fb9b`. The broker and
