@@ -39,6 +39,9 @@ can be above the new one. A failure brings that moment forward, and [a spilled s
 **This is not mended.** Two things might help, and neither has been tried: placing standbys by the memory that a worker has left, and taking a state back out of
 RocksDB once it fits again. Whether the last two faults of `crash` were slow for the same reason is not known. Its largest worker had 1.2 GB resident.
 
+On eight cores of a quiet 32-core EPYC VM, at `1380ecc` and `tolerate` 2, the search found a peak of 707,146 a second (p99 wait 254 ms, all
+46,069,976 verdicts right). A limit of 640 s on the whole command ended it before `neighbours` had reported, so there is no figure for its faults.
+
 ## The earlier runs
 
 Through one Kafka broker, with eight workers on three cores of a shared 32-core Xeon VM, at `669183d` with `855fb9b`. The broker and
