@@ -76,6 +76,10 @@ fn settings() -> cc::Build {
     let mut build = cc::Build::new();
     build.cpp(true).std("c++20").opt_level(2).debug(false).force_frame_pointer(false).warnings(false);
     build.flags(["-include", "cstdint"]).cargo_metadata(false);
+    // Every table is checksummed as it is written and as it is uploaded, and RocksDB picks the way when it is compiled.
+    if env::var("CARGO_CFG_TARGET_ARCH").is_ok_and(|arch| arch == "x86_64") {
+        build.flags(["-msse4.2", "-mpclmul"]);
+    }
     for name in DEFINES {
         build.define(name, None);
     }
