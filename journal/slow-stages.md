@@ -40,6 +40,12 @@ Kestrel, by `tarn-bench saturate --embedded` for 8 s with three workers, old and
 
 Each step logs three more bytes. At 40,000 payments a second, decisions rose from 16.1 to 18.0 bytes a payment.
 
+## Timers that records overtook
+
+At first records only gave way to timers that were slow to fire. But an allowance also lapses while a task is held up, as by its disk, and the
+next step then fired eight of the timers that were due and went on to its records. The fault case `slow-disk` caught a timer that was 750 ms late. Now
+a step takes no input while the last one left timers, or while one is 100 ms late. As in Flink, timers that set others faster than they fire keep input waiting.
+
 ## A wrong guess
 
 The watchdog samples whether the thread is asleep in a stage, and at first those samples were taken as the time slept. On crowded cores they come

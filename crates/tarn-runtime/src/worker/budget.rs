@@ -69,14 +69,8 @@ impl Budget {
     /// Learns from a step that began at `started`. Returns whether it took about all the input that it was allowed.
     pub fn note(&mut self, started: Instant, took: Duration, bytes: usize, timers: usize) -> bool {
         let was_full = bytes >= self.bytes(started).min(self.bytes.affordable * 3 / 4).max(1);
-        let has_timers_left = self.timers(started).is_some_and(|most| timers >= most as usize);
-        let before = self.bytes.affordable;
         self.bytes.note(started, took, self.step_time, bytes);
         self.timers.note(started, took, STEP_TIME, timers);
-        // Records set timers, so they give way until firing keeps up.
-        if has_timers_left && took > STEP_TIME / 2 {
-            self.bytes.affordable = self.bytes.affordable.min(before / 2).max(1);
-        }
         was_full
     }
 }
@@ -136,11 +130,11 @@ mod tests {
     }
 
     #[test]
-    fn quick_records_do_not_vouch_for_timers_and_give_way_to_slow_ones() {
+    fn quick_records_do_not_vouch_for_timers() {
         let now = Instant::now();
         let mut budget = at_full_speed(now);
         assert_eq!(budget.timers(now), Some(8));
         budget.note(now, 80 * MS, 0, 8);
-        assert_eq!((budget.timers(now), budget.bytes(now)), (Some(1), STEP_BYTES_MAX / 2));
+        assert_eq!(budget.timers(now), Some(1));
     }
 }

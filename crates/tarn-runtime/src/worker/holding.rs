@@ -180,7 +180,7 @@ impl Holding {
             return Some(Pushback::Disk);
         }
         let running = self.running.as_ref()?;
-        (running.room_bytes() == 0).then_some(Pushback::Lookups).or_else(|| running.pushback())
+        (!running.has_room()).then_some(Pushback::Lookups).or_else(|| running.pushback())
     }
 
     /// Puts about `room_bytes` more of rows among the changes, for a standby that is returning. Returns whether time ran

@@ -33,6 +33,8 @@ const FRAME_BYTES_MAX: usize = PACKET_BYTES_MAX - (64 << 20);
 const OVERLAPPED_READS: u64 = 48;
 /// The clock of a task that has moved may stand still this long to avoid going back.
 const CLOCK_HOLD_US: u64 = 1_000_000;
+/// A timer that is later than this is fired in a step without records. Ordinary rounds are far shorter.
+const TIMER_LATENESS_MAX_US: u64 = 100_000;
 
 /// A step's decisions, beside the order of its frames.
 #[derive(Serialize, Deserialize)]
@@ -67,6 +69,16 @@ pub(crate) struct Memo {
     pub begun: Begun,
 }
 
+/// What a step means for the order of timers and records in the next.
+#[derive(Clone, Copy)]
+enum LastStep {
+    /// It fired as many timers as it was allowed.
+    LeftTimers,
+    TookInput,
+    /// Then input has its turn, however slow the worker's rounds are.
+    Neither,
+}
+
 pub(super) struct Running {
     process: Arc<Process>,
     vertex: VertexId,
@@ -79,6 +91,7 @@ pub(super) struct Running {
     /// Those of the last step.
     clock_us: u64,
     seed: u64,
+    last_step: LastStep,
     has_drawn_seed: bool,
     /// If it goes by event time, what its live steps were last told.
     timing: Option<(EventTime, Timing)>,
@@ -139,6 +152,7 @@ impl Running {
             output: StepOutput { channels, ..StepOutput::default() },
             clock_us: memo.clock_us,
             seed: memo.seed,
+            last_step: LastStep::TookInput,
             has_drawn_seed: false,
             is_live: false,
             was_full: false,
@@ -156,7 +170,21 @@ impl Running {
     }
 
     pub fn room_bytes(&self) -> usize {
-        if self.stages.has_room() { self.budget.bytes(Instant::now()) } else { 0 }
+        if self.has_room() && !self.must_fire_first() { self.budget.bytes(Instant::now()) } else { 0 }
+    }
+
+    /// Whether its stages can take more records.
+    pub fn has_room(&self) -> bool {
+        self.stages.has_room()
+    }
+
+    /// A step fires only so many timers, so after a stall its records would pass those that fell due meanwhile.
+    fn must_fire_first(&self) -> bool {
+        self.stages.next_timer_us().is_some_and(|due_us| match self.last_step {
+            LastStep::LeftTimers => due_us <= self.clock_us,
+            LastStep::TookInput => due_us.saturating_add(TIMER_LATENESS_MAX_US) <= self.process.clock.unix_us(),
+            LastStep::Neither => false,
+        })
     }
 
     pub fn read_ahead(&self, state: &mut State, producer: TaskId, frame: &[u8]) {
@@ -341,6 +369,11 @@ impl Running {
         let excused = checking + fixed_cost + if is_few { read_time - reads_before.1 } else { Duration::ZERO };
         let timers = std::mem::take(&mut self.output.timers);
         let has_timers_left = timers_max.is_some_and(|most| timers >= most as usize);
+        self.last_step = match taken_bytes {
+            _ if has_timers_left => LastStep::LeftTimers,
+            0 => LastStep::Neither,
+            _ => LastStep::TookInput,
+        };
         self.was_full = self.budget.note(started, took.saturating_sub(excused), taken_bytes, timers) || has_timers_left;
         self.check_frame_sizes()?;
         Ok(Made { leaves_frame: part_bytes.is_some(), ..self.take_output() })
