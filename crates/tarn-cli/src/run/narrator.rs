@@ -47,7 +47,9 @@ fn news(before: &Status, now: &Status) -> Vec<String> {
     }
     let told_until_ms = before.recoveries.last().map_or(0, |recovery| recovery.at_unix_ms);
     news.extend(now.recoveries.iter().filter(|recovery| recovery.at_unix_ms > told_until_ms).map(headline));
-    let is_new = |warning: &&String| !before.warnings.contains(warning);
+    // One whose figures have moved is no news.
+    let words = |warning: &str| warning.replace(|letter: char| letter.is_ascii_digit(), "");
+    let is_new = |warning: &&String| !before.warnings.iter().any(|old| words(old) == words(warning));
     news.extend(now.warnings.iter().filter(is_new).map(|warning| format!("warning: {warning}")));
     if now.warnings.is_empty() && !before.warnings.is_empty() {
         news.push("the warnings are over".into());
