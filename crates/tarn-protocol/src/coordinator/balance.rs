@@ -9,6 +9,7 @@ use super::load::Load;
 use super::roles::{promote, trade};
 use super::{disks, pairs, relief};
 use crate::{Assignment, Move, Placement, Seat, TaskId, Tick, Topology, VertexId, WorkerId};
+use std::collections::BTreeSet;
 
 /// Each standby is a copy of state to make, so only a difference of this many is worth mending.
 pub(super) const STANDBY_SLACK: usize = 3;
@@ -26,6 +27,7 @@ pub(super) fn plan(next: &mut Assignment, topology: &Topology, efforts: &Efforts
     }
     plan_primaries(next, topology, &mut load);
     pairs::plan_primaries(next, topology, &mut load)
+        || spread_large_standbys(next, &mut load)
         || plan_standbys(next, &mut load, true)
         || plan_standbys(next, &mut load, false)
         || pairs::plan_standbys(next, topology, &mut load)
@@ -87,7 +89,30 @@ pub(super) fn send_primary(placement: &mut Placement, worker: WorkerId) {
     placement.moving = Some(if has_copy { Move::TradeWith(worker) } else { Move::PrimaryTo(worker) });
 }
 
-/// Moves that also spread their vertex more evenly are tried first.
+/// Counts of standbys may be even while some workers have twice their share of the state, as after a start on half of the
+/// workers. No worker gives up or takes on more than one copy at a time.
+fn spread_large_standbys(next: &mut Assignment, load: &mut Load) -> bool {
+    let mut busy = BTreeSet::new();
+    for task in Vec::from_iter(next.placements().map(|(task, _)| task).filter(|task| load.is_large(*task))) {
+        let placement = &next.tasks[task.index()];
+        let seats = placement.standbys.iter().map(|seat| load.index(seat.worker)).filter(|it| !busy.contains(it));
+        let Some(from) = seats.max_by_key(|from| load.siblings(task, *from)) else { continue };
+        let is_better = |to: &usize| {
+            load.siblings(task, *to) + 2 <= load.siblings(task, from)
+                && !busy.contains(to)
+                && load.is_trusted(*to)
+                && load.is_free_for(task, placement, *to)
+                && load.is_no_worse(task, placement, from, *to)
+        };
+        if let Some(to) = (0..load.len()).filter(is_better).min_by_key(|to| load.held_bytes[*to]) {
+            move_standby(next, load, task, load.worker(from), load.worker(to));
+            busy.extend([from, to]);
+        }
+    }
+    !busy.is_empty()
+}
+
+/// Moves that also spread their vertex more evenly are tried first, and a large task makes no others.
 fn plan_standbys(next: &mut Assignment, load: &mut Load, must_spread_vertex: bool) -> bool {
     let mut planned = false;
     for task in (0..next.tasks.len() as u32).map(TaskId) {
@@ -99,7 +124,7 @@ fn plan_standbys(next: &mut Assignment, load: &mut Load, must_spread_vertex: boo
         };
         let Some(to) = load.emptiest_for_standby(task, placement) else { continue };
         let from_index = load.index(from);
-        if must_spread_vertex && load.siblings(task, load.index(to)) >= load.siblings(task, from_index) {
+        if (must_spread_vertex || load.is_large(task)) && !load.keeps_spread(task, from_index, load.index(to)) {
             continue;
         }
         let is_no_worse = load.is_no_worse(task, placement, from_index, load.index(to));
@@ -108,7 +133,10 @@ fn plan_standbys(next: &mut Assignment, load: &mut Load, must_spread_vertex: boo
             let follows = |partner: &TaskId| {
                 let (other, to) = (&next.tasks[partner.index()], load.index(to));
                 let is_beside = other.moving.is_none() && other.seat(from).is_some();
-                is_beside && load.is_free_for(*partner, other, to) && load.is_no_worse(*partner, other, from_index, to)
+                is_beside
+                    && (!load.is_large(*partner) || load.keeps_spread(*partner, from_index, to))
+                    && load.is_free_for(*partner, other, to)
+                    && load.is_no_worse(*partner, other, from_index, to)
             };
             if let Some(partner) = load.partner_beside(task).filter(follows) {
                 move_standby(next, load, partner, from, to);

@@ -122,7 +122,16 @@ impl Load<'_> {
 
     /// Whether a large task would do better elsewhere, since the member at `index` holds more than its share already.
     fn is_laden_for(&self, task: TaskId, index: usize) -> bool {
-        self.size_bytes(task) >= LARGE_BYTES && self.held_bytes[index] > self.laden_bytes
+        self.is_large(task) && self.held_bytes[index] > self.laden_bytes
+    }
+
+    pub fn is_large(&self, task: TaskId) -> bool {
+        self.size_bytes(task) >= LARGE_BYTES
+    }
+
+    /// Whether moving a copy of `task` would leave its vertex no less evenly spread.
+    pub fn keeps_spread(&self, task: TaskId, from: usize, to: usize) -> bool {
+        self.siblings(task, to) < self.siblings(task, from)
     }
 
     /// Whether primaries may be moved to the member at `index` for the sake of balance.

@@ -2,7 +2,7 @@
 
 use super::effort::Efforts;
 use super::load::Load;
-use super::{relief, roles, standbys};
+use super::{balance, relief, roles, standbys};
 use crate::message::Effort;
 use crate::{Assignment, Member, Move, Placement, Progress, Seat, TaskId, Topology, Vertex, VertexId, WorkerId};
 use std::collections::BTreeSet;
@@ -81,6 +81,23 @@ fn a_large_task_keeps_its_standby_away_from_a_worker_that_holds_much() {
         let topology = chain(1, topology.task_count() as u32 + 4);
         let chosen = Load::of(&assignment, &topology, &efforts).best_for_standby(TaskId(0), &assignment.tasks[0], 1);
         assert_eq!(chosen, Some(WorkerId(expected)));
+    }
+}
+
+#[test]
+fn large_standbys_are_spread_though_the_counts_are_near_enough() {
+    for (size_bytes, most) in [(1 << 10, 2), (1 << 30, 1)] {
+        let tasks = Vec::from_iter((0..).zip([2, 3, 0, 1, 0, 1, 2, 3]).map(|(primary, seat)| (primary, Some(seat), 1)));
+        let (mut assignment, topology, mut efforts) = measured(&tasks);
+        efforts.sizes_bytes = vec![size_bytes; 8];
+        while balance::plan(&mut assignment, &topology, &efforts, true) {
+            for task in &mut assignment.tasks {
+                if let Some(Move::StandbyFrom(worker)) = task.moving.take() {
+                    task.standbys.retain(|seat| seat.worker != worker);
+                }
+            }
+        }
+        assert_eq!(Load::of(&assignment, &topology, &efforts).standbys.iter().max(), Some(&most));
     }
 }
 
