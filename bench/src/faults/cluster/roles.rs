@@ -56,11 +56,9 @@ pub fn cut_from_kafka(name: &str, options: Options) -> Result<Report> {
             run.strike(&format!("{} is cut off from Kafka for long, and restarted", victim.name), |run| {
                 let _cut = Direction::Both.cut(machine.address, &[sandbox::KAFKA])?;
                 let noticed = run.engine.await_dismissal(&[victim])?;
-                run.hold(OUTAGE / 3)?;
-                ensure!(run.engine.status()?.worker(&victim.name).is_err(), "{} was let back in", victim.name);
+                expect_kept_out(run, victim).context("after its eviction")?;
                 run.engine.kill(&[victim])?;
-                run.hold(OUTAGE / 3)?;
-                ensure!(run.engine.status()?.worker(&victim.name).is_err(), "{} was let in again", victim.name);
+                expect_kept_out(run, victim).context("after its restart")?;
                 Ok(noticed)
             })?;
         expect_takeover(&aftermath)
@@ -77,14 +75,24 @@ pub fn never_reached_kafka(name: &str, options: Options) -> Result<Report> {
         expect_takeover(&run.strike(&format!("{} is restarted out of Kafka's reach", victim.name), |run| {
             let _cut = Direction::Both.cut(address, &[sandbox::KAFKA])?;
             run.engine.kill(&[victim])?;
-            let (noticed, began) = (run.engine.await_dismissal(&[victim])?, Instant::now());
-            while began.elapsed() < OUTAGE / 3 {
-                ensure!(run.engine.status()?.worker(&victim.name).is_err(), "{} was let in", victim.name);
-                run.hold(RUN_UP / 20)?;
-            }
+            let noticed = run.engine.await_dismissal(&[victim])?;
+            expect_kept_out(run, victim)?;
             Ok(noticed)
         })?)
     })
+}
+
+/// Watches all the time, since a worker that is let in by mistake is evicted again within a second.
+fn expect_kept_out(run: &mut Run, victim: &Worker) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        let is_last = began.elapsed() >= OUTAGE / 3;
+        ensure!(run.engine.status()?.worker(&victim.name).is_err(), "{} was let in", victim.name);
+        if is_last {
+            return Ok(());
+        }
+        run.hold(RUN_UP / 20)?;
+    }
 }
 
 pub fn cut_between(name: &str, options: Options) -> Result<Report> {
