@@ -39,6 +39,34 @@ The search also turned up a queue with no bound, the changes that wait for a cut
 - A first soak ended after 257 faults, when a broker was restarted as another release of Kafka.
 - Another ended after five minutes, when the suite asked for a topic's offsets while its leader was changing. It now asks again.
 
+## Changed tests, checked
+
+These were checked at `2557af4`, apart from the work that changed them: from the diffs, the code under test and new runs, and not from the reasons given.
+
+| test | had it to change? | as strict? |
+| --- | --- | --- |
+| The Kafka sink under churn (`7c2a86c`) | Yes; see below | Stricter: zombies now try the fence of every partition. It passed 12 runs of 12 |
+| `corrupt-checkpoint` (`4d4f2f6`) | Yes. Workers that keep their disks never read the damaged objects | Yes. The damage, the error that is owed and the repair are the same |
+| `force_rollback` (`c60604f`) | Yes, for the same reason | No. A checkpoint that completed after the local copies were emptied would have spared the store, unnoticed. It now goes on until a rollback has downloaded every task that has rows |
+| The bytes of a chain (`d8ef2c1`) | Yes. With the small tables of that time it sent 235 kB, since they went inline. Since `de465f8` the old form passes again | No. The state grew fivefold and the limit stayed a tenth of it, so five times the bytes passed. The limit is now a fiftieth, which is the old 205 kB; at most 135 kB are sent |
+| Resending in those tests (`c21e79b`) | Yes, the interface had changed | Yes, the same keys and assertions |
+| The end of the case of chains (`132e4b5`) | No, it was an addition | Stricter: the checkpoint that it waits for must have no chain |
+| `await_settled` waits out probation (`085479c`) | Yes. A victim on probation may have no primary to take over | Not in the soak, which would have waited up to 30 s between faults, and never struck during a probation. It has the old wait again, and passed a run of five minutes with 50 faults |
+| The health table's gap (`7f74baa`) | Yes. The margin rose from 3 to 5, and 75 ms times 5 is 125 ms times 3 | Yes. The old input is back as a row too, where it meets the ceiling |
+| The fuzzer of snapshots (`7f74baa`) | Yes. A snapshot now ends with its logged keys, and none was accepted without | Yes, and those keys have a fuzzer of their own |
+| `cut-from-kafka` | Yes. One look after each hold mostly missed a worker that was let in and evicted every 0.9 s | Stricter: it looks every 50 ms or so. With each sink it fails without `25993af`, and passes with it |
+
+**The churn.** In a failing run's log, a zombie confirmed frames 510 to 531, the next owner found 510 and began at 532, and a partition lacked frames 516
+to 531. No fence had broken: no reader saw a zombie's message, and five zombies of another task all stopped at one count, as they would if they were skipping what a partition already had.
+The test's zombies made *other* frames under the same numbers, for that partition alone.
+
+A job cannot do that. A writer confirms a frame only when each of its messages is acknowledged, or was in its partition at the open. Only final frames are
+given to it, and whatever any partition has is at or below a frontier that is stored with it. So rules 8, 9 and 12 make that frame the same in every incarnation, and a deposed sink's confirmation is true.
+A successor hears of one only through a cut, and stops the job if the store shows less. Where frames are numbered afresh, the generation changes, and a writer forgets where each partition was.
+
+**One failure is not explained.** `corrupt-state` once did not catch up within two minutes of its first takeover. It shared four cores with another case and
+the servers, on a VM whose load was above 80. It passed alone, and beside that case again, where it barely kept up.
+
 ## The soak
 
 Two early soaks ended with more in S3 than they had had: 126 and then 156 objects, and 101 and then 147, which **failed**.

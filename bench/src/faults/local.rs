@@ -140,6 +140,14 @@ pub fn empty_copies(run: &Run, worker: &Worker) -> Result<()> {
     Ok(())
 }
 
+/// How often each task that has rows in `status` has been downloaded. The copy of any other has no files to lose.
+pub fn downloads(run: &Run, status: &Status) -> Vec<usize> {
+    let mut tasks = Vec::from_iter(status.primaries().map(|(_, task)| task));
+    tasks.sort_by_key(|task| (task.vertex, task.index));
+    let with_rows = tasks.iter().enumerate().filter(|(_, task)| task.size_bytes > 0);
+    with_rows.map(|(id, _)| run.engine.count_in_logs(&format!("task {id}'s checkpoint {DOWNLOADS}"))).collect()
+}
+
 fn inflict(damage: Damage, folder: &Path) -> Result<()> {
     // A second flip, through another name, would mend it.
     let mut files = BTreeMap::<u64, PathBuf>::new();

@@ -52,12 +52,16 @@ pub struct Worker {
 #[derive(Clone, Debug, Default, Deserialize)]
 pub struct Task {
     pub stages: Vec<String>,
+    #[serde(default)]
+    pub vertex: usize,
     pub index: u32,
     pub role: String,
     #[serde(default)]
     pub incarnation: u64,
     #[serde(default)]
     pub records: u64,
+    #[serde(default)]
+    pub size_bytes: u64,
 }
 
 /// The leader or a spare.

@@ -54,7 +54,7 @@ pub fn run(name: &str, mut options: Options) -> Result<Report> {
         let (began, mut random) = (Instant::now(), SmallRng::seed_from_u64(run.seed));
         let (mut growth, mut count) = (Growth::default(), 0);
         while began.elapsed() < duration || count < FAULTS_MIN * duration.as_secs() / SECONDS {
-            let status = run.engine.await_settled()?;
+            let status = run.engine.await_settled_for_now()?;
             growth.sample(run, &site, &elders)?;
             run.hold(Duration::from_millis(random.random_range(0..2000)))?;
             let fault = MIX.choose_weighted(&mut random, |(_, weight)| *weight)?.0;

@@ -42,10 +42,19 @@ impl Engine {
 
     /// Waits until the job is well and its assignment has stopped changing, so that a worker's role is what it seems.
     pub fn await_settled(&self) -> Result<Status> {
+        self.await_lull(|status| status.on_probation.is_empty())
+    }
+
+    /// The same, but a host may still be on probation. That lasts up to half a minute, and then primaries move.
+    pub fn await_settled_for_now(&self) -> Result<Status> {
+        self.await_lull(|_| true)
+    }
+
+    fn await_lull(&self, counts: impl Fn(&Status) -> bool) -> Result<Status> {
         let (mut epoch, mut since) = (None, Instant::now());
         self.await_status("the job to be well, with no more tasks to move", |status| {
             let is_copying = status.workers.iter().flat_map(|worker| &worker.tasks).any(|task| task.role == "joining");
-            if epoch.replace(status.epoch) != Some(status.epoch) || is_copying || !status.on_probation.is_empty() {
+            if epoch.replace(status.epoch) != Some(status.epoch) || is_copying || !counts(status) {
                 since = Instant::now();
             }
             self.is_well(status) && since.elapsed() >= SETTLING

@@ -41,7 +41,7 @@ impl Task {
         Task::of_size(place, memory_bytes, KEYS).await
     }
 
-    /// For counting bytes. The tables of a smaller one are so small that every part has them inline.
+    /// For counting bytes. Its tables are too large to be inline, and so sent with every part.
     async fn large(place: Place, memory_bytes: usize) -> Task {
         Task::of_size(place, 5 * memory_bytes, 5 * KEYS).await
     }
@@ -201,7 +201,7 @@ async fn however_a_primary_came_by_its_state_its_first_checkpoint_costs_what_has
             task.change(5 * KEYS..5 * KEYS + 20, 2);
             task.trade();
             let (snapshot, uploaded_bytes) = task.checkpoint().await;
-            assert!(uploaded_bytes < snapshot.size_bytes() / 10, "way {way}: {uploaded_bytes} bytes");
+            assert!(uploaded_bytes < snapshot.size_bytes() / 50, "way {way}: {uploaded_bytes} bytes");
             task.restore().await.unwrap();
         }
     }
@@ -273,7 +273,7 @@ async fn a_state_from_a_local_copy_sends_no_file_again_if_it_was_the_primarys_an
         task.change(0..20, 2);
         let chained_parts = task.uploaded.chained_parts.load(Relaxed);
         let (snapshot, uploaded_bytes) = task.checkpoint().await;
-        assert!(uploaded_bytes < snapshot.size_bytes() / 10);
+        assert!(uploaded_bytes < snapshot.size_bytes() / 50, "{uploaded_bytes} bytes");
         assert_eq!(task.uploaded.chained_parts.load(Relaxed) == chained_parts, is_primarys);
         task.restore().await.unwrap();
     }

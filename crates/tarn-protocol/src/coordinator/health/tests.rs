@@ -102,6 +102,7 @@ fn resets_and_silences() {
         ("a silence", &[(0..EVER, Silent(2))], "replace Silent 2 at 175"),
         ("a short one", &[(0..150, Silent(2))], "none"),
         ("after a gap of 75 ms", &[(0..50, Silent(4)), (1000..EVER, Silent(2))], "replace Silent 2 at 1350"),
+        ("after one of 125 ms", &[(0..100, Silent(4)), (1000..EVER, Silent(2))], "replace Silent 2 at 1475"),
         ("with no word from the store", &[(0..EVER, Silent(2)), (0..EVER, StoreSilent)], "replace Silent 2 at 475"),
         ("in overload", &[(0..EVER, Behind), (5000..EVER, Silent(2))], "replace Silent 2 at 5475"),
         ("both copies of a task", &[(0..EVER, Silent(2)), (0..EVER, Silent(3))], "roll back for Silent 2, Silent 3 at 475"),
