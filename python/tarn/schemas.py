@@ -84,7 +84,8 @@ class _Decoders(dict[int, Callable[[bytes], Any]]):
 
     def learn(self, id: int, texts: tuple[str, list[str]]) -> Callable[[bytes], Any]:
         own, (text, referenced) = self.own, texts
-        writer = own._fastavro.parse_schema(_inline(json.loads(text), [json.loads(it) for it in referenced]))
+        others = {_full_name(it["name"], it.get("namespace")): it for it in map(json.loads, referenced)}
+        writer = own._fastavro.parse_schema(_inline(json.loads(text), others))
 
         def decode(datum: bytes) -> Any:
             reading = io.BytesIO(datum)
@@ -97,18 +98,22 @@ class _Decoders(dict[int, Callable[[bytes], Any]]):
         return decode
 
 
-def _inline(schema: Any, referenced: list[Any]) -> Any:
+def _full_name(name: str, namespace: str | None) -> str:
+    return name if "." in name or not namespace else f"{namespace}.{name}"
+
+
+def _inline(schema: Any, unused: dict[str, Any], namespace: str = "") -> Any:
     """Puts each schema that is referred to in the place of its name's first use, which is where Avro wants it."""
     if isinstance(schema, list):
-        return [_inline(branch, referenced) for branch in schema]
-    if isinstance(schema, dict):
-        return schema | {
-            key: _inline(schema[key], referenced) for key in ("type", "fields", "items", "values") if key in schema
-        }
-    for index, other in enumerate(referenced):
-        if schema in (other["name"], f"{other.get('namespace')}.{other['name']}"):
-            return _inline(referenced.pop(index), referenced)
-    return schema
+        return [_inline(branch, unused, namespace) for branch in schema]
+    if isinstance(schema, str):
+        other = unused.pop(_full_name(schema, namespace), None) or unused.pop(schema, None)
+        # It must not take on the namespace of its new place.
+        return schema if other is None else _inline({"namespace": ""} | other, unused)
+    if "fields" in schema:
+        namespace = _full_name(schema["name"], schema.get("namespace", namespace)).rpartition(".")[0]
+    parts = (key for key in ("type", "fields", "items", "values") if key in schema)
+    return schema | {key: _inline(schema[key], unused, namespace) for key in parts}
 
 
 class Protobuf(Format[T]):
