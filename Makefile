@@ -34,7 +34,7 @@ wheel: build
 
 # Tests the wheel as a user would have it: installed, and away from the sources.
 test-python: wheel
-	scripts/servers install registry
+	scripts/servers install kafka kcat postgres registry
 	$(CARGO) clippy --release --locked -p tarn-python --features python -- -D warnings
 	scripts/python test
 

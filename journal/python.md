@@ -55,8 +55,11 @@ Python's Kestrel had eight workers on eight cores, at 35,114 payments a second, 
 | `silence` | 12 | 1.98 s, with the cores 87% full. That leaves no margin |
 | `rollback` | | The run was cut off after seven minutes, before its check. The last rollback held output up for 23 s |
 | `rollback`, with four workers on a busy VM, 3,000 a second and checkpoints every 10 s | 10 | 7.0 s, and every verdict was right |
+| The same at `2557af4`, on four cores at 5,000 a second | 10 | 2.6 s, and every verdict was right |
 
 ## Wrong guesses
 
 - That Python 3.11 raises an audit event when a thread starts. The build that was tested does not, so `Thread.start` is wrapped.
+- That an Avro reference could be matched by its schema's short or full name. A short name is in the namespace around it, so a sound message
+  was undecodable. The first test with references, against a real registry, showed it.
 - That a slow run of the model's test was the stream's batches shrinking. It was scikit-learn's training threads, on shared cores.

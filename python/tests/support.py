@@ -19,6 +19,8 @@ Start = Callable[..., TestRun]
 
 ROOT = Path(__file__).resolve().parents[2]
 EXAMPLES = ROOT / "examples/python"
+JOBS = Path(__file__).parent / "jobs"
+SERVERS = ROOT / "scripts/servers"
 PROGRAMS = Path(sys.executable).parent
 PATIENCE_S = 90
 
@@ -92,12 +94,12 @@ class Launcher:
 
 
 @contextlib.contextmanager
-def server(kind: str, folder: Path, port: int) -> Iterator[str]:
+def server(kind: str, folder: Path, port: int, *options: str) -> Iterator[str]:
     """A real server, on nine ports from `port`. Gives its address."""
-    command = [str(ROOT / "scripts/servers"), "start", kind, "--dir", str(folder)]
+    command = [str(SERVERS), "start", kind, "--dir", str(folder)]
     try:
         yield subprocess.run(
-            [*command, "--port", str(port)], check=True, stdout=subprocess.PIPE, text=True
+            [*command, "--port", str(port), *options], check=True, stdout=subprocess.PIPE, text=True
         ).stdout.strip()
     finally:
         subprocess.run([command[0], "kill", *command[2:]])

@@ -11,10 +11,12 @@ import threading
 import urllib.request
 from pathlib import Path
 
+import numpy as np
+import onnx
+import onnxruntime
 import pytest
-from support import EXAMPLES, PATIENCE_S, PROGRAMS, ROOT, Launcher, server, wait_for
-
-JOBS = Path(__file__).parent / "jobs"
+import tarn
+from support import EXAMPLES, JOBS, PATIENCE_S, PROGRAMS, ROOT, Launcher, server, wait_for
 
 
 def python(*words: object, folder: Path, input: str | None = None) -> str:
@@ -69,6 +71,35 @@ def test_a_models_scores_equal_those_of_a_batch_through_kills(tmp_path: Path) ->
     assert "of which 100000 equal" in python(script, "compare", folder=tmp_path, input=scores)
 
 
+def test_an_onnx_models_scores_equal_those_of_a_batch_through_a_kill_and_a_rollback(tmp_path: Path) -> None:
+    chance, path = np.random.default_rng(0), tmp_path / "model.onnx"
+    model = onnx.parser.parse_model("""<ir_version: 10, opset_import: ["": 21]>
+        score (float[N, 16] rows) => (float[N, 1] scores) {
+            sums = MatMul(rows, first) hidden = Tanh(sums) scores = MatMul(hidden, second)
+        }""")
+    for name, shape in {"first": (16, 128), "second": (128, 1)}.items():
+        model.graph.initializer.append(onnx.numpy_helper.from_array(chance.standard_normal(shape, np.float32), name))
+    onnx.save(model, path)
+    with pytest.raises(tarn.PlanError, match="intra_op_num_threads"):
+        _ = tarn.Job("careless").model(path, onnxruntime.InferenceSession).value
+
+    rows = chance.standard_normal((6400, 16), np.float32)
+    with Launcher(tmp_path, JOBS / "network.py") as job:
+        job.await_protection()
+        job.send("in", *rows[:3000].tolist())
+        job.kill(0)
+        job.send("in", *rows[3000:5000].tolist(), [1.0], *rows[5000:6000].tolist())
+        job.values("out", 5000)
+    with Launcher(tmp_path, JOBS / "network.py") as job:
+        job.await_protection()
+        job.send("in", *rows[6000:].tolist())
+        scores, [letter] = job.values("out", len(rows)), job.values("failed", 1)
+    assert letter["record"] == [1.0]
+    session = onnxruntime.InferenceSession(path)
+    batches = [session.run(None, {"rows": batch})[0] for batch in np.split(rows, 100)]
+    assert sorted(scores) == sorted(np.concatenate(batches)[:, 0].tolist())
+
+
 def test_python_kestrel_passes_the_checker_through_kills() -> None:
     flags = ["--kestrel", EXAMPLES / "kestrel.py", "--embedded", "--workers=3", "--rate=2000", "--faults=3"]
     command = [ROOT / "target/release/tarn-bench", "crash", *flags, "--checkpoint-interval=5s"]
@@ -89,6 +120,34 @@ def test_the_status_shows_a_traceback_and_a_fixed_script_goes_on(tmp_path: Path)
     with Launcher(tmp_path, script) as job:
         job.await_protection()
         assert sorted(it[0] for it in job.values("out", 2)) == [3, 12]
+
+
+def test_an_edit_that_moves_a_dead_letters_line_is_refused_in_a_replay_and_allowed_after_a_stop(tmp_path: Path) -> None:
+    script, flags = tmp_path / "shares.py", ["--checkpoint-interval=1h"]
+    original = (JOBS / "shares.py").read_text().replace('Job("shares")', 'Job("shares", dead_letters="failed")')
+    script.write_text(original)
+    with Launcher(tmp_path, script, flags=flags) as job:
+        job.await_protection()
+        job.send("in", 4, 0)
+        before = job.values("out", 1), job.values("failed", 1)
+    script.write_text("\n" + original)
+    with Launcher(tmp_path, script, flags=flags) as job:
+        error = wait_for(lambda: job.status().get("error"))
+        assert "gave different output when a step was replayed" in error
+        job.send("in", 6)
+        assert (job.values("out", 1), job.values("failed", 1)) == before
+    script.write_text(original)
+    with Launcher(tmp_path, script, flags=flags) as job:
+        job.await_protection()
+        job.values("out", 2)
+        job.tarn("stop")
+    script.write_text("\n" + original)
+    with Launcher(tmp_path, script, flags=flags) as job:
+        job.await_protection()
+        job.send("in", 0, 12)
+        assert sorted(it[0] for it in job.values("out", 3)) == [1, 2, 3]
+        first, second = sorted(map(int, re.findall(r"shares.py, line (\d+)", str(job.values("failed", 2)))))
+        assert second == first + 1
 
 
 def test_processes_that_differ_are_refused(tmp_path: Path) -> None:
@@ -140,6 +199,38 @@ def test_a_changed_class_is_refused_until_its_state_is_migrated(tmp_path: Path) 
         job.await_protection()
         job.send("payments", {"card": "a", "cents": 99})
         assert job.values("verdicts", 4)[-1]["suspicious"]
+
+
+def test_state_that_is_rewritten_needs_no_migration_later_and_state_that_is_discarded_is_gone(tmp_path: Path) -> None:
+    script, first = tmp_path / "cards.py", (EXAMPLES / "cards.py").read_text()
+    later = first.replace("recent", "amounts")
+
+    def launch(code: str, version: int, *lines: str) -> Launcher:
+        code = code.replace('"cards"', f'"cards", version={version}')
+        script.write_text(code.replace("job.main()", "\n".join([*lines, "job.main()"])))
+        return Launcher(tmp_path, script)
+
+    def pay(job: Launcher, card: str, *amounts: int) -> list[bool]:
+        job.await_protection()
+        count = len(job.tarn("tail", "verdicts", "--no-follow").splitlines())
+        job.send("payments", *({"card": card, "cents": cents} for cents in amounts))
+        verdicts = job.values("verdicts", count + len(amounts))
+        job.tarn("stop")
+        return [it["suspicious"] for it in verdicts if it["payment"] == {"card": card, "cents": amounts[-1]}]
+
+    with launch(first, 0) as job:
+        pay(job, "a", 5, 6, 7)
+    old = "class OldCard(tarn.State):\n    recent: list[int] = []"
+    migration = 'job.migrate("judge", lambda old: Card(old.recent), since=1)'
+    with launch(later, 1, old, migration, "job.rewrite_state(since=1)") as job:
+        pay(job, "b", 1)
+    with launch(later, 2) as job:
+        assert pay(job, "a", 99) == [True]
+    with launch(later.replace("judge", "weigh"), 3) as job:
+        assert job.process.wait(PATIENCE_S) != 0 and "discard" in job.log.read_text()
+    # Under its first class, the stage could not even read what it kept.
+    with launch(first, 3, 'job.discard("judge", since=3)') as job:
+        assert pay(job, "a", 999) == [False]
 
 
 def test_avro_and_protobuf_go_through_a_real_registry(tmp_path: Path) -> None:
