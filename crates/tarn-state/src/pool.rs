@@ -53,6 +53,7 @@ struct Shared {
     usages: Mutex<Vec<Arc<Usage>>>,
     /// Made when the first state spills.
     block_cache: OnceLock<rocksdb::Cache>,
+    rocks_options: OnceLock<rocksdb::Options>,
     spares: Spares,
     writers: Threads,
     spillers: Threads,
@@ -81,6 +82,7 @@ impl Pool {
             jobs_queued: AtomicUsize::new(0),
             usages: Mutex::default(),
             block_cache: OnceLock::new(),
+            rocks_options: OnceLock::new(),
             spares: Spares::default(),
             writers: Threads::crowd("state-write", WRITERS_MAX)?,
             spillers: Threads::urgent("state-spill", WRITERS_MAX)?,
@@ -195,6 +197,11 @@ impl Pool {
     pub(crate) fn block_cache(&self) -> &rocksdb::Cache {
         let size_bytes = self.block_cache_bytes().clamp(BLOCK_CACHE_BYTES_MIN, BLOCK_CACHE_BYTES_MAX);
         self.0.block_cache.get_or_init(|| rocksdb::Cache::new_hyper_clock_cache(size_bytes, 0))
+    }
+
+    /// What each database's options are cloned from, so that they share one rate limiter.
+    pub(crate) fn rocks_options(&self, make: fn() -> rocksdb::Options) -> &rocksdb::Options {
+        self.0.rocks_options.get_or_init(make)
     }
 
     pub(crate) fn write_in_background(&self, work: impl FnOnce() + Send + 'static) {

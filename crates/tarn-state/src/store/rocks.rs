@@ -33,6 +33,9 @@ const SCAN_BUDGET_DIVISOR: usize = 24;
 /// If that is more than the page cache holds, it is dropped before its turn and read again a block at a time.
 const MERGE_READAHEAD_BYTES: RangeInclusive<usize> = 64 << 10..=1 << 20;
 const MERGE_BUDGET_DIVISOR: usize = 14;
+/// RocksDB keeps the rate between a twentieth of this and this, and moves it by 5% every hundred refills.
+const MERGED_BYTES_PER_SECOND_MAX: i64 = 2_000_000_000;
+const MERGE_REFILL_US: i64 = 4000;
 /// Only one read in this many leaves its blocks in the cache. Filters and indexes, which many reads share, soon get in
 /// all the same, and are not pushed out by blocks of rows that the state now has itself.
 const READS_PER_FILL: u32 = 8;
@@ -189,6 +192,14 @@ fn options(pool: &Pool) -> Options {
     table_options(pool).get_options_from_string(manifest::OPTION).expect("RocksDB has this option")
 }
 
+/// All a worker's merges share one rate, which follows what they need. At full speed each takes a core and hundreds of
+/// megabytes a second, and tasks age alike, so they would all do that at once and starve the event loop.
+fn paced_options() -> Options {
+    let mut options = Options::default();
+    options.set_auto_tuned_ratelimiter(MERGED_BYTES_PER_SECOND_MAX, MERGE_REFILL_US, 10);
+    options
+}
+
 /// Ingestion takes a table's checksum anyway, so these are without, and that is how tables are written for it.
 fn table_options(pool: &Pool) -> Options {
     // Indexes and filters are partitioned and live in the block cache, so they stay within the budget at any size.
@@ -202,7 +213,7 @@ fn table_options(pool: &Pool) -> Options {
     tables.set_cache_index_and_filter_blocks(true);
     tables.set_pin_top_level_index_and_filter(true);
 
-    let mut options = Options::default();
+    let mut options = pool.rocks_options(paced_options).clone();
     options.set_block_based_table_factory(&tables);
     options.set_disable_auto_compactions(true);
     options.set_num_levels(LEVELS as i32);
