@@ -86,3 +86,15 @@ fn a_stage_that_turns_slow_at_full_speed_costs_no_takeover() {
         assert_right(&launcher, 30_000, 0);
     }
 }
+
+#[test]
+fn a_job_stops_while_its_records_wait_for_slow_timers() {
+    let dir = TempDir::new().unwrap();
+    let launcher = start(&dir, "timer");
+    for start in (0..1500).step_by(100) {
+        send(&launcher, &[(start..start + 100, 50)]);
+    }
+    await_output(&launcher, 30);
+    send(&launcher, &[(1500..3000, 50)]);
+    launcher.end("stop");
+}

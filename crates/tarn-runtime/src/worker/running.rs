@@ -180,9 +180,10 @@ impl Running {
 
     /// A step fires only so many timers, so after a stall its records would pass those that fell due meanwhile.
     fn must_fire_first(&self) -> bool {
+        let now_us = || self.process.clock.unix_us();
         self.stages.next_timer_us().is_some_and(|due_us| match self.last_step {
-            LastStep::LeftTimers => due_us <= self.clock_us,
-            LastStep::TookInput => due_us.saturating_add(TIMER_LATENESS_MAX_US) <= self.process.clock.unix_us(),
+            LastStep::LeftTimers => due_us <= self.clock_us.min(now_us()),
+            LastStep::TookInput => due_us.saturating_add(TIMER_LATENESS_MAX_US) <= now_us(),
             LastStep::Neither => false,
         })
     }
@@ -236,6 +237,10 @@ impl Running {
 
     pub fn choose(&mut self, offer: Offer) -> Option<Bytes> {
         let Offer { has_frames, lone_frame, mut watermark, watermarks, is_stopping } = offer;
+        if is_stopping {
+            // Timers alone cause no step now, so the frames that are left must not wait for them.
+            self.last_step = LastStep::Neither;
+        }
         if !self.stages.can_step() || is_stopping && !has_frames && !self.stages.has_answers() {
             return None;
         }
