@@ -12,10 +12,12 @@ Each page in [`bugs`](bugs) names its own costs, and most say that they were not
 | | `8dfeab0`, after nearly all | 1,377,000 (1,091,000 to 1,588,000) | 135,000 (110,000 to 156,000) |
 | five runs of 20 s | `83b3822` | 1,447,000 (1,404,000 to 1,605,000) | 142,000 (125,000 to 158,000) |
 | | `349bd2a`, with the fixes to memory, disks, waits and restored stores too | 1,421,000 (1,339,000 to 1,529,000) | 139,000 (132,000 to 150,000) |
+| four runs of 20 s | `83b3822` | 1,388,000 | 134,100 |
+| | `a04dc4b`, with [the later fixes](#the-later-fixes) | 1,374,000 | 135,600 |
 
-Those are medians, and ranges. The rate's median was 17% lower, 3% higher and 2% lower, each time within the earlier range. So the runs show no cost, though
-they vary enough to hide a small one. Every answer was right. In the last series a payment logged 12.2 bytes of decisions instead of 11.5, which is beyond the noise.
-The README's figures are from before the fixes. Those in the table below came after the last series, and Kestrel has not been timed with them.
+Those are medians, and ranges, though the fourth series' were not kept. The rate's median was 17% lower, 3% higher, 2% lower and 1% lower, which is within the noise. So the runs show no cost, though
+they vary enough to hide a small one. Every answer was right. In the third series a payment logged 12.2 bytes of decisions instead of 11.5, which is beyond the noise.
+The README's figures are from before the fixes.
 
 A job whose state is far larger than its memory does pay: [about a tenth more CPU](bugs/wide-31-slow-after-an-overload.md) for each record, half of it for checking new tables.
 
