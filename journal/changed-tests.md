@@ -71,7 +71,7 @@ These ask less than they did, or have other timing.
 
 | test | the race, and the change | what the independent review found |
 | --- | --- | --- |
-| `checkpoints.rs`, a worker that alone cannot download * | It needed some 75 silences with no stall of one. A silence is now 1 s, not 200 ms | The old test was **not** wrong: it met [waits-25](bugs/waits-25-last-resort-counts-afresh.md), which the change hides. That bug is open, and has a scenario of its own. The test at 200 ms is kept, with the same body and its old 60 s, but is ignored until then, so `make test` does not run it. For audit-42 the test is as strict: 300 silences, and the same counts |
+| `checkpoints.rs`, a worker that alone cannot download * | It needed some 75 silences with no stall of one. A silence is now 1 s, not 200 ms | The old test was **not** wrong: it met [waits-25](bugs/waits-25-last-resort-counts-afresh.md), which the change hid. That bug has since been fixed, and the change undone. For audit-42 the test is as strict: 300 silences, and the same counts |
 | `cache.rs`, an empty pool * | RocksDB's block cache held 25,727 and 26,093 bytes for a limit of 25,600. Two blocks more are allowed | The old test was wrong, since that cache has no strict limit. **Lost:** a cache that is up to 8 KiB too large would pass, and no other test measures it. That only blocks are left, and none if nothing was spilled, is still exact |
 | `operations.rs`, two drains; `test_processes.py`, a model's scores * | A longer silence kept false alarms out of their counts, and was undone | By reading: all three are again just as they were, so nothing is lost. Their race is back too: a machine that stalls a worker for a silence can fail them |
 | `limits.rs`, two stages that are not repeatable | A false alarm would fail the job. `silence` is 10 s | The same assertions, none of which is about time or faults. |
@@ -83,6 +83,12 @@ These ask less than they did, or have other timing.
 | `torn.rs` * | A torn transaction timed out while other sinks were set up. It may now stay open for 15 minutes | The old test was wrong, since the abort undid the tear. Stricter, if anything: no timeout ends a transaction that the sink should have ended |
 | The fault suite's `await_settled` | It waits 1.5 s for a new epoch, not the 1 s after which the leader rebalances ([wide-30](bugs/wide-30-settled-too-soon.md)) | By reading: the old wait was wrong, since it ended just as the leader may first move tasks, and cases blame every move on their fault. It is as strict: every fault, assertion and limit is kept. Only a fault's chance meeting with a handover is rarer, and the soak keeps that. Waiting for the event would be sounder, but the status shows neither a planned trade nor that the leader has nothing to move. So the race is narrower, not gone: a leader or cut that is half a second late, a trade whose cut takes 1.5 s, or a move for measured work after 20 s can still fail a sound job. None can pass an unsound one |
 | `limits.rs`, a failed job stays so | A new leader raises the epoch. It compares state, rollbacks, members, roles and incarnations | As strict: a restart changes those |
+| `checkpoints.rs`, a worker that alone cannot download, again | [waits-25](bugs/waits-25-last-resort-counts-afresh.md) is fixed. The silence is 200 ms again, with 60 s, and the ignored twin is gone | |
+| `known_issues.rs` of the simulator, a leader that stalls | It is in `last_resort.rs`, and must pass. It has 100 s, not 200 s, and more cases | |
+| `known-issues/cases/rollback_without_checkpoints.py` | Replaced by `leaders.rs` ([audit-60](bugs/audit-60-rollback-under-a-leader-without-checkpoints.md)). That allows 115 silences, not 60, for a busy machine's sake. The simulator's `fencing.rs` demands 32 | |
+| `local.rs` of the simulator, a second rollback | It holds only the workers' calls to the checkpoint store, since the leader's fencing now calls it too | |
+| `found.rs`, a leader that cannot reach the output store | It ran for 30 s before it waited for the first commit, which now comes sooner. It waits at once | |
+| `waits.rs`, a newcomer and a stuck worker | The two tests' first seven lines moved into a function | |
 
 These wait for what they assert, or make sure of their fault. Unless it says otherwise, each had to change and is as strict.
 

@@ -26,4 +26,4 @@ inspection that has taken the leader over ten silences. A leader that finds the 
 **Checked.** An independent review found that the first fix let a spare keep its answer when it won. A checkpoint could then count, and the one before be removed, on a look of any age.
 The new leader now looks again, which `no_checkpoint_counts_on_the_look_that_its_leader_took_as_a_spare` shows; it fails without that. The rest is by reading. A spare of another version never inspects.
 A late backup sorts before those of later checkpoints and rollbacks, and pruning leaves the newest. But a rollback may go without its backup if the store is full, and a leader went on trying to back up the
-checkpoint that it had undone. It now stops, as a spare does. That has no test, and a write that is already under way can still arrive.
+checkpoint that it had undone. It now stops, as a spare does. `leaders.rs` tests that with real processes, and a spare's inspection too. A write that is already under way can still arrive.

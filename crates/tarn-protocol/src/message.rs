@@ -3,6 +3,7 @@
 use crate::{CoordinatorId, Epoch, Progress, Record, Reliance, Role, TaskId, Tick, Time, Watermarks, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 pub use crate::cut::Piece;
 pub use crate::flow::Receipt;
@@ -308,6 +309,8 @@ pub enum Reach {
     Unknown,
     /// It has been asked for a silence, in vain.
     Lost,
+    /// Said beside `Lost`: for so long, leaders have found that others hear it.
+    LostAloneFor(Duration),
 }
 
 /// From a worker to the leader, a few times in each silence: which brokers answer it.
@@ -389,6 +392,8 @@ pub enum Order {
     Witness(Store),
     /// To be repeated in the next report.
     RollCall(RollCall),
+    /// Others hear this broker, which the worker has lost. The driver passes that to its [`Tally`](crate::worker::Tally).
+    Alone(Broker),
 }
 
 /// A tick, and the news that travels with it.

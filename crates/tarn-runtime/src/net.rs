@@ -57,6 +57,8 @@ pub(crate) enum Purpose {
     Successor { to: CoordinatorId, from: Successor },
     /// A coordinator of the next version asks the worker or coordinator with this id to exit.
     Dismissal { to: u64, identity: Identity },
+    /// A spare asks the leader of a rollback to say when the stores of this instance have answered it.
+    Comparison { to: CoordinatorId, instance: u64 },
 }
 
 /// How to reach a coordinator, as posted in the control store.

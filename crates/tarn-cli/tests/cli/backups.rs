@@ -12,7 +12,7 @@ const LOST: &str = "has lost";
 impl Launcher {
     /// Waits until the stream `out` has as many numbers as are `expected`, which must then be those.
     #[track_caller]
-    fn assert_output(&self, expected: impl IntoIterator<Item = u64>) {
+    pub fn assert_output(&self, expected: impl IntoIterator<Item = u64>) {
         let expected = Vec::from_iter(expected);
         let read = || Vec::from_iter(self.values_in("out").iter().map(|value| value["n"].as_u64().unwrap()));
         let mut found = eventually("the output is there", || Some(read()).filter(|it| it.len() >= expected.len()));

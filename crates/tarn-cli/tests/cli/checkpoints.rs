@@ -138,22 +138,13 @@ fn a_file_whose_bytes_have_changed_in_the_store_is_uploaded_again_before_the_job
 
 #[test]
 fn a_worker_that_alone_cannot_download_does_not_hold_a_rollback_up_for_ever() {
-    rolls_back_without_the_worker_that_cannot_download(Duration::from_secs(1));
-}
-
-#[test]
-#[ignore = "fails on a busy machine until waits-25 is fixed"]
-fn nor_does_it_at_a_silence_that_a_busy_machines_stalls_outlast() {
-    rolls_back_without_the_worker_that_cannot_download(Duration::from_millis(200));
-}
-
-fn rolls_back_without_the_worker_that_cannot_download(silence: Duration) {
+    let silence = Duration::from_millis(200);
     let dir = stopped_job();
     let script = dir.path().join("job");
     let astray = "export TARN_CHECKPOINTS=http://127.0.0.1:1/bucket AWS_ACCESS_KEY_ID=a AWS_SECRET_ACCESS_KEY=b";
     let run = format!("exec {} \"$@\"", example("template").display());
     fs::write(&script, format!("if [ \"$TARN_NAME\" = worker-2 ]; then {astray}; fi\n{run}\n")).unwrap();
-    // Only as a last resort is a task's only copy given up, which takes some 75 silences.
+    // Only as a last resort is a task's only copy given up, which takes 75 to 100 silences.
     let (flags, patience) = (format!("{FLAGS} --workers 3 --silence {}ms", silence.as_millis()), 300 * silence);
     let launcher =
         Launcher::start_as(&dir, &mut tarn_run_job(dir.path(), &flags, Path::new("sh"), script.to_str().unwrap()));

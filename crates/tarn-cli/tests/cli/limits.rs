@@ -53,8 +53,7 @@ fn await_failure(launcher: &Launcher, words: &[&str]) {
     assert!(words.iter().all(|words| error.as_str().unwrap().contains(words)), "{error}");
 }
 
-/// The limit is on deaths and not on time, since a busy machine slows each watchdog, and may replace the leader, who
-/// alone remembers the deaths so far.
+/// The limit is on deaths and not on time, since a busy machine slows each watchdog, and may cost a worker its last words.
 fn await_failure_through_deaths(dir: &TempDir, launcher: &Launcher, deaths_max: usize) {
     let said = || fs::read_to_string(dir.path().join("said")).unwrap();
     let has_failed = || launcher.status()["state"] == "failed";
@@ -288,6 +287,32 @@ fn and_a_service_that_does() {
 #[test]
 fn and_a_stage_that_waits_for_a_thread_that_does() {
     fails_by_name_and_resumes_once_fixed("stray in a pool", "--workers 2", "bad pointer");
+}
+
+/// Two deaths are enough, unless a busy machine costs a worker its last words.
+#[test]
+fn a_stage_fails_the_job_though_each_death_that_it_causes_is_under_another_leader() {
+    let dir = TempDir::new().unwrap();
+    let (launcher, fuse) = (start(&dir, "--workers 3 --silence 2s", ""), dir.path().join("fuse"));
+    let has_failed = || launcher.status()["state"] == "failed";
+    let is_ready = || Some(launcher.status()).filter(|it| it["protected"] == true && it["coordinators"][1].is_object());
+    for number in 0..8 {
+        eventually("it is protected, or has failed", || (is_ready().is_some() || has_failed()).then_some(()));
+        fs::write(&fuse, "").unwrap();
+        send(&launcher, &format!("abort for {}", fuse.display()), number..number + 1);
+        let is_past = || read(&launcher, "out").len() as u64 > number;
+        eventually("it is past that record, or has failed", || (is_past() || has_failed()).then_some(()));
+        if has_failed() {
+            return await_failure(&launcher, &["stage \"obey\"", "aborted the process"]);
+        }
+        let status = launcher.status_from_leader();
+        let leader = &status["coordinators"].as_array().unwrap().iter().find(|it| it["leader"] == true).unwrap()["pid"];
+        signal(leader.as_u64().unwrap() as u32, Signal::KILL);
+        let is_replaced =
+            |status: Value| status["coordinators"].as_array().unwrap().iter().all(|it| it["pid"] != *leader);
+        eventually("it is replaced", || is_replaced(launcher.status_from_leader()).then_some(()));
+    }
+    panic!("the stage has cost eight workers, and the job goes on");
 }
 
 #[test]

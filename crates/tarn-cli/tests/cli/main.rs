@@ -17,6 +17,7 @@ mod http;
 mod inside;
 mod joining;
 mod launcher;
+mod leaders;
 mod limits;
 mod long_cuts;
 mod measure;

@@ -65,6 +65,9 @@ fn obey(order: &str, number: u64) -> impl Iterator<Item = (u64, String)> + use<>
         "multiply widely" => (numbers, text) = (0..number, "x".repeat(64)),
         "swell" => text = "x".repeat(number as usize),
         "hash" => text = format!("{:?}", (0..20).collect::<HashSet<u8>>()),
+        _ if order.strip_prefix("abort for ").is_some_and(|path| std::fs::remove_file(path).is_ok()) => {
+            std::process::abort()
+        }
         _ if let Some(thread) = order.strip_prefix("stray as ") => _ = stray_apart(thread).join(),
         _ if let Some(path) = order.strip_prefix("dawdle until ") => dawdle(number, Path::new(path)),
         _ => {}

@@ -14,9 +14,9 @@ const SILENT_UPLOADER: u32 = 10;
 /// In checkpoint intervals: how long it may take. It may have been replaced because it cannot reach the stores.
 const SLOW_UPLOADER: u32 = 2;
 /// In silences: how long a spare waits after the last upload before it looks for a checkpoint itself, and after its answer
-/// before it bids. A store that has been away may answer the leader some seconds later.
-const SPARE_LOOKS_AFTER: u32 = 10;
-const SPARE_BIDS_AFTER: u32 = 20;
+/// before it bids. A store that has been away may answer the leader some seconds later. The same times hold in a rollback.
+pub(super) const SPARE_LOOKS_AFTER: u32 = 10;
+pub(super) const SPARE_BIDS_AFTER: u32 = 20;
 
 /// What a coordinator knows of the checkpoint that is being uploaded.
 #[derive(Default)]
@@ -81,7 +81,6 @@ impl Coordinator {
             && now >= self.store_failed_at + silence * LAPSE_SILENCES
     }
 
-    /// A spare that misses any member would evict it on taking the lead.
     fn hears_all_uploads_done(&self, now: Time) -> bool {
         let Record { assignment, progress, .. } = &self.record;
         let is_done = |task: &Placement| {
@@ -92,7 +91,7 @@ impl Coordinator {
             && !progress.has_ended()
             && assignment.tasks.iter().all(is_done)
             && self.owing_former_uploaders().is_empty()
-            && assignment.members.iter().all(|member| self.health.heartbeats.is_heard(now, member.id))
+            && self.hears_every_member(now)
     }
 
     /// Notes in `progress` that the checkpoint which is being uploaded is complete, or never will be.

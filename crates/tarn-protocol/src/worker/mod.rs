@@ -16,6 +16,7 @@ mod links;
 mod roles;
 mod stale_copies;
 mod store_watch;
+mod tally;
 mod tree;
 mod turns;
 mod uploads;
@@ -26,6 +27,7 @@ pub(crate) use cx::{Cx, Shared};
 pub use driver::{Changed, Driver, Event, Made, Offer};
 pub(crate) use stale_copies::StaleCopies;
 pub use store_watch::StoreWatch;
+pub use tally::Tally;
 
 use crate::message::{Beat, Body, Letter, LocalCopies, Message, Order, Report, RollCall, Standing};
 use crate::primary::{Primary, Survey};
@@ -165,7 +167,7 @@ impl Worker {
             Order::Assign(record) => self.adopt(now, driver, record),
             Order::Beat(beat) => self.on_beat(now, driver, beat),
             Order::RollCall(call) => self.roll_call = Some(call),
-            Order::Witness(_) => {}
+            Order::Witness(_) | Order::Alone(_) => {}
         }
     }
 

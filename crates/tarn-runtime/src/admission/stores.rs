@@ -152,6 +152,23 @@ impl StoreCheck {
         let _ = self.confirmed.subscribe().wait_for(|confirmed| confirmed.contains(&store)).await;
     }
 
+    /// Looks for this instance of the job in every store, until each has answered. Returns whether it is where it must be
+    /// once it has started. Tables may be new in this version.
+    pub async fn greet(&self, job: &Job, instance: u64) -> bool {
+        let greet = async |store: Store| {
+            let (mut backoff, look) = (Backoff::new("reach one of the job's stores"), async || {
+                store.has_job(job, &self.instance(job, instance)?).await
+            });
+            loop {
+                match look().await {
+                    Ok(has_job) => break has_job || store == Store::Tables,
+                    Err(error) => backoff.wait(error).await,
+                }
+            }
+        };
+        !join_all(Vec::from_iter(Store::all(job).map(greet))).await.contains(&false)
+    }
+
     async fn keep_checking(&self, job: &Job, store: Store) -> Refusal {
         let (mut backoff, mut interval) = (Backoff::new("check that it has the job's stores"), RECHECK_INTERVALS[0]);
         loop {

@@ -3,6 +3,8 @@
 //! Once may be chance, as when memory ran short, and a takeover mends that. Twice is the code, and every standby would
 //! go the same way. The workers are then told to refuse the stage, so that one of them fails the job as it would for a
 //! panic. Were the leader to fail it alone, the death of the last stuck worker would look like an operator's restart.
+//!
+//! A worker's last words go to the spares too, so that the next leader knows of the first offence.
 
 use super::relapses::Relapses;
 use crate::net::{Ban, Offence};
@@ -53,6 +55,11 @@ impl Culprits {
         if let Some(reason) = self.relapses.watch(Instant::now(), &leader.record().assignment, leader.frontier()) {
             self.ban.get_or_insert(Ban { stage: None, reason });
         }
+    }
+
+    /// For a spare. The leader may have missed an offence, and the job may have run for days by the time that the spare leads.
+    pub fn lift_ban(&mut self) {
+        self.ban = None;
     }
 
     pub fn ban(&self) -> Option<&Ban> {

@@ -20,9 +20,11 @@ async fn receive(process: Arc<Process>, tcp: TcpStream, ticket: Ticket) -> Resul
         | Purpose::Probe { to, .. }
         | Purpose::ClaimCheck { to, .. }
         | Purpose::Dismissal { to, .. } => *to == process.me.id.0,
-        Purpose::Control { .. } | Purpose::StoreCheck { .. } | Purpose::Clock { .. } | Purpose::Successor { .. } => {
-            false
-        }
+        Purpose::Control { .. }
+        | Purpose::StoreCheck { .. }
+        | Purpose::Clock { .. }
+        | Purpose::Successor { .. }
+        | Purpose::Comparison { .. } => false,
     };
     let (stream, purpose) = net::welcome(&process.job, tcp, is_for_me).await?;
     ticket.trust();
@@ -45,6 +47,7 @@ async fn receive(process: Arc<Process>, tcp: TcpStream, ticket: Ticket) -> Resul
         | Purpose::Ping { .. }
         | Purpose::StoreCheck { .. }
         | Purpose::Clock { .. }
-        | Purpose::Successor { .. } => Ok(()),
+        | Purpose::Successor { .. }
+        | Purpose::Comparison { .. } => Ok(()),
     }
 }

@@ -3,7 +3,7 @@
 use super::{Life, Process, WorkerNode, node_of};
 use crate::Moment;
 use crate::world::{Call, Cargo, Due, Node, Reply, World};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tarn_protocol::coordinator::Action;
 use tarn_protocol::{Coordinator, CoordinatorId, Tick, Time};
 
@@ -13,6 +13,8 @@ pub(crate) struct CoordinatorNode {
     node: Node,
     /// The workers that have spoken since their connections were last reset.
     connected: BTreeSet<usize>,
+    /// The spares that wait to hear that the stores answer it, and when each asked.
+    questions: BTreeMap<Node, Time>,
     /// When the earliest turn that is on the agenda is due.
     turn_at: Option<Time>,
 }
@@ -29,6 +31,7 @@ impl CoordinatorNode {
             machine,
             node: Node::Coordinator(index),
             connected: BTreeSet::new(),
+            questions: BTreeMap::new(),
             turn_at: None,
         };
         coordinator.poll(world);
@@ -60,7 +63,21 @@ impl CoordinatorNode {
                 self.machine.on_reset(workers[index].member.id);
             }
             (_, Cargo::Reply(Reply::Stored(record))) => self.machine.on_store(now, record),
-            (_, Cargo::Reply(Reply::SinkFenced)) => self.machine.on_sink_fenced(now),
+            (_, Cargo::Reply(Reply::SinkFenced)) => {
+                self.machine.on_sink_fenced(now);
+                for (spare, asked_at) in std::mem::take(&mut self.questions) {
+                    world.send(self.node, spare, Cargo::Answer(asked_at));
+                }
+            }
+            (spare, Cargo::Question(asked_at)) => {
+                self.questions.insert(spare, asked_at);
+                world.call(self.node, Call::GreetCheckpoints(spare, asked_at));
+            }
+            (_, Cargo::Reply(Reply::Greeted(spare, asked_at))) if spare == self.node => {
+                self.machine.on_stores_answered(now, asked_at)
+            }
+            (_, Cargo::Reply(Reply::Greeted(spare, asked_at))) => world.send(self.node, spare, Cargo::Answer(asked_at)),
+            (_, Cargo::Answer(asked_at)) => self.machine.on_leader_answered(asked_at),
             (_, Cargo::Reply(Reply::Fenced(rollback, highest))) => self.machine.on_sinks_fenced(rollback, highest),
             (_, Cargo::Reply(Reply::Marked(end))) => self.machine.on_ledger_marked(vec![end]),
             // This store loses nothing, and a real look would hide a checkpoint that completes too soon.
@@ -124,7 +141,17 @@ impl CoordinatorNode {
                 Action::FenceSinks { rollback, sinks, is_new } => {
                     let is_current = world.stores.record.progress.target.is_none();
                     assert!(!is_new || !is_current || world.output.transactions.is_empty(), "a new job has no output");
-                    world.call(me, Call::Fence { rollback, sinks, highest: Tick::ZERO });
+                    let fence = Call::Fence { rollback, sinks, highest: Tick::ZERO };
+                    world.call(me, if is_new { fence } else { Call::BackUp(Box::new(fence)) });
+                }
+                Action::CompareStores { asked_at } => {
+                    let leader = Node::Coordinator(self.machine.record().assignment.leader.0 as usize);
+                    if world.can_greet(me, leader) {
+                        world.send(me, leader, Cargo::Question(asked_at));
+                        world.call(me, Call::GreetCheckpoints(me, asked_at));
+                    } else {
+                        self.machine.on_leader_answered(asked_at);
+                    }
                 }
                 Action::MarkLedger => world.call(me, Call::MarkLedger),
                 Action::InspectCheckpoint(checkpoint) => world.call(me, Call::Inspect(checkpoint)),

@@ -8,7 +8,7 @@ use crate::world::{Cargo, Due, Node, Reply, Store, World};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tarn_protocol::message::{Broker, Effort, Hearing, LocalCopies, Order, Reach, Report};
-use tarn_protocol::worker::Event;
+use tarn_protocol::worker::{Event, Tally};
 use tarn_protocol::{CoordinatorId, Member, TaskId, Time, Worker, WorkerId};
 
 /// The least time between rounds, so that the clock moves however busy a worker is.
@@ -39,6 +39,7 @@ pub(crate) struct WorkerNode {
     /// For how many heartbeats each broker has been out of reach.
     unanswered_beats: [u32; BROKERS.len()],
     greetings: Greetings,
+    tally: Tally,
 }
 
 impl WorkerNode {
@@ -68,6 +69,7 @@ impl WorkerNode {
             // A broker that has never answered is not heard.
             unanswered_beats: [GOOD_BEATS + 1; BROKERS.len()],
             greetings: Greetings::new(),
+            tally: Tally::default(),
         }
     }
 
@@ -148,6 +150,9 @@ impl WorkerNode {
                 (_, Cargo::Reply(Reply::Event(Event::OwnerRead(_, record))))
                     if record.assignment.job != hands.version.to_string() => {}
                 (_, Cargo::Order(Order::Witness(store))) => self.greetings.on_asked(store),
+                (_, Cargo::Order(Order::Alone(broker))) => {
+                    self.tally.on_alone(now, hands.world.setup.config.silence, broker)
+                }
                 (_, Cargo::Order(order)) => machine.on_order(now, &mut hands, order),
                 (Node::Coordinator(index), Cargo::Reset) => machine.on_coordinator_reset(CoordinatorId(index as u64)),
                 (from, cargo) => match hands.carry_on(from, cargo) {
@@ -211,7 +216,7 @@ impl WorkerNode {
         }
         let is_uploading = self.last_report.standing.uploaded < self.machine.record().progress.uploading;
         hearing.0.extend(self.greetings.listen(world, Node::Worker(self.index), is_uploading));
-        hearing
+        self.tally.complete(hearing)
     }
 
     fn effort(&self, world: &World) -> Effort {

@@ -5,7 +5,7 @@ use crate::job::Rows;
 use bytes::Bytes;
 use tarn_protocol::message::{Body, Effort, Hearing, Letter, Message, Order, Report};
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Epoch, Record, Role, TaskId, Tick};
+use tarn_protocol::{Epoch, Record, Role, TaskId, Tick, Time};
 
 /// A process or a store. Processes are numbered as they start, so a restarted one is another node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +50,9 @@ pub(crate) enum Cargo {
     /// A question to a store, or its answer, that only shows the way to be open.
     Greeting,
     Order(Order),
+    /// A spare's question, put at this time, whether the stores answer the leader. And the leader's word that they do.
+    Question(Time),
+    Answer(Time),
     /// The connection from the sender was reset.
     Reset,
     Call(Call),
@@ -78,6 +81,11 @@ pub(crate) enum Call {
     MarkLedger,
     TrimLedger(u64),
     Open(Role),
+    /// Backs the record up, and goes on to this call.
+    BackUp(Box<Call>),
+    /// Greets the checkpoint store and then the output, for this spare's comparison.
+    GreetCheckpoints(Node, Time),
+    GreetOutput(Node, Time),
     /// Fences the last of `sinks`, and goes on to the others.
     Fence {
         rollback: Epoch,
@@ -151,6 +159,7 @@ pub(crate) enum Reply {
     Fenced(Epoch, Tick),
     Marked(u64),
     Inspected(Tick),
+    Greeted(Node, Time),
 }
 
 impl Node {
@@ -201,6 +210,11 @@ impl Packet {
         matches!(self.cargo, Cargo::Call(Call::Inspect(_)))
     }
 
+    /// Whether it is a coordinator's greeting to a store, in a spare's comparison.
+    pub fn compares_stores(&self) -> bool {
+        matches!(self.cargo, Cargo::Call(Call::GreetCheckpoints(..) | Call::GreetOutput(..)))
+    }
+
     /// Whether it tells a worker that a part of a checkpoint has been stored.
     pub fn confirms_upload(&self) -> bool {
         matches!(self.cargo, Cargo::Reply(Reply::Event(Event::Uploaded(..))))
@@ -245,10 +259,18 @@ impl Call {
         match self {
             Call::Read | Call::ReadOwner(_) | Call::Swap(_) => Store::Control,
             Call::Append(..) | Call::ReadLedger(..) | Call::MarkLedger | Call::TrimLedger(_) => Store::Ledger,
-            Call::Open(_) | Call::Fence { .. } | Call::Commit { .. } | Call::Opening(_) | Call::Write(_) => {
-                Store::Output
-            }
-            Call::Upload { .. } | Call::Download(..) | Call::Inspect(_) | Call::Prune(_) => Store::Checkpoints,
+            Call::Open(_)
+            | Call::Fence { .. }
+            | Call::Commit { .. }
+            | Call::Opening(_)
+            | Call::Write(_)
+            | Call::GreetOutput(..) => Store::Output,
+            Call::Upload { .. }
+            | Call::Download(..)
+            | Call::Inspect(_)
+            | Call::Prune(_)
+            | Call::BackUp(_)
+            | Call::GreetCheckpoints(..) => Store::Checkpoints,
         }
     }
 }

@@ -114,6 +114,15 @@ impl World {
             Call::Open(sink) => {
                 self.open_output(sink).map(|(writer, count, frontier)| Reply::Opened { sink, writer, count, frontier })
             }
+            Call::BackUp(next) => {
+                self.call(caller, *next);
+                None
+            }
+            Call::GreetCheckpoints(spare, asked_at) => {
+                self.call(caller, Call::GreetOutput(spare, asked_at));
+                None
+            }
+            Call::GreetOutput(spare, asked_at) => Some(Reply::Greeted(spare, asked_at)),
             Call::Fence { rollback, mut sinks, highest } => {
                 let Some(sink) = sinks.pop() else { return Some(Reply::Fenced(rollback, highest)) };
                 if has_partitions {

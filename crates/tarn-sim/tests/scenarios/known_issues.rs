@@ -25,30 +25,6 @@ fn a_worker_that_restarts_at_once_is_sent_no_snapshot() {
     assert!(fetches == 0, "it fetched {fetches} snapshots");
 }
 
-/// waits-25. A task's last copy is given up only after a suspicion has lasted 60 silences, and only the leader counts them.
-/// One that stalls for a silence finds every hearing expired, and starts again, as a new one does. A worker could say for
-/// how long it has missed the store, if the time for which all have missed it were taken off.
-#[test]
-#[should_panic(expected = "held up")]
-fn a_last_copy_that_has_lost_a_store_is_given_up_though_the_leader_stalls_now_and_then() {
-    let is_given_up = |stall_millis| {
-        let mut sim = Sim::protected(chain(0));
-        let victim = sim.primary(SINK);
-        sim.lose(move |packet| packet.from == victim && is_for(packet, Store::Checkpoints));
-        for _ in 0..10 {
-            sim.run_for_millis(20_000);
-            let leader = sim.leader();
-            sim.pause(leader);
-            sim.run_for_millis(stall_millis);
-            sim.resume(leader);
-        }
-        sim.count(Moment::Rollback) > 0
-    };
-    assert!(is_given_up(0), "the last resort never comes");
-    let outcomes = [600, 3000].map(is_given_up);
-    assert!(outcomes == [true; 2], "the job was held up for 200 s: {outcomes:?}");
-}
-
 /// audit-58. A takeover must be stored before it begins, and etcd stores nothing while it elects a leader. With its defaults
 /// that takes up to two seconds, and longer if the vote is split. Only a takeover that needs no etcd would not wait.
 #[test]

@@ -58,7 +58,7 @@ fn a_second_rollback_leaves_a_task_where_it_is_being_downloaded() {
     let mut sim = checkpointed();
     let former = sim.primary(SOURCE);
     [SOURCE, MIDDLE].into_iter().for_each(|task| sim.crash_every_copy(task));
-    let downloads = sim.hold(|packet| is_for(packet, Store::Checkpoints));
+    let downloads = sim.hold(|packet| packet.from.is_worker() && is_for(packet, Store::Checkpoints));
     sim.run_until_next(Moment::TargetStored);
     let downloader = sim.primary(MIDDLE);
     // This one would otherwise be the first choice.

@@ -10,6 +10,7 @@ mod evictions;
 mod fencing;
 mod found;
 mod known_issues;
+mod last_resort;
 mod links;
 mod local;
 mod long_logs;

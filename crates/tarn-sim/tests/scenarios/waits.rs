@@ -201,8 +201,8 @@ fn or_the_other_standby_of_a_task_that_it_is_to_trade() {
     }
 }
 
-#[test]
-fn a_new_worker_is_not_evicted_for_greeting_one_that_is_stuck_with_a_last_copy() {
+/// A job, and its worker that has hung with the last copy for eight seconds, since a new one joined.
+fn stuck_beside_a_newcomer() -> (Sim, Node) {
     let mut sim = settled(packed(&[1], 1, 2));
     let (primary, standby) = (sim.primary(SOURCE), sim.standbys(SOURCE)[0]);
     sim.crash(standby);
@@ -210,6 +210,12 @@ fn a_new_worker_is_not_evicted_for_greeting_one_that_is_stuck_with_a_last_copy()
     sim.run_until(|sim| !sim.record().assignment.grid.newcomers.is_empty());
     sim.set_hung(primary, true);
     sim.run_for_millis(8000);
+    (sim, primary)
+}
+
+#[test]
+fn a_new_worker_is_not_evicted_for_greeting_one_that_is_stuck_with_a_last_copy() {
+    let (mut sim, primary) = stuck_beside_a_newcomer();
     sim.set_hung(primary, false);
     sim.finish();
     assert_eq!((sim.count(Moment::Alarm), sim.count(Moment::Rollback)), (1, 0));
@@ -217,13 +223,7 @@ fn a_new_worker_is_not_evicted_for_greeting_one_that_is_stuck_with_a_last_copy()
 
 #[test]
 fn nor_when_the_leader_hears_before_it_does_that_the_stuck_one_has_woken() {
-    let mut sim = settled(packed(&[1], 1, 2));
-    let (primary, standby) = (sim.primary(SOURCE), sim.standbys(SOURCE)[0]);
-    sim.crash(standby);
-    sim.restart(standby);
-    sim.run_until(|sim| !sim.record().assignment.grid.newcomers.is_empty());
-    sim.set_hung(primary, true);
-    sim.run_for_millis(8000);
+    let (mut sim, primary) = stuck_beside_a_newcomer();
     sim.hold(move |packet| packet.from == primary && packet.to.is_worker());
     sim.set_hung(primary, false);
     sim.run_for_millis(100);

@@ -6,8 +6,11 @@
 //!
 //! Every other store counts as one more broker. Workers say nothing of those while all is well, so when one is missed
 //! the leader opens an *inquiry*, and asks a few other hosts to be witnesses.
+//!
+//! Any stall ends a suspicion, and so does a change of leader. A last copy would then never be given up, so the worker keeps
+//! a [tally](crate::worker::Tally) too.
 
-use super::{Fault, Health, Policy, Suspicion};
+use super::{Fault, Finding, Health, Policy, Suspicion};
 use crate::message::{Broker, Hearing, Reach, Store};
 use crate::{Assignment, Member, Safeguard, Time, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,6 +40,8 @@ pub(super) struct Brokers {
     inquiries: BTreeMap<Store, Inquiry>,
     /// The workers, members or not, that lack a broker through no fault of the broker's: which, and since when.
     cut_off: BTreeMap<WorkerId, (Broker, Time)>,
+    /// The brokers that some worker has lost and another hears just now. None if more hosts lack one than are tolerated.
+    missed_by_few: BTreeSet<Broker>,
 }
 
 impl Brokers {
@@ -72,6 +77,12 @@ impl Brokers {
         self.cut_off.contains_key(&worker)
     }
 
+    /// What a worker has said within a silence.
+    fn said_by(&self, now: Time, policy: &Policy, worker: WorkerId) -> impl Iterator<Item = (Broker, Reach)> {
+        let hearing = self.hearings.get(&worker).filter(|(at, _)| now < *at + policy.silence);
+        hearing.into_iter().flat_map(|(_, Hearing(brokers))| brokers.iter().copied())
+    }
+
     pub fn forget_unless(&mut self, is_known: impl Fn(WorkerId) -> bool) {
         self.met.retain(|worker, _| is_known(*worker));
     }
@@ -84,16 +95,21 @@ impl Brokers {
         let hosts = |workers: &mut dyn Iterator<Item = WorkerId>| {
             BTreeSet::from_iter(workers.filter_map(|worker| Some(&assignment.member(worker)?.host))).len()
         };
-        for broker in BTreeSet::from_iter(self.with_reach(Reach::Lost).map(|(_, broker)| broker)) {
+        let missed = BTreeSet::from_iter(self.with_reach(Reach::Lost).map(|(_, broker)| broker));
+        let heard =
+            BTreeSet::from_iter(missed.iter().copied().filter(|it| self.saying(*it, Reach::Good).next().is_some()));
+        let are_few = hosts(&mut heard.iter().flat_map(|broker| self.saying(*broker, Reach::Lost))) <= policy.ration;
+        for broker in missed {
             let lacking = hosts(&mut self.saying(broker, Reach::Lost));
             let is_heard = match policy.keeps(Safeguard::AnyWitness) {
-                true => self.saying(broker, Reach::Good).next().is_some(),
+                true => heard.contains(&broker),
                 false => hosts(&mut self.saying(broker, Reach::Good)) >= lacking.max(1),
             };
             if lacking > policy.ration || !is_heard && now >= self.witnessed_by(policy, broker) {
                 self.absences.insert(broker, Absence { lasted_until: now, found_again_by: BTreeSet::new() });
             }
         }
+        self.missed_by_few = if are_few { heard } else { BTreeSet::new() };
         let unexcused = self.with_reach(Reach::Lost).filter(|(worker, broker)| {
             self.absences.get(broker).is_none_or(|absence| absence.found_again_by.contains(worker))
         });
@@ -142,6 +158,28 @@ impl Health {
         let able = candidates.filter(|it| self.heartbeats.is_heard(now, it.id) && !self.brokers.is_cut_off(it.id));
         let witnesses = able.filter(|it| hosts.insert(&it.host)).take(self.policy.ration + 1);
         witnesses.flat_map(|witness| stores.iter().map(|store| (witness.id, *store))).collect()
+    }
+
+    /// The brokers that `worker` has lost and another hears, for its tally.
+    pub fn missed_alone_by(&self, now: Time, worker: WorkerId) -> impl Iterator<Item = Broker> {
+        let said = self.brokers.said_by(now, &self.policy, worker);
+        let lost = said.filter(|(_, reach)| *reach == Reach::Lost).map(|(broker, _)| broker);
+        lost.filter(|broker| self.brokers.missed_by_few.contains(broker))
+    }
+
+    /// The finding on a worker that is still alone in missing a broker, and by its tally has been so for too long.
+    pub(super) fn finding_by_tally(&self, now: Time, worker: WorkerId) -> Option<Finding> {
+        self.brokers.said_by(now, &self.policy, worker).find_map(|(broker, reach)| {
+            let Reach::LostAloneFor(time) = reach else { return None };
+            (time >= self.policy.last_resort_by_tally && self.brokers.missed_by_few.contains(&broker)).then(|| {
+                Finding {
+                    workers: vec![worker],
+                    fault: Fault::CutFromBroker,
+                    evidence: format!("it alone has missed {} for {} ms in all", describe(broker), time.as_millis()),
+                    also_suspected: Vec::new(),
+                }
+            })
+        })
     }
 
     pub(super) fn suspect_brokers(&self, now: Time, assignment: &Assignment) -> impl Iterator<Item = Suspicion> {

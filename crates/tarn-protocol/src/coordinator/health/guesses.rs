@@ -16,6 +16,8 @@ pub(super) struct Suspicion {
     /// Those of its workers that would be evicted.
     pub workers: Vec<WorkerId>,
     pub since: Time,
+    /// The same, but for stalls. They restart every wait except the last resort's, which would otherwise never end.
+    pub began_at: Time,
     /// When its witnesses are to be believed, in a job that is otherwise calm.
     pub due: Time,
     pub evidence: String,
@@ -26,7 +28,7 @@ pub(super) struct Suspicion {
 impl Suspicion {
     pub fn of(member: &Member, fault: Fault, since: Time, due: Time, evidence: String) -> Suspicion {
         let (host, workers) = (member.host.clone(), vec![member.id]);
-        Suspicion { fault, host, workers, since, due, evidence, also_suspected: Vec::new() }
+        Suspicion { fault, host, workers, since, began_at: since, due, evidence, also_suspected: Vec::new() }
     }
 
     fn into_finding(self) -> Finding {
@@ -68,12 +70,17 @@ impl Health {
         for suspicion in suspicions {
             let with_it = [&evicted[..], &suspicion.workers].concat();
             if !survives(record, &with_it) {
-                let is_last_resort = now >= suspicion.due + policy.last_resort || !policy.keeps(Safeguard::LastCopy);
+                let first_due = suspicion.began_at + suspicion.due.saturating_sub(suspicion.since);
+                let is_last_resort = now >= first_due + policy.last_resort || !policy.keeps(Safeguard::LastCopy);
                 stuck.extend(is_last_resort.then(|| suspicion.into_finding()));
             } else if !is_rationed || findings.first().is_none_or(|first| first.host == suspicion.host) {
                 evicted = with_it;
                 findings.push(suspicion);
             }
+        }
+        if stuck.is_empty() {
+            let tallied = assignment.members.iter().filter_map(|member| self.finding_by_tally(now, member.id));
+            stuck.extend(tallied.filter(|finding| !survives(record, &finding.workers)));
         }
         match () {
             () if !findings.is_empty() => self
@@ -91,7 +98,8 @@ impl Health {
         assignment.members.iter().filter_map(move |member| {
             let since = self.deaf_since(member.id)?;
             let evidence = format!("it has said for {} ms that it hears no leader", (now - since).as_millis());
-            Some(Suspicion::of(member, Fault::Deaf, since, since + self.policy.silence, evidence))
+            let suspicion = Suspicion::of(member, Fault::Deaf, since, since + self.policy.silence, evidence);
+            Some(Suspicion { began_at: self.heartbeats.get(member.id)?.deaf_since?, ..suspicion })
         })
     }
 

@@ -21,6 +21,7 @@ struct Complaint<'a> {
     accuser: &'a Member,
     accused: &'a Member,
     since: Time,
+    began_at: Time,
 }
 
 /// Which of a host's workers explain its broken links.
@@ -101,7 +102,8 @@ impl Health {
             let is_new = record.assignment.grid.newcomers.contains(&accuser.id);
             let unstuck_at =
                 self.complaints.unstuck_at.get(&accused.id).copied().filter(|_| is_new).unwrap_or_default();
-            Some(Complaint { accuser, accused, since: one_back_at.max(other_back_at).max(unstuck_at).max(*since) })
+            let began_at = unstuck_at.max(*since);
+            Some(Complaint { accuser, accused, since: one_back_at.max(other_back_at).max(began_at), began_at })
         });
         let mut complaints = Vec::from_iter(complaints.filter(|it| self.heeds(now, record, it)));
         complaints.sort_by_key(|complaint| complaint.since);
@@ -137,7 +139,7 @@ impl Health {
             true => first.since + policy.silence + policy.witness_wait,
             false => first.since + policy.mutual_wait,
         };
-        let shown = links.iter().take(LINKS_SHOWN_MAX).map(|Complaint { accuser, accused, since }| {
+        let shown = links.iter().take(LINKS_SHOWN_MAX).map(|Complaint { accuser, accused, since, .. }| {
             format!("{} of {} for {} ms", accuser.name, accused.name, (now - *since).as_millis())
         });
         Suspicion {
@@ -145,6 +147,7 @@ impl Health {
             host: host.to_owned(),
             workers,
             since: first.since,
+            began_at: links.iter().map(|it| it.began_at).fold(first.since, Time::min),
             due: mutual.into_iter().chain(seconded).fold(alone, Time::min),
             evidence: format!("{} complaints ({})", links.len(), Vec::from_iter(shown).join(", ")),
             also_suspected: Vec::new(),

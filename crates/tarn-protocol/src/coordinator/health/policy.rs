@@ -30,6 +30,9 @@ pub(in crate::coordinator) struct Policy {
     /// How long a guess may hold the job up before it is worth a rollback. It is also the longest that a host is kept
     /// out or kept from primaries, and about how long a late heartbeat is remembered.
     pub last_resort: Duration,
+    /// The same by a worker's own count of the time for which it alone has missed a broker. That outlasts stalls and
+    /// leaders, but knows nothing of a start or of the broker's return, and so allows for both.
+    pub last_resort_by_tally: Duration,
     /// A host that has not failed for this long has a clean record again.
     pub memory: Duration,
     /// A worker is starved if it loses at least the end of this range of its time, while most lose less than its start.
@@ -58,6 +61,7 @@ impl Policy {
             patience: silence * 8,
             aftermath: silence * 20,
             last_resort: silence * 60,
+            last_resort_by_tally: silence * 88,
             memory: silence * 600,
             lost_percent: 30..70,
             fair_permille: 150,

@@ -1,0 +1,93 @@
+//! A worker that holds the job up with a task's last copy is given up in the end, whatever befalls the leaders meanwhile.
+
+use super::*;
+
+fn cut_from(sim: &mut Sim, victim: Node, store: Store) -> BarrierId {
+    sim.lose(move |packet| packet.from == victim && is_for(packet, store))
+}
+
+fn stall_leader(sim: &mut Sim, millis: u64) {
+    let leader = sim.leader();
+    sim.pause(leader);
+    sim.run_for_millis(millis);
+    sim.resume(leader);
+}
+
+fn replace_leader(sim: &mut Sim) {
+    let leader = sim.leader();
+    sim.crash(leader);
+    sim.restart(leader);
+}
+
+/// Whether the job rolls back within 100 s of running, if something happens to it at this interval.
+fn rolls_back(sim: &mut Sim, interval_millis: u64, upset: impl Fn(&mut Sim)) -> bool {
+    (0..100_000 / interval_millis).any(|_| {
+        sim.run_for_millis(interval_millis);
+        upset(sim);
+        sim.count(Moment::Rollback) > 0
+    })
+}
+
+#[test]
+fn a_last_copy_that_has_lost_a_store_is_given_up_though_the_leader_stalls_now_and_then() {
+    for store in [Store::Checkpoints, Store::Ledger] {
+        for (interval_millis, stall_millis) in [(20_000, 0), (20_000, 600), (20_000, 3000), (3000, 600)] {
+            let mut sim = Sim::protected(chain(0));
+            let victim = sim.primary(SINK);
+            cut_from(&mut sim, victim, store);
+            let is_given_up = rolls_back(&mut sim, interval_millis, |sim| stall_leader(sim, stall_millis));
+            assert!(is_given_up, "{store:?}, with a stall of {stall_millis} ms after every {interval_millis}");
+            assert_ne!(sim.primary(SINK), victim);
+            sim.finish();
+        }
+    }
+}
+
+#[test]
+fn so_it_is_though_no_coordinator_lives_for_long() {
+    let mut sim = Sim::protected(chain(0));
+    let victim = sim.primary(SINK);
+    cut_from(&mut sim, victim, Store::Checkpoints);
+    assert!(rolls_back(&mut sim, 5000, replace_leader));
+    sim.finish();
+}
+
+#[test]
+fn so_is_one_that_has_lost_its_peers_or_the_leaders_ticks() {
+    let deafen = |sim: &mut Sim, victim| _ = sim.lose(move |it| it.to == victim && it.from.is_coordinator());
+    for strike in [cut_from_workers, deafen] {
+        let mut sim = Sim::protected(Setup { coordinators: 1, ..chain(0) });
+        let victim = sim.primary(SINK);
+        strike(&mut sim, victim);
+        assert!(rolls_back(&mut sim, 20_000, |sim| stall_leader(sim, 600)));
+        sim.finish();
+    }
+}
+
+#[test]
+fn the_time_for_which_all_have_missed_a_store_does_not_count_against_the_last_to_find_it() {
+    let mut sim = settled(chain(0));
+    let victim = sim.primary(SINK);
+    cut_from(&mut sim, victim, Store::Checkpoints);
+    let outage = sim.lose(|packet| is_for(packet, Store::Checkpoints));
+    sim.run_for_millis(100_000);
+    sim.lift(outage);
+    replace_leader(&mut sim);
+    sim.run_for_millis(30_000);
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
+
+#[test]
+fn nor_does_the_time_before_a_store_last_answered() {
+    let mut sim = settled(chain(0));
+    let victim = sim.primary(SINK);
+    for _ in 0..4 {
+        let cut = cut_from(&mut sim, victim, Store::Checkpoints);
+        sim.run_for_millis(30_000);
+        sim.lift(cut);
+        sim.run_for_millis(3000);
+    }
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
