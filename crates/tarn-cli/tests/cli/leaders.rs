@@ -121,9 +121,11 @@ impl Site {
         });
     }
 
-    fn newest_backup(&self) -> Option<String> {
-        let listing = call(&self.s3, "GET /bucket?list-type=2");
-        listing.split(['<', '>']).filter(|key| key.contains("/control/record-")).max().map(str::to_owned)
+    fn newest_backup(&self) -> String {
+        eventually("a backup is listed", || {
+            let listing = call(&self.s3, "GET /bucket?list-type=2");
+            listing.split(['<', '>']).filter(|key| key.contains("/control/record-")).max().map(str::to_owned)
+        })
     }
 }
 
@@ -147,14 +149,14 @@ fn a_spare_ends_a_rollback_whose_leader_alone_cannot_reach_the_checkpoint_store(
 fn a_spare_backs_up_and_counts_the_checkpoint_that_such_a_leader_cannot() {
     let site = Site::start();
     site.cut_leader();
-    let (before, backup) = (site.launcher.status_from_leader(), site.newest_backup());
+    let (backup, before) = (site.newest_backup(), site.launcher.status_from_leader());
     // The first may have been inspected before the cut.
     for more in 1..=2 {
         site.assert_passes(more * 10..more * 10 + 10);
         let wanted = before["checkpoints"].as_u64().unwrap() + more;
         site.await_status("another checkpoint counts", |status| status["checkpoints"].as_u64() >= Some(wanted));
     }
-    assert!(site.newest_backup() > backup, "the newest backup is still {backup:?}");
+    eventually("there is a newer backup", || (site.newest_backup() > backup).then_some(()));
 }
 
 /// A store that takes no backup, as when it is full, does not hold up a rollback. So the backup would be the newest.

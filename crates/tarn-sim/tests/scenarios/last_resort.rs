@@ -91,3 +91,15 @@ fn nor_does_the_time_before_a_store_last_answered() {
     sim.finish();
     assert_eq!(sim.count(Moment::Rollback), 0);
 }
+
+#[test]
+fn nor_does_an_outage_of_the_leader_count_against_the_last_link_to_heal() {
+    let mut sim = settled(Setup { coordinators: 1, ..chain(0) });
+    let victim = sim.primary(SINK);
+    cut_from_workers(&mut sim, victim);
+    sim.run_for_millis(5000);
+    stall_leader(&mut sim, 60_000);
+    sim.run_for_millis(10_000);
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}

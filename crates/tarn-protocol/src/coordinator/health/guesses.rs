@@ -99,7 +99,8 @@ impl Health {
             let since = self.deaf_since(member.id)?;
             let evidence = format!("it has said for {} ms that it hears no leader", (now - since).as_millis());
             let suspicion = Suspicion::of(member, Fault::Deaf, since, since + self.policy.silence, evidence);
-            Some(Suspicion { began_at: self.heartbeats.get(member.id)?.deaf_since?, ..suspicion })
+            let heart = self.heartbeats.get(member.id)?;
+            Some(Suspicion { began_at: heart.deaf_since?.max(heart.outage_ended_at), ..suspicion })
         })
     }
 

@@ -93,17 +93,18 @@ impl Health {
     fn standing_complaints<'a>(&self, now: Time, record: &'a Record) -> Vec<Complaint<'a>> {
         let end = |worker: WorkerId| {
             let heart = self.heartbeats.get(worker).filter(|_| self.heartbeats.is_in_touch(now, worker))?;
-            Some((record.assignment.member(worker)?, heart.back_at.max(self.heartbeats.forgiven_at)))
+            Some((record.assignment.member(worker)?, heart))
         };
         let all = self.complaints.by_accuser.iter().flat_map(|(accuser, of)| of.iter().map(move |it| (accuser, it)));
         let complaints = all.filter_map(|(accuser, (accused, since))| {
-            let ((accuser, one_back_at), (accused, other_back_at)) = (end(*accuser)?, end(*accused)?);
+            let ((accuser, one), (accused, other)) = (end(*accuser)?, end(*accused)?);
             // A newcomer's word was not heeded while the other was stuck, and it needs time to hear the answer.
             let is_new = record.assignment.grid.newcomers.contains(&accuser.id);
             let unstuck_at =
                 self.complaints.unstuck_at.get(&accused.id).copied().filter(|_| is_new).unwrap_or_default();
-            let began_at = unstuck_at.max(*since);
-            Some(Complaint { accuser, accused, since: one_back_at.max(other_back_at).max(began_at), began_at })
+            let began_at = unstuck_at.max(*since).max(one.outage_ended_at).max(other.outage_ended_at);
+            let back_at = one.back_at.max(other.back_at).max(self.heartbeats.forgiven_at);
+            Some(Complaint { accuser, accused, since: back_at.max(began_at), began_at })
         });
         let mut complaints = Vec::from_iter(complaints.filter(|it| self.heeds(now, record, it)));
         complaints.sort_by_key(|complaint| complaint.since);
