@@ -113,8 +113,10 @@ impl Site {
         self.gates[NAMES.iter().position(|name| leader["name"] == *name).unwrap()].refuse("", "");
     }
 
+    /// It kills only one worker, so that the other keeps the leader in office.
     fn roll_back(&self) {
-        let (before, pids) = self.launcher.kill_workers(|| self.launcher.status_from_leader(), |_| true);
+        let is_first = |task: &Value| task["vertex"] == 0 && task["index"] == 0;
+        let (before, pids) = self.launcher.kill_workers(|| self.launcher.status_from_leader(), is_first);
         self.await_status("the rollback has ended", |status| {
             let has_rolled_back = status["rollbacks"].as_u64() > before["rollbacks"].as_u64();
             has_rolled_back && status["state"] == "running" && strikes::are_gone(&pids, status)
