@@ -19,9 +19,9 @@ a spare waits twice as long each time that it has won the lead so in one rollbac
 A coordinator that lacks a store may still win an election, since any leader is better than none. It is then replaced again, in the same time.
 
 **Test.** The simulator's fencing now begins with a call to the checkpoint store. The last six scenarios of `fencing.rs` have the leader alone cut from either store, its winning the lead back, an outage for all, slow sinks, and the doubling.
-With real processes, S3 and etcd: `a_spare_ends_a_rollback_whose_leader_alone_cannot_reach_the_checkpoint_store`, in `leaders.rs`. A leader that is cut from Kafka has been tried only in the simulator.
+With real processes, S3 and etcd: `a_spare_ends_a_rollback_whose_leader_alone_cannot_reach_the_checkpoint_store`, in `leaders.rs`. It passed 20 times of 20 on crowded cores. Without the rule it fails, and so do three of the six. A leader that is cut from Kafka has been tried only in the simulator.
 
-**Cost.** The spare's question is a new kind of connection, `Purpose::Comparison`. Nothing that is stored has changed, nor any other greeting, so `wire::VERSION` stays. A leader of an earlier build hangs up, and the spare does not bid.
+**Cost.** The spare's question is a new kind of connection, `Purpose::Comparison`. Nothing that is stored has changed, nor any other greeting, so `wire::VERSION` stays. By reading, a leader of an earlier build hangs up, and the spare does not bid.
 In a long rollback, each spare and the leader look in each store once in ten silences.
 
 The look only reads. A leader that reaches a store but not all of it, such as one broker of several, still has its 120 silences, and so has the leader of a job that has never started.
