@@ -21,6 +21,7 @@ struct Complaint<'a> {
     accuser: &'a Member,
     accused: &'a Member,
     since: Time,
+    began_at: Time,
 }
 
 /// Which of a host's workers explain its broken links.
@@ -92,16 +93,18 @@ impl Health {
     fn standing_complaints<'a>(&self, now: Time, record: &'a Record) -> Vec<Complaint<'a>> {
         let end = |worker: WorkerId| {
             let heart = self.heartbeats.get(worker).filter(|_| self.heartbeats.is_in_touch(now, worker))?;
-            Some((record.assignment.member(worker)?, heart.back_at.max(self.heartbeats.forgiven_at)))
+            Some((record.assignment.member(worker)?, heart))
         };
         let all = self.complaints.by_accuser.iter().flat_map(|(accuser, of)| of.iter().map(move |it| (accuser, it)));
         let complaints = all.filter_map(|(accuser, (accused, since))| {
-            let ((accuser, one_back_at), (accused, other_back_at)) = (end(*accuser)?, end(*accused)?);
+            let ((accuser, one), (accused, other)) = (end(*accuser)?, end(*accused)?);
             // A newcomer's word was not heeded while the other was stuck, and it needs time to hear the answer.
             let is_new = record.assignment.grid.newcomers.contains(&accuser.id);
             let unstuck_at =
                 self.complaints.unstuck_at.get(&accused.id).copied().filter(|_| is_new).unwrap_or_default();
-            Some(Complaint { accuser, accused, since: one_back_at.max(other_back_at).max(unstuck_at).max(*since) })
+            let began_at = unstuck_at.max(*since).max(one.outage_ended_at).max(other.outage_ended_at);
+            let back_at = one.back_at.max(other.back_at).max(self.heartbeats.forgiven_at);
+            Some(Complaint { accuser, accused, since: back_at.max(began_at), began_at })
         });
         let mut complaints = Vec::from_iter(complaints.filter(|it| self.heeds(now, record, it)));
         complaints.sort_by_key(|complaint| complaint.since);
@@ -137,7 +140,7 @@ impl Health {
             true => first.since + policy.silence + policy.witness_wait,
             false => first.since + policy.mutual_wait,
         };
-        let shown = links.iter().take(LINKS_SHOWN_MAX).map(|Complaint { accuser, accused, since }| {
+        let shown = links.iter().take(LINKS_SHOWN_MAX).map(|Complaint { accuser, accused, since, .. }| {
             format!("{} of {} for {} ms", accuser.name, accused.name, (now - *since).as_millis())
         });
         Suspicion {
@@ -145,6 +148,7 @@ impl Health {
             host: host.to_owned(),
             workers,
             since: first.since,
+            began_at: links.iter().map(|it| it.began_at).fold(first.since, Time::min),
             due: mutual.into_iter().chain(seconded).fold(alone, Time::min),
             evidence: format!("{} complaints ({})", links.len(), Vec::from_iter(shown).join(", ")),
             also_suspected: Vec::new(),
