@@ -15,10 +15,15 @@ Three were still over 2 s: 2.3, 2.5 and 3.9 s, after elections of 1.8, 1.3 and 3
 **A mistake on the way.** A slow member gets the swap twice, and its "no" to one try could overtake its "yes" to the other. An older test then failed in 3 of 22 runs.
 The call now waits for that member's other answers (`a_swap_that_a_slow_member_is_sent_twice_is_still_confirmed`).
 
-**Cost.** An etcd of several members that takes over half a second gets a swap ten times a second, for two seconds at most.
+**A lost "yes".** A swap that was made just as the leader fell silent got only a "no" to its next try, and waited out its first tries, 2.4 s. A "no" now brings the record with it, from the same
+transaction. If another try is in doubt, and the record is at the next version with exactly this swap's bytes, the swap counts as made. The assignment is compared too, or must not have been
+written with it, since a spare's bid and the leader's renewal can have the same progress. A read, which the coordinator made after the timeout, would have found that same record.
+The tests are `a_swap_whose_yes_is_lost_is_confirmed_by_the_no_to_its_next_try` and `a_swap_that_is_in_doubt_is_not_confirmed_by_a_rivals_that_differs_in_any_way`.
+
+**Cost.** An etcd of several members that takes over half a second gets a swap ten times a second, for two seconds at most. A "no" is as large as the record.
 
 **Still open.** The election itself [can take over two seconds](../../docs/etcd.md), and a takeover must be stored before it begins (`a_host_that_fails_together_with_etcds_leader_costs_under_two_seconds`).
-By reading, a swap whose "yes" was lost with the old leader still waits out its first tries, 2.4 s, as it did before the fix.
+Tarn starts no etcd of its own. With the leader of three paused 20 times, a write took 1.02 to 1.87 s at etcd's defaults, and 0.51 to 0.93 s with the settings that its page now names.
 
 **Checked.** Each of the two tests fails with the code from before its own mend. The whole suite passed 24 times, three at once on two cores. By reading, every try compares the same version, so one at most
 is applied, and a "no" is given to the caller only when no other try can have won. `the_tries_of_a_swap_are_bounded_and_change_nothing_if_they_come_after_a_newer_one` delivers every try late.

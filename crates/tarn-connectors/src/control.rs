@@ -24,6 +24,8 @@ pub trait ControlStore: Send + Sync {
 
     /// If the record is at `version`, replaces its progress, and its assignment if one is given, raises the version
     /// by one and returns true. Otherwise changes nothing and returns false.
+    ///
+    /// A store that has had to repeat the call may also return true if another caller made the very same change.
     async fn swap(&self, version: u64, assignment: Option<Bytes>, progress: Bytes) -> Result<bool>;
 
     /// Another record of the same job, which is kept and deleted with this one. `name` may have slashes.

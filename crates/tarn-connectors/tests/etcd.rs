@@ -114,6 +114,64 @@ async fn a_swap_that_a_slow_member_is_sent_twice_is_still_confirmed() {
     assert!(eventually("a swap has an answer", attempt).await);
 }
 
+/// A store whose first call is never answered, by a follower that passes it on or not, while the old leader is silent.
+async fn losing_first_answer(job: &str, is_passed_on: bool) -> Etcd {
+    let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (follower, old_leader, etcd) = (bind().await, bind().await, SHARED.endpoints.clone());
+    let endpoints = format!("{},{}", follower.local_addr().unwrap(), old_leader.local_addr().unwrap());
+    tokio::spawn(async move {
+        let (_silent, (mut from_caller, _unanswered)) = (old_leader, follower.accept().await.unwrap().0.into_split());
+        if is_passed_on {
+            let (mut from_server, mut to_server) = TcpStream::connect(&etcd).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_caller, &mut to_server).await });
+            _ = from_server.peek(&mut [0]).await;
+        }
+        loop {
+            let (mut caller, mut server) =
+                (follower.accept().await.unwrap().0, TcpStream::connect(&etcd).await.unwrap());
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut server).await });
+        }
+    });
+    Etcd::new(&endpoints, Access::default(), job).unwrap()
+}
+
+/// A call that waited for that answer could only fail. The repeats allow for a machine that stands still.
+#[tokio::test]
+async fn a_swap_whose_yes_is_lost_is_confirmed_by_the_no_to_its_next_try() {
+    for (had, given) in [(None, None), (None, Some("new")), (Some("old"), None), (Some("old"), Some("new"))] {
+        let attempt = async || {
+            let job = unique("job");
+            connect(&SHARED, &job).swap(0, had.map(Bytes::from), "a".into()).await.ok()?;
+            losing_first_answer(&job, true).await.swap(1, given.map(Bytes::from), "b".into()).await.ok()
+        };
+        assert!(eventually("a swap has an answer", attempt).await);
+    }
+}
+
+#[tokio::test]
+async fn a_swap_that_is_in_doubt_is_not_confirmed_by_a_rivals_that_differs_in_any_way() {
+    type Swap = (Option<&'static str>, &'static str);
+    let cases: [(&[Swap], Swap); 6] = [
+        (&[(None, "b")], (None, "a")),
+        (&[(Some("rival"), "a")], (None, "a")),
+        (&[(Some("rival"), "a")], (Some("own"), "a")),
+        (&[(Some("own"), "b")], (Some("own"), "a")),
+        (&[(None, "a")], (Some("own"), "a")),
+        (&[(Some("rival"), "a"), (None, "a")], (None, "a")),
+    ];
+    let contest = async |(rivals, own): (&[Swap], Swap)| {
+        let job = unique("job");
+        let direct = connect(&SHARED, &job);
+        for (version, (assignment, progress)) in (0..).zip(rivals) {
+            let swap = async || direct.swap(version, assignment.map(Bytes::from), (*progress).into()).await.ok();
+            eventually("the rival's swap is made", swap).await;
+        }
+        let outcome = losing_first_answer(&job, false).await.swap(0, own.0.map(Bytes::from), own.1.into()).await;
+        assert_ne!(outcome, Ok(true), "{rivals:?} passed for {own:?}");
+    };
+    futures::future::join_all(cases.map(contest)).await;
+}
+
 #[tokio::test]
 async fn the_tries_of_a_swap_are_bounded_and_change_nothing_if_they_come_after_a_newer_one() {
     use std::io::{Read, Write};

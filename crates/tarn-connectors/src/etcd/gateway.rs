@@ -50,14 +50,16 @@ impl Access {
 }
 
 /// Whether a call that failed may be made again, at the next member.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Repeat {
+#[derive(Clone, Copy)]
+pub enum Repeat<'a> {
     Freely,
     /// Only if it cannot have had any effect.
     IfUnsent,
     /// Also while it waits for an answer. It is for a swap, which takes effect once at most: a "yes" from any member
-    /// stands, but a "no" may be the work of another try, and is then an error.
-    IfUnanswered,
+    /// stands, but a "no" may be the work of another try, and is then an error, unless it shows that the swap is made.
+    IfUnanswered {
+        is_made: &'a (dyn Fn(&Response) -> bool + Sync),
+    },
 }
 
 struct Failure {
@@ -96,18 +98,19 @@ impl Gateway {
     ///
     /// If the silent one was etcd's leader, the others have lost the call, and would answer it only after the election. So the
     /// turns go round again, for as long as some member has not answered its first try.
-    pub async fn call(&self, path: &str, request: &Value, repeat: Repeat) -> Result<Response> {
+    pub async fn call(&self, path: &str, request: &Value, repeat: Repeat<'_>) -> Result<Response> {
         let (first, count) = (self.preferred.load(Ordering::Relaxed), self.members.len());
         let member = |turn: usize| (first + turn) % count;
         let ask = |turn| async move { (turn, self.call_member(&self.members[member(turn)], path, request).await) };
         let is_open = |open_turns: &[usize], turn| open_turns.iter().any(|open| member(*open) == member(turn));
         let (mut asked, mut open_turns) = (FuturesUnordered::new(), Vec::new());
         let (mut next_turn, mut is_due, mut doubt) = (0, true, None);
-        let mut may_repeat = repeat != Repeat::IfUnsent;
+        let mut may_repeat = !matches!(repeat, Repeat::IfUnsent);
+        let is_swap = matches!(repeat, Repeat::IfUnanswered { .. });
         loop {
             if is_due {
                 // Only a write is lost without a word. To repeat other calls would add to the load of an etcd that is slow.
-                if !is_open(&open_turns, next_turn) || repeat == Repeat::IfUnanswered && count > 1 {
+                if !is_open(&open_turns, next_turn) || is_swap && count > 1 {
                     asked.push(ask(next_turn));
                     open_turns.push(next_turn);
                 }
@@ -122,18 +125,22 @@ impl Gateway {
             open_turns.retain(|open| *open != turn);
             self.preferred.store(member(turn + usize::from(outcome.is_err())), Ordering::Relaxed);
             match outcome {
-                Ok(response) if repeat == Repeat::IfUnanswered && !response.succeeded => {
+                Ok(response) if is_swap && !response.succeeded => {
                     let unsure = || Error::Unavailable("another of etcd's members may have made this very swap".into());
                     doubt = doubt.or((!asked.is_empty()).then(unsure));
+                    // The "yes" to another try may have been lost with etcd's leader.
+                    if doubt.is_some() && matches!(repeat, Repeat::IfUnanswered { is_made } if is_made(&response)) {
+                        return Ok(Response { succeeded: true, ..response });
+                    }
                     if !is_open(&open_turns, turn) {
                         return doubt.map_or(Ok(response), Err);
                     }
-                    // A member that is only slow has had the swap twice, and its "yes" is about to follow.
+                    // A member that is only slow has had the swap twice, and its "yes" may be about to follow.
                     (is_due, may_repeat) = (false, false);
                 }
                 Ok(response) => return Ok(response),
                 Err(Failure { error, may_have_run }) => {
-                    let is_in_doubt = may_have_run && repeat != Repeat::Freely;
+                    let is_in_doubt = may_have_run && !matches!(repeat, Repeat::Freely);
                     is_due = next_turn < count && !is_in_doubt && doubt.is_none();
                     let is_last = !is_due && open_turns.iter().all(|turn| *turn >= count);
                     if is_last || matches!(error, Error::Fatal(_)) {

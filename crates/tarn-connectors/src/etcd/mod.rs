@@ -73,12 +73,15 @@ impl ControlStore for Etcd {
 
     async fn swap(&self, version: u64, assignment: Option<Bytes>, progress: Bytes) -> Result<bool> {
         let put = |name, value| json!({ "request_put": { "key": self.key(name), "value": wire::encode(value) } });
-        let puts = [Some(put("progress", progress)), assignment.map(|assignment| put("assignment", assignment))];
+        let puts = [Some(put("progress", &progress)), assignment.as_ref().map(|it| put("assignment", it))];
+        let get = |name, keys_only| json!({ "request_range": { "key": self.key(name), "keys_only": keys_only } });
         let request = json!({
             "compare": [{ "key": self.key("progress"), "target": "VERSION", "version": version }],
             "success": Vec::from_iter(puts.into_iter().flatten()),
+            "failure": [get("progress", false), get("assignment", assignment.is_none())],
         });
-        let swapped = self.gateway.call("kv/txn", &request, Repeat::IfUnanswered).await?.succeeded;
+        let is_made = &|refusal: &Response| shows_swap(refusal, version + 1, assignment.as_ref(), &progress);
+        let swapped = self.gateway.call("kv/txn", &request, Repeat::IfUnanswered { is_made }).await?.succeeded;
         if swapped && (version + 1).is_multiple_of(SWAPS_PER_COMPACTION) {
             tokio::spawn(compact(self.gateway.clone(), self.key("compaction")));
         }
@@ -106,6 +109,16 @@ impl ControlStore for Etcd {
         let response = self.gateway.call("kv/range", &request, Repeat::Freely).await?;
         Ok(response.kvs.into_iter().map(|notice| notice.value).collect())
     }
+}
+
+/// Whether the two halves that came with a "no" are at `version`, and were brought there by exactly these writes.
+fn shows_swap(refusal: &Response, version: u64, assignment: Option<&Bytes>, progress: &Bytes) -> bool {
+    let found = |place: usize| refusal.responses.get(place)?.response_range.kvs.first();
+    found(0).is_some_and(|stored| {
+        // A spare's bid may leave the progress as it is, just as the leader's renewal does.
+        let written_with_it = found(1).filter(|it| it.mod_revision == stored.mod_revision).map(|it| &it.value);
+        stored.version == version && stored.value == progress && written_with_it == assignment
+    })
 }
 
 /// Drops the history from before the last call, whichever coordinator made it. By default etcd keeps every old
