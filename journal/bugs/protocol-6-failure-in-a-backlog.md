@@ -19,8 +19,20 @@ the event loop of a worker that is short of time, for as long.
 others is silent to it for 1.2 s. That last rule has run only in the simulator for a worker that is short of time.
 
 **Still open.** Where cores or disks are short, a worker that hangs during a backlog still costs five seconds, as `a_hang_of_a_worker_that_a_backlog_has_left_short_of_time_costs_under_two_seconds` shows.
-No fix was tried for that. For its first two seconds, a wait for a disk that never ends looks just like the stalls of 3.8 s that the other tests forbid evicting it for.
-Heartbeats that said what the loop waits for could tell only a stage that sleeps.
+
+**Why no evidence can close it.** Take two runs that are the same until a read has waited for 3.8 s. In one the disk then answers, and in the other it never does. To resume within two seconds,
+the leader must evict in the second run at about 1.5 s. All that any thread, the kernel or a peer can know by then is the same in the first, so it evicts there too, which
+`workers_that_a_backlog_holds_up_for_ever_longer_keep_their_places` forbids. The watchdog could report what it sees, and by reading, it would not help:
+
+| the event loop is | it may be hung by | or only late from |
+| --- | --- | --- |
+| waiting for a disk, or for a thread that reads one | a disk that has died | a disk with a long queue |
+| runnable, and not run | a core that it will not get again | a crowded or throttled core |
+| running, or asleep, in one call of a stage | a loop or a deadlock | a slow record, or a lock whose holder is short of time |
+
+Only the last row could be told from the shortage, by the thread's processor time and the stage's marker. But there a takeover seldom helps, since the standby is given the same record.
+A process that is silent as a whole gets no such allowance, and nor does a loop that runs. So what is left is a choice between the two seconds and evicting
+workers that are only overloaded, which adds to the load of the rest. Nothing was changed.
 
 **Checked.** `overload` and a short `calm` passed with no takeover, and `slow-disk` and 1,500 fresh drills passed. A first run of `overload` and `slow-disk` together, on four cores
 that were also compiling, had takeovers in both: `slow-disk` did not catch up and failed, and `overload` was stopped. That was not compared with the code before the fix.

@@ -5,7 +5,7 @@ use super::*;
 
 /// protocol-6. A worker that a backlog has lately left short of time gets eight more silences if it then hangs. Nothing that
 /// it reports tells that from a longer stall of the kind that it has just had, after which a takeover would only add to the
-/// load. Its heartbeats could say what its event loop is waiting for.
+/// load. Nor could anything: a disk that is slow and one that has died look the same until the first answers.
 #[test]
 #[should_panic(expected = "output stood still")]
 fn a_hang_of_a_worker_that_a_backlog_has_left_short_of_time_costs_under_two_seconds() {
