@@ -10,9 +10,34 @@
 
 **Cost.** None was seen.
 
-**Still open.** Output waits for the loading: 3.7 s when one worker took over five tasks of a million entries. Reading the rows in batches is not enough.
-A standby would have to keep the map decoded, but it runs none of the job's code. That was not tried.
-
-**Checked.** The case still shows the wait, at 3.0 s. The changed case no longer looks for evictions, so only the unit test guards the slices.
-An upgrade or a rescale decodes what it inherits in one go, but on a thread of its own (`worker/inheritance.rs`), and its primary then loads in slices like any other. One of each, with a million
+**Checked.** An upgrade or a rescale decodes what it inherits in one go, but on a thread of its own (`worker/inheritance.rs`), and its primary then loads in slices like any other. One of each, with a million
 entries, a `silence` of one second and crowded cores, evicted nobody.
+
+## Output then waited for the loading
+
+**Showed.** For 3.7 s, when one worker took over five tasks of a million entries.
+
+**Options.** Entries cannot be decoded on first use, or looked up in the store, since a stage is shown a whole `BTreeMap`. Faster loading would only move the size at which the two seconds are missed.
+
+**Fix.** A standby keeps the map decoded, in a *mirror* (`worker/mirrors.rs`). It notes which rows each cut changes, and decodes those between its worker's rounds, whenever its rows are at a cut.
+A takeover decodes what is left of that, and a primary that trades places keeps its map. The mirror is only a cache: one that fails is dropped, and a primary without one loads as before.
+Nothing that is stored or sent has changed.
+
+**Tests.** `a_takeover_decodes_only_the_broadcast_entries_that_the_standby_has_not` counts 3 values, and 5,003 if the mirror is not used.
+`neither_a_takeover_nor_the_next_one_decodes_broadcast_state_again` kills real workers, and fails too if it is not used.
+`broadcast_state_is_the_same_after_a_takeover_however_far_the_standby_had_decoded_it` compares output and rows with those of a primary that never fails.
+
+**Measured.** The case, with ten tasks on two workers, at a load of 100 to 300 on 32 cores:
+
+| from the kill to output | before | after |
+| --- | --- | --- |
+| with the case's 4 GiB | 11.9 s, and 19.9 s as the primaries were handed back | 0.2 s, and 0.1 s |
+| the same, killed as soon as the table was read | not run | 1.3 s |
+| with 8 GiB | 12.9 and 13.7 s | 0.4, 3.2 and 5.2 s |
+| with 2 GiB, which cannot hold ten copies | 45 s | 51 and 58 s, with mirrors dropped |
+
+Of the 3.2 s, 2.75 passed before the death was noticed, with a `silence` of 10 s, and the takeover took 0.45. The run of 5.2 s kept no timeline.
+Thirty kills and pauses, while 60,000 keys were set and deleted, made 19 takeovers and no wrong answer. Python jobs use the same code, and were not run.
+
+**Cost.** A standby takes about 200 MB more for a million small entries, and runs the `Deserialize` and `Ord` of their types. A new one is ready only once it has decoded them all. A takeover in the
+middle of a large load still decodes what the mirror is behind by. A worker that goes over its `memory` as it decodes drops the mirror and warns, and that task's takeover then waits as before.

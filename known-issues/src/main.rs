@@ -2,14 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use tarn::Job;
-use tarn::format::{Changelog, Json, Raw};
+use tarn::format::Json;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Shape {
     /// Counts each key's records
     Count,
-    /// Looks each key up in the table `table`, which is broadcast
-    Broadcast,
 }
 
 /// The jobs that show Tarn's open bugs.
@@ -29,19 +27,12 @@ fn main() -> std::process::ExitCode {
     tarn::main(|Arguments { shape }| {
         let job = Job::new("known-issues");
         let records = job.source::<Record>("read", "in", Json);
-        let table = || job.source::<(String, Option<u64>)>("read-table", "table", Changelog(Raw, Json));
         match shape {
             Shape::Count => records
                 .key_by(|record| record.key)
                 .map_with_state("count", |_, count: &mut u64, _| {
                     *count += 1;
                     *count
-                })
-                .sink("out", Json),
-            Shape::Broadcast => records
-                .key_by(|record| record.key)
-                .process_with_broadcast("check", table().broadcast("table"), |record, (): &mut (), rows, _| {
-                    Some((record.id, rows.contains_key(&record.key.to_string())))
                 })
                 .sink("out", Json),
         }

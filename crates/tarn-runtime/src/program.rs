@@ -11,6 +11,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::thread::{Pid, gettid};
 use serde::{Deserialize, Serialize};
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -60,8 +61,11 @@ pub trait Program: Send + Sync {
     /// Called once when a worker starts, inside the Tokio runtime, so that service clients can connect early.
     fn warm_up(&self);
 
-    /// Makes the stages of one primary. Standbys run no user code, so they never call this.
+    /// Makes the stages of one primary. Standbys run no stage, so they never call this.
     fn instantiate(&self, setting: TaskSetting) -> Box<dyn Stages>;
+
+    /// An empty mirror for a standby, if the vertex has stages that keep rows decoded.
+    fn mirror(&self, vertex: VertexId) -> Option<Box<dyn Mirror>>;
 }
 
 /// A job's shape, with the names that people know it by. Every process of a job must have the same.
@@ -239,6 +243,24 @@ pub struct TaskSetting {
     pub wake: Arc<dyn Fn() + Send + Sync>,
 }
 
+/// The rows that a task's stages keep decoded, as a standby holds them so that a takeover need not wait for the decoding.
+///
+/// It is only a cache: stages behave the same whether they are given one or load their rows themselves.
+pub trait Mirror: Any {
+    /// Must be shown every chunk that is applied to the state.
+    fn note_changes(&mut self, chunk: &[u8]);
+
+    /// Decodes what has changed, a slice at a time while it `has_time`. Returns whether it now matches `state`, which must
+    /// be exactly at the cut that gave `memo`. After an error it can only be freed.
+    fn follow(&mut self, memo: &[u8], state: &State, has_time: &dyn Fn() -> bool) -> Result<bool, Failure>;
+
+    /// How many rows it holds.
+    fn rows(&self) -> usize;
+
+    /// Each turn of the iterator frees a little of it.
+    fn into_garbage(self: Box<Self>) -> Box<dyn Iterator<Item = ()>>;
+}
+
 /// One primary's user code, with its timers and its unanswered lookups. It stays on the thread that made it.
 ///
 /// The runtime calls `restore`, then `load_slice` until all is loaded, then `run` for each step of the inherited log, then
@@ -250,6 +272,12 @@ pub trait Stages {
     /// Decodes a little more of what its stages keep in memory, so that the worker can attend to its peers in between.
     /// Returns whether all is loaded. A task that was restored from nothing has nothing to load.
     fn load_slice(&mut self, state: &mut State) -> Result<bool, Failure>;
+
+    /// Straight after `restore`: takes over a mirror that has followed to the same cut, and then has nothing to load.
+    fn use_mirror(&mut self, mirror: Box<dyn Mirror>);
+
+    /// Gives up what it keeps decoded, if anything. It is the last call.
+    fn take_mirror(&mut self) -> Option<Box<dyn Mirror>>;
 
     /// Whether it can [`adopt`](Stages::adopt) the state of a stopped job's task that left this memo.
     fn can_adopt(&self, former: &Plan, memo: &[u8]) -> bool;

@@ -242,6 +242,12 @@ pub(crate) fn records_of(chunk: &[u8]) -> Result<&[u8]> {
     }
 }
 
+/// The keys of the rows that a chunk changes. It checks nothing, so it is for a chunk that is applied too.
+pub fn changed_keys(chunk: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut records = unchecked_records_of(chunk);
+    std::iter::from_fn(move || Some(record::Record::take(&mut records)?.key))
+}
+
 pub(crate) fn unchecked_records_of(chunk: &[u8]) -> &[u8] {
     &chunk[..chunk.len().saturating_sub(size_of::<u32>())]
 }

@@ -58,7 +58,7 @@ mod threads;
 mod transfer;
 mod varint;
 
-pub use changes::Row;
+pub use changes::{Row, changed_keys};
 pub use checkpoints::{Checkpoints, Flaw, Materializer, ReadyPart, SpreadCheckpoints, Uploaded};
 pub use error::{Error, Result};
 pub use mask::same_bytes;

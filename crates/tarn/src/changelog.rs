@@ -6,7 +6,7 @@ use crate::context::StateContext;
 use crate::encoding::Data;
 use crate::flow::{Feed, Flow};
 use crate::graph::Vertex;
-use crate::operators::broadcast::{BroadcastState, WithBroadcast};
+use crate::operators::broadcast::{BroadcastState, WithBroadcast, empty_replica};
 use crate::operators::shuffle::Route;
 use crate::stream::Stream;
 use crate::succession::STATE;
@@ -116,6 +116,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     ) -> Stream<I::Item, K> {
         self.graph.borrow_mut().note_state(&broadcast.name, "broadcast state");
         self.graph.borrow_mut().note_type::<(B, V)>(&broadcast.name, STATE);
+        self.graph.borrow_mut().replicas.insert(broadcast.name.clone(), empty_replica::<B, V>);
         self.meet(&broadcast.name, broadcast.changes)
             .add_stage(&broadcast.name, |input, output, _| BroadcastState::new(input, output))
             .process(name, move |WithBroadcast { record, map }, state, cx| {

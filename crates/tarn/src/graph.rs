@@ -8,12 +8,13 @@ use crate::format::Schemas;
 use crate::interpreter::Interpreter;
 use crate::loading::{LoadOrder, Turn};
 use crate::operators::Operator;
+use crate::operators::broadcast::AnyReplica;
 use crate::operators::shuffle::Inlet;
 use crate::outline::StageLinks;
 use crate::pipe::{AnyPipe, Pipe, Reader};
 use crate::queryable::View;
 use crate::succession::{KEY, Kept, Succession};
-use crate::task::Task;
+use crate::task::{Replicas, Task};
 use crate::time::Watermarks;
 use futures::future::BoxFuture;
 use std::any::Any;
@@ -23,7 +24,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::{StartingOffsets, StreamId, Table, TokenProvider};
 use tarn_protocol::VertexId;
-use tarn_runtime::program::{Failure, Plan, PlannedVertex, Program, Stages, TaskSetting};
+use tarn_runtime::program::{Failure, Mirror, Plan, PlannedVertex, Program, Stages, TaskSetting};
 use tarn_runtime::query::{LocateError, Located, Query, RowReader, Shown};
 use tarn_runtime::shape::Shape;
 use tarn_runtime::status::Outline;
@@ -66,6 +67,8 @@ pub(crate) struct Graph {
     pub is_scrutinized: bool,
     /// For each stage whose state can be asked for, how it is shown.
     pub views: BTreeMap<String, View>,
+    /// For each stage that keeps broadcast state, what makes a standby's copy.
+    pub replicas: BTreeMap<String, fn() -> Box<dyn AnyReplica>>,
     pub links: StageLinks,
     pub paths: Paths,
     port_count: usize,
@@ -369,6 +372,11 @@ impl Program for Graph {
 
     fn warm_up(&self) {
         self.warm_ups.iter().for_each(|warm_up| warm_up());
+    }
+
+    fn mirror(&self, vertex: VertexId) -> Option<Box<dyn Mirror>> {
+        let replica = |stage: &str| Some((stage.to_owned(), self.replicas.get(stage)?()));
+        Replicas::mirror_of(self.vertices[vertex.0].stages().filter_map(replica))
     }
 
     fn instantiate(&self, setting: TaskSetting) -> Box<dyn Stages> {

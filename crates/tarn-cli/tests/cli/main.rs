@@ -4,6 +4,7 @@
 
 mod backlogs;
 mod backups;
+mod broadcast;
 mod certificates;
 mod checkpoints;
 mod clocks;

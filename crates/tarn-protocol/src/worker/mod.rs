@@ -114,6 +114,12 @@ impl Worker {
         })
     }
 
+    /// The memo of the cut that this standby's state is at, once its driver has done all that it was told.
+    pub fn applied_memo(&self, standby: Role) -> Option<&bytes::Bytes> {
+        let Duty::Standby(held) = self.roles.0.get(&standby.task)? else { return None };
+        held.applied().filter(|_| held.role == standby).map(|cut| &cut.memo)
+    }
+
     /// If this standby has told its driver to apply the last complete cut and nothing later, that cut's memo.
     pub fn complete_memo(&self, standby: Role) -> Option<&bytes::Bytes> {
         let Duty::Standby(held) = self.roles.0.get(&standby.task)? else { return None };

@@ -9,6 +9,7 @@ use super::inbox::Note;
 use super::intake::Intake;
 use super::liaison::Liaison;
 use super::links::Links;
+use super::mirrors::Mirrors;
 use super::running::Running;
 use super::sink::{Call, Sink};
 use super::uploads::Uploads;
@@ -36,6 +37,7 @@ pub(super) struct Hands {
     pub assignment: Arc<Assignment>,
     /// Those of its roles, and the states that were set aside when others ended.
     pub holdings: BTreeMap<Role, Holding>,
+    pub mirrors: Mirrors,
     pub links: Links,
     pub liaison: Liaison,
     pub intake: Intake,
@@ -96,7 +98,14 @@ impl Hands {
         self.holdings.keys().rfind(|role| role.task == task).copied()
     }
 
-    /// Ends all that a role does, and gives what is left: its state, with the complete changes that are yet to be applied.
+    fn begin_standby(&mut self, standby: Role, holding: Holding) {
+        let job = &self.process.job;
+        let mirror = job.program.mirror(job.topology.locate(standby.task).0);
+        self.holdings.insert(standby, Holding { mirror, ..holding });
+    }
+
+    /// Ends all that a role does, and gives what is left: its state, with the complete changes that are yet to be applied,
+    /// and the rows that it had decoded.
     fn end(&mut self, role: Role) -> Option<Holding> {
         if let Some(holding) = self.holdings.get_mut(&role) {
             holding.end_loan();
@@ -107,14 +116,15 @@ impl Hands {
         let holding = self.holdings.remove(&role)?;
         self.process.snapshots.release(role.task, None);
         self.archive.request(Request::Retire(role));
-        let Holding { mut state, mut unapplied, stale_bytes, running, .. } = holding;
+        let Holding { mut state, mut unapplied, stale_bytes, running, loading, mirror, .. } = holding;
         if let Some(state) = state.as_mut().filter(|_| running.is_some()) {
             // The frames that it has read ahead for are now its successor's, and nobody wants its changes.
             state.pass(usize::MAX);
             state.cut(false);
         }
         unapplied.forget_incomplete();
-        Some(Holding { state, stale_bytes, ..Holding::with(unapplied) })
+        let mirror = mirror.or_else(|| running.or(loading)?.into_mirror());
+        Some(Holding { state, stale_bytes, mirror, ..Holding::with(unapplied) })
     }
 
     /// Takes the snapshots that standbys have begun on reaching a checkpoint's cut.
@@ -138,19 +148,25 @@ impl Hands {
         if let Err(reason) = self.start_until(primary, Instant::now() + RECOVERY_TIME) {
             self.failed_starts.push((primary, reason));
         }
-        self.has_backlog |= self.holding(primary).loading.is_some();
+        let holding = &self.holdings[&primary];
+        self.has_backlog |= holding.loading.is_some() || holding.is_mirror_behind() && holding.is_up_to_date();
     }
 
-    /// Applies what the primary's standby self had left, and then has its stages load.
+    /// Applies and decodes what the primary's standby self had left, and then has its stages load.
     fn start_until(&mut self, primary: Role, deadline: Instant) -> Result<(), String> {
-        let holding = self.holding(primary);
+        let holding = self.holdings.get_mut(&primary).expect("a primary starts once its state is here");
         holding.apply_until(deadline);
-        let is_up_to_date = holding.is_up_to_date();
-        if let Some(memo) = holding.memo.take_if(|_| is_up_to_date) {
+        if let Some(memo) = holding.memo.clone().filter(|_| holding.is_up_to_date())
+            && self.mirrors.follow_until(primary.task, holding, &memo, deadline)
+        {
+            holding.memo = None;
             let (process, instance) = (self.process.clone(), self.instance());
             let holding = self.holding(primary);
+            let mirror = holding.mirror.take();
             let state = holding.state.as_mut().expect("a primary starts once its state is here");
-            holding.loading = Some(Running::start(&process, &instance, primary, &memo, &holding.repairs, state)?);
+            let mut stages = Running::start(&process, &instance, primary, &memo, &holding.repairs, state)?;
+            mirror.into_iter().for_each(|mirror| stages.use_mirror(mirror));
+            holding.loading = Some(stages);
         }
         self.holding(primary).load_until(deadline)
     }
@@ -228,13 +244,16 @@ impl Driver for Hands {
     }
 
     fn retire(&mut self, role: Role) {
-        if let Some(state) = self.end(role).and_then(|holding| holding.state) {
+        let Some(Holding { state, mirror, .. }) = self.end(role) else { return };
+        self.mirrors.discard(mirror);
+        if let Some(state) = state {
             self.uploads.let_go(&self.process.leftovers, role.task, state);
         }
     }
 
     fn set_aside(&mut self, role: Role) -> Option<Bytes> {
         let mut holding = self.end(role)?;
+        self.mirrors.discard(holding.mirror.take());
         let keys = holding.state.as_mut().and_then(State::take_changed_keys);
         self.holdings.insert(role, holding);
         keys
@@ -242,14 +261,14 @@ impl Driver for Hands {
 
     fn reuse(&mut self, former: Role, standby: Role) {
         let holding = self.holdings.remove(&former).expect("it has been set aside");
-        self.holdings.insert(standby, Holding { is_joining: true, ..holding });
+        self.begin_standby(standby, Holding { is_joining: true, ..holding });
     }
 
     fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
         let id = local::id_in(&self.assignment, checkpoint, standby.task);
         let work = errands::reuse(self.process.clone(), standby, self.process.local.get(id));
         let errand = Errand::start(&self.process.bulk, work);
-        self.holdings.insert(standby, Holding::new(&self.process, standby, errand, true));
+        self.begin_standby(standby, Holding::new(&self.process, standby, errand, true));
     }
 
     fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>) {
@@ -461,7 +480,7 @@ impl Driver for Hands {
         let address = self.links.address(from).expect("a primary is a member").to_owned();
         let errand =
             Errand::start(&self.process.bulk, seeding::copy(self.process.clone(), standby, from, address, cut));
-        self.holdings.insert(standby, Holding::new(&self.process, standby, errand, true));
+        self.begin_standby(standby, Holding::new(&self.process, standby, errand, true));
     }
 
     fn hold(&mut self, standby: Role, chunk: Bytes) {

@@ -22,6 +22,11 @@ impl Headroom {
         Headroom { budget_bytes: budget_bytes.max(BUDGET_BYTES_MIN), wanted_bytes: 0 }
     }
 
+    /// Whether the rows have failed to make room.
+    pub fn is_overdrawn(&self, resident_bytes: u64) -> bool {
+        resident_bytes > self.budget_bytes
+    }
+
     /// How much of their share rows should give up. Call it a few times a second.
     pub fn review(&mut self, resident_bytes: u64) -> usize {
         let Headroom { budget_bytes, wanted_bytes } = *self;

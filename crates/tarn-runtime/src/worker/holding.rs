@@ -7,6 +7,7 @@ use super::queries::Loan;
 use super::running::Running;
 use super::sink::Sink;
 use super::unapplied::Unapplied;
+use crate::program::Mirror;
 use crate::threads::{Errand, die};
 use bytes::Bytes;
 use std::path::PathBuf;
@@ -31,6 +32,9 @@ pub(super) struct Holding {
     /// `None` while it is being restored or copied, or is on loan to a query.
     pub state: Option<State>,
     pub loan: Option<Loan>,
+    /// A standby's decoded rows, and whether they have followed every change that has been applied.
+    pub mirror: Option<Box<dyn Mirror>>,
+    pub is_mirror_current: bool,
     pub unapplied: Unapplied,
     /// How many of its first bytes are for a state that was stale, and may not fit its rows.
     pub stale_bytes: u64,
@@ -47,8 +51,10 @@ pub(super) struct Holding {
     pub ledger_pages: Option<Arc<LedgerPages>>,
     /// Where its source must start other than the memo says.
     pub repairs: Repairs,
-    /// Whether the protocol has yet to hear that this standby has caught up.
+    /// Whether this standby's rows have yet to catch up for the first time.
     pub is_joining: bool,
+    /// Whether they have, and the protocol has yet to hear of it.
+    pub has_just_joined: bool,
     /// A primary's stages, until they have loaded what they keep in memory and are `running`.
     pub loading: Option<Running>,
     pub running: Option<Running>,
@@ -87,6 +93,8 @@ impl Holding {
         Holding {
             state: None,
             loan: None,
+            mirror: None,
+            is_mirror_current: false,
             unapplied,
             stale_bytes: 0,
             overdraft_bytes: 0,
@@ -97,6 +105,7 @@ impl Holding {
             ledger_pages: None,
             repairs: Repairs::default(),
             is_joining: false,
+            has_just_joined: false,
             loading: None,
             running: None,
             sink: None,
@@ -155,6 +164,16 @@ impl Holding {
 
     pub fn is_up_to_date(&self) -> bool {
         self.state.is_some() && self.unapplied.complete_bytes() == 0
+    }
+
+    pub fn is_mirror_behind(&self) -> bool {
+        self.mirror.is_some() && !self.is_mirror_current
+    }
+
+    /// True once, when this standby could first take over without delay.
+    pub fn take_news_of_joining(&mut self) -> bool {
+        self.has_just_joined |= self.is_up_to_date() && std::mem::take(&mut self.is_joining);
+        !self.is_mirror_behind() && std::mem::take(&mut self.has_just_joined)
     }
 
     pub fn apply_until(&mut self, deadline: Instant) {
@@ -231,6 +250,8 @@ impl Holding {
         self.stale_bytes = self.stale_bytes.saturating_sub(chunk.len() as u64);
         self.coming_checkpoint.iter_mut().for_each(|coming| coming.after_bytes -= chunk.len() as u64);
         applied.unwrap_or_else(|error| die(error));
+        self.mirror.iter_mut().for_each(|mirror| mirror.note_changes(&chunk));
+        self.is_mirror_current = false;
     }
 }
 

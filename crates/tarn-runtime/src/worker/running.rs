@@ -11,7 +11,7 @@ use super::state_check::{self, StateCheck};
 use crate::job::Instance;
 use crate::net::Ban;
 use crate::program::{
-    EventTime, Failure, PlannedVertex, Share, StageMarker, Stages, StepInput, StepOutput, TaskSetting,
+    EventTime, Failure, Mirror, PlannedVertex, Share, StageMarker, Stages, StepInput, StepOutput, TaskSetting,
 };
 use crate::retry::warn_while_kept;
 use crate::status::TaskPosition;
@@ -178,6 +178,15 @@ impl Running {
             far_future: None,
             state_check: StateCheck::of(job),
         })
+    }
+
+    /// See [`Stages::use_mirror`].
+    pub fn use_mirror(&mut self, mirror: Box<dyn Mirror>) {
+        self.stages.use_mirror(mirror);
+    }
+
+    pub fn into_mirror(mut self) -> Option<Box<dyn Mirror>> {
+        self.stages.take_mirror()
     }
 
     /// Goes on with what `start` left to be loaded. Returns whether it is ready for its first step.

@@ -1,7 +1,8 @@
 //! Broadcast state: a map that every task has a whole copy of.
 //!
 //! The copy is kept decoded. Its entries also fill a numbered run of rows without gaps, so that a restore can find them,
-//! and a cut writes only those that have changed. A new primary decodes them in slices, between its worker's rounds.
+//! and a cut writes only those that have changed. A standby decodes those as they come, so that a takeover finds the copy
+//! ready. A primary that has no such copy decodes all its rows in slices, between its worker's rounds.
 
 use super::versions::Version;
 use super::{Bequest, ENGINE_SLOT, Operator, Restore};
@@ -11,6 +12,7 @@ use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
 use either::Either;
 use serde::{Deserialize, Serialize};
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
@@ -18,6 +20,10 @@ use tarn_state::{Row, State};
 
 /// How many entries are decoded in one go. That takes about a millisecond, if they are small.
 const SLICE_ENTRIES: usize = 1024;
+/// The same for a standby, whose worker has records to get back to.
+const STANDBY_SLICE_ENTRIES: usize = 256;
+/// A row's key is this, a slot and a number.
+const ROW_PREFIX: &[u8] = b"\xffbroadcast";
 
 /// A record, and the map as it was when the record came. It never leaves its task, and a dead letter shows only the record.
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,15 +52,38 @@ struct Replica<B, V> {
     /// The key in each row, and the row of each key.
     keys: Vec<B>,
     numbers: BTreeMap<B, usize>,
-    /// The rows that the next cut must write or clear.
+    /// The rows that may differ from it. A primary's next cut must write or clear them, and a standby must read them.
     changed: BTreeSet<usize>,
+    /// On a standby, the rows whose entries have left the map until they are read again. Their `keys` mean nothing.
+    holes: BTreeSet<usize>,
+}
+
+/// A [`Replica`] of any type, as a standby holds it.
+pub(crate) trait AnyReplica: Any {
+    fn note_changed(&mut self, row_key: &[u8]);
+
+    /// Does a slice of catching up with `state`, which is at the cut that gave `memo`. Returns whether none was needed.
+    fn follow_slice(&mut self, slot: u8, memo: &[u8], state: &State) -> Result<bool>;
+
+    fn rows(&self) -> usize;
+
+    fn into_garbage(self: Box<Self>) -> Box<dyn Iterator<Item = ()>>;
+}
+
+pub(crate) fn empty_replica<B: Data + Ord, V: Data>() -> Box<dyn AnyReplica> {
+    Box::new(Replica::<B, V>::default())
+}
+
+impl<B, V> Default for Replica<B, V> {
+    fn default() -> Self {
+        let (slot, map, keys, numbers, changed, holes) = Default::default();
+        Replica { slot, map, keys, numbers, changed, holes }
+    }
 }
 
 impl<T, B, V> BroadcastState<T, B, V> {
     pub fn new(input: Reader<Arrival<T, B, V>>, output: Rc<Pipe<WithBroadcast<T, B, V>>>) -> Self {
-        let (slot, map, keys, numbers, changed) = Default::default();
-        let copy = Replica { slot, map, keys, numbers, changed };
-        BroadcastState { input, output, copy, unloaded: 0..0, has_inherited: false }
+        BroadcastState { input, output, copy: Replica::default(), unloaded: 0..0, has_inherited: false }
     }
 }
 
@@ -98,11 +127,83 @@ impl<B: Data + Ord, V: Data> Replica<B, V> {
         }
         Ok(())
     }
+
+    fn make_hole(&mut self, number: usize) {
+        if let Some(key) = self.keys.get(number)
+            && self.holes.insert(number)
+        {
+            self.numbers.remove(key);
+            self.map.set(key.clone(), None);
+        }
+    }
+
+    /// Puts an entry into a hole, or after the last row.
+    fn fill(&mut self, number: usize, (key, value): (B, V)) -> Result<()> {
+        if self.numbers.insert(key.clone(), number).is_some() {
+            return Err(Fault::new("two of its stored entries have the same key"));
+        }
+        match self.holes.remove(&number) {
+            true => self.keys[number] = key.clone(),
+            false => self.keys.push(key.clone()),
+        }
+        self.map.set(key, Some(value));
+        Ok(())
+    }
+}
+
+impl<B: Data + Ord, V: Data> AnyReplica for Replica<B, V> {
+    fn note_changed(&mut self, row_key: &[u8]) {
+        let number = row_key.strip_prefix(ROW_PREFIX).and_then(|rest| rest.strip_prefix(&[self.slot]));
+        let number = number.and_then(|bytes| Some(u64::from_be_bytes(bytes.try_into().ok()?) as usize));
+        self.changed.extend(number.filter(|number| *number < self.keys.len()));
+    }
+
+    fn follow_slice(&mut self, slot: u8, memo: &[u8], state: &State) -> Result<bool> {
+        if std::mem::replace(&mut self.slot, slot) != slot && !self.keys.is_empty() {
+            return Err(Fault::new("its entries have moved to another slot"));
+        }
+        let (count, held) = (stored_numbers(memo)?.end, self.keys.len());
+        // An entry can move to another row, so every changed one is taken out before any is read.
+        if !self.changed.is_empty() {
+            let numbers = Vec::from_iter(std::iter::from_fn(|| self.changed.pop_first()).take(STANDBY_SLICE_ENTRIES));
+            numbers.into_iter().for_each(|number| self.make_hole(number));
+        } else if held > count {
+            for number in (count..held).rev().take(STANDBY_SLICE_ENTRIES) {
+                self.make_hole(number);
+                self.holes.remove(&number);
+                self.keys.pop();
+            }
+        } else if held < count || !self.holes.is_empty() {
+            let numbers = self.holes.iter().copied().chain(held..count).take(STANDBY_SLICE_ENTRIES);
+            for (number, row) in Vec::from_iter(numbers.map(|number| (number, state.peek(&row_key(slot, number))))) {
+                self.fill(number, decode(row.value(ENGINE_SLOT)?.ok_or_else(missing)?)?)?;
+            }
+        } else {
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    fn rows(&self) -> usize {
+        self.keys.len()
+    }
+
+    fn into_garbage(self: Box<Self>) -> Box<dyn Iterator<Item = ()>> {
+        let (keys, entries) = (self.keys.into_iter().chain(self.numbers.into_keys()), self.map.into_map());
+        Box::new(keys.map(drop).chain(entries.into_iter().flatten().map(drop)))
+    }
+}
+
+fn row_key(slot: u8, number: usize) -> Vec<u8> {
+    [ROW_PREFIX, &[slot], &(number as u64).to_be_bytes()].concat()
+}
+
+fn missing() -> Fault {
+    Fault::new("some of its stored entries are missing")
 }
 
 fn rows(slot: u8, numbers: Range<usize>, state: &mut State) -> Result<Vec<Row>> {
-    let key = |number: usize| [b"\xffbroadcast", &[slot][..], &(number as u64).to_be_bytes()].concat();
-    let (keys, mut rows) = (Vec::from_iter(numbers.map(key)), Vec::new());
+    let (keys, mut rows) = (Vec::from_iter(numbers.map(|number| row_key(slot, number))), Vec::new());
     state.resolve(&Vec::from_iter(keys.iter().map(Vec::as_slice)), &mut rows)?;
     Ok(rows)
 }
@@ -117,8 +218,7 @@ fn read_slice<B: Data, V: Data>(slot: u8, numbers: &mut Range<usize>, state: &mu
     let slice = numbers.start..numbers.end.min(numbers.start + SLICE_ENTRIES);
     numbers.start = slice.end;
     let rows = rows(slot, slice, state)?;
-    let entry = |row| state.get(row, ENGINE_SLOT).ok_or_else(|| Fault::new("some of its stored entries are missing"));
-    rows.into_iter().map(|row| decode(entry(row)?)).collect()
+    rows.into_iter().map(|row| decode(state.get(row, ENGINE_SLOT).ok_or_else(missing)?)).collect()
 }
 
 impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
@@ -150,6 +250,18 @@ impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
             }
         }
         Ok(self.unloaded.is_empty())
+    }
+
+    fn use_replica(&mut self, replica: Box<dyn AnyReplica>) {
+        let replica = (replica as Box<dyn Any>).downcast::<Replica<B, V>>().expect("a stage has one type");
+        let is_whole = replica.changed.is_empty() && replica.holes.is_empty() && replica.rows() == self.unloaded.end;
+        if is_whole && replica.slot == self.copy.slot {
+            (self.copy, self.unloaded) = (*replica, 0..0);
+        }
+    }
+
+    fn take_replica(&mut self) -> Option<Box<dyn AnyReplica>> {
+        Some(Box::new(std::mem::take(&mut self.copy)))
     }
 
     /// At a stopping point every task has had every change, so any one copy will do.

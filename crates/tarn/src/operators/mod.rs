@@ -73,6 +73,14 @@ pub(crate) trait Operator {
         Ok(true)
     }
 
+    /// Straight after `restore`: takes what a standby has decoded, in place of loading it.
+    fn use_replica(&mut self, _replica: Box<dyn broadcast::AnyReplica>) {}
+
+    /// Gives up what it keeps decoded, for a standby to go on with.
+    fn take_replica(&mut self) -> Option<Box<dyn broadcast::AnyReplica>> {
+        None
+    }
+
     /// Gives its part of the memo, which is empty if it has nothing outstanding.
     fn cut(&mut self, _state: &mut State) -> Result<Vec<u8>> {
         Ok(Vec::new())

@@ -35,6 +35,11 @@ impl<K: Ord + Clone, V> Version<K, V> {
         read(map)
     }
 
+    /// The map, if this version has it now. No version may be read afterwards.
+    pub fn into_map(self) -> Option<BTreeMap<K, V>> {
+        if let Content::Whole(map) = self.0.take() { Some(map) } else { None }
+    }
+
     fn base(&self) -> Option<Self> {
         if let Content::Changed(base, ..) = &*self.0.borrow() { Some(base.clone()) } else { None }
     }

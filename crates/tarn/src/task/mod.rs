@@ -1,12 +1,14 @@
 //! One primary's operators, as the runtime sees them.
 
 mod inheritance;
+mod mirror;
 mod slots;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
 pub(crate) mod workbench;
 
+pub(crate) use mirror::Replicas;
 pub(crate) use slots::Slots;
 
 use crate::dead_letter::LetterWarnings;
@@ -32,7 +34,7 @@ use std::sync::Arc;
 use tarn_connectors::StreamId;
 use tarn_protocol::{VertexId, Watermark, Watermarks};
 use tarn_runtime::program::{
-    EventProgress, EventTime, Failure, Legacy, Pace, Plan, Program, StageMarker, Stages, StepInput, StepOutput,
+    EventProgress, EventTime, Failure, Legacy, Mirror, Pace, Plan, Program, StageMarker, Stages, StepInput, StepOutput,
 };
 use tarn_state::State;
 
@@ -238,6 +240,18 @@ impl Stages for Task {
             }
         }
         Ok(true)
+    }
+
+    fn use_mirror(&mut self, mirror: Box<dyn Mirror>) {
+        let mut replicas = Replicas::of(mirror);
+        for (stage, operator) in Member::stages(&mut self.members) {
+            replicas.remove(stage).into_iter().for_each(|replica| operator.use_replica(replica));
+        }
+    }
+
+    fn take_mirror(&mut self) -> Option<Box<dyn Mirror>> {
+        let stages = Member::stages(&mut self.members);
+        Replicas::mirror_of(stages.filter_map(|(stage, operator)| Some((stage.to_owned(), operator.take_replica()?))))
     }
 
     fn can_adopt(&self, former: &Plan, memo: &[u8]) -> bool {

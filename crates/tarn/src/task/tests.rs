@@ -4,10 +4,11 @@ use super::workbench::{Bench, nothing};
 use crate::format::Json;
 use crate::{Job, Stream, Timed, Watermarks, Windows};
 use serde::{Deserialize, Serialize};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tarn_protocol::{VertexId, Watermark};
-use tarn_runtime::program::{Legacy, Stages, StepInput, StepOutput};
+use tarn_runtime::program::{Fetched, Legacy, Mirror, Stages, StepInput, StepOutput};
 use tarn_state::State;
 
 const SPAN: Duration = Duration::from_micros(100);
@@ -199,4 +200,129 @@ fn large_broadcast_state_is_loaded_in_slices_and_whole() {
     let slices = (1..).find(|_| heir.load_slice(&mut state).unwrap());
     assert_eq!(slices, Some(5));
     assert_eq!(heir.cut(&mut state).unwrap(), memo);
+}
+
+thread_local!(static DECODED: Cell<usize> = const { Cell::new(0) });
+
+/// A value that counts how often it is decoded. Its length varies, so that rows are both patched and replaced.
+#[derive(Clone, Serialize)]
+struct Counted(String);
+
+impl<'de> Deserialize<'de> for Counted {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Counted, D::Error> {
+        DECODED.set(DECODED.get() + 1);
+        String::deserialize(deserializer).map(Counted)
+    }
+}
+
+/// A primary whose stage writes out all its broadcast state, and a standby with a mirror.
+struct Pair {
+    bench: Bench,
+    primary: (Box<dyn Stages>, State),
+    standby: (Box<dyn Mirror>, State),
+    memo: Vec<u8>,
+}
+
+type Changes = Vec<(u32, Option<usize>)>;
+
+impl Pair {
+    const VERTEX: usize = 2;
+
+    fn new() -> Pair {
+        let job = Job::new("test");
+        let value = |number: usize| Counted(format!("{number:.>width$}", width = 100 + number % 2));
+        let spread = move |changes: Changes| changes.into_iter().map(move |(key, number)| (key, number.map(value)));
+        let table = job.source("read", "in", Json).flat_map("spread", move |all, _| spread(all)).broadcast("table");
+        let events = job.source::<u32>("read-events", "events", Json).key_by(|key| *key);
+        events.process_with_broadcast("check", table, |_, (): &mut (), all, _| Some(all.clone())).sink("out", Json);
+        let bench = Bench::of(job);
+        assert!(bench.mirror(0).is_none());
+        let mut state = bench.state();
+        let primary = (bench.task(Pair::VERTEX, &[], &mut state).unwrap(), state);
+        Pair { standby: (bench.mirror(Pair::VERTEX).unwrap(), bench.state()), primary, bench, memo: Vec::new() }
+    }
+
+    fn step(&mut self, from: usize, value: &[u8]) -> Vec<u8> {
+        let (mut state, mut sent) = (self.bench.state(), StepOutput { channels: vec![vec![]], ..Default::default() });
+        let message = tarn_connectors::Message::new(None, value);
+        let messages = &[Fetched { partition: 0, offset: 0, message, is_truncated: false }];
+        let mut source = self.bench.task(from, &[], &mut state).unwrap();
+        source.run(StepInput { messages, ..nothing() }, &mut state, &mut sent).unwrap();
+        let ((stages, state), mut output) = (&mut self.primary, StepOutput::default());
+        let input = StepInput { frames: &[(VertexId(from), &sent.channels[0])], ..nothing() };
+        stages.run(input, state, &mut output).unwrap();
+        state.end_step();
+        output.sink
+    }
+
+    /// Makes changes and cuts. The standby applies the cut, and decodes none of it yet.
+    fn change(&mut self, changes: Changes) {
+        self.step(0, &serde_json::to_vec(&changes).unwrap());
+        let (stages, state) = &mut self.primary;
+        self.memo = stages.cut(state).unwrap();
+        for chunk in state.cut(true) {
+            self.standby.1.apply(&chunk).unwrap();
+            self.standby.0.note_changes(&chunk);
+        }
+    }
+
+    fn follow(&mut self, has_time: bool) -> bool {
+        self.standby.0.follow(&self.memo, &self.standby.1, &|| has_time).unwrap()
+    }
+
+    /// The two change places. Returns how many values were decoded for that.
+    fn trade(&mut self) -> usize {
+        let before = DECODED.get();
+        assert!(self.follow(true));
+        std::mem::swap(&mut self.primary.1, &mut self.standby.1);
+        let mut heir = self.bench.unloaded_task(Pair::VERTEX, &self.memo, &mut self.primary.1).unwrap();
+        heir.use_mirror(std::mem::replace(&mut self.standby.0, self.primary.0.take_mirror().unwrap()));
+        while !heir.load_slice(&mut self.primary.1).unwrap() {}
+        self.primary.0 = heir;
+        DECODED.get() - before
+    }
+}
+
+#[test]
+fn a_takeover_decodes_only_the_broadcast_entries_that_the_standby_has_not() {
+    let mut pair = Pair::new();
+    pair.change((0..5000).map(|key| (key, Some(0))).collect());
+    assert!(!pair.follow(false), "it is done in slices");
+    assert!(pair.follow(true));
+    pair.change(vec![(7, Some(1)), (8, None), (5000, Some(2))]);
+    let output = pair.step(1, b"1");
+    // The last row's entry has moved into the gap.
+    assert_eq!(pair.trade(), 3);
+    assert_eq!(pair.step(1, b"1"), output);
+    assert_eq!(pair.trade(), 0, "the former primary keeps what it had");
+    assert_eq!(pair.step(1, b"1"), output);
+}
+
+/// The other pair's primary never changes. Both must also keep each entry in the same row, or the next cut would differ.
+#[test]
+fn broadcast_state_is_the_same_after_a_takeover_however_far_the_standby_had_decoded_it() {
+    let rows = |state: &mut State| {
+        let mut rows = BTreeSet::new();
+        let note = |key: &[u8], slot, value: &[u8]| {
+            rows.insert((key.to_vec(), slot, value.to_vec()));
+            Ok(())
+        };
+        state.scan::<tarn_state::Error>(note).map(|()| rows).unwrap()
+    };
+    let (mut pair, mut steady, mut random) = (Pair::new(), Pair::new(), fastrand::Rng::with_seed(0));
+    for round in 0..150 {
+        let (count, kept_percent) = ([1, 5, 900, 4000][random.usize(..4)], [0, 50, 100][random.usize(..3)]);
+        let change = |_| (random.u32(..700), (random.u8(..100) < kept_percent).then(|| random.usize(..1000)));
+        let changes = Changes::from_iter((0..count).map(change));
+        pair.change(changes.clone());
+        steady.change(changes);
+        (0..random.u8(..6)).for_each(|_| _ = pair.follow(false));
+        match random.u8(..12) {
+            0 => pair.standby.0 = pair.bench.mirror(Pair::VERTEX).unwrap(),
+            1..5 => _ = pair.trade(),
+            _ => {}
+        }
+        assert!(pair.step(1, b"1") == steady.step(1, b"1"), "the output differs in round {round}");
+        assert!(rows(&mut pair.primary.1) == rows(&mut steady.primary.1), "the rows differ in round {round}");
+    }
 }

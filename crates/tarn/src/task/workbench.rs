@@ -3,7 +3,7 @@
 use crate::Job;
 use std::sync::Arc;
 use tarn_protocol::VertexId;
-use tarn_runtime::program::{Failure, Fetched, Program, Stages, StepInput, StepOutput, TaskSetting};
+use tarn_runtime::program::{Failure, Fetched, Mirror, Program, Stages, StepInput, StepOutput, TaskSetting};
 use tarn_state::{Pool, State};
 
 /// Makes the tasks of a job.
@@ -40,6 +40,10 @@ impl Bench {
             TaskSetting { plan, instance: 0, vertex: VertexId(vertex), index: 0, runtime, wake: Arc::new(|| ()) };
         let mut stages = self.program.instantiate(setting);
         stages.restore(memo, state).map(|()| stages)
+    }
+
+    pub fn mirror(&self, vertex: usize) -> Option<Box<dyn Mirror>> {
+        self.program.mirror(VertexId(vertex))
     }
 
     pub fn frame(&self, value: &[u8]) -> Vec<u8> {

@@ -1,0 +1,61 @@
+//! The broadcast state of one task's stages, as its standby keeps it.
+
+use super::Memo;
+use crate::fault::blame;
+use crate::operators::broadcast::AnyReplica;
+use std::any::Any;
+use std::collections::BTreeMap;
+use tarn_runtime::program::{Failure, Mirror};
+use tarn_state::{State, changed_keys};
+
+/// By the stage's name.
+pub(crate) struct Replicas(BTreeMap<String, Box<dyn AnyReplica>>);
+
+impl Replicas {
+    /// `None` if there are none.
+    pub fn mirror_of(replicas: impl Iterator<Item = (String, Box<dyn AnyReplica>)>) -> Option<Box<dyn Mirror>> {
+        let replicas = BTreeMap::from_iter(replicas);
+        if replicas.is_empty() { None } else { Some(Box::new(Replicas(replicas))) }
+    }
+
+    pub fn of(mirror: Box<dyn Mirror>) -> BTreeMap<String, Box<dyn AnyReplica>> {
+        (mirror as Box<dyn Any>).downcast::<Replicas>().expect("a job is given back only its own mirrors").0
+    }
+}
+
+impl Mirror for Replicas {
+    fn note_changes(&mut self, chunk: &[u8]) {
+        for replica in self.0.values_mut().filter(|replica| replica.rows() > 0) {
+            changed_keys(chunk).for_each(|key| replica.note_changed(key));
+        }
+    }
+
+    fn follow(&mut self, memo: &[u8], state: &State, has_time: &dyn Fn() -> bool) -> Result<bool, Failure> {
+        for (stage, replica) in &mut self.0 {
+            let has_followed = blame(stage, || {
+                let Memo { slots, parts, .. } =
+                    if memo.is_empty() { Memo::default() } else { postcard::from_bytes(memo)? };
+                // It has no slot only before its first cut, and then has no entries either.
+                let (slot, part) = (slots.find(stage).unwrap_or_default(), parts.get(stage).map_or(&[][..], |it| it));
+                while !replica.follow_slice(slot, part, state)? {
+                    if !has_time() {
+                        return Ok(false);
+                    }
+                }
+                Ok(true)
+            })?;
+            if !has_followed {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn rows(&self) -> usize {
+        self.0.values().map(|replica| replica.rows()).sum()
+    }
+
+    fn into_garbage(self: Box<Self>) -> Box<dyn Iterator<Item = ()>> {
+        Box::new(Vec::from_iter(self.0.into_values().map(AnyReplica::into_garbage)).into_iter().flatten())
+    }
+}
