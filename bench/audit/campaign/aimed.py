@@ -122,15 +122,39 @@ class ElectionRound(SingleRound):
 
     MODE = "elections"
 
+    def etcd_leader(self):
+        answers = {it: call(self.stores.endpoint(it), "POST", "/v3/maintenance/status", {}, 10)[1] for it in self.stores.members}
+        return next((it for it, answer in answers.items() if answer["leader"] == answer["header"]["member_id"]), None)
+
     def choices(self):
-        job, stores = self.job, self.stores
-        answers = {it: call(stores.endpoint(it), "POST", "/v3/maintenance/status", {}, 10)[1] for it in stores.members}
-        member = next(it for it, answer in answers.items() if answer["leader"] == answer["header"]["member_id"])
+        job, stores, member = self.job, self.stores, wait_for(self.etcd_leader, 20)
         for name, hosts in ("a host", [self.draw.choice(self.hosts)]), ("the leader's host", [it.node for it in job.leader()]):
             pausing = between(lambda: stores.signal(member, signal.SIGSTOP), lambda: stores.signal(member, signal.SIGCONT))
             yield f"pause etcd's leader and kill {name}", (member, hosts), [pausing, job.down(job.on(hosts))]
             cutting = self.network.cut([member], [it for it in stores.members if it is not member])
             yield f"cut etcd's leader from the others and pause {name}", (member, hosts), [cutting, paused(job.on(hosts))]
+
+
+class TradeRound(ElectionRound):
+    """A paused worker returns, and etcd loses its leader at the first epoch after a lull, which mostly plans the trades."""
+
+    MODE = "trades"
+
+    def choices(self):
+        worker, member = self.draw.choice(self.job.workers()), wait_for(self.etcd_leader, 20)
+        url = wait_for(self.job.status, 20)["url"]
+        epoch = lambda: call(url, "GET", "/status")[1].get("epoch", 0)
+        def strike():
+            with paused([worker]):
+                time.sleep(3)
+            wait_for(lambda: len(self.job.status().get("workers", [])) == len(self.job.workers()), 10, 0.01)
+            for _ in range(20):
+                before, began = epoch(), time.time()
+                if not wait_for(lambda: epoch() > before, 8, 0.001) or time.time() - began > 0.4:
+                    break
+            self.stores.signal(member, signal.SIGSTOP)
+            self.tell(f"{member} is paused in epoch {epoch()}, after {self.job.status().get('handovers')} handovers")
+        yield "pause etcd's leader as a worker returns", (member, worker), [between(strike, lambda: self.stores.signal(member, signal.SIGCONT))]
 
 
 class EditedRound(LauncherRound):
@@ -153,4 +177,4 @@ class EditedRound(LauncherRound):
             super().storm()
 
 
-AIMED = {it.MODE: it for it in (DeposedRound, MendedRound, ReturnRound, ElectionRound, EditedRound)}
+AIMED = {it.MODE: it for it in (DeposedRound, MendedRound, ReturnRound, ElectionRound, TradeRound, EditedRound)}

@@ -2,6 +2,7 @@
 """Checks promises that a storm cannot, one after another, on one job under load. Then it judges all the output."""
 
 import itertools
+import json
 import os
 import random
 import re
@@ -113,6 +114,72 @@ def p16_junk():
     settle()
     if failures() != before or pids != [it.popen.pid for it in job.processes]:
         yield "junk disturbed the job"
+
+
+def p18_p21_p24_only_the_failed_move():
+    primaries = lambda: {(task["vertex"], task["index"]): (it["name"], task["incarnation"])
+                         for it in wait_for(job.status, 20)["workers"] for task in it["tasks"] if task["role"] == "primary"}
+    def stays_put():
+        before = primaries()
+        time.sleep(10)
+        return primaries() == before
+    for is_leader in True, False, True, False:
+        wait_for(stays_put, 120)
+        before, counts, victim = primaries(), failures(), job.leader()[0] if is_leader else random.choice(job.workers())
+        with job.down([victim]):
+            time.sleep(2)
+            wait_for(lambda: job.status().get("state") == "running", 60)
+            after = primaries()
+            moved = [task for task, place in before.items() if place[0] != victim.alias and after.get(task) != place]
+            if moved or failures()[1] != counts[1] or is_leader and failures() != counts:
+                yield f"when {victim} died, {moved} moved too, and takeovers and rollbacks went from {counts} to {failures()}"
+        settle()
+    wait_for(stays_put, 120)
+    shares = lambda: [[name for name, _ in primaries().values()].count(it.alias) for it in job.workers()]
+    if not wait_for(lambda: max(shares()) - min(shares()) <= 2, 120, 1):
+        yield f"the workers have {shares()} primaries"
+    tell(f"the workers have {shares()} primaries")
+
+
+def p34_true_time():
+    """A reading lies between the sending of its input and the reading of its output."""
+    links = [(json.loads(value), at) for seen in list(load.seen["links"].values()) for _, value, at in list(seen)]
+    spans = [(load.sent_at[it["thread"]["key"], it["thread"]["side"], it["thread"]["seq"]], it["knot"]["at_us"] / 1e6, at) for it, at in links if it["thread"]]
+    off = max(max(sent - reading, reading - at) for sent, reading, at in spans)
+    tell(f"{len(spans)} readings were at most {off:.3f} s outside their spans")
+    if off > 1:
+        yield f"a reading was {off:.1f} s off"
+
+
+def p41_silence():
+    if not job.command("stop")[0]:
+        yield "the job did not stop"
+    ends = lambda: {stream: load.read(stream) for stream in load.OUTPUTS}
+    before, pids = ends(), [it.popen.pid for it in job.processes]
+    time.sleep(5)
+    if pids != [it.popen.pid for it in job.processes]:
+        yield "processes that were started by hand did not stay up"
+    for victims in job.leader(), job.workers()[1:]:
+        with job.down(victims):
+            time.sleep(1)
+        time.sleep(8)
+    if ends() != before or wait_for(job.status, 20)["state"] != "stopped":
+        yield "the job went on after a stop, while one of its old workers was left"
+    restart(job.processes)
+
+
+def p49_partitions():
+    """librdkafka's `murmur2` is Java's partitioner."""
+    (consumer, _), places = load.consumer("links", "read_committed"), {}
+    wait_for(lambda: places.update((it.key(), it.partition()) for it in consumer.consume(5000, 1) if not it.error()) or len(places) > 200, 30)
+    consumer.close()
+    stores.make_topics(["probe"], 2)
+    producer, chosen = load.producer("probe", partitioner="murmur2"), {}
+    [producer.produce("probe", b"", key, on_delivery=lambda _, it, key=key: chosen.update({key: it.partition()})) for key in places]
+    producer.flush(30)
+    tell(f"{len(places)} keys were compared")
+    if places != chosen or len(places) < 100:
+        yield f"keys went to other partitions than a producer chose: {list(places.items() - chosen.items())[:3]!r:.200}"
 
 
 def p31_backlog():
@@ -257,8 +324,8 @@ def watch_statuses():
 statuses, breaches = [], []
 background(watch_statuses)
 settle()
-checks = [p12_leaving, p12_a_death_while_leaving, p14_strangers, p16_junk, p31_backlog, p23_returns, p32_growth, p33_partitions,
-          p39_a_lost_checkpoint, p43_refusal, p44_status]
+checks = [p12_leaving, p12_a_death_while_leaving, p14_strangers, p16_junk, p18_p21_p24_only_the_failed_move, p31_backlog, p23_returns,
+          p32_growth, p33_partitions, p39_a_lost_checkpoint, p41_silence, p43_refusal, p44_status, p34_true_time, p49_partitions]
 for check in checks:
     if re.search("|".join(sys.argv[1:]), check.__name__):
         found = [f"{check.__name__}: {it}" for it in check()]

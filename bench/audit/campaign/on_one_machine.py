@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks, against `tarn run`, the promises about stages that misbehave and about security. Needs the example `unruly`."""
+"""Checks, against `tarn run`, the promises about stages that misbehave, security and schema registries. Needs the example `unruly`."""
 
 import http.client
 import json
@@ -17,7 +17,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 import world
-from world import AWAY, BINARIES, HUB, background, call, sh, wait_for
+from world import AWAY, BINARIES, HUB, ROOT, SERVERS, background, call, sh, wait_for
 
 world.enter_sandbox()
 ADDRESS, UNRULY = "127.0.0.1:7070", BINARIES / "examples/unruly"
@@ -27,7 +27,7 @@ status = lambda headers={}: call(ADDRESS, "GET", "/status", timeout=5, headers=h
 @contextmanager
 def launched(program, *flags, headers={}, environment={}):
     with tempfile.TemporaryDirectory() as folder, open(f"{folder}/launcher.log", "w") as log:
-        command = [BINARIES / "tarn", "run", "--dir", f"{folder}/run", "--workers", "3", "--partitions", "1", *flags, "--", program]
+        command = [BINARIES / "tarn", "run", "--dir", f"{folder}/run", "--workers", "3", *["--partitions", "1"] * ("--kafka" not in flags), *flags, "--", program]
         launcher = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | environment)
         assert wait_for(lambda: status(headers).get("protected"), 90), Path(log.name).read_text()
         yield Path(folder)
@@ -87,6 +87,36 @@ def p36_unruly():
                 yield f"{order}: the error is {error}, and the output {read('out')}"
 
 
+def p30_registry():
+    """The example `fraud` reads Avro, and a batch query judges its rows. The registry is paused through a takeover and a rollback."""
+    with tempfile.TemporaryDirectory() as folder:
+        os.chmod(folder, 0o755)
+        servers = lambda words: sh(f"{ROOT}/scripts/servers {words} --dir {folder}")
+        [servers(f"start {it}") for it in ("kafka", "registry", "postgres")]
+        kafka, registry = "127.0.0.1:19092", "http://127.0.0.1:18081/apis/ccompat/v6"
+        script = lambda name, words: f"PYTHONPATH={SERVERS}/confluent {sys.executable} -B {ROOT}/examples/fraud/{name}.py {kafka} {registry} {words}"
+        compare = lambda: json.loads(sh(script("compare", "postgres://tarn:tarn-secret@127.0.0.1:15432/tarn"), check=False))
+        sh(script("generate", "setup") + "; " + script("generate", "pay 30 31"))
+        with launched(BINARIES / "fraud", "--kafka", kafka, "--silence", "2s", environment={"SCHEMA_REGISTRY_URL": registry}):
+            wait_for(lambda: sh(f"kcat -b {kafka} -t features -C -e -c 1", check=False), 120, 1)
+            paying = background(sh, script("generate", "pay 31 36 200"))
+            time.sleep(15)
+            servers("pause registry")
+            for victims in slice(1), slice(None):
+                [os.kill(it["pid"], signal.SIGKILL) for it in status()["workers"][victims]]
+                time.sleep(3)
+                wait_for(lambda: status().get("protected"), 90)
+            paying.join()
+            count = lambda: len(sh(f"kcat -b {kafka} -t features -C -e -f '%o\\n'").splitlines())
+            if not wait_for(lambda: count() > 11_900, 90, 2):
+                yield f"only {count()} of 12,000 rows came while the registry was away"
+            servers("resume registry")
+            print(f"    {(report := compare())}; takeovers and rollbacks: {status()['takeovers']}, {status()['rollbacks']}")
+            if report["missing"] or report["wrong"]:
+                yield f"the rows differ: {report}"
+        [servers(f"kill {it}") for it in ("kafka", "registry", "postgres")]
+
+
 def p50_security():
     with tempfile.TemporaryDirectory() as folder:
         for flag in "--http", "--listen":
@@ -140,7 +170,7 @@ def check_certificates(foreign):
 
 
 breaches = []
-for check in p11_hidden_clock, p50_security, p36_unruly:
+for check in p11_hidden_clock, p50_security, p36_unruly, p30_registry:
     if re.search("|".join(sys.argv[1:]), check.__name__):
         breaches += (found := list(check()))
         print(f"{check.__name__}: {found[:5] or 'held'}")

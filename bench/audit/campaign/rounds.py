@@ -10,12 +10,13 @@ import traceback
 from collections import Counter
 from contextlib import ExitStack
 
-from world import BINARIES, HUB, PYTHON_LOOM, Disk, background, call, wait_for
+from world import BINARIES, HUB, PYTHON_LOOM, PYTHON_MOTLEY, Disk, background, call, wait_for
 
 import check
 import faults
 from job import Cluster
 from load import KafkaLoad
+from motley import KafkaMotley
 from tables import Tables
 from tide import KafkaTide
 
@@ -51,7 +52,7 @@ def draw_settings(draw, options):
 def fix_settings(it, flags, options):
     for name, value in (setting.split("=") for setting in options.set):
         (it if name in it else flags)[name] = value.split(",") if name == "groups" else json.loads(value) if name in it and name not in ("sink", "job") else value
-    it["job"] = "loom" if it["python"] else it["job"]
+    it["job"] = "loom" if it["python"] and it["job"] == "tide" else it["job"]
     it["tables"] &= it["job"] == "loom" and not options.launcher and not it["python"]
 
 
@@ -77,6 +78,8 @@ class Round:
         program = lambda level: [BINARIES / it["job"], "--prefix", self.prefix, *(arguments if it["job"] == "loom" else ["--level", str(level)])]
         if it["python"]:
             program = lambda _: [*PYTHON_LOOM, "--prefix", self.prefix, "--oracle", f"{HUB}:7000"]
+        if it["python"] and it["job"] == "motley":
+            program = lambda _: [*PYTHON_MOTLEY, "--prefix", self.prefix]
         self.tables, self.lost, self.lasting, self.kinds, self.waits = None, [], ExitStack(), Counter(), []
         self.begin(it, flags, program, *surroundings)
         if it["job"] == "loom":
@@ -95,13 +98,13 @@ class Round:
         layout += [(node, "coordinator", 0) for node in seats]
         self.nodes = list(dict.fromkeys(self.hosts + seats))
         self.disks = {node: Disk(self.folder / node.name) for node in self.nodes}
-        clients = KafkaTide if it["job"] == "tide" else KafkaLoad
+        clients = {"loom": KafkaLoad, "tide": KafkaTide, "motley": KafkaMotley}[it["job"]]
         stores.make_topics([self.prefix + side for side in clients.INPUTS + clients.TABLES], it["partitions"])
         if it["outputs"]:
             stores.make_topics([self.prefix + stream for stream in clients.OUTPUTS], it["outputs"])
         self.tables = Tables(stores.postgres, self.prefix) if it["tables"] else None
         words = [word for name, value in flags.items() for word in (f"--{name}", str(value))]
-        words += ["--kafka-option", "replication.factor=3", "--kafka-option", f"sink={it['sink']}"]
+        words += ["--kafka-option", f"replication.factor={min(3, len(stores.brokers))}", "--kafka-option", f"sink={it['sink']}"]
         isolation = "read_committed" if it["sink"] == "transactional" or it["switches"] else "read_uncommitted"
         self.load = clients(stores.kafka, self.prefix, isolation, it["aborts"], self.seed, it["rate"], it["partitions"], it["large"])
         self.job = Cluster(self.folder, layout, program, words, it["parallelism"], it["fixed_ports"], self.tell, it["renames"], it["clocks"])
@@ -315,7 +318,7 @@ class Round:
         if self.breaches:
             (self.folder / "output.json").write_text(json.dumps({stream: {partition: [(offset, value[:2000].decode(), at) for offset, value, at in seen]
                                                      for partition, seen in partitions.items()} for stream, partitions in self.load.seen.items()}))
-        else:
+        elif not self.options.keep_logs:
             (self.folder / "diary").rename(f"{self.folder}.diary")
             shutil.rmtree(self.folder)
         return self.breaches

@@ -135,6 +135,14 @@ impl Outsider {
         producers.into_iter().find(|producer| producer.current_txn_start_offset >= 0)
     }
 
+    /// Has a lone broker abort this id's open transaction, as it would at its timeout, and waits for all the markers.
+    pub fn abort_transaction(&self, id: &str) {
+        let request = InitProducerIdRequest::default()
+            .with_transactional_id(Some(name(id).0.into()))
+            .with_transaction_timeout_ms(60_000);
+        await_that("the transaction has ended", || self.call(request.clone(), 4).error_code == 0);
+    }
+
     /// Commits that transaction in partition 0 alone, in the name of the coordinator that last wrote a marker there.
     pub fn write_commit_marker(&self, topic: &str, producer: &ProducerState) {
         let topic = WritableTxnMarkerTopic::default().with_name(name(topic)).with_partition_indexes(vec![0]);

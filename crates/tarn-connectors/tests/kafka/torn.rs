@@ -170,3 +170,33 @@ async fn transactions_are_refused_before_protocol_2_unless_they_are_trusted() {
         Job { options, ..Job::on(&servers.endpoints) }.claim().await;
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// audit-61: an inquest that finds no commit waits for a missing marker, even if Kafka has written all that it will.
+    /// It could stop the job for lost output instead, as it does when it finds a commit.
+    #[tokio::test]
+    #[should_panic(expected = "the sink waits for a marker that will never come")]
+    async fn a_sink_opens_or_stops_the_job_if_an_output_has_lost_the_end_of_an_aborted_transaction() {
+        let servers = Servers::start("kafka", &["--heap", "256m"]);
+        let (mut whole, mut cut) = (Sink::start(&servers).await, Sink::start(&servers).await);
+        eventually("frame 0 is out", async || cut.job.outsider.consume(&cut.topics[0], "%s").pop()).await;
+        let kept_bytes = servers.size_of_log(&cut.topics[0]);
+        for sink in [&mut whole, &mut cut] {
+            sink.tear(1..4, [false; 3]).await;
+        }
+        change_coordinator(&servers).await;
+        for sink in [&whole, &cut] {
+            sink.job.outsider.abort_transaction(&sink.job.own_topic("0"));
+        }
+        servers.cut_logs(&[(&cut.topics[0], kept_bytes)]);
+
+        assert_eq!(whole.reopen().await, position(1));
+        let is_waiting = eventually("Kafka answers", async || match cut.kafka.open(role(0, 2)).await {
+            Err(Error::Unavailable(text)) => text.contains("does not yet show how").then_some(true),
+            _ => Some(false),
+        });
+        assert!(!is_waiting.await, "the sink waits for a marker that will never come");
+    }
+}
