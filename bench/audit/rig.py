@@ -93,7 +93,7 @@ class Launcher(Job):
 
     def read_status(self):
         if self.process.poll() is not None:
-            raise Stuck("the launcher exited: " + Path(f"{self.folder}.log").read_text()[-400:])
+            raise Stuck("the launcher exited: " + Path(f"{self.folder}.log").read_text()[-1500:])
         try:
             return json.load(request(self.port, "GET", "/status"))
         except AWAY:

@@ -16,4 +16,4 @@ That counts as lost output only if the transaction committed somewhere. Otherwis
 First make sure that a partition which has lost nothing always gets a marker.
 
 **Test.** `torn::known_issues::a_sink_opens_or_stops_the_job_if_an_output_has_lost_the_end_of_an_aborted_transaction`, in `tarn-connectors/tests/kafka`, which is expected to fail.
-It has that one loss, and a second sink that loses nothing and opens. It showed the bug REPS times of REPS on crowded cores.
+It has that one loss, and a second sink that loses nothing and opens. It showed the bug 21 times of 21 on crowded cores.
