@@ -3,7 +3,7 @@
 **Open.** It breaks P37, by which the job stops and says what is missing, and P39, by which there is a way out. No output is wrong.
 
 **Showed.** In the campaign's seed 36006, with `--backups`. The job was killed, its output topics were put back from a backup, and it rightly failed. Then the newest topics were put back.
-Those lacked the markers with which Kafka had meanwhile aborted the open transactions. The job stayed `rolling-back` for the 120 s that the rig allows, with the warning
+Those were saved before Kafka had aborted the open transactions, and so had no markers for them. The job stayed `rolling-back` for the 120 s that the rig allows, with the warning
 "cannot fence a sink: partition 0 of topic ... does not yet show how a transaction ended".
 
 One loss is enough: a sink dies with a transaction open, its broker restarts and aborts that, and an output partition then loses its end before the sink has opened again.
