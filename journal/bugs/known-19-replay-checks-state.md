@@ -24,8 +24,14 @@ depend on that order differs, which no check of this step can know. If it does, 
 | Within a type that writes itself as another | Lists a hash set, by the same calls as a `transparent` queue (`a_set_that_is_written_as_a_list_is_not_held_to_its_order`) |
 
 Two ways to tell the last apart were considered. Reading the value again shows no other order if the set's hasher is fixed, though a replay's set, with another history, has one. And where a part lies
-[proves that it was made](operators-35-sets-in-converted-types.md), but what lies on the heap may be made or kept. Only a field that lies within the value itself, as under `rename`, could be proven kept, which was not built.
-The sample and `TestRun::with_faults` compare these orders. `known_issues::a_replay_that_keeps_a_list_of_the_jobs_own_type_in_another_order_is_stopped` is expected to fail.
+[proves that it was made](operators-35-sets-in-converted-types.md), but what lies on the heap may be made or kept.
+
+A field that lies within the value itself is surely kept. Counting the order of such fields was built, caught a struct under `rename`, and was taken out, since it failed a sound job. A `Cow` that owns a struct makes the
+calls of a renamed struct, with its fields in the same places. One that borrows it has them elsewhere, and is read back as one that owns it. So equal values had different checksums, and the
+job failed at its first value (`it_is_no_difference_whether_a_struct_is_shared_or_owned`). `Cow` could be told by its name, but not a job's own `untagged` enum of a struct and its box.
+Nor would the rule reach a renamed struct in a `Vec` or a `Box`, of which the hasher sees only a pointer. To go by the name in a derived `Deserialize` instead would extend the false alarm of operators-35 to renamed types.
+
+The sample and `TestRun::with_faults` compare these orders. In `known_issues`, `a_replay_that_keeps_a_list_of_the_jobs_own_type_in_another_order_is_stopped` and `so_is_one_that_keeps_another_order_in_a_renamed_struct` are expected to fail.
 
 **Test.** `replays::what_reaches_only_state_or_timers_stops_a_replay`, `so_does_another_order_within_a_value`, `a_set_that_is_written_as_a_list_is_not_held_to_its_order` and `the_order_of_hash_maps_and_sets_is_no_difference`; with real processes,
 `limits::a_replay_that_keeps_other_state_stops_the_job_and_fixed_code_resumes_it`. Every `TestRun` now compares these checksums at each crash.

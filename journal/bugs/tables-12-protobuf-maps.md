@@ -27,5 +27,8 @@ list so, is only output, and has a `Deserialize` that goes through a `HashMap`. 
 A second review found that the sorting [parted keys from their values](operators-36-keys-apart-from-values.md), and mended that. It also traced what `flatten` hands over: a `HashMap`, a `BTreeMap` and an
 `IndexMap` make the same calls with the same types, so whatever sorts the first would change the last.
 A third found that a sound record failed if its `Deserialize` had a counter, whose digits two copies happened to share. Now no copy may have other bytes (`copies::output_need_not_read_back_what_it_writes`).
-A fourth, by reading, found that a record's size counts its fixed fields too, and that sizes from 32 on are grouped by powers of two. So a record whose flattened map has one entry or none
-can use up the check of its size. A later one of that size, with fewer optional fields or in the same group, is not checked, and stops a replay as it did before the fix. That is open: the fixed fields cannot be told from the map's entries.
+A fourth, by reading, found that a record's size counts its fixed fields too, and that sizes from 32 on are grouped by powers of two. So a record whose flattened map had one entry or none
+could use up the check of its size. Serde names a field by a bare `str` and a map's key by a reference, so records with two such keys in a row now have checks of their own, which at most doubles the copies
+(`copies::a_record_whose_flattened_map_has_no_order_does_not_excuse_another_of_its_size`).
+A record with a flattened `BTreeMap` still uses up the check for a later one of its type and size that has a `HashMap` instead. Only copies of every record would find that
+(`known_issues::a_flattened_hash_map_is_found_after_a_flattened_ordered_map_of_its_size`, which is expected to fail).

@@ -32,11 +32,11 @@ impl<T: Serialize + DeserializeOwned + 'static> Readable for T {}
 #[derive(Default)]
 struct Known {
     /// A bit for each [size](size_class) of which a value was proven free of its orders.
-    proven: u64,
+    proven: u128,
     /// And for each of which more copies would show nothing.
-    closed: u64,
+    closed: u128,
     /// For each size, how many copies have shown nothing.
-    copies: BTreeMap<u64, usize>,
+    copies: BTreeMap<u128, usize>,
     is_stored_unsorted: bool,
 }
 
@@ -49,7 +49,7 @@ fn known<R>(kind: (TypeId, Doubt), work: impl FnOnce(&mut Known) -> R) -> R {
 #[inline(always)]
 pub(crate) fn repeatably<T: Readable, R>(value: &T, write: impl FnOnce() -> R) -> Result<R> {
     match noting(write) {
-        (written, Met { sorted: 0, flattened: 0 }) => Ok(written),
+        (written, Met { sorted: 0, flattened: 0, .. }) => Ok(written),
         (written, met) => check::<T>(value, met).map(|()| written),
     }
 }
@@ -117,7 +117,7 @@ struct Value<'a> {
 impl Value<'_> {
     /// A grave doubt is tried with every value, for as long as copies can prove it wrong. A slight one is tried
     /// until a size has had [`COPIES_MAX`] copies, which takes several values if they are large.
-    fn shows_order(&self, id: TypeId, size: u64, doubt: Doubt) -> bool {
+    fn shows_order(&self, id: TypeId, size: u128, doubt: Doubt) -> bool {
         let kind = (id, doubt);
         let (is_first, is_closed) = known(kind, |known| (known.proven & size == 0, known.closed & size != 0));
         if is_closed {
@@ -184,9 +184,10 @@ fn keep_unchanged(orders: &mut Orders, others: &Orders) {
     orders.retain(|set, order| others.get(set).is_none_or(|other| other == order));
 }
 
-/// One bit, for each small number of entries or else each power of two.
-fn size_class(met: Met) -> u64 {
+/// One bit, for each small number of entries or else each power of two. Values with a flattened map of several entries
+/// have bits of their own, so that one which has only fields does not use up their check.
+fn size_class(met: Met) -> u128 {
     let entries = met.sorted + met.flattened;
     let class = if entries < 32 { entries as u32 } else { (27 + entries.ilog2()).min(63) };
-    1 << class
+    1 << (class + 64 * u32::from(met.has_flattened_map))
 }

@@ -2,6 +2,7 @@
 
 use super::order::{is_hashed, is_heap};
 use serde::ser::{self, Serialize, Serializer};
+use std::any::type_name;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -48,9 +49,11 @@ pub(super) struct Met {
     pub sorted: usize,
     /// In maps of unknown length, which is what serde's `flatten` writes.
     pub flattened: usize,
+    /// Whether two of those in a row were a collection's, and not fields, which serde names by bare texts.
+    pub has_flattened_map: bool,
 }
 
-const NOTHING: Met = Met { sorted: 0, flattened: 0 };
+const NOTHING: Met = Met { sorted: 0, flattened: 0, has_flattened_map: false };
 
 thread_local!(static MET: Cell<Met> = const { Cell::new(NOTHING) });
 
@@ -165,7 +168,7 @@ impl<S: Serializer> Serializer for Sorting<S> {
 
     #[inline]
     fn serialize_map(self, length: Option<usize>) -> Result<Self::SerializeMap, S::Error> {
-        self.0.serialize_map(length).map(|map| Entries { map, is_flattened: length.is_none() })
+        self.0.serialize_map(length).map(|map| Entries { map, is_flattened: length.is_none(), was_entry: false })
     }
 
     #[inline]
@@ -224,6 +227,8 @@ impl<S: Serializer> Serializer for Sorting<S> {
 struct Entries<S> {
     map: S,
     is_flattened: bool,
+    /// Whether the last key was a collection's.
+    was_entry: bool,
 }
 
 impl<S: ser::SerializeMap> ser::SerializeMap for Entries<S> {
@@ -233,7 +238,10 @@ impl<S: ser::SerializeMap> ser::SerializeMap for Entries<S> {
     #[inline]
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), S::Error> {
         if self.is_flattened {
-            MET.set(Met { flattened: MET.get().flattened + 1, ..MET.get() });
+            let (met, is_entry) = (MET.get(), type_name::<T>() != "str");
+            let has_flattened_map = met.has_flattened_map || self.was_entry && is_entry;
+            MET.set(Met { flattened: met.flattened + 1, has_flattened_map, ..met });
+            self.was_entry = is_entry;
         }
         self.map.serialize_key(&Sorted(key))
     }

@@ -412,6 +412,30 @@ fn a_flattened_hash_map_fails_the_job_before_it_is_sent_and_not_at_a_takeover() 
     assert_runs_everywhere(flat::<BTreeMap<String, u8>>);
 }
 
+#[test]
+fn a_record_whose_flattened_map_has_no_order_does_not_excuse_another_of_its_size() {
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Sparse {
+        #[serde(flatten)]
+        fields: Option<Fields>,
+        #[serde(flatten)]
+        rest: HashMap<String, u8>,
+    }
+
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    struct Fields {
+        north: u8,
+        east: u8,
+        south: u8,
+        west: u8,
+    }
+
+    let sparse = |count| Sparse { fields: (count < 2).then(Fields::default), rest: flat(count).0.rest };
+    assert!(run_of(sparse, &[0, 1], output).is_ok());
+    assert_fails(run_of(sparse, &[4], output), ORDERS);
+    assert_fails(run_of(sparse, &[5], output), ORDERS);
+}
+
 thread_local!(static TABLES: Cell<usize> = const { Cell::new(0) });
 
 /// Gives one order to every table that is read but the `NTH`, as a random hasher may by bad luck.

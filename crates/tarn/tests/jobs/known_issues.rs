@@ -4,7 +4,7 @@ use crate::replays::replay_of;
 use crate::*;
 use serde::Deserialize;
 use serde::ser::SerializeMap;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use tarn::Job;
 use tarn::format::Json;
 
@@ -17,6 +17,20 @@ fn a_replay_that_keeps_a_list_of_the_jobs_own_type_in_another_order_is_stopped()
     struct Queue(Vec<u64>);
 
     let replay = replay_of(|hidden, kept: &mut Queue, _| kept.0 = vec![hidden, 1 - hidden]);
+    assert!(replay.is_err(), "the replay kept another order, and passed");
+}
+
+/// known-19: a struct that is written under another name makes the calls of a `Cow` that owns a struct of that name.
+#[test]
+#[should_panic(expected = "the replay kept another order")]
+fn so_is_one_that_keeps_another_order_in_a_renamed_struct() {
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    #[serde(rename = "queue")]
+    struct Queue {
+        waiting: Vec<u64>,
+    }
+
+    let replay = replay_of(|hidden, kept: &mut Queue, _| kept.waiting = vec![hidden, 1 - hidden]);
     assert!(replay.is_err(), "the replay kept another order, and passed");
 }
 
@@ -41,6 +55,34 @@ fn a_hash_map_that_is_written_entry_by_entry_can_cross_a_key_by() {
     labels.map("count", |labels, _| labels.0.len()).sink("out", Json);
     let Ok(mut run) = TestRun::new(job, 2) else { return };
     send(&mut run, "in", [HashMap::<u8, u8>::from_iter((0..50).map(|key| (key, 0)))]);
+    let Ok(()) = run.step() else { return };
+    assert!(run.crash().is_ok(), "the replay stopped the job");
+}
+
+/// tables-12: a `BTreeMap` makes the calls of a `HashMap`, so its record uses up the check of that size.
+#[test]
+#[should_panic(expected = "the replay stopped the job")]
+fn a_flattened_hash_map_is_found_after_a_flattened_ordered_map_of_its_size() {
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    struct Flat<M> {
+        #[serde(flatten)]
+        entries: M,
+    }
+    type Both = (Flat<BTreeMap<String, u8>>, Flat<HashMap<String, u8>>);
+
+    let make = |is_hashed: bool, _: &mut tarn::Context<_>| {
+        let (mut both, entries) = (Both::default(), (0..50).map(|key| (key.to_string(), 0)));
+        if is_hashed {
+            both.1.entries.extend(entries)
+        } else {
+            both.0.entries.extend(entries)
+        }
+        both
+    };
+    let job = Job::new("test");
+    job.source("read", "in", Json).map("make", make).sink("out", Json);
+    let mut run = TestRun::new(job, 1).unwrap();
+    send(&mut run, "in", [false, true]);
     let Ok(()) = run.step() else { return };
     assert!(run.crash().is_ok(), "the replay stopped the job");
 }

@@ -3,7 +3,9 @@
 use crate::{Outcome, send, take};
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BinaryHeap, HashMap, HashSet, VecDeque};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tarn::collections::{ListState, MapState, ValueState};
@@ -175,6 +177,26 @@ fn nor_is_one_that_is_copied_into_a_field_of_a_namesake() -> Outcome {
     replay_of(|_, kept: &mut (Tags<0>, Tags<1>, Tags<2>), _| {
         (kept.0.all, kept.1.all, kept.2.all) = ((0..50).collect(), (0..50).collect(), (0..50).collect());
     })
+}
+
+/// What is shared comes back as the value's own, and so its fields come to lie within that value.
+#[test]
+fn it_is_no_difference_whether_a_struct_is_shared_or_owned() -> Outcome {
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    struct Route {
+        stops: Vec<u64>,
+    }
+
+    #[derive(Clone, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Plan {
+        Own(Route),
+        Usual(Box<Route>),
+    }
+
+    static USUAL: LazyLock<Route> = LazyLock::new(|| Route { stops: vec![1, 2] });
+    replay_of(|_, kept: &mut Cow<'static, Route>, _| *kept = Cow::Borrowed(&USUAL))?;
+    replay_of(|_, kept: &mut SelfDescribing<Option<Plan>>, _| kept.0 = Some(Plan::Usual(USUAL.clone().into())))
 }
 
 #[test]
