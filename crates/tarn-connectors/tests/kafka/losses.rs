@@ -101,7 +101,7 @@ async fn commit(writer: &mut Box<dyn Writer>, number: u64, closes: bool) -> Resu
 }
 
 /// Does as a sink does that still has these frames.
-async fn write(kafka: &Kafka, frames: std::ops::Range<u64>, closes: bool) -> Box<dyn Writer> {
+pub async fn write(kafka: &Kafka, frames: std::ops::Range<u64>, closes: bool) -> Box<dyn Writer> {
     let attempt = async || {
         let (mut writer, at) = kafka.open(role(0, 1)).await?;
         assert!(at.count >= frames.start, "frame {} is needed again", at.count);

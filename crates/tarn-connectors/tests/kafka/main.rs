@@ -10,6 +10,7 @@ mod tokens;
 mod append;
 mod faults;
 mod input;
+mod late;
 mod losses;
 mod measure;
 mod output;

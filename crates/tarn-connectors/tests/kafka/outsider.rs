@@ -2,6 +2,7 @@
 
 use crate::servers::{run, script, unique};
 use bytes::Bytes;
+use kafka_protocol::messages::alter_replica_log_dirs_request::{AlterReplicaLogDir, AlterReplicaLogDirTopic};
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
@@ -12,6 +13,7 @@ use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use std::io::{Read, Seek, Write};
 use std::net::TcpStream;
+use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -120,6 +122,14 @@ impl Outsider {
         let topic = DeleteRecordsTopic::default().with_name(name(topic)).with_partitions(vec![partition]);
         let request = DeleteRecordsRequest::default().with_topics(vec![topic]).with_timeout_ms(30_000);
         assert_eq!(self.call(request, 2).topics[0].partitions[0].error_code, 0);
+    }
+
+    /// Has a lone broker begin to move partition 0 to another of its folders.
+    pub fn move_replica(&self, topic: &str, folder: &Path) {
+        let topic = AlterReplicaLogDirTopic::default().with_name(name(topic)).with_partitions(vec![0]);
+        let folder = AlterReplicaLogDir::default().with_path(folder.display().to_string().into());
+        let request = AlterReplicaLogDirsRequest::default().with_dirs(vec![folder.with_topics(vec![topic])]);
+        assert_eq!(self.call(request, 2).results[0].partitions[0].error_code, 0);
     }
 
     /// The number of the broker that coordinates a transactional id.

@@ -25,8 +25,9 @@ const RESPONSE_BYTES_MAX: usize = 256 << 20;
 pub trait Api: Request<Response: Send> + Sync + Any {
     const SPOKEN: RangeInclusive<i16>;
 
-    /// The highest of them that means what this very request is meant to.
-    fn version_max(&self) -> i16 {
+    /// The highest of them that means what this very request is meant to. Those of transaction protocol 2 may be used
+    /// in a transaction only once the cluster has enabled it.
+    fn version_max(&self, _has_protocol_2: bool) -> i16 {
         *Self::SPOKEN.end()
     }
 
@@ -68,7 +69,6 @@ spoken! {
     MetadataRequest: 10..=12,
     OffsetCommitRequest: 8..=9,
     OffsetFetchRequest: 7..=7,
-    ProduceRequest: 9..=12,
 }
 
 // Logging in is never throttled.
@@ -80,21 +80,39 @@ impl Api for SaslHandshakeRequest {
     const SPOKEN: RangeInclusive<i16> = 1..=1;
 }
 
+impl Api for ProduceRequest {
+    const SPOKEN: RangeInclusive<i16> = 9..=13;
+
+    /// Version 13 has topics' ids instead of their names. No transaction gives ids.
+    fn version_max(&self, has_protocol_2: bool) -> i16 {
+        match self.topic_data.iter().all(|topic| !topic.topic_id.is_nil()) {
+            true => 13,
+            false if has_protocol_2 => 12,
+            false => 11,
+        }
+    }
+
+    fn throttle_time_ms(response: &ProduceResponse) -> i32 {
+        response.throttle_time_ms
+    }
+}
+
 impl Api for EndTxnRequest {
     const SPOKEN: RangeInclusive<i16> = 3..=5;
 
     /// Only a fence aborts, and from version 5 on that would use up the epoch that it is meant to announce.
-    fn version_max(&self) -> i16 {
-        if self.committed { 5 } else { 3 }
+    fn version_max(&self, has_protocol_2: bool) -> i16 {
+        match self.committed {
+            true if has_protocol_2 => 5,
+            true => 4,
+            false => 3,
+        }
     }
 
     fn throttle_time_ms(response: &EndTxnResponse) -> i32 {
         response.throttle_time_ms
     }
 }
-
-/// The last versions of transaction protocol 1. Later ones may be used only once the cluster has enabled protocol 2.
-const TRANSACTION_PROTOCOL_1: [(i16, i16); 2] = [(ProduceRequest::KEY, 11), (EndTxnRequest::KEY, 4)];
 
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
@@ -107,6 +125,7 @@ pub struct Connection {
     correlation_id: i32,
     /// The broker's versions of each request, by its key.
     versions: HashMap<i16, RangeInclusive<i16>>,
+    has_protocol_2: bool,
     /// When the broker will want a new login.
     expires_at: Option<Instant>,
     muted_until: Option<Instant>,
@@ -130,6 +149,7 @@ impl Connection {
             client_id: options.client_id.clone().into(),
             correlation_id: 0,
             versions: HashMap::from([(ApiVersionsRequest::KEY, ApiVersionsRequest::SPOKEN)]),
+            has_protocol_2: false,
             expires_at: None,
             muted_until: None,
             is_transactional: options.is_transactional,
@@ -152,12 +172,8 @@ impl Connection {
         check(response.error_code, format_args!("list the versions that {} speaks", self.address))?;
         // Any broker may become a transaction's coordinator, also one that is upgraded while the job runs.
         self.vet_release(&response)?;
-        let has_protocol_2 = has_transaction_protocol_2(&response);
-        for api in response.api_keys {
-            let cap = TRANSACTION_PROTOCOL_1.iter().find(|(key, _)| *key == api.api_key && !has_protocol_2);
-            let highest = cap.map_or(api.max_version, |(_, cap)| api.max_version.min(*cap));
-            self.versions.insert(api.api_key, api.min_version..=highest);
-        }
+        self.has_protocol_2 = has_transaction_protocol_2(&response);
+        self.versions.extend(response.api_keys.iter().map(|api| (api.api_key, api.min_version..=api.max_version)));
         Ok(())
     }
 
@@ -195,7 +211,7 @@ impl Connection {
     }
 
     pub async fn send<R: Api>(&mut self, request: &R) -> Attempt<R::Response> {
-        let version = self.version::<R>()?.min(request.version_max());
+        let version = self.version::<R>()?.min(request.version_max(self.has_protocol_2));
         self.correlation_id = self.correlation_id.wrapping_add(1);
         let frame = self
             .encode(request, version)

@@ -2,11 +2,12 @@
 
 use super::failure::{Attempt, Attempts, Failure, check, only};
 use super::metadata::Broker;
-use super::{Client, Deadline, Partition};
+use super::{Client, Deadline, Partition, Topic};
 use crate::{Error, Result};
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::produce_response::TopicProduceResponse;
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -140,7 +141,9 @@ impl Client {
             PartitionProduceData::default().with_index(partition.index).with_records(Some((*batch).clone()))
         };
         let topic = |same: &[(&Partition, &Bytes)]| {
-            let topic = TopicProduceData::default().with_name(same[0].0.topic.name.clone());
+            // A topic that has been created again knows of no fence, so the broker is told which one is meant, if it can be.
+            let Topic { name, id } = same[0].0.topic.clone();
+            let topic = TopicProduceData::default().with_name(name).with_topic_id(id.unwrap_or_default());
             topic.with_partition_data(same.iter().map(data).collect())
         };
         let timeout = if batches.len() > 1 { SHARED_TIMEOUT } else { self.options.request_timeout };
@@ -148,7 +151,7 @@ impl Client {
             .with_transactional_id(None)
             .with_acks(-1)
             .with_timeout_ms(timeout.as_millis() as i32)
-            .with_topic_data(batches.chunk_by(|a, b| a.0.topic.name == b.0.topic.name).map(topic).collect());
+            .with_topic_data(batches.chunk_by(|a, b| a.0.topic == b.0.topic).map(topic).collect());
         self.send_by(broker, &request, deadline).await.map(Arc::new)
     }
 
@@ -159,7 +162,11 @@ impl Client {
         batch: &Bytes,
         count: i32,
     ) -> Attempt<Option<u64>> {
-        let topic = only(response.responses.iter().filter(|topic| topic.name == partition.topic.name))?;
+        let is_meant = |topic: &&TopicProduceResponse| match topic.topic_id.is_nil() {
+            true => topic.name == partition.topic.name,
+            false => Some(topic.topic_id) == partition.topic.id,
+        };
+        let topic = only(response.responses.iter().filter(is_meant))?;
         let result = only(topic.partition_responses.iter().filter(|result| result.index == partition.index))?;
         match ResponseError::try_from_code(result.error_code) {
             Some(ResponseError::DuplicateSequenceNumber) => return Ok(None),
