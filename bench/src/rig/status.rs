@@ -15,6 +15,8 @@ pub struct Status {
     pub error: Option<String>,
     pub warnings: Vec<String>,
     pub protected: bool,
+    /// Whether the leader has found nothing to move. Other engines do not say.
+    pub settled: Option<bool>,
     /// The hosts that are yet to get their primaries back.
     #[serde(default)]
     pub on_probation: Vec<String>,

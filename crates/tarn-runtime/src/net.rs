@@ -130,7 +130,7 @@ pub(crate) enum FromWorker {
         stage: String,
         offence: Offence,
     },
-    /// The same, but all that is known is the name of a thread for which no stage was waiting.
+    /// The same, but it is a thread that is to blame. If a `Lost` follows, that stage was asleep, perhaps waiting for it.
     LostToThread {
         thread: String,
         offence: Offence,

@@ -267,3 +267,22 @@ impl Drop for Account {
         self.pool.0.usages.lock().retain(|usage| !Arc::ptr_eq(usage, &self.usage));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What the cache holds may pass its capacity by a block or two, so only RocksDB's own word on that is exact.
+    #[test]
+    fn the_block_cache_has_exactly_its_share_of_the_budget() {
+        for (budget_bytes, expected_bytes) in [(100 << 10, 25 << 10), (200 << 20, 24 << 20), (1000 << 20, 80 << 20)] {
+            let (pool, dir) = (Pool::new(budget_bytes).unwrap(), tempfile::tempdir().unwrap());
+            let (mut options, mut tables) = (rocksdb::Options::default(), rocksdb::BlockBasedOptions::default());
+            tables.set_block_cache(pool.block_cache());
+            options.set_block_based_table_factory(&tables);
+            options.create_if_missing(true);
+            let database = rocksdb::DB::open(&options, dir.path()).unwrap();
+            assert_eq!(database.property_int_value("rocksdb.block-cache-capacity"), Ok(Some(expected_bytes)));
+        }
+    }
+}

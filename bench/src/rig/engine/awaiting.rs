@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 /// The leader evens out the load once an assignment has stood for this long, twice the default `silence`.
 const REBALANCING: Duration = Duration::from_secs(1);
-/// An assignment that has stood this long is taken to be settled. The leader plans only at its next sweep or cut, so
-/// after [`REBALANCING`] alone a fault could meet a handover, and be blamed for the tasks that it moves.
+/// An assignment is settled once it has stood this long, and the leader says that it has nothing to move. Otherwise a
+/// fault could meet a handover, and be blamed for the tasks that it moves.
 const SETTLING: Duration = REBALANCING.saturating_add(Duration::from_millis(500));
 
 impl Engine {
@@ -45,22 +45,27 @@ impl Engine {
 
     /// Waits until the job is well and its assignment has stopped changing, so that a worker's role is what it seems.
     pub fn await_settled(&self) -> Result<Status> {
-        self.await_lull(SETTLING, |status| status.on_probation.is_empty())
+        self.await_lull(SETTLING, |status| status.on_probation.is_empty(), |status| status.settled != Some(false))
     }
 
     /// The same, but primaries may be about to move, and a host may still be on probation, for up to half a minute.
     pub fn await_settled_for_now(&self) -> Result<Status> {
-        self.await_lull(REBALANCING, |_| true)
+        self.await_lull(REBALANCING, |_| true, |_| true)
     }
 
-    fn await_lull(&self, length: Duration, counts: impl Fn(&Status) -> bool) -> Result<Status> {
+    fn await_lull(
+        &self,
+        length: Duration,
+        counts: fn(&Status) -> bool,
+        may_end: fn(&Status) -> bool,
+    ) -> Result<Status> {
         let (mut epoch, mut since) = (None, Instant::now());
         self.await_status("the job to be well, with no more tasks to move", |status| {
             let is_copying = status.workers.iter().flat_map(|worker| &worker.tasks).any(|task| task.role == "joining");
             if epoch.replace(status.epoch) != Some(status.epoch) || is_copying || !counts(status) {
                 since = Instant::now();
             }
-            self.is_well(status) && since.elapsed() >= length
+            self.is_well(status) && since.elapsed() >= length && may_end(status)
         })
     }
 

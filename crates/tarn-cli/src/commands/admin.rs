@@ -1,15 +1,16 @@
 //! `tarn checkpoint`, `stop`, `upgrade`, `cancel`, `recover`, `drain` and `scale`. Each repeats one request until it is done, so it outlasts
 //! any failure that the job does.
 
-use crate::client::{Failure, Target, escape};
+use crate::client::{Client, Failure, Target, escape};
 use crate::run::Order;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use axum::http::{Method, StatusCode};
+use futures::FutureExt;
 use std::ffi::OsString;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
-use tarn_runtime::status::Answer;
+use tarn_runtime::status::{Answer, JobState};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// The same news is told again this often, to show that the command is alive.
@@ -67,7 +68,7 @@ pub enum Command {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Checkpoint(target) => see_through(&target, "/admin/checkpoint".into()).await,
-        Command::Stop(target) => see_through(&target, "/admin/stop".into()).await,
+        Command::Stop(target) => end(&target, "/admin/stop", JobState::Stopped).await,
         Command::Upgrade { parallelism: None, target, job, .. } if job.is_empty() => {
             see_through(&target, "/admin/upgrade".into()).await
         }
@@ -78,7 +79,7 @@ pub async fn run(command: Command) -> Result<()> {
             }
             see_through(&target, format!("/admin/launch/{}", Order { job, parallelism }.place(&dir)?)).await
         }
-        Command::Cancel(target) => see_through(&target, "/admin/cancel".into()).await,
+        Command::Cancel(target) => end(&target, "/admin/cancel", JobState::Cancelled).await,
         Command::Recover { yes, target } => recover(&target, yes).await,
         Command::Drain { worker, target } => see_through(&target, format!("/admin/drain/{}", escape(&worker))).await,
         Command::Scale { workers, target } => see_through(&target, format!("/admin/scale/{workers}")).await,
@@ -86,7 +87,7 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 async fn recover(target: &Target, has_consent: bool) -> Result<()> {
-    let proposal = repeat_until_done(target, "/admin/recover".into()).await?;
+    let proposal = repeat_until_done(target, "/admin/recover".into(), || None).await?;
     writeln!(io::stdout(), "{}\n", proposal.message)?;
     if !has_consent {
         write!(io::stderr(), "This cannot be undone. Type yes to go on: ")?;
@@ -97,23 +98,63 @@ async fn recover(target: &Target, has_consent: bool) -> Result<()> {
 }
 
 async fn see_through(target: &Target, path: String) -> Result<()> {
-    let answer = repeat_until_done(target, path).await?;
+    let answer = repeat_until_done(target, path, || None).await?;
     Ok(writeln!(io::stdout(), "{}", answer.message)?)
 }
 
-async fn repeat_until_done(target: &Target, mut path: String) -> Result<Answer> {
+/// `tarn run` exits with its job, perhaps before this has asked again. So it is first asked to leave word of the end.
+async fn end(target: &Target, path: &str, wanted: JobState) -> Result<()> {
+    let mut word = tokio::spawn(hear_of_end(target.client()?, format!("{}/end", target.url))).fuse();
+    let last_word = || match (&mut word).now_or_never()?.ok()?? {
+        JobState::Stopped => Some(Ok("the job has stopped")),
+        state if state == wanted => Some(Ok("the job is cancelled")),
+        _ => Some(Err(anyhow::anyhow!("the job was cancelled before it had stopped, so it has no stopping point"))),
+    };
+    let answer = repeat_until_done(target, path.into(), last_word).await?;
+    Ok(writeln!(io::stdout(), "{}", answer.message)?)
+}
+
+/// Gives nothing if the server is a coordinator, which has no such route, since it stays up.
+async fn hear_of_end(client: Client, url: String) -> Option<JobState> {
+    loop {
+        match client.get(&url).await {
+            Ok(body) => {
+                if let Ok(state) = axum::body::to_bytes(body, 1 << 10).await {
+                    return serde_json::from_slice(&state).ok();
+                }
+            }
+            Err(failure) if !may_pass(&failure, true) => return None,
+            Err(_) => {}
+        }
+        tokio::time::sleep(ASK_INTERVAL).await;
+    }
+}
+
+/// While nobody answers, `last_word` may know the outcome.
+async fn repeat_until_done(
+    target: &Target,
+    mut path: String,
+    mut last_word: impl FnMut() -> Option<Result<&'static str>>,
+) -> Result<Answer> {
     let (client, started) = (target.client()?, Instant::now());
-    let (mut answered_at, mut told, mut told_at) = (None, String::new(), started);
+    let (mut last_answer, mut failing_since, mut told, mut told_at) = (None, Some(started), String::new(), started);
     loop {
         let news = match client.ask_leader::<Answer>(Method::POST, &target.url, &path).await {
             Ok(answer) if answer.done => return Ok(answer),
             Ok(Answer { message, again, .. }) => {
-                (answered_at, path) = (Some(Instant::now()), again.unwrap_or(path));
+                (last_answer, failing_since, path) = (Some(message.clone()), None, again.unwrap_or(path));
                 message
             }
-            Err(failure) if may_pass(&failure, answered_at.is_some()) => {
-                if answered_at.unwrap_or(started).elapsed() >= LEADERLESS_PATIENCE {
-                    return Err(failure.into());
+            Err(failure) if may_pass(&failure, last_answer.is_some()) => {
+                if let Some(outcome) = last_word() {
+                    return outcome.map(|message| Answer { done: true, message: message.into(), again: None });
+                }
+                // It does not count from the last answer, since this command may itself have stalled after that.
+                if failing_since.get_or_insert_with(Instant::now).elapsed() >= LEADERLESS_PATIENCE {
+                    let Some(last) = last_answer else { return Err(failure.into()) };
+                    bail!(
+                        "{failure}. The request was accepted, and may have been carried out; the last news was: {last}"
+                    );
                 }
                 "waiting for a coordinator to lead".to_owned()
             }

@@ -11,6 +11,7 @@ pub use read::Place;
 
 use crate::client::Failure;
 use crate::run::{Deployment, Leader, Upgrades};
+use axum::body::Body;
 use axum::extract::State;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
@@ -24,7 +25,7 @@ use tarn_connectors::Error;
 use tarn_connectors::local::{Store, Stream};
 use tarn_runtime::program::Plan;
 use tarn_runtime::settings::Security;
-use tarn_runtime::status::Status;
+use tarn_runtime::status::{JobState, Status};
 use tokio::net::TcpListener;
 
 const ROUTES: &str = "there are the console at /, GET /status, /metrics and /streams, GET and POST /streams/NAME/messages, and POST /state and /admin/...";
@@ -32,6 +33,8 @@ const ROUTES: &str = "there are the console at /, GET /status, /metrics and /str
 /// What the API serves.
 pub struct Api {
     pub deployment: tokio::sync::watch::Receiver<Deployment>,
+    /// How the job has ended, once the launcher is going to exit for that.
+    pub end: tokio::sync::watch::Receiver<Option<JobState>>,
     pub store: Store,
     pub leader: Arc<Leader>,
     pub upgrades: Arc<Upgrades>,
@@ -46,6 +49,7 @@ pub struct Api {
 pub async fn serve(listener: TcpListener, api: Api, security: Security) -> Infallible {
     let router = Router::new()
         .route("/status", get(status))
+        .route("/end", get(end))
         .route("/streams", get(streams))
         .route("/streams/{name}/messages", get(read::messages).post(append::messages))
         .layer(Extension(Arc::<room::Room>::default()))
@@ -62,6 +66,13 @@ pub async fn serve(listener: TcpListener, api: Api, security: Security) -> Infal
 async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
     let refused_commits = api.kafka.is_none().then(|| api.store.refused_commits());
     Json(Status { refused_commits, kill_button: api.kill_button, ..api.leader.status().await })
+}
+
+/// The body comes only when the job has ended. It then waits in the caller's own socket, for however long that stalls.
+async fn end(State(api): State<Arc<Api>>) -> impl IntoResponse {
+    let mut end = api.end.clone();
+    let state = async move { anyhow::Ok(serde_json::to_vec(&*end.wait_for(Option::is_some).await?)?) };
+    ([(header::CONTENT_TYPE, "application/json")], Body::from_stream(futures::stream::once(state)))
 }
 
 #[derive(Serialize)]

@@ -147,7 +147,17 @@ impl Leader {
         let workers = self.members(Kind::Worker).into_iter().map(describe).collect();
         let warnings = self.spare_warnings.lock().clone();
         let (progress, task_progress) = Default::default();
-        Status { state, protected: false, workers, warnings, bottleneck: None, progress, task_progress, ..latest }
+        Status {
+            state,
+            protected: false,
+            settled: false,
+            workers,
+            warnings,
+            bottleneck: None,
+            progress,
+            task_progress,
+            ..latest
+        }
     }
 
     fn members(&self, kind: Kind) -> Vec<Member> {

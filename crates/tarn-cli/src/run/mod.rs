@@ -118,8 +118,10 @@ pub async fn run(options: Options) -> Result<()> {
         tokio::spawn(keep_expiring(store.clone(), retention, deployment.clone()));
     }
     let (upgrades, Settings { tolerate, kafka, .. }, kill_button) = (Arc::default(), settings, options.kill_button);
+    let (announcing, end) = watch::channel(None);
     let api = Api {
         deployment,
+        end,
         store,
         leader: leader.clone(),
         upgrades: Arc::clone(&upgrades),
@@ -132,16 +134,20 @@ pub async fn run(options: Options) -> Result<()> {
     let farewell = tokio::select! {
         _ = interrupt.recv() => Ok(RESUMABLE),
         _ = terminate.recv() => Ok(RESUMABLE),
-        farewell = look_after(&mut running, &upgrades) => farewell,
+        farewell = look_after(&mut running, &upgrades, &announcing) => farewell,
     };
     running.supervisor.stop().await;
     farewell.map(say)
 }
 
 /// Returns when the job has ended. A stop that is part of an upgrade is no end, so meanwhile nobody looks for one.
-async fn look_after(running: &mut Running<'_>, upgrades: &Upgrades) -> Result<&'static str> {
+async fn look_after(
+    running: &mut Running<'_>,
+    upgrades: &Upgrades,
+    end: &watch::Sender<Option<JobState>>,
+) -> Result<&'static str> {
     let leader = running.leader.clone();
-    let mut ending = std::pin::pin!(see_to_the_end(&leader, running.deployment.subscribe()));
+    let mut ending = std::pin::pin!(see_to_the_end(&leader, running.deployment.subscribe(), end));
     loop {
         tokio::select! {
             farewell = &mut ending => return Ok(farewell),
@@ -163,8 +169,13 @@ async fn keep_expiring(store: Store, retention: Retention, deployment: watch::Re
     }
 }
 
-async fn see_to_the_end(leader: &Leader, deployment: watch::Receiver<Deployment>) -> &'static str {
+async fn see_to_the_end(
+    leader: &Leader,
+    deployment: watch::Receiver<Deployment>,
+    end: &watch::Sender<Option<JobState>>,
+) -> &'static str {
     let state = narrator::follow(leader, |state| deployment.borrow().ending.note(state)).await;
+    end.send_replace(Some(state));
     let ending = deployment.borrow().ending.clone();
     let _ = tokio::time::timeout(CALLER_PATIENCE, ending.told()).await;
     tokio::time::sleep(LINGER).await;

@@ -1,5 +1,6 @@
 //! Floods of connections that say nothing, or only half of something.
 
+use crate::stalls::Stalls;
 use crate::*;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::collections::BTreeSet;
@@ -135,16 +136,36 @@ async fn six_hundred_processes_that_dial_at_once_get_in_during_a_flood_from_anot
     };
     let (transport, first_began) = (Transport::mutual_tls(&dir.path().join("certs")).unwrap(), Instant::now());
     loop {
-        let (began, mut peers) = (Instant::now(), Vec::new());
+        let (stalls, busy_before, mut peers) = (Stalls::of(&launcher), time_busy(), Vec::new());
         for host in 10..70 {
-            peers.extend(dial(host, 10).await);
+            let dialled_at = Instant::now();
+            peers.extend(dial(host, 10).await.into_iter().map(|peer| (dialled_at, peer)));
         }
         let _strangers = dial(2, 1500).await;
-        let greeted = futures::future::try_join_all(peers.into_iter().map(|peer| transport.as_client(peer))).await;
-        let Err(error) = greeted else { return };
-        // A round shows nothing if this thread was so slow that the first peer has rightly been hung up on.
-        assert!(began.elapsed() >= HANDSHAKE_TIMEOUT && first_began.elapsed() < Duration::from_secs(120), "{error}");
+        let greet = async |(dialled_at, peer): (Instant, _)| {
+            transport.as_client(peer).await.map_err(|error| (dialled_at.elapsed(), error))
+        };
+        let greeted = futures::future::join_all(peers.into_iter().map(greet)).await;
+        let Some((age, error)) = greeted.into_iter().filter_map(Result::err).min_by_key(|(age, _)| *age) else {
+            return;
+        };
+        // A round shows nothing only if each peer that failed had run out of time, which this thread or the machine took.
+        assert!(age >= HANDSHAKE_TIMEOUT, "after {age:?}: {error}");
+        let busy = time_busy() - busy_before;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let taken = busy + stalls.total();
+        assert!(
+            taken >= HANDSHAKE_TIMEOUT / 2,
+            "the server kept a peer waiting, and only {taken:?} were lost: {error}"
+        );
+        assert!(first_began.elapsed() < Duration::from_secs(120), "{error}");
     }
+}
+
+/// How long this thread has ever run, or waited for a core.
+fn time_busy() -> Duration {
+    let stat = fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    stat.split(' ').take(2).map(|nanos| Duration::from_nanos(nanos.parse().unwrap())).sum()
 }
 
 /// A worker that has no coordinator, and the address of its HTTP. It ends when its standard input is dropped.

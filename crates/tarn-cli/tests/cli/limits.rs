@@ -1,6 +1,7 @@
 //! Input and stages that would stop a job, or hold it up for ever. Each must work, or be named and have a way out.
 
 use crate::servers::{Broker, run, script};
+use crate::stalls::{NEW_LEADER, Stalls, alarms};
 use crate::*;
 use serde_json::json;
 use std::fs;
@@ -10,6 +11,8 @@ use std::ops::Range;
 const SHORT_SILENCE: &str = "--workers 3 --silence 100ms";
 /// For a job that any takeover would fail, or whose takeovers are counted. A busy machine causes none.
 pub const NO_FALSE_ALARM: &str = "--silence 10s";
+/// As [`eventually`] has it, but the machine's stalls do not count.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 pub fn start(dir: &TempDir, flags: &str, arguments: &str) -> Launcher {
     Launcher::start_as(dir, &mut tarn_run_job(dir.path(), flags, &example("unruly"), arguments))
@@ -53,13 +56,21 @@ fn await_failure(launcher: &Launcher, words: &[&str]) {
     assert!(words.iter().all(|words| error.as_str().unwrap().contains(words)), "{error}");
 }
 
-/// The limit is on deaths and not on time, since a busy machine slows each watchdog, and may replace the leader, who
-/// alone remembers the deaths so far.
+/// A busy machine slows each watchdog, so its stalls do not count. One that replaces the leader begins the wait anew,
+/// since the leader alone remembers the deaths so far.
 fn await_failure_through_deaths(dir: &TempDir, launcher: &Launcher, deaths_max: usize) {
     let said = || fs::read_to_string(dir.path().join("said")).unwrap();
     let has_failed = || launcher.status()["state"] == "failed";
+    let stalls = Stalls::of(launcher);
     for count in 1..=deaths_max {
-        let is_due = || said().matches(") died (").count() >= count || has_failed();
+        let is_due = || {
+            let deposed = alarms(dir).iter().filter(|it| it.line.contains(NEW_LEADER) && stalls.explain(it)).count();
+            let has_failed = has_failed();
+            if !has_failed {
+                stalls.assert_within(PATIENCE * (1 + deposed as u32), "the job has not failed");
+            }
+            has_failed || said().matches(") died (").count() >= count
+        };
         eventually(&format!("{count} workers have died, or the job has failed"), || is_due().then_some(()));
     }
     assert!(has_failed(), "it has cost {deaths_max} workers, and goes on: {}", said());
@@ -169,14 +180,15 @@ fn assert_each_number_once(count: usize, reader: &mut Command, before: &str) {
 fn multiply_on_the_embedded_log(arguments: &str) {
     let dir = TempDir::new().unwrap();
     let launcher = start(&dir, "--workers 3", arguments);
-    // How long so much takes depends on the machine, so only output that stands still is given up on.
+    // Output may not stand still for a minute, nor take longer than that in all, less the machine's stalls.
     let await_output = |launcher: &Launcher, count: u64| {
-        let mut committed = 0;
+        let (mut committed, stalls) = (0, Stalls::of(launcher));
         while committed < count {
             committed = eventually(&format!("more than {committed} of {count} messages are committed"), || {
                 assert_eq!(launcher.status()["error"], Value::Null);
                 Some(long_cuts::count(launcher)).filter(|now| *now > committed)
             });
+            stalls.assert_within(PATIENCE, &format!("{committed} of {count} messages are committed"));
         }
     };
     send(&launcher, "multiply widely", 8_000_000..8_000_001);
@@ -288,6 +300,13 @@ fn and_a_service_that_does() {
 #[test]
 fn and_a_stage_that_waits_for_a_thread_that_does() {
     fails_by_name_and_resumes_once_fixed("stray in a pool", "--workers 2", "bad pointer");
+}
+
+#[test]
+fn a_stage_that_only_sleeps_while_a_thread_crashes_is_not_said_to_have_crashed() {
+    let words =
+        ["its thread \"bystander\" crashed", "while stage \"obey\" was asleep", "may have nothing to do with it"];
+    fails_and_resumes_once_fixed("sleep beside a stray", "--workers 2", "", &words);
 }
 
 #[test]

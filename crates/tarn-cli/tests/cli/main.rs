@@ -30,6 +30,7 @@ mod security;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;
 mod sinks;
+mod stalls;
 mod strikes;
 mod tables;
 #[path = "../../../tarn-connectors/tests/servers/tokens.rs"]

@@ -127,6 +127,59 @@ fn one_that_never_asks_again_does_not_keep_the_launcher_for_ever() {
     assert!(eventually("the launcher has ended", || launcher.child.try_wait().unwrap()).success());
 }
 
+/// A `tarn stop` that has been told to ask again, of a job that cannot stop until a file named `release` is in `dir`.
+fn stop_that_is_held_up(dir: &TempDir) -> (Launcher, ByHand) {
+    let launcher = limits::start(dir, NO_FALSE_ALARM, "");
+    limits::send(&launcher, &format!("knock and dawdle until {}/release", dir.path().display()), 0..1);
+    eventually("the stage is held", || dir.path().join("knock").exists().then_some(()));
+    let said = File::create(dir.path().join("caller")).unwrap();
+    let caller = ByHand(launcher.tarn("stop").stdout(said.try_clone().unwrap()).stderr(said).spawn().unwrap());
+    // By its first reminder it has long since made all its requests.
+    let said = || fs::read_to_string(dir.path().join("caller")).unwrap();
+    eventually("it has been told twice", || (said().matches("in flight").count() >= 2).then_some(()));
+    (launcher, caller)
+}
+
+/// The caller is paused while `meanwhile` ends the job, and until the launcher has exited.
+fn assert_late_caller_hears(meanwhile: fn(&TempDir, Launcher), code: i32, words: &str) {
+    let dir = TempDir::new().unwrap();
+    let (launcher, mut caller) = stop_that_is_held_up(&dir);
+    signal(caller.0.id(), Signal::STOP);
+    wait_for_text(Path::new(&format!("/proc/{}/stat", caller.0.id())), ") T ");
+    meanwhile(&dir, launcher);
+    signal(caller.0.id(), Signal::CONT);
+    let (exit, said) = (caller.await_exit(), fs::read_to_string(dir.path().join("caller")).unwrap());
+    assert!(exit == Some(code) && said.contains(words), "{exit:?}: {said}");
+}
+
+#[test]
+fn a_caller_that_stalls_until_the_launcher_has_gone_hears_that_the_job_has_stopped() {
+    let wait = |dir: &TempDir, mut launcher: Launcher| {
+        fs::write(dir.path().join("release"), "").unwrap();
+        assert!(eventually("the launcher has ended", || launcher.child.try_wait().unwrap()).success());
+    };
+    assert_late_caller_hears(wait, 0, "the job has stopped");
+}
+
+#[test]
+fn so_does_the_slower_of_two_callers() {
+    let stop = |dir: &TempDir, launcher: Launcher| {
+        fs::write(dir.path().join("release"), "").unwrap();
+        launcher.end("stop");
+    };
+    assert_late_caller_hears(stop, 0, "the job has stopped");
+}
+
+#[test]
+fn a_late_caller_does_not_take_a_cancel_for_its_stop() {
+    assert_late_caller_hears(|_, launcher| launcher.end("cancel"), 1, "no stopping point");
+}
+
+#[test]
+fn nor_a_launcher_that_was_killed() {
+    assert_late_caller_hears(|_, launcher| drop(launcher), 1, "may have been carried out");
+}
+
 #[test]
 fn an_upgrade_is_refused_while_the_launcher_waits_for_that_caller() {
     let dir = TempDir::new().unwrap();

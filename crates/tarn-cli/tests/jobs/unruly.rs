@@ -58,6 +58,10 @@ fn obey(order: &str, number: u64) -> impl Iterator<Item = (u64, String)> + use<>
         #[expect(unsafe_code)]
         "stray" => unsafe { black_box(std::ptr::dangling_mut::<u8>()).write_volatile(1) },
         "stray in a pool" => _ = stray_apart("pool").join(),
+        "sleep beside a stray" => {
+            let _unawaited = stray_apart("bystander");
+            std::thread::sleep(Duration::MAX)
+        }
         // As the kernel would, for its memory.
         "vanish" => kill_process(getpid(), Signal::KILL).unwrap(),
         "stall one process" if std::process::id() == number as u32 => std::thread::sleep(Duration::MAX),
@@ -67,6 +71,10 @@ fn obey(order: &str, number: u64) -> impl Iterator<Item = (u64, String)> + use<>
         "hash" => text = format!("{:?}", (0..20).collect::<HashSet<u8>>()),
         _ if let Some(thread) = order.strip_prefix("stray as ") => _ = stray_apart(thread).join(),
         _ if let Some(path) = order.strip_prefix("dawdle until ") => dawdle(number, Path::new(path)),
+        _ if let Some(path) = order.strip_prefix("knock and dawdle until ") => {
+            std::fs::write(Path::new(path).with_file_name("knock"), "").unwrap();
+            dawdle(number, Path::new(path))
+        }
         _ => {}
     }
     numbers.map(move |number| (number, text.clone()))

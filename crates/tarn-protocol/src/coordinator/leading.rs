@@ -137,7 +137,8 @@ impl Coordinator {
         changed |= drain::note(&mut next, &self.contacts, epoch);
         changed |= drain::advance(&mut next, &self.topology, &self.efforts, tolerate, cut);
         let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
-        if !changed && is_protected && self.record.is_protected(tolerate) && quiet >= silence * 2 {
+        let may_balance = !changed && is_protected && self.record.is_protected(tolerate) && quiet >= silence * 2;
+        if may_balance {
             self.displaced.forget_expired(now);
             let is_steady = quiet >= silence * STEADY_SILENCES;
             changed = balance::plan(&mut next, &self.topology, &self.efforts, &self.displaced, is_steady);
@@ -146,6 +147,9 @@ impl Coordinator {
         if changed || next.members.len() >= workers || quiet >= silence {
             changed |= standbys::fill(&mut next, &self.topology, &self.efforts, tolerate);
         }
+        let is_moving = !next.leaving.is_empty() || next.tasks.iter().any(|task| task.moving.is_some());
+        let is_put_off = !self.efforts.on_probation.is_empty();
+        self.settled_in = (may_balance && !changed && !is_moving && !is_put_off).then_some(epoch);
         changed.then_some(next)
     }
 

@@ -9,9 +9,12 @@ use crate::net::{Ban, Offence};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tarn_protocol::coordinator::Coordinator;
+use tarn_protocol::{Member, WorkerId};
 
 /// How long a first offence is held against a stage.
 const MEMORY: Duration = Duration::from_secs(600);
+/// Each is needed only for the moment in which its worker may go on to name a stage.
+const CRASHES_KEPT: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Culprits {
@@ -19,13 +22,22 @@ pub(super) struct Culprits {
     suspects: BTreeMap<String, (Instant, String)>,
     /// The same for the last thread to end a worker.
     thread: Option<(Instant, String)>,
+    /// The names of the threads that have ended workers.
+    crashed: BTreeMap<WorkerId, String>,
     relapses: Relapses,
     ban: Option<Ban>,
 }
 
 impl Culprits {
-    pub fn note(&mut self, worker: &str, stage: String, offence: Offence) {
-        let warning = format!("{worker} was lost because stage \"{stage}\" {offence}; if that recurs, the job fails");
+    pub fn note(&mut self, Member { id, name: worker, .. }: &Member, stage: String, offence: Offence) {
+        let thread = self.crashed.remove(id);
+        let cause = match &thread {
+            Some(thread) => format!("its thread \"{thread}\" {offence}, while stage \"{stage}\" was asleep"),
+            None => format!("stage \"{stage}\" {offence}"),
+        };
+        // This warning says all that the thread's own did.
+        self.thread.take_if(|_| thread.is_some());
+        let warning = format!("{worker} was lost because {cause}; if that recurs, the job fails");
         tracing::warn!("{warning}");
         let earlier = self.suspects.insert(stage.clone(), (Instant::now(), warning));
         if earlier.is_some_and(|(at, _)| at.elapsed() < MEMORY) {
@@ -34,18 +46,28 @@ impl Culprits {
                 Offence::Blocked(_) => "Have it await its answers, or call what blocks through spawn_blocking",
                 Offence::Aborted | Offence::Crashed => "Fix its code; those workers' logs have their last words",
             };
-            let reason = format!("stage \"{stage}\" has cost the job two workers: it {offence}. {remedy}");
+            let reason = match thread {
+                Some(_) => format!(
+                    "the job has lost two workers, the last because {cause}. The stage may have been waiting for that \
+                     thread, or may have nothing to do with it. Fix the code that the thread runs"
+                ),
+                None => format!("stage \"{stage}\" has cost the job two workers: it {offence}. {remedy}"),
+            };
             self.ban.get_or_insert(Ban { stage: Some(stage), reason });
         }
     }
 
     /// Nothing is banned, since the thread need not be the job's and its crash need not recur.
-    pub fn note_thread(&mut self, worker: &str, thread: &str, offence: Offence) {
+    pub fn note_thread(&mut self, Member { id, name: worker, .. }: &Member, thread: String, offence: Offence) {
         let warning = format!(
             "{worker} was lost because its thread \"{thread}\" {offence}; look at the libraries and services that the job calls"
         );
         tracing::warn!("{warning}");
         self.thread = Some((Instant::now(), warning));
+        if self.crashed.len() >= CRASHES_KEPT {
+            self.crashed.clear();
+        }
+        self.crashed.insert(*id, thread);
     }
 
     /// Bans every stage if workers keep dying though none has named one.

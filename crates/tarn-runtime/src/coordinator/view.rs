@@ -36,6 +36,7 @@ impl Desk {
         let outline = Status {
             state,
             protected: is_known_to_run && record.is_protected(self.process.job.settings.tolerate as usize),
+            settled: state == JobState::Running && self.coordinator.is_settled(),
             error: explain_failure(progress),
             waivers: assignment.waivers.iter().map(WaiverStatus::from).collect(),
             warnings: self.warnings(),

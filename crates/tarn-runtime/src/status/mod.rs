@@ -43,6 +43,8 @@ pub struct Status {
     pub protected: bool,
     /// How many standbys that is.
     pub tolerate: u32,
+    /// Whether it runs, and the leader has looked for tasks to move in this epoch and found none.
+    pub settled: bool,
     /// How often standbys have taken over from a failure.
     pub takeovers: u64,
     /// How often the whole job has gone back to a checkpoint.

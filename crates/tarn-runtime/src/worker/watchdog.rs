@@ -72,7 +72,10 @@ pub(super) fn start(process: Arc<Process>, news: Sender<FromWorker>) -> Result<(
 
 fn report(culprit: Culprit, offence: Offence, event_loop: Pid, news: &Sender<FromWorker>) {
     let culprit = match culprit {
-        Culprit::Thread(thread) => stage_behind(thread, event_loop).map_or(culprit, Culprit::Stage),
+        // Any stage may be waiting for the interpreter's lock, so only the service's own is named.
+        Culprit::Thread(thread) if StageMarker::server(ServiceThread::Interpreter) == Some(thread) => {
+            StageMarker::serving(ServiceThread::Interpreter).and_then(|it| it.name()).map_or(culprit, Culprit::Stage)
+        }
         stage => stage,
     };
     match culprit {
@@ -80,10 +83,18 @@ fn report(culprit: Culprit, offence: Offence, event_loop: Pid, news: &Sender<Fro
             let _ = news.send(FromWorker::Lost { stage: stage.clone(), offence });
             tracing::error!("stage \"{stage}\" {offence}");
         }
-        Culprit::Thread(thread) => {
-            let thread = name_of(thread);
+        Culprit::Thread(id) => {
+            let thread = name_of(id);
             let _ = news.send(FromWorker::LostToThread { thread: thread.clone(), offence });
-            tracing::error!("thread \"{thread}\" {offence}");
+            let is_own = OWN_THREADS.iter().any(|own| thread.starts_with(own));
+            let is_interpreter = StageMarker::server(ServiceThread::Interpreter) == Some(id);
+            match if is_own || is_interpreter { None } else { waiting_stage(event_loop) } {
+                Some(stage) => {
+                    let _ = news.send(FromWorker::Lost { stage: stage.clone(), offence });
+                    tracing::error!("thread \"{thread}\" {offence}, while stage \"{stage}\" was asleep");
+                }
+                None => tracing::error!("thread \"{thread}\" {offence}"),
+            }
         }
     }
 }
@@ -93,17 +104,8 @@ fn name_of(thread: Pid) -> String {
     name.unwrap_or_default().trim_end().to_owned()
 }
 
-/// The stage whose work a thread was doing when it crashed, if any was.
-fn stage_behind(thread: Pid, event_loop: Pid) -> Option<String> {
-    // Any stage may be waiting for the interpreter's lock.
-    if StageMarker::server(ServiceThread::Interpreter) == Some(thread) {
-        return StageMarker::serving(ServiceThread::Interpreter)?.name();
-    }
-    let name = name_of(thread);
-    if OWN_THREADS.iter().any(|own| name.starts_with(own)) { None } else { waiting_stage(event_loop) }
-}
-
-/// The stage that goes to sleep and stays so, as one does that has handed work to a thread which has crashed.
+/// The stage that goes to sleep and stays so, as one does that has handed work to a thread which has crashed. So does
+/// one that only sleeps, and nothing tells the two apart.
 fn waiting_stage(event_loop: Pid) -> Option<String> {
     let look = || {
         sleep(WAITER_LOOK_INTERVAL);

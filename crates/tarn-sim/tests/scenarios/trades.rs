@@ -98,3 +98,22 @@ fn nor_does_a_control_store_that_is_slow_for_all_during_a_trade() {
         sim.finish();
     }
 }
+
+#[test]
+fn a_leader_says_that_the_job_is_settled_only_once_it_has_nothing_more_to_move() {
+    for (tolerate, workers) in [(1, 2), (1, 3), (1, 5), (2, 5)] {
+        let mut sim = Sim::protected(packed(&[4, 4], tolerate, workers));
+        // The later failures put the host on probation.
+        for _ in 0..3 {
+            sim.run_until(Sim::is_settled);
+            let (worker, epoch) = (sim.primary(SOURCE), sim.record().assignment.epoch);
+            sim.run_for_millis(10_000);
+            assert_eq!((sim.record().assignment.epoch, sim.is_settled()), (epoch, true));
+            sim.crash(worker);
+            sim.restart(worker);
+            sim.run_until(|sim| sim.record().assignment.epoch > epoch && !sim.is_settled());
+            sim.run_until(|sim| sim.record().assignment.members.len() == workers);
+        }
+        sim.finish();
+    }
+}
