@@ -10,52 +10,69 @@ import re
 import tempfile
 import threading
 import time
+from collections.abc import Iterator
 from datetime import datetime
 from pathlib import Path
+from typing import NamedTuple
 
 LOOK_INTERVAL_S = 0.1
 # A look takes some time on any machine.
-NOISE_S = 0.02
+NOISE_S = 0.01
 # No shorter stall explains an alarm. To be evicted as slow, a worker must lose more than this between two looks.
 ALARMING_S = 0.05
-# How far from an alarm its stall may be. The kernel books a wait only when it is over.
+# How far from an alarm its stall may be.
 NEAR_S = 2
 ALARM = re.compile(
-    r"^(\S+) .*(evicted in epoch .*(went silent|stopped hearing|stopped answering|too slow)|leading from epoch (?!1$)).*",
+    r"^(\S+) .*(evicted in epoch .*(went silent|stopped (hearing|answering)|too slow)|leading from epoch (?!1$)).*",
     re.MULTILINE,
 )
 
 
+class Stall(NamedTuple):
+    """What one look has found. It is as long as the waits of all threads together, since one may hold up the next."""
+
+    start: float
+    end: float
+    longest_s: float
+
+
 class Stalls:
     def __init__(self) -> None:
-        self.spans: list[tuple[float, float]] = []
-        self.waits: dict[str, int] = {}
+        self.all: list[Stall] = []
+        self.booked: dict[str, int] = {}
+        self.watcher = threading.Thread(target=self.watch, args=[time.time()], daemon=True)
         self.ended = threading.Event()
 
     def __enter__(self) -> "Stalls":
-        threading.Thread(target=self.watch, args=[time.time()], daemon=True).start()
+        self.watcher.start()
         return self
 
     def __exit__(self, *_: object) -> None:
         self.ended.set()
 
     def total_s(self) -> float:
-        """For how long anything has been stalled."""
+        """For how long the job may have been held up."""
         total, counted_from = 0.0, time.time()
-        for start, end in self.spans[::-1]:
+        for start, end, _ in self.all[::-1]:
             total += max(0, min(end, counted_from) - start)
             counted_from = min(counted_from, start)
         return total
 
     def explain_first_alarm(self, folder: Path) -> bool:
         """Whether the job in `folder` replaced a leader or a late worker, and first did so in a stall."""
-        time.sleep(NEAR_S)
+        self.catch_up()
         logs = "".join(it.read_text() for it in folder.glob("tarn-data/coordinator-*.log"))
         if not (first := min(ALARM.finditer(logs), key=lambda it: it[1], default=None)):
             return False
         print(first[0])
         at = datetime.fromisoformat(first[1]).timestamp()
-        return any(end - start >= ALARMING_S and start - NEAR_S <= at <= end + NEAR_S for start, end in self.spans[:])
+        return any(it.longest_s >= ALARMING_S and it.start - NEAR_S <= at <= it.end + NEAR_S for it in self.all[:])
+
+    def catch_up(self) -> None:
+        """Waits until all stalls so far are known. The kernel books a wait only when it is over."""
+        due = time.time() + NEAR_S
+        while self.watcher.is_alive() and (not self.all or self.all[-1].end < due):
+            time.sleep(LOOK_INTERVAL_S)
 
     def watch(self, looked_at: float) -> None:
         with tempfile.TemporaryFile(buffering=0) as probe:
@@ -63,27 +80,28 @@ class Stalls:
                 probe.write(b".")
                 os.fdatasync(probe)
                 # In Python a look is slow enough to pass for a stall, so its own work is taken off.
-                worked, wait = time.thread_time(), self.longest_wait_s(str(os.getpid()))
+                worked, waits = time.thread_time(), list(self.waits(str(os.getpid())))
                 last, looked_at = looked_at, time.time()
-                length = max(wait, looked_at - last - LOOK_INTERVAL_S - (time.thread_time() - worked))
-                if length > NOISE_S:
-                    self.spans.append((looked_at - length, looked_at))
+                late = max(0, looked_at - last - LOOK_INTERVAL_S - NOISE_S - (time.thread_time() - worked))
+                longest = max([late, *(wait for wait, gives_way in waits if not gives_way)])
+                length = max(min(late + sum(wait for wait, _ in waits), looked_at - last), longest)
+                self.all.append(Stall(looked_at - length, looked_at, longest))
 
-    def longest_wait_s(self, pid: str) -> float:
-        longest, threads = 0.0, []
+    def waits(self, pid: str) -> Iterator[tuple[float, bool]]:
+        """Each thread's wait since the last look, and whether it is one that gives way or has hardly waited."""
         with contextlib.suppress(OSError):
-            threads = os.listdir(f"/proc/{pid}/task")
-        for thread in threads:
-            with contextlib.suppress(OSError, IndexError):
-                nanos = int(read(pid, thread, "schedstat").split()[1])
-                wait, self.waits[thread] = (nanos - self.waits.get(thread, nanos)) / 1e9, nanos
-                if thread == pid or wait > max(longest, NOISE_S):
-                    fields = read(pid, thread, "stat").rpartition(") ")[2].split()
-                    # A thread that gives way, by its niceness or its policy, has chosen to wait.
-                    if int(fields[16]) <= 0 and fields[38] == "0":
-                        longest = max(longest, wait, LOOK_INTERVAL_S if thread == pid and fields[0] in "TD" else 0)
-                longest = max([longest, *map(self.longest_wait_s, read(pid, thread, "children").split())])
-        return longest
+            for thread in os.listdir(f"/proc/{pid}/task"):
+                with contextlib.suppress(OSError, IndexError):
+                    nanos, gives_way = int(read(pid, thread, "schedstat").split()[1]), True
+                    wait, self.booked[thread] = (nanos - self.booked.get(thread, nanos)) / 1e9, nanos
+                    if thread == pid or wait > NOISE_S:
+                        fields = read(pid, thread, "stat").rpartition(") ")[2].split()
+                        wait = max(wait, LOOK_INTERVAL_S if thread == pid and fields[0] in "TD" else 0)
+                        # These are its niceness and its policy.
+                        gives_way = int(fields[16]) > 0 or fields[38] != "0"
+                    yield wait, gives_way
+                    for child in read(pid, thread, "children").split():
+                        yield from self.waits(child)
 
 
 def read(pid: str, thread: str, name: str) -> str:

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
 
-from stalls import NEAR_S, Stalls
+from stalls import Stalls
 from tarn.testing import TestRun
 
 T = TypeVar("T")
@@ -33,8 +33,7 @@ def wait_for(find: Callable[[], T | None]) -> T:
     with Stalls() as stalls:
         while not (found := find()):
             if (waited := time.monotonic() - began) - min(stalls.total_s(), 9 * PATIENCE_S) >= PATIENCE_S:
-                # A stall that has only just ended is not booked yet.
-                time.sleep(NEAR_S)
+                stalls.catch_up()
                 stalled = min(stalls.total_s(), 9 * PATIENCE_S)
                 assert waited - stalled < PATIENCE_S, "what the test waits for did not happen"
             time.sleep(0.05)

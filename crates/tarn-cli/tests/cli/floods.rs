@@ -152,7 +152,7 @@ async fn six_hundred_processes_that_dial_at_once_get_in_during_a_flood_from_anot
         // A round shows nothing only if each peer that failed had run out of time, which this thread or the machine took.
         assert!(age >= HANDSHAKE_TIMEOUT, "after {age:?}: {error}");
         let busy = time_busy() - busy_before;
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        stalls.catch_up();
         let taken = busy + stalls.total();
         assert!(
             taken >= HANDSHAKE_TIMEOUT / 2,

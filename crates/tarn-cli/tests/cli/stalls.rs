@@ -13,43 +13,60 @@ use std::time::SystemTime;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// A look takes some time on any machine.
-const NOISE: Duration = Duration::from_millis(20);
+const NOISE: Duration = Duration::from_millis(10);
 /// No shorter stall explains an alarm. To be evicted as slow, a worker must lose more than this between two looks.
 const ALARMING: Duration = Duration::from_millis(50);
-/// How far from an alarm its stall may be. The kernel books a wait only when it is over.
+/// How far from an alarm its stall may be.
 const NEAR: Duration = Duration::from_secs(2);
 const ROUNDS_MAX: u32 = 8;
 
 /// The stalls of a launcher and its processes, from now until this is dropped.
 pub struct Stalls {
     began: Instant,
-    spans: Arc<Mutex<Vec<Range<SystemTime>>>>,
+    all: Arc<Mutex<Vec<Stall>>>,
+}
+
+/// What one look has found.
+struct Stall {
+    /// As long as the waits of all threads together, since one may have held up the next.
+    span: Range<SystemTime>,
+    longest: Duration,
+}
+
+#[derive(Default)]
+struct Waits {
+    sum: Duration,
+    /// Of the threads that have not chosen to give way.
+    longest: Duration,
 }
 
 impl Stalls {
     pub fn of(launcher: &Launcher) -> Stalls {
-        let (pid, spans) = (launcher.child.id(), Arc::<Mutex<Vec<_>>>::default());
-        let (kept, mut probe) = (Arc::downgrade(&spans), tempfile::tempfile().unwrap());
-        let (began, mut waits) = (Instant::now(), BTreeMap::new());
-        longest_wait(pid, &mut waits);
+        let (pid, all) = (launcher.child.id(), Arc::<Mutex<Vec<_>>>::default());
+        let (kept, mut probe) = (Arc::downgrade(&all), tempfile::tempfile().unwrap());
+        let (began, mut booked) = (Instant::now(), BTreeMap::new());
+        Waits::default().add(pid, &mut booked);
         std::thread::spawn(move || {
             let mut looked_at = began;
-            loop {
+            while let Some(all) = kept.upgrade() {
                 std::thread::sleep(LOOK_INTERVAL);
                 probe.write_all(b".").and_then(|()| probe.sync_data()).unwrap();
-                let (wait, last) = (longest_wait(pid, &mut waits), std::mem::replace(&mut looked_at, Instant::now()));
-                let (length, now) = (wait.max(looked_at - last - LOOK_INTERVAL), SystemTime::now());
-                let Some(spans) = kept.upgrade() else { return };
-                spans.lock().unwrap().extend((length > NOISE).then(|| now - length..now));
+                let mut waits = Waits::default();
+                waits.add(pid, &mut booked);
+                let (last, now) = (std::mem::replace(&mut looked_at, Instant::now()), SystemTime::now());
+                let late = (looked_at - last).saturating_sub(LOOK_INTERVAL + NOISE);
+                let longest = waits.longest.max(late);
+                let length = (waits.sum + late).min(looked_at - last).max(longest);
+                all.lock().unwrap().push(Stall { span: now - length..now, longest });
             }
         });
-        Stalls { began, spans }
+        Stalls { began, all }
     }
 
-    /// For how long anything has been stalled.
+    /// For how long the job may have been held up.
     pub fn total(&self) -> Duration {
         let (mut total, mut counted_from) = (Duration::ZERO, SystemTime::now());
-        for span in self.spans.lock().unwrap().iter().rev() {
+        for Stall { span, .. } in self.all.lock().unwrap().iter().rev() {
             total += span.end.min(counted_from).duration_since(span.start).unwrap_or_default();
             counted_from = counted_from.min(span.start);
         }
@@ -61,42 +78,55 @@ impl Stalls {
     pub fn assert_within(&self, limit: Duration, what: &str) {
         let elapsed = self.began.elapsed();
         if elapsed.saturating_sub(self.total()) > limit {
-            // A stall that has only just ended is not booked yet.
-            std::thread::sleep(NEAR);
+            self.catch_up();
             let stalled = self.total();
             assert!(elapsed.saturating_sub(stalled) <= limit, "{what} after {elapsed:?}, with stalls of {stalled:?}");
         }
     }
 
+    /// Waits until all stalls so far are known. The kernel books a wait only when it is over.
+    pub fn catch_up(&self) {
+        let due = SystemTime::now() + NEAR;
+        eventually("the stalls are known", || {
+            self.all.lock().unwrap().last().filter(|it| it.span.end >= due).map(drop)
+        });
+    }
+
     pub fn explain(&self, alarm: &Alarm) -> bool {
-        let is_long = |span: &Range<SystemTime>| span.start + ALARMING <= span.end;
         let is_near = |span: &Range<SystemTime>| span.start <= alarm.at + NEAR && alarm.at <= span.end + NEAR;
-        self.spans.lock().unwrap().iter().any(|span| is_long(span) && is_near(span))
+        self.all.lock().unwrap().iter().any(|stall| stall.longest >= ALARMING && is_near(&stall.span))
     }
 }
 
-/// The longest that any thread of a process or its descendants has been held up since `waits` was last brought up to date.
-fn longest_wait(pid: u32, waits: &mut BTreeMap<PathBuf, u64>) -> Duration {
-    let mut longest = Duration::ZERO;
-    for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
-        let read = |name: &str| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
-        let nanos: u64 = read("schedstat").split(' ').nth(1).and_then(|nanos| nanos.parse().ok()).unwrap_or(0);
-        let wait = Duration::from_nanos(nanos.saturating_sub(waits.insert(thread.path(), nanos).unwrap_or(nanos)));
-        let is_first = thread.file_name() == *pid.to_string();
-        if is_first || wait > longest.max(NOISE) {
-            let stat = read("stat");
-            let fields = Vec::from_iter(stat.rsplit_once(") ").unwrap_or_default().1.split(' '));
-            // A thread that gives way, by its niceness or its policy, has chosen to wait.
-            if fields.get(38) == Some(&"0") && fields[16].parse::<i32>().unwrap() <= 0 {
-                let is_held = is_first && ["T", "D"].contains(&fields[0]);
-                longest = longest.max(wait).max(if is_held { LOOK_INTERVAL } else { Duration::ZERO });
+impl Drop for Stalls {
+    fn drop(&mut self) {
+        println!("of {:.1?}, stalls took up to {:.1?}", self.began.elapsed(), self.total());
+    }
+}
+
+impl Waits {
+    /// Adds those of a process and its descendants that are not `booked` yet.
+    fn add(&mut self, pid: u32, booked: &mut BTreeMap<PathBuf, u64>) {
+        for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+            let read = |name: &str| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
+            let nanos: u64 = read("schedstat").split(' ').nth(1).and_then(|nanos| nanos.parse().ok()).unwrap_or(0);
+            let mut wait = Duration::from_nanos(nanos.saturating_sub(booked.insert(thread.path(), nanos).unwrap_or(0)));
+            let is_first = thread.file_name() == *pid.to_string();
+            if is_first || wait > self.longest.max(NOISE) {
+                let stat = read("stat");
+                let fields = Vec::from_iter(stat.rsplit_once(") ").unwrap_or_default().1.split(' '));
+                if is_first && ["T", "D"].contains(&fields[0]) {
+                    wait = wait.max(LOOK_INTERVAL);
+                }
+                // These are its policy and its niceness.
+                if fields.get(38) == Some(&"0") && fields[16].parse::<i32>().unwrap() <= 0 {
+                    self.longest = self.longest.max(wait);
+                }
             }
-        }
-        for child in read("children").split_whitespace() {
-            longest = longest.max(longest_wait(child.parse().unwrap(), waits));
+            self.sum += wait;
+            read("children").split_whitespace().for_each(|child| self.add(child.parse().unwrap(), booked));
         }
     }
-    longest
 }
 
 /// A leader that was replaced, or a worker that was evicted for being late.
@@ -134,7 +164,7 @@ pub fn unless_the_machine_raises_an_alarm(
         let launcher = Launcher::start_as(&dir, &mut command(&dir));
         let stalls = Stalls::of(&launcher);
         let Err(failure) = test(&launcher) else { return };
-        std::thread::sleep(NEAR);
+        stalls.catch_up();
         let alarms = alarms(&dir);
         alarms.iter().for_each(|it| println!("round {round}, in a stall: {}: {}", stalls.explain(it), it.line));
         assert!(round < ROUNDS_MAX && alarms.first().is_some_and(|first| stalls.explain(first)), "{failure}");
