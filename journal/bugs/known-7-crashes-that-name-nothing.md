@@ -24,7 +24,12 @@ second of its return, fails until it is started again.
 
 A second review found that a crash on a thread of RocksDB's was counted against whichever stage was asleep, so that two failed the job under an innocent name. Such a thread is now only named
 (`so_is_one_of_the_engines_though_a_stage_is_asleep`). A Python service that crashed was named only as the thread `python`, and now counts against its own stage
-(`test_a_service_that_crashes_is_named`). A stage that merely sleeps while some other thread of the job's own crashes can still be blamed. That has no test, since the blame depends on the scheduler.
+(`test_a_service_that_crashes_is_named`).
 
 A third review read that change, and ran nothing. The list of the engine's threads left out `liaison`, `http`, `disk-probe`, `disk-space` and `certificates`, so a crash on one of
 those still counted against a stage that was asleep. That is [waits-22](waits-22-own-thread-blamed-on-a-stage.md).
+
+**Last fix.** A stage that merely slept while a thread of the job's own crashed was said to have crashed, and the thread was not named. Nothing tells that sleep from a wait for the thread, since a stage may poll.
+So the warning, the log and the error now say what is known: which thread crashed, and which stage was asleep. The error adds that the stage may have nothing to do with it. The second such crash still fails the job, as
+the guarantees say of a stage that waits. The worker sends two messages that it already had, one after the other, so no format changes.
+The test is `a_stage_that_only_sleeps_while_a_thread_crashes_is_not_said_to_have_crashed`. Its crash recurs until the job fails, so it does not depend on the scheduler.

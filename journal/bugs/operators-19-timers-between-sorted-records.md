@@ -25,3 +25,6 @@ even if it is a lookup that keeps the timers from firing. Held records are encod
 **Checked.** An independent review read the horizon for a livelock (timers at one instant, chained stages, a lookup between) and for a replay that would find
 another one. It found neither, and ran no case of its own. That was before stages held records. A second review ran real processes whose four keys each fired three million timers between sorted
 records, through a kill, a restart of every process, and a stop with a rescale. Every count was right. It did not try changed code.
+
+A later reading found no small fix for the rest. To let the sort release less, it must know beforehand which record sets the timers. To stop firing part way breaks [operators-17](operators-17-timers-miss-gaps.md)'s order,
+unless the later records are held. To hold them only behind stages that do not branch would pass the test, but a `map` may give a type whose fields serde skips, and those would be lost at a takeover.

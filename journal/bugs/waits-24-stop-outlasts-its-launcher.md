@@ -12,7 +12,12 @@ the old launcher. Both passed 20 times of 20 on crowded cores, and the paused co
 
 **Cost.** If the caller goes away during a stop, `tarn run` exits 15 s later than it did.
 
-**Left.** A caller that stalls for longer still finds nobody, and so does the slower of two, a second after the other has heard. That has no test, since one would have to time the launcher's exit.
+**Second fix.** A caller that stalled for longer still found nobody, and so did the slower of two. So the command now also asks for `GET /end`, whose answer comes when the job has ended, and waits in the
+caller's own socket for as long as need be. It goes by that answer if nobody is there. If there is none, as when the launcher was killed, it says that the request was accepted and may have been carried out.
+Its 15 s of patience count from its first failure, so that its own stall does not use them up. That costs 15 s more if a server answers and then hangs.
+
+**Its tests.** `a_caller_that_stalls_until_the_launcher_has_gone_hears_that_the_job_has_stopped` and `so_does_the_slower_of_two_callers`, which both fail if that answer is ignored.
+`a_late_caller_does_not_take_a_cancel_for_its_stop` and `nor_a_launcher_that_was_killed` show that it claims no stop that it has not heard of.
 
 **Checked.** A second review, by reading, found that the launcher still took an order to upgrade while it waits (`look_after`), and a stopped job accepts that. The new version then ran, but
 the wait went on to its end, and the launcher exited as if the job were still stopped. Hence the refusal (`an_upgrade_is_refused_while_the_launcher_waits_for_that_caller`). That test fails with the old launcher, and passed 24 times of 24 on crowded cores.

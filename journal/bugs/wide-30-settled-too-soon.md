@@ -11,5 +11,10 @@ A handover could therefore fall between a case's look at the roles and its fault
 
 **Test.** With the same 100 ms and 150 ms against it, both cases passed. Each was run once with the fix and once without. No assertion has changed.
 
-**Cost.** Half a second before each such fault. It is still a time, since the status does not say that the leader has nothing to move: a leader that is half a second late would defeat it.
-So would the moves that [audit-51](audit-51-returning-worker-copied-whole.md) now puts off for 70 s, in a case that goes on after a worker is lost for good.
+**Cost.** Half a second before each such fault.
+
+**Second fix.** A leader that was half a second late still defeated that wait. The status now has `settled`, which says that the leader has looked for moves in this epoch and found none, with none under way and none
+put off for a probation or an unproven link. The suite waits for that too. `a_leader_says_that_the_job_is_settled_only_once_it_has_nothing_more_to_move` checks in the simulator that no epoch follows it for ten seconds.
+
+**Left.** No status can foresee a move for what is measured later, such as a worker's load after 20 s. Nor does it count the moves that [audit-51](audit-51-returning-worker-copied-whole.md) puts off for 70 s
+while a worker is missing, but the suite waits until none is.

@@ -148,8 +148,9 @@ fn assert_late_caller_hears(meanwhile: fn(&TempDir, Launcher), code: i32, words:
     wait_for_text(Path::new(&format!("/proc/{}/stat", caller.0.id())), ") T ");
     meanwhile(&dir, launcher);
     signal(caller.0.id(), Signal::CONT);
-    let (exit, said) = (caller.await_exit(), fs::read_to_string(dir.path().join("caller")).unwrap());
-    assert!(exit == Some(code) && said.contains(words), "{exit:?}: {said}");
+    let exit = eventually("the caller has ended", || caller.0.try_wait().unwrap());
+    let said = fs::read_to_string(dir.path().join("caller")).unwrap();
+    assert!(exit.code() == Some(code) && said.contains(words), "{exit}: {said}");
 }
 
 #[test]
