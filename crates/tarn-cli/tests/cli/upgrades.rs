@@ -4,6 +4,7 @@ use crate::limits::NO_FALSE_ALARM;
 use crate::operations::tally;
 use crate::*;
 use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
 
 impl Launcher {
     fn upgrade(&self, dir: &TempDir, flags: &str, arguments: &str) -> Command {
@@ -133,7 +134,9 @@ fn stop_that_is_held_up(dir: &TempDir) -> (Launcher, ByHand) {
     limits::send(&launcher, &format!("knock and dawdle until {}/release", dir.path().display()), 0..1);
     eventually("the stage is held", || dir.path().join("knock").exists().then_some(()));
     let said = File::create(dir.path().join("caller")).unwrap();
-    let caller = ByHand(launcher.tarn("stop").stdout(said.try_clone().unwrap()).stderr(said).spawn().unwrap());
+    // In a group of its own, since the kernel hangs up on a paused process if the shell that made its group exits.
+    let caller =
+        ByHand(launcher.tarn("stop").process_group(0).stdout(said.try_clone().unwrap()).stderr(said).spawn().unwrap());
     // By its first reminder it has long since made all its requests.
     let said = || fs::read_to_string(dir.path().join("caller")).unwrap();
     eventually("it has been told twice", || (said().matches("in flight").count() >= 2).then_some(()));
