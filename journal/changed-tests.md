@@ -108,6 +108,21 @@ These wait for what they assert, or make sure of their fault. Unless it says oth
 | `test_processes.py`, the README's job | The fourth payment could overtake three in another partition. It waits for their verdicts | The kill still comes before that wait |
 | `test_servers.py`, the tables | A stop could leave 3,000 rows unread. It waits for them | The count after the stop is still exact |
 
+## Telling the machine from the job
+
+`stalls.rs` and `stalls.py` read from the kernel how long a job's threads waited for a core or were frozen, and time a small write. These tests use that, to ask again what the rows above had lost.
+A limit on time then binds in full on a quiet machine, and hardly at all on one that is so crowded that some thread always waits.
+
+| test | what changed, and the fault that was planted to try it | what the independent review found |
+| --- | --- | --- |
+| `pool.rs`, beside `cache.rs`'s empty pool | A new test asks RocksDB for the cache's capacity, which must be exact. One byte more failed it | |
+| `limits.rs`, stages that loop, and workers that vanish | The minute for the whole is back, less stalls, and with one more for each leader that was replaced in a stall. The bounds on deaths stay. Restarts that took 30 s each failed it | |
+| `limits.rs`, eight million messages | The minute is back, less stalls. The output still may not stand still for one. Three planted slowdowns failed it, but each by that rule, so the new bound was not seen to catch one alone | |
+| `floods.rs`, six hundred processes | A round is void only if every peer that failed had had its 5 s, and the test's own thread and stalls took half of that time. A store that began to answer 7 s late, and so only in the first round, failed it | |
+| `operations.rs`, two drains; `slow.rs`; `test_processes.py`, a model's scores | They pass only by a round that meets every old assertion. A failed round is void only if its first false alarm or change of leader came within 2 s of a stall of 50 ms, and the eighth never is. Wrong output is final. With a silence of 16 ms, `slow.rs` had alarms in no stall, and failed in its first round | |
+| Python's `wait_for`, and the two other uses of its 25 s | Stalls do not count, up to 250 s in all. No fault was planted | |
+| The fault suite's `await_settled` | It also waits for the status to say `settled` ([wide-30](bugs/wide-30-settled-too-soon.md)) | |
+
 ## Seen to fail without the fix
 
 - `a_sink_with_little_memory_does_not_wait_for_the_bookmarks_timer`, with a bookmark due only after 4 MiB.
