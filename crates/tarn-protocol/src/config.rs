@@ -103,6 +103,8 @@ pub enum Safeguard {
     OwnKeys,
     /// Rule 11: it counts from a cut that both copies have been at.
     SharedCut,
+    /// Rule 11: one that begins from a checkpoint is also sent the rows that earlier primaries have changed since.
+    InheritedKeys,
     /// Rule 11: it is a standby only from a cut that follows the last of those rows.
     ResendFirst,
     /// Rule 6: a checkpoint waits for the parts of primaries that have since been replaced.

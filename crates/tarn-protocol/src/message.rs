@@ -265,6 +265,18 @@ impl LocalCopies {
         };
         [progress.checkpoint].into_iter().chain(earlier).flat_map(of_checkpoint)
     }
+
+    /// The same for checkpoints that others have followed while the worker was away. The earliest comes first, since it is
+    /// the likeliest to have completed.
+    pub(crate) fn outdated(all: &[LocalCopies], record: &Record) -> Vec<(TaskId, Tick)> {
+        let is_outdated =
+            |it: &&LocalCopies| it.instance == record.assignment.instance && it.checkpoint < record.progress.checkpoint;
+        let copies =
+            all.iter().filter(is_outdated).flat_map(|it| it.tasks.iter().map(|(task, _)| (*task, it.checkpoint)));
+        let mut copies = Vec::from_iter(copies);
+        copies.sort_by_key(|(_, checkpoint)| *checkpoint);
+        copies
+    }
 }
 
 /// One of the servers that keep the job's input, output and ledger, or another store, which counts as one broker.

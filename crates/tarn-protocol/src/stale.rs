@@ -4,6 +4,9 @@
 //! been at, whether or not it completed. They can now differ only in the keys that either has changed since. So a
 //! primary remembers which keys changed between its last few cuts, and a worker that loses a role keeps the state. If
 //! it is seated again, the primary sends it those rows whole, among its other changes.
+//!
+//! A worker that has restarted has only its local copy of a checkpoint, which precedes the takeover. So a new primary
+//! begins its list with the keys that have changed since then, which its state has kept for its uploads.
 
 use crate::Tick;
 use bytes::Bytes;
@@ -36,6 +39,17 @@ impl ChangedKeys {
     pub fn starting_at(cut: Tick) -> ChangedKeys {
         let cuts = (cut != Tick::ZERO).then_some((cut, Bytes::new())).into_iter().collect();
         ChangedKeys { cuts, size_bytes: 0, complete: cut }
+    }
+
+    /// The cut that it counts from, if it has not been given a later one yet.
+    pub fn only_cut(&self) -> Option<Tick> {
+        self.cuts.front().filter(|_| self.cuts.len() == 1).map(|(cut, _)| *cut)
+    }
+
+    /// Reaches back to `earlier` cuts, which are in order. `keys` are all that have changed since the first of them.
+    pub fn reach_back(&mut self, earlier: &[Tick], mut keys: Bytes) {
+        self.size_bytes += keys.len();
+        earlier.iter().rev().for_each(|cut| self.cuts.push_front((*cut, std::mem::take(&mut keys))));
     }
 
     /// Notes the next cut, and the keys that have changed since the last, if they are known.
@@ -100,6 +114,17 @@ mod tests {
     fn nothing_counts_from_before_a_gap_or_beyond_the_limit() {
         assert_eq!(since(&changed([Some("a"), None, Some("c")], 100), &[1, 2]), None);
         assert_eq!(since(&changed(["a", "b", "c"].map(Some), 2), &[1]), None);
+    }
+
+    #[test]
+    fn keys_from_before_its_first_cut_count_for_every_earlier_one_and_are_the_first_to_go() {
+        for (limit_bytes, expected) in [(3, Some("abc")), (2, None)] {
+            let mut changed = ChangedKeys::starting_at(cut(5));
+            changed.reach_back(&[cut(1), cut(3)], "ab".into());
+            changed.add(cut(6), Some("c".into()), limit_bytes);
+            let found = [1, 2, 3, 5].map(|span| since(&changed, &[span]));
+            assert_eq!(found.each_ref().map(Option::as_deref), [expected, None, expected, Some("c")]);
+        }
     }
 
     #[test]

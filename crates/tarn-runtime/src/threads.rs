@@ -6,6 +6,7 @@ use std::fmt::Display;
 use std::io;
 use std::sync::{OnceLock, mpsc};
 use std::time::Duration;
+use tarn_state::IDLE_THREAD_TIME_MAX;
 use tokio::runtime::{Builder, Handle};
 use tokio::task::AbortHandle;
 
@@ -19,12 +20,20 @@ pub(crate) fn spawn<T: Send + 'static>(name: &str, work: impl FnOnce() -> T + Se
 
 /// A Tokio runtime on one thread of its own, for the life of the process.
 pub(crate) fn runtime(name: &str) -> Result<Handle> {
-    start(name, &mut Builder::new_multi_thread())
+    start(name, Builder::new_multi_thread().thread_keep_alive(IDLE_THREAD_TIME_MAX))
+}
+
+/// The same for the job's own lookups. Their code may count on Tokio's usual settings.
+pub(crate) fn lookups_runtime() -> Result<Handle> {
+    start("lookups", &mut Builder::new_multi_thread())
 }
 
 /// The same for checkpoints, at a low priority.
 pub(crate) fn bulk_runtime() -> Result<Handle> {
-    start("bulk", Builder::new_multi_thread().on_thread_start(tarn_state::give_way))
+    start(
+        "bulk",
+        Builder::new_multi_thread().thread_keep_alive(IDLE_THREAD_TIME_MAX).on_thread_start(tarn_state::give_way),
+    )
 }
 
 fn start(name: &str, builder: &mut Builder) -> Result<Handle> {

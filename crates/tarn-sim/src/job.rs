@@ -214,12 +214,14 @@ impl Stages {
     }
 }
 
-/// Applies one of a cut's chunks to a standby's rows.
-pub(crate) fn apply(rows: &mut Rows, chunk: &[u8]) {
-    match decode(chunk) {
-        (key, Some(row)) => rows.insert(key, row),
-        (key, None) => rows.remove(&key),
+/// Applies one of a cut's chunks to a standby's rows, and gives its key.
+pub(crate) fn apply(rows: &mut Rows, chunk: &[u8]) -> u32 {
+    let (key, row) = decode(chunk);
+    match row {
+        Some(row) => rows.insert(key, row),
+        None => rows.remove(&key),
     };
+    key
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

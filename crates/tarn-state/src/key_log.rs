@@ -75,6 +75,18 @@ impl KeyLog {
         LoggedKeys(self.closed.iter().cloned().chain([Segment::empty(task, cut)]).collect())
     }
 
+    /// The keys that have changed since `cut`, which must have completed, each after its length. `None` if it does not reach
+    /// back to there under this task's number, or if they take more than `limit_bytes`.
+    pub fn list_since(&self, task: TaskId, cut: Tick, limit_bytes: usize) -> Option<Bytes> {
+        let open = self.open.as_ref()?;
+        let closed = self.closed.iter().map(|it| (it.task, it.from, &it.keys[..]));
+        let segments = Vec::from_iter(closed.chain([(open.task, open.from, &open.keys[..])]));
+        let first =
+            segments.iter().rposition(|(_, from, _)| *from <= cut).filter(|first| segments[*first].0 == task)?;
+        let lists = Vec::from_iter(segments[first..].iter().map(|(.., keys)| *keys));
+        (lists.iter().map(|keys| keys.len()).sum::<usize>() <= limit_bytes).then(|| lists.concat().into())
+    }
+
     /// Forgets what only an earlier checkpoint could need.
     pub fn trim_before(&mut self, checkpoint: Tick) {
         let starts = self.closed.iter().map(|segment| segment.from).chain(self.open.as_ref().map(|open| open.from));
@@ -167,6 +179,13 @@ mod tests {
         let mut log = log();
         log.trim_before(cut(5));
         assert_eq!((since(&mut log, 3), since(&mut log, 5)), (None, Some((4, "bc".into()))));
+    }
+
+    #[test]
+    fn a_list_has_the_keys_since_the_last_cut_too_and_is_whole_or_not_given() {
+        let list = |task, span, limit_bytes| log().list_since(TaskId(task), cut(span), limit_bytes);
+        assert_eq!(list(4, 5, 4).as_deref(), Some(&b"\x01b\x01c"[..]));
+        assert_eq!([list(4, 5, 3), list(2, 1, 99), list(2, 5, 99)], [None, None, None]);
     }
 
     #[test]

@@ -201,6 +201,7 @@ impl Pool {
 
     /// What each database's options are cloned from, so that they share one rate limiter.
     pub(crate) fn rocks_options(&self, make: fn() -> rocksdb::Options) -> &rocksdb::Options {
+        crate::heaps::keep_small(&self.0.spillers);
         self.0.rocks_options.get_or_init(make)
     }
 

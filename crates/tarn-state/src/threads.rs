@@ -7,8 +7,12 @@ use crate::priority::{NICENESS, gives_way};
 use rustix::process::{getpriority_process, setpriority_process};
 use std::cell::Cell;
 use std::path::Path;
+use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 
+/// How long a pool keeps a thread that has no work. Threads take turns, so a few jobs a second would keep for good all
+/// that the worst burst had started, if this were long. Each holds on to freed memory for as long as it lives.
+pub const IDLE_THREAD_TIME_MAX: Duration = Duration::from_millis(500);
 /// Nine such threads weigh as much as one ordinary one.
 const CROWD_NICENESS: i32 = 10;
 
@@ -44,6 +48,7 @@ impl Threads {
             .worker_threads(1)
             .thread_name(name)
             .max_blocking_threads(count_max)
+            .thread_keep_alive(IDLE_THREAD_TIME_MAX)
             .on_thread_start(move || {
                 let _ = setpriority_process(None, niceness);
                 IS_IN_CROWD.set(steps > 0);
@@ -78,6 +83,28 @@ mod tests {
 
     fn niceness() -> i32 {
         getpriority_process(None).unwrap()
+    }
+
+    /// A thread for each job at once, and then one job at a time. Were idle threads kept for Tokio's ten seconds, they would
+    /// take turns and never end.
+    #[test]
+    fn the_threads_of_a_burst_end_though_a_little_work_goes_on() {
+        const COUNT: usize = 16;
+        let (pool, (reply, answer)) = (Threads::urgent("burst", COUNT).unwrap(), mpsc::channel());
+        let together = std::sync::Arc::new(std::sync::Barrier::new(COUNT));
+        for (reply, together) in std::iter::repeat_n((reply, together), COUNT) {
+            pool.run(move || _ = (together.wait(), reply.send(rustix::thread::gettid())));
+        }
+        let burst = Vec::from_iter(answer);
+        let lives = |thread: &&rustix::process::Pid| {
+            Path::new(&format!("/proc/self/task/{}", thread.as_raw_nonzero())).exists()
+        };
+        let has_shrunk = (0..600).any(|_| {
+            pool.run(|| ());
+            std::thread::sleep(Duration::from_millis(200));
+            burst.iter().filter(lives).count() <= COUNT / 2
+        });
+        assert!(has_shrunk, "the pool has kept its threads");
     }
 
     #[test]

@@ -3,14 +3,14 @@
 //! As it joins it is seated for each of them, in place of the standby that was made meanwhile. Then it trades places with
 //! the primaries that replaced its own. That is the spread from before the failure, so nothing else has to move.
 //!
-//! A primary knows only the keys that it has changed itself. If a task moved on again, the copy would be of no use. So for
+//! A primary knows the changed keys only from the checkpoint before it took over. If a task moved on again, the copy could be of no use. So for
 //! as long as the worker may return, the others are not evened out among themselves.
 
 use super::Coordinator;
 use super::balance::{move_standby, send_primary};
 use super::load::Load;
 use crate::message::LocalCopies;
-use crate::{Assignment, Placement, TaskId, Time, WorkerId};
+use crate::{Assignment, Member, Placement, TaskId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -78,8 +78,8 @@ impl Coordinator {
     /// Seats each new member of `next` for the tasks that it has copies of and that have all their standbys, in place of
     /// the latest. Only new members are, since any move leaves a copy behind.
     pub(super) fn reseat_newcomers(&self, next: &mut Assignment) {
-        let newcomers = next.members.iter().map(|it| it.id).filter(|id| self.record.assignment.member(*id).is_none());
-        let offers = newcomers.flat_map(|id| self.useful_copies(id).into_iter().map(move |task| (id, task)));
+        let newcomers = next.members.iter().filter(|it| self.record.assignment.member(it.id).is_none());
+        let offers = newcomers.flat_map(|it| self.useful_copies(it).into_iter().map(|task| (it.id, task)));
         let mut load = None;
         for (worker, task) in Vec::from_iter(offers) {
             let is_still = |it: &&Placement| it.moving.is_none() && it.standbys.len() == self.config.tolerate;
@@ -92,17 +92,13 @@ impl Coordinator {
         }
     }
 
-    /// The tasks that a worker has copies of, less its local copies of checkpoints that precede their tasks' takeovers.
-    fn useful_copies(&self, worker: WorkerId) -> Vec<TaskId> {
-        let Assignment { epoch, tasks, rollback, .. } = &*self.record.assignment;
-        let Some(report) = self.contacts.report(worker, *epoch) else { return Vec::new() };
+    /// The tasks that a worker has copies of. Those of earlier checkpoints count only if it is expected back, since no
+    /// primary remembers changed keys for much longer.
+    fn useful_copies(&self, worker: &Member) -> Vec<TaskId> {
+        let Some(report) = self.contacts.report(worker.id, self.record.assignment.epoch) else { return Vec::new() };
         let mut copies = report.leftovers.clone();
-        for (task, checkpoint) in LocalCopies::reusable(&report.local, &self.record) {
-            let is_outrun = tasks.get(task.index()).is_some_and(|it| it.incarnation > checkpoint.epoch.max(*rollback));
-            // A task is listed once for each copy.
-            if let Some(index) = copies.iter().position(|it| *it == task).filter(|_| is_outrun) {
-                copies.remove(index);
-            }
+        if self.displaced.0.values().any(|home| home.name == worker.name) {
+            copies.extend(LocalCopies::outdated(&report.local, &self.record).into_iter().map(|(task, _)| task));
         }
         copies
     }

@@ -21,6 +21,8 @@ pub(super) struct Cuts {
     fed_early_at: Option<Tick>,
     /// Whether the next would let a standby get on with joining, and is too far off to be waited for.
     pub is_wanted: bool,
+    /// Whether the next is the first since it took over from another primary.
+    pub follow_takeover: bool,
     /// The latest cut at which the job was stopping, and the task had nothing in flight.
     pub rested: Tick,
 }
@@ -87,6 +89,9 @@ impl Primary {
         let has_resent = !cx.driver.is_resending_rows(self.role) || !cx.config().keeps(Safeguard::ResendFirst);
         let changed = cx.driver.cut(self.role, self.standbys.any_fed())?;
         changed.chunks.into_iter().for_each(|chunk| self.standbys.push(Piece::Changes(chunk)));
+        if std::mem::take(&mut self.cuts.follow_takeover) {
+            self.inherit_keys(cx);
+        }
         self.changed_keys.add(tick, changed.keys, cx.config().limits.changed_keys_bytes);
         self.cuts.is_wanted = false;
         let has_returned = has_resent && self.standbys.finish_returns(tick);
@@ -121,6 +126,20 @@ impl Primary {
         let pieces_end = self.standbys.pieces_end();
         self.cuts.recorded.push_back(Recorded { tick, offset: self.offset, tail_firsts, pieces_end });
         Ok(())
+    }
+
+    /// Rule 11: learns what changed before the takeover, as far back as the checkpoints that a restarted worker may have.
+    /// The cuts of both are complete, so they lie on the way to the one that it took over at.
+    fn inherit_keys(&mut self, cx: &mut Cx) {
+        let (progress, limit_bytes) = (cx.progress(), cx.config().limits.changed_keys_bytes);
+        let Some(start) = self.changed_keys.only_cut().filter(|start| progress.checkpoint < *start) else { return };
+        let Some(keys) = cx.driver.keys_since(self.role, progress.checkpoint, limit_bytes) else { return };
+        let mut earlier = vec![progress.checkpoint, progress.uploading];
+        earlier.retain(|cut| *cut != Tick::ZERO && *cut < start);
+        let keys = if cx.config().keeps(Safeguard::InheritedKeys) { keys } else { Bytes::new() };
+        if !earlier.is_empty() {
+            self.changed_keys.reach_back(&earlier, keys);
+        }
     }
 
     /// If this holds for every task at one cut, no frame or answer is left to cause another step.

@@ -90,6 +90,7 @@ impl Primary {
     pub fn take_over(cx: &mut Cx, role: Role, cut: Cut, log: Fragments) -> Primary {
         let mut primary = Primary::new(cx, role, cut);
         primary.phase = Phase::Gathering(Gathering::new(log, primary.outlets.len()));
+        primary.cuts.follow_takeover = true;
         primary
     }
 

@@ -128,6 +128,10 @@ pub trait Driver {
     /// [sent again](Driver::resend_rows) may add about `room_bytes` to them.
     fn early_changes(&mut self, primary: Role, room_bytes: usize) -> Vec<Bytes>;
 
+    /// Rule 11: the [keys](Changed::keys) that have changed from the last complete checkpoint to the cut that has just been
+    /// made, under whichever primaries, and perhaps more. `None` if they are not known, or take more than `limit_bytes`.
+    fn keys_since(&mut self, primary: Role, checkpoint: Tick, limit_bytes: usize) -> Option<Bytes>;
+
     /// Rule 11: puts the rows of these [keys](Changed::keys) among the changes, whole, a few at a time. A key that has no
     /// row goes as a deletion.
     fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>);

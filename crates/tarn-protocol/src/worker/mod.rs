@@ -30,7 +30,8 @@ pub use store_watch::StoreWatch;
 use crate::message::{Beat, Body, Letter, LocalCopies, Message, Order, Report, RollCall, Standing};
 use crate::primary::{Primary, Survey};
 use crate::{
-    Config, CoordinatorId, Mark, Placement, Record, Role, Safeguard, TaskId, Tick, Time, Topology, Watermarks, WorkerId,
+    Config, CoordinatorId, Course, Mark, Placement, Record, Role, Safeguard, TaskId, Tick, Time, Topology, Watermarks,
+    WorkerId,
 };
 use cx::Post;
 use departure::Departure;
@@ -132,15 +133,20 @@ impl Worker {
     pub fn needs_local_copy(&self, instance: u64, checkpoint: Tick, task: TaskId) -> bool {
         let Record { version, assignment, progress } = self.record();
         let may_complete = checkpoint > progress.cut && checkpoint.epoch >= assignment.epoch;
-        let is_offered =
-            matches!(self.roles.0.get(&task), Some(Duty::Standby(it)) if it.offered_checkpoint == Some(checkpoint));
+        let is_offered = matches!(self.roles.0.get(&task), Some(Duty::Standby(it)) if it.may_begin_at(checkpoint));
+        // Rule 11: it is seated for its copies as it joins.
+        let awaits_seats = checkpoint < progress.checkpoint
+            && assignment.member(self.shared.me).is_none()
+            && progress.course == Course::Running;
         let is_current = [progress.checkpoint, progress.uploading].contains(&checkpoint);
         let lacks_standby =
             |placement: &Placement| placement.promotable(progress.cut).count() < self.shared.config.tolerate;
         let may_offer = checkpoint == assignment.stopping_point
             && !matches!(self.roles.0.get(&task), Some(Duty::Primary(_)))
             && assignment.tasks.get(task.index()).is_some_and(lacks_standby);
-        *version == 0 || instance == assignment.instance && (is_current || may_complete || is_offered || may_offer)
+        *version == 0
+            || instance == assignment.instance
+                && (is_current || may_complete || is_offered || may_offer || awaits_seats)
     }
 
     /// Whether the last [`poll`](Worker::poll) left frames waiting for a standby's word (rule 2).

@@ -406,6 +406,10 @@ impl Driver for Hands {
         self.at_work(primary).map_or(Vec::new(), |(_, state)| state.take_early_chunks())
     }
 
+    fn keys_since(&mut self, primary: Role, checkpoint: Tick, limit_bytes: usize) -> Option<Bytes> {
+        self.holding(primary).state.as_ref()?.keys_since(primary.task, checkpoint, limit_bytes)
+    }
+
     fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>) {
         self.holding(primary).to_resend.add(keys);
     }

@@ -4,6 +4,7 @@ mod appender;
 mod coordinator;
 mod driver;
 mod greetings;
+pub(crate) mod key_log;
 mod worker;
 
 pub(crate) use coordinator::CoordinatorNode;

@@ -2,6 +2,7 @@
 
 use super::partitions::{Bookmark, Opening, Write};
 use crate::job::Rows;
+use crate::nodes::key_log::KeyLog;
 use bytes::Bytes;
 use tarn_protocol::message::{Body, Effort, Hearing, Letter, Message, Order, Report};
 use tarn_protocol::worker::Event;
@@ -144,7 +145,7 @@ pub(crate) enum Reply {
     /// A task's part of a checkpoint again, and its ledger entries in pages.
     LedgerRead(Role, Option<Bytes>, Vec<Vec<Bytes>>),
     /// `None` if the primary does not keep it.
-    Fetched(Role, Tick, Option<Rows>),
+    Fetched(Role, Tick, Option<(Rows, KeyLog)>),
     Stored(Option<Record>),
     /// One sink has been, and then all.
     SinkFenced,

@@ -15,14 +15,21 @@ fn a_hang_of_a_worker_that_a_backlog_has_left_short_of_time_costs_under_two_seco
     assert!(stall <= 2000, "output stood still for {stall} ms");
 }
 
-/// audit-53. A worker that has restarted has only its local copies of the last checkpoint. The primaries that replaced its
-/// own know the changed keys only from the takeover on, so they send snapshots. Each state does keep the keys that have
-/// changed since that checkpoint, for its chains (`key_log.rs`), and a primary could fall back on those.
+/// audit-53. A worker that was paused offers a copy of the cut at which it was replaced. A task's second new primary knows
+/// only the checkpoints before its own takeover, and the cuts since. The worker could offer its local copy instead.
 #[test]
-#[should_panic(expected = "snapshots")]
-fn a_worker_that_restarts_at_once_is_sent_no_snapshot() {
-    let (_, _, fetches) = returning::restart_after(1000);
-    assert!(fetches == 0, "it fetched {fetches} snapshots");
+#[should_panic(expected = "too stale")]
+fn a_paused_worker_whose_task_has_moved_again_is_sent_no_snapshot_of_it() {
+    let mut sim = settled(Setup { leaves_files: true, ..packed(&[4, 4, 4], 1, 4) });
+    let sleeper = sim.primary(MIDDLE);
+    sim.pause(sleeper);
+    sim.run_for_millis(5000);
+    sim.crash(sim.primary(MIDDLE));
+    sim.run_for_millis(5000);
+    sim.resume(sleeper);
+    sim.run_for_millis(20_000);
+    let copies = sim.count(tarn_protocol::Mark::TooStale);
+    assert!(copies == 0, "{copies} of its copies were too stale");
 }
 
 /// waits-25. A task's last copy is given up only after a suspicion has lasted 60 silences, and only the leader counts them.

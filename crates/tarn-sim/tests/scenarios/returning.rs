@@ -214,7 +214,7 @@ fn so_it_is_under_another_leader_and_on_probation() {
 
 /// Kills a worker soon after a checkpoint, and restarts it with its disk. Gives the job once it has settled, the tasks that
 /// the worker had standbys of, and how many snapshots it has fetched.
-pub fn restart_after(millis: u64) -> (Sim, Vec<TaskId>, usize) {
+fn restart_after(millis: u64) -> (Sim, Vec<TaskId>, usize) {
     let mut setup = Setup { leaves_files: true, ..packed(&[4, 4, 4], 1, 4) };
     setup.config.checkpoint_interval = Duration::from_secs(30);
     let mut sim = settled(setup);
@@ -234,7 +234,24 @@ pub fn restart_after(millis: u64) -> (Sim, Vec<TaskId>, usize) {
 fn a_restarted_worker_begins_its_former_standbys_from_its_disk_though_they_were_rebuilt_elsewhere() {
     let (mut sim, covered, _) = restart_after(5000);
     assert!(!covered.is_empty());
-    assert_eq!(sim.count(Mark::BeganAtCheckpoint), covered.len());
+    assert_eq!(sim.count(Mark::BeganAtCheckpoint), covered.len() + 3, "it had three primaries too");
+    sim.finish();
+}
+
+/// After half a minute another checkpoint has completed, and after a minute two have.
+#[test]
+fn a_worker_that_restarts_within_a_minute_is_sent_no_snapshot() {
+    for millis in [0, 1000, 20_000, 29_000, 35_000, 60_000] {
+        let (mut sim, _, fetches) = restart_after(millis);
+        assert!(fetches == 0, "after {millis} ms it fetched {fetches} snapshots");
+        sim.finish();
+    }
+}
+
+#[test]
+fn a_worker_that_restarts_much_later_is_sent_snapshots_and_not_seated_for_its_old_copies() {
+    let (mut sim, _, fetches) = restart_after(200_000);
+    assert!(fetches > 0 && sim.count(Mark::BeganAtCheckpoint) == 0);
     sim.finish();
 }
 

@@ -7,6 +7,7 @@ use super::State;
 use crate::key_log::{KeyLog, LoggedKeys};
 use crate::snapshot::{Past, PendingSnapshot};
 use crate::sweep::Kind;
+use bytes::Bytes;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 use tarn_protocol::{TaskId, Tick};
@@ -31,6 +32,12 @@ impl State {
     /// Says that a state which has just been opened has exactly the rows of this task's part of `checkpoint`.
     pub fn begin_at(&mut self, task: TaskId, checkpoint: Tick) {
         self.continue_log(KeyLog::default().note_cut(task, checkpoint, 0));
+    }
+
+    /// Every key that has changed since a complete checkpoint of this task, and perhaps more, as a list for a
+    /// [`Resend`](crate::Resend). `None` if they are not known, or take more than `limit_bytes`.
+    pub fn keys_since(&self, task: TaskId, checkpoint: Tick, limit_bytes: usize) -> Option<Bytes> {
+        self.key_log.list_since(task, checkpoint, limit_bytes)
     }
 
     /// Frees what it has kept in order to tell how it differs from checkpoints before this complete one.

@@ -6,6 +6,7 @@ mod fuzz;
 mod logging;
 mod open;
 mod peek;
+mod refill;
 mod resend;
 mod scan;
 mod standby;
@@ -26,6 +27,7 @@ use crate::store::Store;
 use crate::sweep::{Kind, Sweeps, VISIT_BYTES};
 use ahead::Ahead;
 use bytes::Bytes;
+use refill::Refill;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -55,6 +57,7 @@ pub struct State {
     sweeps: Sweeps,
     store: Store,
     ahead: Ahead,
+    refill: Refill,
     account: Account,
     /// At most this many rows are in the store and not in the cache. Nobody has counted those of a store that was opened.
     rows_on_disk_alone: Option<u64>,
@@ -105,6 +108,7 @@ impl State {
             sweeps: Sweeps::new(false),
             store: Store::new(pool, Folder::own(folder::sibling(&dir, "store"))),
             ahead: Ahead::default(),
+            refill: Refill::default(),
             account: Account::open(pool),
             rows_on_disk_alone: Some(0),
             is_in_step: false,

@@ -42,6 +42,7 @@ impl State {
         self.bound_key_log();
         self.report_memory();
         let more = [self.shorten_changes(), self.move_hand(), self.sweep()];
+        self.refill();
         self.report_memory();
         Ok(more.contains(&true))
     }
@@ -64,7 +65,7 @@ impl State {
         self.account.report(self.cached_bytes(), in_transit_bytes);
     }
 
-    fn segments(&self) -> usize {
+    pub(super) fn segments(&self) -> usize {
         self.cache.arena.sequences().count()
     }
 

@@ -10,7 +10,7 @@ mod rocks;
 
 pub(crate) use files::{is_dump, is_table};
 pub(crate) use reading::Reading;
-pub(crate) use rocks::{Rocks, Scan};
+pub(crate) use rocks::{Page, Rocks, Scan};
 
 use crate::error::{Error, Result};
 use crate::folder::Folder;
@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
 
 pub(crate) enum Job {
     /// Forget the dumps: what follows replaces them.
@@ -195,6 +195,15 @@ impl Store {
     /// Starts reading rows, and wakes the loop when they have come.
     pub fn read_ahead(&self, keys: &[&[u8]]) -> Arc<Reading> {
         Reading::start(self.shared(), keys.iter().copied().map(Box::from).collect(), true)
+    }
+
+    /// Starts reading a [page](Rocks::page). If that fails, none comes.
+    pub fn read_page(&self, from: Vec<u8>, size_bytes: usize) -> mpsc::Receiver<Page> {
+        let ((reply, coming), shared) = (mpsc::channel(), self.shared().clone());
+        self.shared().pool.read_in_background(move || {
+            let _ = shared.check().and_then(|()| shared.rocks().page(&from, size_bytes)).map(|page| reply.send(page));
+        });
+        coming
     }
 
     /// What a reading finds for the key at `place`. Blocks until it has.

@@ -222,15 +222,52 @@ fn a_state_that_has_spilled_leaves_the_disk_alone_once_every_row_is_back() {
     assert_new_keys_are_not_looked_for(&mut state);
 }
 
+/// Uses keys that have no rows, as new keys do, until they are no longer looked for on disk.
+fn await_refill(state: &mut State) {
+    eventually(|| {
+        let before = state.stats().store_reads;
+        in_steps(state, 1_000_000..1_000_020, |state, _, row| assert!(state.get(row, 0).is_none())).unwrap();
+        state.cut(false);
+        (state.stats().store_reads == before).then_some(())
+    });
+}
+
+#[test]
+fn a_state_that_has_spilled_leaves_the_disk_alone_once_it_fits_again() {
+    let worker = Worker::new(4 << 20);
+    let mut state = spilled_and_shrunk(&worker);
+    await_refill(&mut state);
+    assert_new_keys_are_not_looked_for(&mut state);
+    verify(&mut state, 0..500, 1).unwrap();
+    in_steps(&mut state, 500..4000, |state, key, row| assert!(state.get(row, 0).is_none(), "row {key}")).unwrap();
+}
+
+#[test]
+fn so_does_one_that_was_opened_with_its_rows_on_disk() {
+    let (first, second) = (Worker::new(CRAMPED), Worker::new(ROOMY));
+    let mut state = first.create();
+    write(&mut state, 0..2000, 1).unwrap();
+    let mut opened = second.open_cold(&snapshot(&mut state));
+    await_refill(&mut opened);
+    let before = opened.stats().store_reads;
+    verify(&mut opened, 0..2000, 1).unwrap();
+    assert_eq!(opened.stats().store_reads, before);
+}
+
 mod known_issues {
     use super::*;
 
-    /// known-40: a row comes back only when it is used, and until the last one has, each new key is looked for on disk. And
-    /// each snapshot writes and merges tables for good. Once the rows fit again, they should be loaded and rewritten as dumps.
+    /// known-40: each snapshot of a state that has once spilled writes tables, which are then merged. Once every row is
+    /// back in memory they should be rewritten as dumps.
     #[test]
-    #[should_panic(expected = "new keys were looked for on disk")]
-    fn a_state_that_has_spilled_leaves_the_disk_alone_once_it_fits_again() {
+    #[should_panic(expected = "is still written as tables")]
+    fn a_state_that_has_spilled_is_written_as_dumps_once_it_fits_again() {
         let worker = Worker::new(4 << 20);
-        assert_new_keys_are_not_looked_for(&mut spilled_and_shrunk(&worker));
+        let mut state = spilled_and_shrunk(&worker);
+        await_refill(&mut state);
+        let other = Worker::new(ROOMY);
+        other.receive(&snapshot(&mut state)).unwrap();
+        let is_table = |path: &std::path::PathBuf| path.extension().is_some_and(|it| it == "sst");
+        assert!(!files_under(&other.dir()).iter().any(is_table), "it is still written as tables");
     }
 }

@@ -123,6 +123,22 @@ impl Task {
         self.feed(State::apply_to_stale);
     }
 
+    /// The standby starts again from the last complete checkpoint, and is sent the rows that the primary has logged since.
+    async fn restart_standby(&mut self) -> tarn_state::Result<bool> {
+        let Some(keys) = self.primary.keys_since(TASK, self.complete.last().unwrap().0, usize::MAX) else {
+            return Ok(false);
+        };
+        self.standby = self.restore().await?;
+        let mut resend = Resend::default();
+        resend.add([keys]);
+        while !resend.is_done() {
+            self.primary.resend_some(&mut resend)?;
+        }
+        self.feed(State::apply_to_stale);
+        check_rows(&mut self.standby, &self.rows, self.now)?;
+        Ok(true)
+    }
+
     fn cut(&mut self) -> (Tick, Snapshot) {
         let cut = self.next_cut();
         snapshot_at(&mut self.standby, cut);
@@ -160,11 +176,7 @@ impl Task {
         let ((cut, rows), worker) = (self.complete.last().unwrap(), Worker::new(self.memory_bytes));
         let mut state = self.place.restore(*cut, &worker).await?;
         state.begin_at(TASK, *cut);
-        in_steps(&mut state, 0..rows.keys().copied().fold(2 * KEYS, u32::max) + 1, |state, key, row| {
-            let expected = rows.get(&key).filter(|version| **version > 0).map(|version| value(key, *version));
-            assert!(state.get(row, 0) == expected.as_deref(), "row {key} of checkpoint {cut}");
-        })?;
-        state.cut(false);
+        check_rows(&mut state, rows, *cut)?;
         self.workers.push(worker);
         Ok(state)
     }
@@ -174,6 +186,15 @@ impl Task {
         self.copy_standby();
         Ok(())
     }
+}
+
+fn check_rows(state: &mut State, rows: &BTreeMap<u32, u8>, cut: Tick) -> tarn_state::Result<()> {
+    in_steps(state, 0..rows.keys().copied().fold(2 * KEYS, u32::max) + 1, |state, key, row| {
+        let expected = rows.get(&key).filter(|version| **version > 0).map(|version| value(key, *version));
+        assert!(state.get(row, 0) == expected.as_deref(), "row {key} of checkpoint {cut}");
+    })?;
+    state.cut(false);
+    Ok(())
 }
 
 fn set_or_clear(state: &mut State, keys: Range<u32>, version: u8) {
@@ -316,6 +337,33 @@ async fn live(seed: u64, knows_base: bool) -> tarn_state::Result<u64> {
         task.restore().await?;
     }
     Ok(task.uploaded.chained_parts.load(Relaxed))
+}
+
+#[tokio::test]
+async fn however_a_primary_came_by_its_state_its_logged_keys_bring_the_last_checkpoint_up_to_date() {
+    let mut restarts = 0;
+    for seed in 0..6 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut task = Task::new(Place::folder(), if seed.is_multiple_of(2) { ROOMY } else { SPILLING }).await;
+        for _ in 0..40 {
+            let mut some_keys = || [random.u32(..KEYS + 200)].map(|first| first..first + random.u32(..40))[0].clone();
+            let (keys, other_keys, version) = (some_keys(), some_keys(), random.u8(..3));
+            match random.u32(..10) {
+                0 => task.copy_standby(),
+                1 => task.mend_standby(),
+                2 => task.depose_and_return(keys.clone(), other_keys, version).await,
+                3 => task.roll_back().await.unwrap(),
+                4 => drop(task.cut()),
+                5 => drop(task.checkpoint().await),
+                _ => restarts += u32::from(task.restart_standby().await.unwrap()),
+            }
+            task.change(keys, version);
+            if random.bool() {
+                task.trade();
+            }
+        }
+    }
+    assert!(restarts > 60, "only {restarts} times were the keys known");
 }
 
 #[tokio::test]

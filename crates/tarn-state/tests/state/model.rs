@@ -5,7 +5,8 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use std::collections::BTreeMap;
-use tarn_state::{Error, PendingSnapshot, Resend, State};
+use std::time::Duration;
+use tarn_state::{Error, PendingSnapshot, Resend, Snapshot, State};
 
 const KEYS: u16 = 400;
 const SLOTS: [u8; 3] = [0, 1, 255];
@@ -56,6 +57,10 @@ enum Event {
     Trade,
     /// Both start again from a snapshot.
     Restore,
+    /// Both start again from a snapshot, with its rows left on disk if it has spilled, and then change places.
+    RestoreCold,
+    /// Both are maintained for a while, in which pages of their rows may come back.
+    Refill,
 }
 
 fn edits() -> impl Strategy<Value = Edit> {
@@ -91,6 +96,8 @@ fn events() -> impl Strategy<Value = Event> {
         1 => Just(Event::Promote),
         2 => Just(Event::Trade),
         1 => Just(Event::Restore),
+        2 => Just(Event::RestoreCold),
+        8 => Just(Event::Refill),
     ]
 }
 
@@ -199,7 +206,15 @@ impl World {
             Event::Promote => self.promote(),
             Event::Return(away, steps) => self.let_return(steps.split_at(steps.len().min(*away))),
             Event::Trade => self.trade(),
-            Event::Restore => self.restore(),
+            Event::Restore => self.restore(Worker::seed),
+            Event::RestoreCold => {
+                self.restore(Worker::open_cold);
+                self.trade();
+            }
+            Event::Refill => (0..8).for_each(|_| {
+                self.happen(&Event::Maintain);
+                std::thread::sleep(Duration::from_micros(200));
+            }),
         }
     }
 
@@ -306,12 +321,12 @@ impl World {
         std::mem::swap(&mut self.primary, &mut self.standby);
     }
 
-    fn restore(&mut self) {
+    fn restore(&mut self, open: fn(&Worker, &Snapshot) -> State) {
         self.cut();
         self.check_snapshots(usize::MAX);
         let pending = self.primary.snapshot();
         let snapshot = finish(&mut self.primary, pending).unwrap();
-        [self.primary, self.standby] = self.workers.each_ref().map(|worker| worker.seed(&snapshot));
+        [self.primary, self.standby] = self.workers.each_ref().map(|worker| open(worker, &snapshot));
     }
 }
 
@@ -320,7 +335,7 @@ proptest! {
 
     #[test]
     fn a_primary_its_standby_and_its_snapshots_agree_with_a_map(
-        budgets in prop::array::uniform2(prop::sample::select(vec![0, 50 << 10, 150 << 10, ROOMY])),
+        budgets in prop::array::uniform2(prop::sample::select(vec![0, 50 << 10, 150 << 10, 400 << 10, ROOMY])),
         events in vec(events(), 0..120),
     ) {
         let mut world = World::new(budgets);

@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use tarn_state::{PendingSnapshot, Pool, Result, Snapshot, State};
+use tarn_protocol::TaskId;
+use tarn_state::{CheckpointId, LocalCheckpoint, PendingSnapshot, Pool, Result, Snapshot, State};
 use tempfile::TempDir;
 
 /// More than any test fills.
@@ -54,6 +55,13 @@ impl Worker {
         let mut stream = Vec::new();
         snapshot.send(&mut stream).unwrap();
         State::receive(&self.pool, self.dir(), &mut &stream[..], &Default::default()).unwrap()
+    }
+
+    /// By way of a local copy, which leaves a spilled state's rows on disk.
+    pub fn open_cold(&self, snapshot: &Snapshot) -> State {
+        let id = CheckpointId { instance: 1, tick: Default::default(), task: TaskId(0), leader: Default::default() };
+        let copy = LocalCheckpoint::of_snapshot(self.disk.path(), id, true, snapshot).unwrap();
+        copy.open(&self.pool, self.dir()).unwrap()
     }
 
     /// Retires a state, and says whether it has left files in [`dir`](Worker::dir).
