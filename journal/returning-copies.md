@@ -27,7 +27,8 @@ records that cut, so two copies that have both been at it were the same then, wh
 complete one on, and the primary looks for one of them in its own unbroken list. If there is none, it sends a snapshot. A rollback needs no special case for that
 reason, and nor do timers, whose rows depend on where cuts fell: the lists are of rows that were written, and not of records.
 
-Standbys keep no list. That would let a copy return after two takeovers in a row, but every standby would pay for it all the time. A primary's list
+Standbys keep no list. That would let a copy return after two takeovers in a row, but every standby would pay for it all the time. A new primary does
+reach back to the last checkpoint, [for a worker that restarts](bugs/audit-53-restarted-worker-copied-whole.md). A primary's list
 costs a copy of each changed key at each cut, and holds 512 cuts or 16 MiB.
 
 **Its connections.** A worker that reads its own eviction closes its links, makes new clients for Kafka, etcd and the other stores, and stops waiting

@@ -5,7 +5,7 @@
 its disk.
 
 A worker that has not restarted now [returns by what has changed](returning-copies.md), which is a form of the first option
-below. This page describes what is done for one that has, or that was away for too long.
+below. So does one that has, from [its local copies](bugs/audit-53-restarted-worker-copied-whole.md). This page describes what is done when that fails, as for one that was away for too long.
 
 ## Options
 

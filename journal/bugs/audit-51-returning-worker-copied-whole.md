@@ -1,6 +1,6 @@
 # audit-51: a worker that returned within seconds could be sent whole tasks
 
-It broke P23, and cost time and traffic. No output was wrong. **What is left, chiefly for a worker that has restarted, is [audit-53](audit-53-restarted-worker-copied-whole.md).**
+It broke P23, and cost time and traffic. No output was wrong. **What was left, chiefly for a worker that has restarted, is [audit-53](audit-53-restarted-worker-copied-whole.md).**
 
 **Showed.** `on_a_cluster.py` killed one of four workers for a second, and 14 MB of 20 MB of state were copied. That check counts what any worker was sent, so a
 script then counted the bytes on the returning worker's own link, over eight kills and four pauses. Ten times it received under 1 MB. After two of the kills it

@@ -14,12 +14,12 @@ The machine's load was 150 to 310 at first, and later over 500, on 32 cores. Aft
 | 301 to 330 | 2 | 88 | 24.0, 55 | 4.0, 42 | 105 | 102 |
 
 **Cause.** No leak shows. Memory in use rose when the worker was given a second spilled state, and when the job fell behind, and not with the kills. What rises is memory that has been freed and is kept.
-Pools start threads for bursts of work, and more on crowded cores. glibc gives each thread a heap, up to eight for each core, and keeps it when the thread has ended. mimalloc's share was not looked into.
+Pools start threads for bursts of work, and more on crowded cores. glibc gives each thread a heap, up to eight for each core, and keeps it when the thread has ended. A pool's idle threads take turns, so a few jobs a second kept alive all that the worst burst had started, each with pages of mimalloc's own.
 
 **Open files.** No leak shows. Over the first 240 kills RocksDB's tables swung between 2 and 47, and sockets between 37 and 66, and no deleted file was ever open. The check allows a rise of three files, which is less than that noise:
 started at each of 201 kills in turn, it would have failed 74 times, and for threads 46 times. It has not been changed.
 
-**Checked.** The case ran again, three times side by side, with settings of the allocators in the environment. Each figure is all resident memory, and glibc's part of it, in MiB.
+**Settings.** The case ran again, three times side by side, with settings of the allocators in the environment. Each figure is all resident memory, and glibc's part of it, in MiB.
 The second worker had two spilled states and the others one, and each ran once, so compare along a row.
 
 | settings | kills 41 to 60 | 81 to 100 | 121 to 140 |
@@ -28,8 +28,25 @@ The second worker had two spilled states and the others one, and each ran once, 
 | `MALLOC_TRIM_THRESHOLD_=131072` | 53, 10 | 59, 12 | 59, 12 |
 | that, `MALLOC_ARENA_MAX=2` and `MIMALLOC_PURGE_DELAY=0` | 37, 3.6 | 38, 3.8 | 37, 3.8 |
 
-**Still open.** It breaks P32. Resident memory peaked at 113 MiB, which is within the 144 that the guarantees allow, but it had not levelled off. One call of `malloc_trim` gave back only 8 MiB, and a fixed threshold alone
-did not stop the rise. The three settings together did, and they are a way to avoid it. They are not the default, because the event loop would then share a heap's lock with threads of the idle class,
-which crowded cores starve for seconds. Neither that nor their cost in speed has been measured.
+The three together were not made the default, because the event loop would then share a heap's lock with threads of the idle class, which crowded cores starve for seconds.
 
-**Test.** `tarn-state/tests/heaps.rs` is expected to fail. It shows only glibc's part, and passes with the fixed threshold.
+**Fix.** Tarn's pools end a thread that has been idle for half a second, not ten. The job's own lookups keep Tokio's setting. And once a process has opened RocksDB, `heaps.rs` fixes glibc's thresholds
+and trims its heaps every two seconds, on a thread of ordinary priority. Each thread still has a heap of its own. The trimming thread may wait for a starved one, but holds no other heap's lock meanwhile.
+Both act on the process, so a Python worker has them too.
+
+**Checked.** The case ran side by side, with a Rust job, at a load of 110 to 290 on 32 cores. Each worker had one spilled state. The figures are medians of all resident memory in MiB, glibc's part of it, and threads.
+The last two rows had the fixes of audit-53 and known-40 as well, and in the last the lookups' pool had the half second too.
+
+| | kills 1 to 15 | 31 to 45 | 106 to 120 | 136 to 150 | P32's check |
+| --- | --- | --- | --- | --- | --- |
+| before | 42, 9.7, 50 | 50, 12.4, 51 | 59, 16.5, 57 | | failed, for memory and threads |
+| glibc's part alone | 38, 4.6, 45 | 42, 5.9, 50 | | | failed, for threads |
+| both | 29, 5.0, 25 | 32, 5.3, 26 | 32, 5.0, 24 | 32, 5.1, 24 | held |
+
+FINAL
+The case was not run with a Python job, nor with a budget of 1 GiB or more, where mimalloc is told to keep freed memory until two thirds of that are resident.
+
+**Test.** `tarn-state/tests/heaps.rs`, and `the_threads_of_a_burst_end_though_a_little_work_goes_on`. Each fails without its part of the fix.
+
+**Cost.** The `measure` example, with a million keys in 64 MiB, took 17.8, 18.0 and 20.8 s of CPU, and 19.3, 18.4 and 18.4 s without, in turn on those crowded cores. Waits were not measured. Work that comes after a pause of half a second
+starts a thread. In a worker that has spilled, every block of 128 KiB or more from `malloc` is mapped afresh, a Python job's too, and a call of `malloc` may wait while its heap is trimmed.

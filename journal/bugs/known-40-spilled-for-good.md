@@ -10,14 +10,20 @@ merge them, where they wrote dumps (`has_spilled`). A new standby resets the fir
 **Fix.** A state counts the rows that it evicts, less those that it reads back, and leaves the disk alone while that is zero. The count can be too high, and never too low. What was read ahead
 is dropped at zero: a step then adds keys without claiming them, and an old "absent" would later hide a row.
 
-**Not fixed.** A row comes back only when it is used, so one cold row keeps the reads going. So does a row that a standby was sent whole while it was on disk, and a state that was opened without all its rows has no count.
-Those need a scan of the store that runs beside steps and knows when it has missed nothing. The second switch needs a store that can go from RocksDB back to dumps while
-snapshots, chains and reads still use its files. A mistake in either loses rows, and neither was built. Nor would they help while the rows do not fit: for that, standbys
-would have to be placed by the memory that is left.
+A row came back only when it was used, though, so one cold row kept the reads going, and a state that was opened without all its rows had no count. So a state whose rows seem to fit again now reads its store in the background,
+a page at a time, and takes in the rows that the cache lacks (`refill.rs`). While nothing is evicted, the store cannot change under a key that the cache lacks, so after the last page the count is zero. An eviction, or too little room, ends the attempt.
 
-**Test.** `a_state_that_has_spilled_leaves_the_disk_alone_once_every_row_is_back`, `so_is_one_that_is_made_while_every_row_is_back_in_memory`, and a new event in the model's random histories.
-`a_state_that_has_spilled_leaves_the_disk_alone_once_it_fits_again` now leaves some rows unused, and is still expected to fail.
+**Not fixed.** The second switch needs a store that can go from RocksDB back to dumps while snapshots, chains and reads still use its files. A mistake there loses rows, and it was not built.
+Nor would it help while the rows do not fit: for that, standbys would have to be placed by the memory that is left. `neighbours` was not run again.
 
-**Checked.** A second reader followed every way into and out of the cache and the store, and found none that makes the count too low. Rows reach the store only through the cache, or with
+**Test.** `a_state_that_has_spilled_leaves_the_disk_alone_once_every_row_is_back`, `so_is_one_that_is_made_while_every_row_is_back_in_memory`, and new events in the model's random histories.
+`a_state_that_has_spilled_leaves_the_disk_alone_once_it_fits_again` fails without the refill, and the test in `refill.rs` if an eviction does not end it.
+`a_state_that_has_spilled_is_written_as_dumps_once_it_fits_again` is expected to fail.
+
+**Cost.** The count was not timed by itself. It is an addition for each eviction and a subtraction for each row that is read back, beside a write or a read of RocksDB. A state that has never spilled compares a number where it tested a flag.
+A refill reads up to 32 MiB a second, takes in 256 KiB in a round, and fills memory that was free with rows that may be cold. It begins only after one read for each 16 KiB that are stored, with no eviction meanwhile.
+A state that does not fit took no more CPU than noise hides ([the runs](audit-57-freed-memory-is-kept.md)). No format or message has changed.
+
+**Checked.** For the count, a second reader followed every way into and out of the cache and the store, and found none that makes the count too low. Rows reach the store only through the cache, or with
 files that are adopted, which leaves no count. The model gained scans of both copies, reads of one key at a time and `retain`, and passed about 1,300 histories. It fails if one eviction is
 not counted, and if a standby's whole row is counted as read back. The test in `ahead.rs` fails if what was read ahead is kept at zero.

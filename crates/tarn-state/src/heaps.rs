@@ -6,11 +6,13 @@
 //! that threads of the [idle class](crate::priority) hold.
 
 use crate::threads::Threads;
+use rustix::time::{ClockId, clock_gettime};
 use std::sync::Once;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-const TRIM_INTERVAL: Duration = Duration::from_secs(2);
-/// Trimming locks each heap in turn, the event loop's too. It takes no more than this fraction of the time.
+const TRIM_INTERVAL_MIN: Duration = Duration::from_secs(2);
+const TRIM_INTERVAL_MAX: Duration = Duration::from_secs(30);
+/// Trimming locks each heap in turn, the event loop's too. Within those bounds it gets this fraction of the time.
 const TRIM_TIME_DIVISOR: u32 = 1000;
 
 /// For the rest of the process's life. A job whose states all fit in memory has no need of it, and its own code may be
@@ -25,10 +27,17 @@ pub(crate) fn keep_small(urgent: &Threads) {
 fn trim_for_good() {
     glibc::fix_thresholds();
     loop {
-        let started = Instant::now();
+        let before = run_time();
         glibc::trim();
-        std::thread::sleep(TRIM_INTERVAL.max(started.elapsed() * TRIM_TIME_DIVISOR).min(60 * TRIM_INTERVAL));
+        std::thread::sleep(
+            (run_time().saturating_sub(before) * TRIM_TIME_DIVISOR).clamp(TRIM_INTERVAL_MIN, TRIM_INTERVAL_MAX),
+        );
     }
+}
+
+/// Waiting for a core or a lock does not count.
+fn run_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 #[cfg(target_env = "gnu")]

@@ -3,8 +3,8 @@
 //! As it joins it is seated for each of them, in place of the standby that was made meanwhile. Then it trades places with
 //! the primaries that replaced its own. That is the spread from before the failure, so nothing else has to move.
 //!
-//! A primary knows the changed keys only from the checkpoint before it took over. If a task moved on again, the copy could be of no use. So for
-//! as long as the worker may return, the others are not evened out among themselves.
+//! A primary knows the changed keys only from the checkpoint before it took over. If a task moved on again, the copy
+//! could be of no use. So for as long as the worker may return, the others are not evened out among themselves.
 
 use super::Coordinator;
 use super::balance::{move_standby, send_primary};

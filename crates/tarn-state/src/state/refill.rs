@@ -149,6 +149,12 @@ mod tests {
         state.maintain()?;
         for_each_row(&mut state, |state, key, row| {
             assert_eq!(state.get(row, 0), (key % 2 == 1).then_some(&[2; 100][..]), "row {key}");
-        })
+        })?;
+        // RocksDB must have closed before the process ends, and its files go after that.
+        drop(state);
+        while dir.path().read_dir().unwrap().next().is_some() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
     }
 }

@@ -24,6 +24,8 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(memory_bytes: usize) -> Worker {
+        #[cfg(target_env = "gnu")]
+        exit_without_destructors();
         Worker { pool: Pool::new(memory_bytes).unwrap(), disk: TempDir::new().unwrap() }
     }
 
@@ -78,6 +80,24 @@ impl Worker {
             Ok((State::mend(&self.pool, self.dir(), &mut near, &Default::default())?, near.1))
         })
     }
+}
+
+/// Has the process end as a worker's does. The last test's state is closed in the background, and RocksDB aborts if its static
+/// destructors have run meanwhile.
+#[cfg(target_env = "gnu")]
+#[expect(unsafe_code)]
+fn exit_without_destructors() {
+    use std::ffi::{c_int, c_void};
+    unsafe extern "C" {
+        fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+    }
+    extern "C" fn end(status: c_int, _: *mut c_void) {
+        // SAFETY: the results have been printed, and nothing else needs to run.
+        unsafe { libc::_exit(status) }
+    }
+    static REGISTERED: std::sync::Once = std::sync::Once::new();
+    // SAFETY: this is glibc's signature, and the handler ignores its argument.
+    REGISTERED.call_once(|| _ = unsafe { on_exit(end, std::ptr::null_mut()) });
 }
 
 struct Counted(UnixStream, usize);

@@ -1,0 +1,13 @@
+# state-28: a test binary of `tarn-state` could abort after its tests had passed
+
+Only tests were affected.
+
+**Showed.** One of 21 runs of `heaps.rs`, on crowded cores, printed RocksDB's `pthread lock: Invalid argument`, with which it aborts.
+
+**Cause.** By reading: a state that has spilled is closed in the background, so the last test's may still be closing as the process exits and runs RocksDB's static destructors. A worker ends without running them, for this very reason.
+
+**Fix.** The `state` and `heaps` binaries now end that way too, with the status that they would have had (`support.rs`).
+
+**Test.** None forces the race. REPEAT
+
+**Cost.** None.
