@@ -43,7 +43,7 @@ The last two rows had the fixes of audit-53 and known-40 as well, and in the las
 | glibc's part alone | 38, 4.6, 45 | 42, 5.9, 50 | | | failed, for threads |
 | both | 29, 5.0, 25 | 32, 5.3, 26 | 32, 5.0, 24 | 32, 5.1, 24 | held |
 
-FINAL
+With the lookups' pool as it is now, the check held over 136 kills. That worker was given a second spilled state early on, and stayed at 39 to 40 MiB from the 16th kill.
 The case was not run with a Python job, nor with a budget of 1 GiB or more, where mimalloc is told to keep freed memory until two thirds of that are resident.
 
 **Test.** `tarn-state/tests/heaps.rs`, and `the_threads_of_a_burst_end_though_a_little_work_goes_on`. Each fails without its part of the fix.

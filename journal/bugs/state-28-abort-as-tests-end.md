@@ -8,6 +8,6 @@ Only tests were affected.
 
 **Fix.** The `state` and `heaps` binaries now end that way too, with the status that they would have had (`support.rs`).
 
-**Test.** None forces the race. REPEAT
+**Test.** None forces the race. `heaps.rs` then ended well 40 times, and with status 101 when it was made to fail.
 
 **Cost.** None.
