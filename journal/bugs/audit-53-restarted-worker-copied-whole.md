@@ -19,6 +19,8 @@ is sent. The checkpoint that is being uploaded counts too, since its cut is comp
 
 **Checked.** 7,000 new seeds passed, each comparing every standby's rows with its primary's at the end. In audit-57's case, standbys were too stale 120 times in about 37 kills before the fix, and never with it.
 The campaign's `p23_returns` held in two of three runs. In the third, the worker was killed while tasks were being moved, and 1.2 of 2.3 MB were copied as the job was evened out afterwards. No copy was too stale there.
+`local-recovery`, `chained-checkpoints`, `pause-and-return` and `kill-each-role` passed. `during-rebuild` failed once and passed once, on crowded cores, and passed its one run without the fix. It wanted a rollback where none was due:
+the job was protected again 90 ms before the second kill. Whether the fix makes that likelier is not known.
 
 **Cost.** Each new primary copies that list once, on the event loop, at its first cut: 16 MiB at most, within the bound that it had. That was not timed. A worker that is not a member keeps its old local copies on disk until it is.
 
