@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use tarn_state::{PendingSnapshot, Pool, Result, Snapshot, State};
+use tarn_protocol::TaskId;
+use tarn_state::{CheckpointId, LocalCheckpoint, PendingSnapshot, Pool, Result, Snapshot, State};
 use tempfile::TempDir;
 
 /// More than any test fills.
@@ -23,6 +24,8 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(memory_bytes: usize) -> Worker {
+        #[cfg(target_env = "gnu")]
+        exit_without_destructors();
         Worker { pool: Pool::new(memory_bytes).unwrap(), disk: TempDir::new().unwrap() }
     }
 
@@ -56,6 +59,13 @@ impl Worker {
         State::receive(&self.pool, self.dir(), &mut &stream[..], &Default::default()).unwrap()
     }
 
+    /// By way of a local copy, which leaves a spilled state's rows on disk.
+    pub fn open_cold(&self, snapshot: &Snapshot) -> State {
+        let id = CheckpointId { instance: 1, tick: Default::default(), task: TaskId(0), leader: Default::default() };
+        let copy = LocalCheckpoint::of_snapshot(self.disk.path(), id, true, snapshot).unwrap();
+        copy.open(&self.pool, self.dir()).unwrap()
+    }
+
     /// Retires a state, and says whether it has left files in [`dir`](Worker::dir).
     pub fn leave(&self, state: State) -> bool {
         state.leave(self.dir()) && eventually(|| State::is_leftover(&self.dir()).then_some(true))
@@ -70,6 +80,24 @@ impl Worker {
             Ok((State::mend(&self.pool, self.dir(), &mut near, &Default::default())?, near.1))
         })
     }
+}
+
+/// Has the process end as a worker's does. The last test's state is closed in the background, and RocksDB aborts if its static
+/// destructors have run meanwhile.
+#[cfg(target_env = "gnu")]
+#[expect(unsafe_code)]
+fn exit_without_destructors() {
+    use std::ffi::{c_int, c_void};
+    unsafe extern "C" {
+        fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+    }
+    extern "C" fn end(status: c_int, _: *mut c_void) {
+        // SAFETY: the results have been printed, and nothing else needs to run.
+        unsafe { libc::_exit(status) }
+    }
+    static REGISTERED: std::sync::Once = std::sync::Once::new();
+    // SAFETY: this is glibc's signature, and the handler ignores its argument.
+    REGISTERED.call_once(|| _ = unsafe { on_exit(end, std::ptr::null_mut()) });
 }
 
 struct Counted(UnixStream, usize);
