@@ -20,6 +20,8 @@ pub(crate) struct Process {
     pub slot: usize,
     pub life: Life,
     pub is_starved: bool,
+    /// A worker's primaries wait for its disk, and take no live step.
+    pub is_congested: bool,
     /// What a worker says of its disk.
     pub disk: Option<Disk>,
     /// Of the job's code. Processes of different versions refuse each other.
@@ -40,7 +42,17 @@ pub(crate) enum Life {
 impl Process {
     fn start(world: &World, slot: usize) -> Process {
         let (version, started_at) = (world.version, world.now);
-        Process { slot, life: Life::Running, is_starved: false, disk: None, version, inbox: Vec::new(), started_at }
+        let (is_starved, is_congested) = (false, false);
+        Process {
+            slot,
+            life: Life::Running,
+            is_starved,
+            is_congested,
+            disk: None,
+            version,
+            inbox: Vec::new(),
+            started_at,
+        }
     }
 
     pub fn clock(&self, world: &World) -> Time {

@@ -137,6 +137,7 @@ impl WorkerNode {
             local: &mut self.local,
             uploads: &mut self.uploads,
             has_stepped: false,
+            is_congested: self.process.is_congested,
             is_disk_full: self.process.disk.is_some_and(|disk| disk.is_full),
         };
         for (from, cargo) in self.process.inbox.drain(..) {

@@ -233,3 +233,55 @@ fn a_worker_that_is_cut_off_does_not_get_the_workers_of_one_host_evicted_in_turn
     check_that_the_job_gets_round_any_worker(&[1, 1], &[0, 1, 1]);
     check_that_the_job_gets_round_any_worker(&[1, 1], &[0, 0, 0]);
 }
+
+/// Holds up every snapshot, and the rows that would bring the stale copies of a `returning` worker up to date.
+fn hold_new_standbys(sim: &mut Sim, returning: Node) -> BarrierId {
+    sim.hold(move |packet| packet.fetches_snapshot() || packet.to == returning && has_pieces(packet))
+}
+
+/// Every tick waits for its slow rounds, and its own slow copies keep the job from being protected.
+#[test]
+fn a_slow_worker_that_is_let_in_again_before_the_job_is_protected_is_soon_evicted_again() {
+    let mut sim = settled(packed(&[2, 2], 1, 4));
+    let slow = sim.primary(SOURCE);
+    let members = |sim: &Sim| sim.record().assignment.members.len();
+    sim.set_starved(slow, true);
+    sim.run_until(|sim| members(sim) == 3);
+    let rebuilding = hold_new_standbys(&mut sim, slow);
+    sim.run_until(|sim| members(sim) == 4);
+    assert!(!sim.is_protected());
+    let evictions = count_within(&mut sim, Moment::EvictionOfLaggard, 1500);
+    assert_eq!((evictions, members(&sim)), (1, 3), "it still holds the job up");
+    sim.lift(rebuilding);
+    sim.set_starved(slow, false);
+    sim.run_until_protected();
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
+
+#[test]
+fn only_that_worker_is_evicted_as_slow_from_a_job_that_is_not_protected_and_only_if_no_other_has_failed() {
+    for is_other_slow in [true, false] {
+        let mut sim = settled(packed(&[2, 2], 1, 6));
+        let slow = sim.primary(SOURCE);
+        let members = |sim: &Sim| sim.record().assignment.members.len();
+        sim.set_starved(slow, true);
+        sim.run_until(|sim| members(sim) == 5);
+        let rebuilding = hold_new_standbys(&mut sim, slow);
+        sim.set_starved(slow, false);
+        sim.run_until(|sim| members(sim) == 6);
+        let is_needed = |sim: &Sim, worker| (0..4).any(|task| sim.primary(TaskId(task)) == worker);
+        let other = sim.living().into_iter().find(|it| it.is_worker() && *it != slow && !is_needed(&sim, *it)).unwrap();
+        if !is_other_slow {
+            sim.crash(other);
+            sim.run_until(|sim| members(sim) == 5);
+        }
+        let (starved, before) = (if is_other_slow { other } else { slow }, members(&sim));
+        sim.set_starved(starved, true);
+        sim.run_for_millis(8000);
+        assert_eq!((members(&sim), sim.is_protected()), (before, false));
+        sim.set_starved(starved, false);
+        sim.lift(rebuilding);
+        sim.finish();
+    }
+}

@@ -65,3 +65,15 @@ fn a_host_that_fails_together_with_etcds_leader_costs_under_two_seconds() {
     sim.finish();
     assert!(has_resumed, "output stood still for the whole election");
 }
+
+/// wide-34. Primaries that wait for their worker's disk take no step, but its event loop runs on, and counts that time as
+/// idle. So the worker is neither stuck nor starved, and only its probe finds the disk, after 20 s. Its account could say
+/// for how long the disk has kept a primary from any step.
+#[test]
+#[should_panic(expected = "output stood still")]
+fn a_disk_that_stops_under_a_state_that_must_spill_costs_under_two_seconds() {
+    let mut sim = settled(chain(1));
+    sim.congest(sim.primary(MIDDLE));
+    let stall = longest_stall_millis(&mut sim, 7000, Sim::committed);
+    assert!(stall <= 2000, "output stood still for {stall} ms");
+}

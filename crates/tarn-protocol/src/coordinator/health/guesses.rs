@@ -40,9 +40,11 @@ impl Health {
         let (policy, assignment) = (&self.policy, &*record.assignment);
         let mut suspicions = self.suspect_links(now, record);
         suspicions.extend(self.suspect_brokers(now, assignment).chain(self.suspect_deaf(now, assignment)));
-        // Slowness is never worth a rollback, nor a task's last standby.
-        let is_spare = || assignment.members.len() > self.tolerate + 1 && record.is_protected(self.tolerate);
-        suspicions.extend(self.suspect_starved(assignment).filter(|it| is_spare() && survives(record, &it.workers)));
+        // Slowness is never worth a rollback, nor the standbys that another failure has left.
+        let is_spare = |it: &Suspicion| {
+            assignment.members.len() > self.tolerate + 1 && (record.is_protected(self.tolerate) || self.is_relapse(it))
+        };
+        suspicions.extend(self.suspect_starved(assignment).filter(|it| is_spare(it) && survives(record, &it.workers)));
         suspicions.extend(self.suspect_full(assignment).filter(|it| survives(record, &it.workers)));
 
         // More suspects than failures are tolerated point to the load or the network, and evictions add to both.
@@ -84,6 +86,13 @@ impl Health {
             // New standbys are what ends the rationing, so a suspicion holds up no plan.
             () => Verdict::Sound,
         }
+    }
+
+    /// Whether the job lacks standbys only because this very worker was evicted as starved. To evict it again leaves the
+    /// job as that did, and to wait for protection would be to wait for the slow worker's own copies.
+    fn is_relapse(&self, suspicion: &Suspicion) -> bool {
+        self.hosts.spent.iter().eq([&suspicion.host])
+            && suspicion.workers.iter().all(|worker| self.last_evicted_as_starved.contains(worker))
     }
 
     /// A worker that is heard and cannot hear holds the frontier back as surely as a dead one.
