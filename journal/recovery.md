@@ -2,6 +2,51 @@
 
 ## The latest runs
 
+Through one Kafka broker, at `a04dc4b`, on a 32-core Xeon VM. Eight workers had four cores to themselves, and the broker and the clients four more. Files were in memory.
+Steal time was at most 0.03% in any run. But the machine was not quiet: twenty other cores were building and testing, at a load of 90 to 480, and the last four often had another of these runs.
+They share caches and memory, and the kernel's threads for `silence`'s loop devices could run anywhere. The reports are in `bench/results/recovery-own-cores.jsonl`.
+
+The search had trials of 30 s, not 60. It found a peak of 259,755 a second, and 203,609 at `tolerate` 2, so the rates were 181,828 and 142,526. Each run had a new seed.
+
+| scenario | longest gap in output, ms | worst wait after each fault, ms | cores busy |
+| --- | --- | --- | --- |
+| `crash` | 149 | 344, 369, 749, 519, 274, 284, 502, 361, 216, 273 | 3.66 |
+| | 202 | 838, 440, 1,119, 399, 1,113, 728, 846, 611, 1,123, 1,377 | 3.70 |
+| | 207 | 413, 727, 462, 279, 370, 503, 1,052, 552, 656, 1,061 | 3.75 |
+| `coordinator` | 700 | 359, 723, 538, 1,189, 712, 1,101, 247, 792, 318, 859 | 3.74 |
+| | 622 | 254, 703, 234, 736, 283, 763, 246, 726, 270, 713 | 3.50 |
+| | 657 | 242, 695, 296, 706, 778, 743, 345, 747, 258, 825 | 3.45 |
+| `silence` | 962 | 666, 1,647, **3,028**, 798, 909, 1,141, 855, 1,292, 1,423, 1,375, 1,004, 932 | 3.59 |
+| | 1,007 | 561, 1,075, 1,832, 825, 884, 1,255, 864, **3,763**, 1,022, 827, 1,619, **2,058** | 3.71 |
+| | 870 | 588, 1,363, 911, 1,014, 1,143, 1,422, 938, 1,252, 1,902, 969, 1,565, 1,033 | 3.56 |
+| `neighbours`, stopped and not checked | not known | **7,953**, **11,375**, **2,481**, 1,315, **4,431**, **12,307**, **2,270**, **10,086** | not known |
+| `neighbours --faults 5` | 391 | **2,626**, **3,001**, **4,640**, **2,930**, **3,380** | 3.88 |
+| | 1,420 | **4,711**, **2,109**, **5,426**, 1,800, **2,298** | 3.83 |
+| | 910 | **4,074**, 1,454, **2,424**, **3,420**, 1,303 | 3.75 |
+| the same, with `--rebuild-rate 20MiB/s` | 1,149 | **4,262**, **2,984**, 1,510, **2,382**, **4,975** | 3.75 |
+
+In every run that finished, output resumed within 2 s, every verdict was right, and there was no rollback and no takeover that had not been asked for.
+**Payments waited longer than 2 s** while standbys were copied or a checkpoint began: see [wide-36](bugs/wide-36-background-work-at-peak-traffic.md).
+The gap of 1,420 ms came seven seconds after its kill, during the copying, and is not explained.
+
+The first `neighbours` was stopped at its ninth fault, because it was outgrowing the memory that it could have. Its waits are read from its progress lines, in `bench/results/neighbours-stopped.log`.
+The later ones had five faults for that reason, and so less state to copy, which is easier. The table leaves out the warm-up of 30 s, in which a broker that had just started made payments wait up to 4.9 s.
+
+**`calm` did not run at full length**, since its files outgrew the memory that they could have. It had two cores, for which a search with trials of 20 s found 105,886 a second.
+That was too low, as the third run shows, and so the other peaks may be too. No run had a takeover or a change of leader. The stopped ones are in `bench/results/calm-stopped.log`.
+
+| rate | calm, and overload | worst wait before the overload | outcome |
+| --- | --- | --- | --- |
+| 74,120 | 6 minutes, and none | 1.6 s | Stopped, and not checked |
+| 74,120 | 240 s, and 24 s | 1.5 s | Passed, with 25,673,606 right verdicts. The overload was mild: the job did about 190,000 of 222,000 a second |
+| 115,695, at which it once failed | 150 s, and 15 s | **3.2 s**, as checkpoints began | It worked off a backlog with waits of 41 s, and was stopped during its check |
+
+`wide` ran once at its default of 200 payments a second for each task, on ten cores, at parallelism 512 with bounded carry alone. At `tolerate` 1 it held, with a p99 wait of 569 ms.
+At `tolerate` 2 it **did not hold**: the p99 was 1,475 ms and the worst wait 2.5 s, with 9.93 cores busy. It had held there at `066328d`, on 8.97. That build was not run beside it, so whether the code or the machine is slower is not known.
+Every verdict was right.
+
+## On an eight-core VM
+
 Through one Kafka broker, at `8a36e6d`, each once, on an eight-core VM of its own that ran nothing else. Eight workers had four cores, and
 the broker and the clients the other four. The reports are in `bench/results/recovery-eight-cores.jsonl`.
 

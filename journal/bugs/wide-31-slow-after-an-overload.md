@@ -22,6 +22,9 @@ The fixes did make a spilled payment dearer, by about a tenth. Half of that is [
 [The state's checksum](known-19-replay-checks-state.md) has about 0.6% of the profile, and the rest is within the noise. Smaller allowances of memory are not to blame: both builds spill 3.3 kB for each payment,
 and merge 9.2 to 9.7 kB.
 
-**Fix.** None. The checks keep damage out of checkpoints, so they stay. No run was on a quiet machine, and none had the fixes that came after `e500f32`.
+**Fix.** None. The checks keep damage out of checkpoints, so they stay.
+
+**On cores of its own,** at `a04dc4b` and with files in memory, it passed in its one run, with no takeover. The margin was 17 s of the 120. From a best five seconds of 14,955 a second, it worked off the backlog at 9,800.
+Merging took 30% of the engine's core, spilling 17% and reading rows 12%, and the event loops had 30%. The machine's other cores were busy. So the case is still close to its limit.
 
 **Test.** `make faults SINKS=idempotent ARGS=overload`, which is unchanged, and not part of `make test`. Run it on a machine that is otherwise idle.

@@ -77,3 +77,21 @@ fn a_disk_that_stops_under_a_state_that_must_spill_costs_under_two_seconds() {
     let stall = longest_stall_millis(&mut sim, 7000, Sim::committed);
     assert!(stall <= 2000, "output stood still for {stall} ms");
 }
+
+/// wide-33. While input is piling up, a starved worker gets eight more silences, in case the backlog is what starves it.
+/// Every tick waits for its rounds meanwhile. The excuse could be kept for workers whose tasks use much of a core.
+#[test]
+#[should_panic(expected = "still a member")]
+fn a_worker_that_is_far_too_slow_during_a_backlog_is_evicted_within_two_seconds() {
+    let is_evicted = |is_overloaded| {
+        let mut sim = settled(packed(&[2, 2], 1, 4));
+        if is_overloaded {
+            sim.overload();
+        }
+        sim.run_for_millis(5000);
+        sim.set_starved(sim.primary(SOURCE), true);
+        count_within(&mut sim, Moment::EvictionOfLaggard, 2000) > 0
+    };
+    assert!(is_evicted(false), "slowness is never noticed");
+    assert!(is_evicted(true), "it is still a member");
+}
