@@ -83,12 +83,12 @@ These ask less than they did, or have other timing.
 | `torn.rs` * | A torn transaction timed out while other sinks were set up. It may now stay open for 15 minutes | The old test was wrong, since the abort undid the tear. Stricter, if anything: no timeout ends a transaction that the sink should have ended |
 | The fault suite's `await_settled` | It waits 1.5 s for a new epoch, not the 1 s after which the leader rebalances ([wide-30](bugs/wide-30-settled-too-soon.md)) | By reading: the old wait was wrong, since it ended just as the leader may first move tasks, and cases blame every move on their fault. It is as strict: every fault, assertion and limit is kept. Only a fault's chance meeting with a handover is rarer, and the soak keeps that. Waiting for the event would be sounder, but the status shows neither a planned trade nor that the leader has nothing to move. So the race is narrower, not gone: a leader or cut that is half a second late, a trade whose cut takes 1.5 s, or a move for measured work after 20 s can still fail a sound job. None can pass an unsound one |
 | `limits.rs`, a failed job stays so | A new leader raises the epoch. It compares state, rollbacks, members, roles and incarnations | As strict: a restart changes those |
-| `checkpoints.rs`, a worker that alone cannot download, again | [waits-25](bugs/waits-25-last-resort-counts-afresh.md) is fixed. The silence is 200 ms again, with 60 s, and the ignored twin is gone | |
-| `known_issues.rs` of the simulator, a leader that stalls | It is in `last_resort.rs`, and must pass. It has 100 s, not 200 s, and more cases | |
-| `known-issues/cases/rollback_without_checkpoints.py` | Replaced by `leaders.rs` ([audit-60](bugs/audit-60-rollback-under-a-leader-without-checkpoints.md)). That allows 115 silences, not 60, for a busy machine's sake. The simulator's `fencing.rs` demands 32 | |
-| `local.rs` of the simulator, a second rollback | It holds only the workers' calls to the checkpoint store, since the leader's fencing now calls it too | |
-| `found.rs`, a leader that cannot reach the output store | It ran for 30 s before it waited for the first commit, which now comes sooner. It waits at once | |
-| `waits.rs`, a newcomer and a stuck worker | The two tests' first seven lines moved into a function | |
+| `checkpoints.rs`, a worker that alone cannot download, again | [waits-25](bugs/waits-25-last-resort-counts-afresh.md) is fixed. The silence is 200 ms again, with 60 s, and the ignored twin is gone | Stricter: it is the test as it was before that change, with the same body, limit and counts |
+| `known_issues.rs` of the simulator, a leader that stalls | It is in `last_resort.rs`, and must pass. It has 100 s, not 200 s, and more cases | Stricter: the same three stalls in half the time, and the output is checked too |
+| `known-issues/cases/rollback_without_checkpoints.py` | Replaced by `leaders.rs` ([audit-60](bugs/audit-60-rollback-under-a-leader-without-checkpoints.md)). That allowed 115 silences, not 60, for a busy machine's sake. The simulator's `fencing.rs` demands 32 | It was less strict: 115 would pass a spare that took nearly four times as long as is promised. It allows 60 silences again, from the kill, and a silence is 2 s so that a busy machine's delays count for less. It also checks the output. A gate that hangs up stands for the old case's lost packets, which only the simulator now has |
+| `local.rs` of the simulator, a second rollback | It holds only the workers' calls to the checkpoint store, since the leader's fencing now calls it too | As strict: the downloads are still held, and the assertion is the same. The old barrier would stop the rollback before the part that is tested |
+| `found.rs`, a leader that cannot reach the output store | It ran for 30 s before it waited for the first commit, which now comes sooner. It waits at once | Stricter in time, with 60 s and not 90. But nothing showed that the commit came after the rollback, so it now waits for that first, and asserts that the leader has changed |
+| `waits.rs`, a newcomer and a stuck worker | The two tests' first seven lines moved into a function | The same steps and assertions |
 
 These wait for what they assert, or make sure of their fault. Unless it says otherwise, each had to change and is as strict.
 

@@ -20,6 +20,14 @@ The test that first showed it has its 200 ms again, and passed 24 times of 24 on
 That and the first three scenarios fail without their fixes.
 
 **Cost.** Two messages have a new variant at their end, `Order::Alone` and `Reach::LostAloneFor`. Nothing that is stored has changed, so `wire::VERSION` stays. Both are sent only about a worker that alone has lost a store.
-Processes of different builds refuse each other, unless the operator says that they have the same logic. By reading, one of an earlier build then hangs up on either message, and that worker is taken for dead.
+A process that `--same-logic-as` has let in may be of an earlier build, so neither is sent unless both ends have the same binary and arguments.
 
-Deaths are still forgotten if every coordinator is restarted between two of them. And only a leader can count the fifteen rollbacks that get a job nowhere, since that takes the frontier.
+**Checked.** An independent review found three faults, and fixed them.
+
+- Builds do meet, in a rollout with `--same-logic-as`. A worker of the last release hung up on the leader 360 times in 44 s, at each `Order::Alone`. Hence the rule under Cost, which has a unit test at each end. MIXED
+- The tally cut short the ten seconds that a worker has to find a store again after an outage for all. So a store that came and went cost a rollback. A leader now acts on no tally in those
+  ten seconds. Two scenarios of `last_resort.rs` fail without that.
+- The tally spared a worker that had standbys: [waits-41](waits-41-standbys-unused-under-a-stalling-leader.md).
+
+A worker's own pauses cost no rollback in the simulator. By reading, no death counts twice: each coordinator hears of it once, and none passes it on.
+What coordinators still forget does break promises, and is open as [waits-42](waits-42-deaths-that-coordinators-forget.md) and [waits-43](waits-43-links-and-deafness-count-afresh.md).

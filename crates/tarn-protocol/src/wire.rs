@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Raised by any change to what processes send each other or store. Processes that differ refuse each other, and each other's
-/// saved jobs.
+/// saved jobs. A new variant at the end of a message needs none, if no process of another binary is sent it or needs to read it.
 pub const VERSION: u32 = 19;
 
 /// A packet's header: the length of its contents, then their CRC-32C.

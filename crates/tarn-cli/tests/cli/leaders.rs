@@ -6,9 +6,10 @@ use std::fs;
 use std::net::{Shutdown, TcpListener};
 use std::sync::{Arc, Mutex};
 
-const SILENCE: Duration = Duration::from_secs(1);
-/// A leader that fences no sink gives way by itself after 120.
-const PATIENCE_SILENCES: u32 = 115;
+/// So long that what a busy machine adds to a wait is a few silences.
+const SILENCE: Duration = Duration::from_secs(2);
+/// A spare bids after 30. A leader that fences no sink gives way by itself after 120.
+const PATIENCE_SILENCES: u32 = 60;
 const NAMES: [&str; 4] = ["coordinator-1", "coordinator-2", "worker-1", "worker-2"];
 
 /// One process's way to S3.

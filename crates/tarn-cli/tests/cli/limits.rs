@@ -289,15 +289,28 @@ fn and_a_stage_that_waits_for_a_thread_that_does() {
     fails_by_name_and_resumes_once_fixed("stray in a pool", "--workers 2", "bad pointer");
 }
 
-/// Two deaths are enough, unless a busy machine costs a worker its last words.
-#[test]
-fn a_stage_fails_the_job_though_each_death_that_it_causes_is_under_another_leader() {
+/// Has a stage end one worker at a time, up to `deaths_max`, and between two kills the coordinators that `is_victim` picks.
+fn fails_though_coordinators_die(deaths_max: u64, is_victim: fn(&&Value) -> bool) {
     let dir = TempDir::new().unwrap();
     let (launcher, fuse) = (start(&dir, "--workers 3 --silence 2s", ""), dir.path().join("fuse"));
     let has_failed = || launcher.status()["state"] == "failed";
-    let is_ready = || Some(launcher.status()).filter(|it| it["protected"] == true && it["coordinators"][1].is_object());
-    for number in 0..8 {
-        eventually("it is protected, or has failed", || (is_ready().is_some() || has_failed()).then_some(()));
+    let is_ready = |status: &Value| status["protected"] == true && status["coordinators"][1].is_object();
+    let await_ready = || {
+        let look = || Some(launcher.status_from_leader()).filter(|it| is_ready(it) || it["state"] == "failed");
+        eventually("it is protected, or has failed", look)
+    };
+    for number in 0..deaths_max {
+        if number > 0 {
+            let pids = |status: &Value, picks: fn(&&Value) -> bool| {
+                let picked = status["coordinators"].as_array().unwrap().iter().filter(picks);
+                Vec::from_iter(picked.map(|it| it["pid"].as_u64().unwrap() as u32))
+            };
+            let victims = pids(&await_ready(), is_victim);
+            victims.iter().for_each(|pid| signal(*pid, Signal::KILL));
+            let are_replaced = || !pids(&launcher.status_from_leader(), |_| true).iter().any(|it| victims.contains(it));
+            eventually("they are replaced", || are_replaced().then_some(()));
+        }
+        await_ready();
         fs::write(&fuse, "").unwrap();
         send(&launcher, &format!("abort for {}", fuse.display()), number..number + 1);
         let is_past = || read(&launcher, "out").len() as u64 > number;
@@ -305,14 +318,24 @@ fn a_stage_fails_the_job_though_each_death_that_it_causes_is_under_another_leade
         if has_failed() {
             return await_failure(&launcher, &["stage \"obey\"", "aborted the process"]);
         }
-        let status = launcher.status_from_leader();
-        let leader = &status["coordinators"].as_array().unwrap().iter().find(|it| it["leader"] == true).unwrap()["pid"];
-        signal(leader.as_u64().unwrap() as u32, Signal::KILL);
-        let is_replaced =
-            |status: Value| status["coordinators"].as_array().unwrap().iter().all(|it| it["pid"] != *leader);
-        eventually("it is replaced", || is_replaced(launcher.status_from_leader()).then_some(()));
     }
-    panic!("the stage has cost eight workers, and the job goes on");
+    panic!("the stage has cost {deaths_max} workers, and the job goes on");
+}
+
+/// Two deaths are enough, unless a busy machine costs a worker its last words.
+#[test]
+fn a_stage_fails_the_job_though_each_death_that_it_causes_is_under_another_leader() {
+    fails_though_coordinators_die(8, |coordinator| coordinator["leader"] == true);
+}
+
+/// Bugs that are still open, and that the README lists.
+mod known_issues {
+    /// waits-42. Only the coordinators' memory has the first death. The record could, but that changes what is stored.
+    #[test]
+    #[should_panic(expected = "and the job goes on")]
+    fn a_stage_fails_the_job_though_every_coordinator_restarts_between_its_two_deaths() {
+        super::fails_though_coordinators_die(2, |_| true);
+    }
 }
 
 #[test]

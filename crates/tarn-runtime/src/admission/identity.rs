@@ -65,6 +65,12 @@ impl Identity {
         format!("{:016x}", digest_of(words))
     }
 
+    /// Whether the other is sure to have this build of Tarn. One that was let in by `--same-logic-as` may have an earlier
+    /// build, and would hang up on a message that is newer. A Python job's build is among its arguments.
+    pub fn is_same_build(&self, other: &Identity) -> bool {
+        self.binary == other.binary && self.arguments == other.arguments
+    }
+
     /// Why this process may not run beside the `job`'s, with the remedy, unless it may.
     pub fn conflict_with(&self, job: &Identity) -> Option<String> {
         if self.launcher.as_ref().zip(job.launcher.as_ref()).is_some_and(|(own, other)| own != other) {
@@ -142,6 +148,7 @@ mod tests {
         let (second, third) = (build(2, Some(&first)), build(3, Some(&first)));
         assert_eq!((second.conflict_with(&first), first.conflict_with(&second)), (None, None));
         assert_eq!(build(2, None).conflict_with(&second), None);
+        assert!(build(2, None).is_same_build(&second) && !second.is_same_build(&first));
         assert!(third.conflict_with(&second).is_some_and(|why| why.contains(&second.logic_id())));
     }
 }

@@ -98,7 +98,9 @@ fn a_leader_that_cannot_reach_the_output_store_lets_a_spare_finish_its_rollback(
     let leader = sim.leader();
     sim.lose(move |packet| packet.from == leader && is_for(packet, Store::Output));
     sim.crash_every_copy(MIDDLE);
+    sim.run_until_next(Moment::Rollback);
     sim.run_until_task(SINK, Mark::FirstCommit);
+    assert_ne!(sim.leader(), leader);
     sim.finish();
 }
 

@@ -13,14 +13,14 @@ fn stall_leader(sim: &mut Sim, millis: u64) {
     sim.resume(leader);
 }
 
-fn replace_leader(sim: &mut Sim) {
+pub fn replace_leader(sim: &mut Sim) {
     let leader = sim.leader();
     sim.crash(leader);
     sim.restart(leader);
 }
 
 /// Whether the job rolls back within 100 s of running, if something happens to it at this interval.
-fn rolls_back(sim: &mut Sim, interval_millis: u64, upset: impl Fn(&mut Sim)) -> bool {
+pub fn rolls_back(sim: &mut Sim, interval_millis: u64, upset: impl Fn(&mut Sim)) -> bool {
     (0..100_000 / interval_millis).any(|_| {
         sim.run_for_millis(interval_millis);
         upset(sim);
@@ -102,4 +102,66 @@ fn nor_does_an_outage_of_the_leader_count_against_the_last_link_to_heal() {
     sim.run_for_millis(10_000);
     sim.finish();
     assert_eq!(sim.count(Moment::Rollback), 0);
+}
+
+/// Runs until the victim's tally is a few seconds short of the last resort. The stalls keep the leader's own count back.
+fn nearly_given_up(store: Store) -> (Sim, BarrierId) {
+    let mut sim = settled(chain(0));
+    let victim = sim.primary(SINK);
+    let cut = cut_from(&mut sim, victim, store);
+    for _ in 0..2 {
+        sim.run_for_millis(20_000);
+        stall_leader(&mut sim, 600);
+    }
+    (sim, cut)
+}
+
+#[test]
+fn the_last_to_find_a_store_again_has_its_ten_seconds_whatever_its_tally() {
+    for store in [Store::Ledger, Store::Checkpoints] {
+        let (mut sim, cut) = nearly_given_up(store);
+        let outage = sim.lose(move |packet| is_for(packet, store));
+        sim.run_for_millis(30_000);
+        assert_eq!(sim.count(Moment::Rollback), 0, "{store:?}");
+        sim.lift(outage);
+        sim.run_for_millis(9000);
+        sim.lift(cut);
+        sim.finish();
+        assert_eq!(sim.count(Moment::Rollback), 0, "{store:?}");
+    }
+}
+
+#[test]
+fn a_store_that_comes_and_goes_costs_no_last_copy_that_is_slow_to_find_it() {
+    for store in [Store::Ledger, Store::Checkpoints] {
+        let mut sim = settled(chain(0));
+        let victim = sim.primary(SINK);
+        cut_from(&mut sim, victim, store);
+        for _ in 0..20 {
+            let outage = sim.lose(move |packet| is_for(packet, store));
+            sim.run_for_millis(8000);
+            sim.lift(outage);
+            sim.run_for_millis(4000);
+        }
+        assert_eq!(sim.count(Moment::Rollback), 0, "{store:?}");
+        // Once the store stays, the worker has no excuse.
+        assert_eq!(count_within(&mut sim, Moment::Rollback, 45_000), 1, "{store:?}");
+        sim.finish();
+    }
+}
+
+#[test]
+fn a_worker_that_has_standbys_is_replaced_too_however_often_the_leader_stalls() {
+    for store in [Store::Ledger, Store::Checkpoints] {
+        let mut sim = settled(chain(1));
+        let victim = sim.primary(SINK);
+        cut_from(&mut sim, victim, store);
+        for _ in 0..30 {
+            stall_leader(&mut sim, 600);
+            sim.run_for_millis(2500);
+        }
+        assert_ne!(sim.primary(SINK), victim, "{store:?}");
+        sim.finish();
+        assert_eq!(sim.count(Moment::Rollback), 0, "{store:?}");
+    }
 }

@@ -10,7 +10,7 @@
 //! Any stall ends a suspicion, and so does a change of leader. A last copy would then never be given up, so the worker keeps
 //! a [tally](crate::worker::Tally) too.
 
-use super::{Fault, Finding, Health, Policy, Suspicion};
+use super::{Fault, Health, Policy, Suspicion};
 use crate::message::{Broker, Hearing, Reach, Store};
 use crate::{Assignment, Member, Safeguard, Time, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +42,9 @@ pub(super) struct Brokers {
     cut_off: BTreeMap<WorkerId, (Broker, Time)>,
     /// The brokers that some worker has lost and another hears just now. None if more hosts lack one than are tolerated.
     missed_by_few: BTreeSet<Broker>,
+    /// The brokers that more hosts have lacked of late than are tolerated, and when they last did. No stall adds one, as it
+    /// can to the `absences`.
+    missed_by_many: BTreeMap<Broker, Time>,
 }
 
 impl Brokers {
@@ -91,6 +94,7 @@ impl Brokers {
     pub fn review(&mut self, now: Time, policy: &Policy, assignment: &Assignment) {
         self.hearings.retain(|_, (at, _)| now < *at + policy.silence);
         self.inquiries.retain(|_, inquiry| now < inquiry.asked_at + policy.settling);
+        self.missed_by_many.retain(|_, at| now < *at + policy.aftermath);
         self.review_absences(now, policy);
         let hosts = |workers: &mut dyn Iterator<Item = WorkerId>| {
             BTreeSet::from_iter(workers.filter_map(|worker| Some(&assignment.member(worker)?.host))).len()
@@ -105,6 +109,9 @@ impl Brokers {
                 true => heard.contains(&broker),
                 false => hosts(&mut self.saying(broker, Reach::Good)) >= lacking.max(1),
             };
+            if lacking > policy.ration {
+                self.missed_by_many.insert(broker, now);
+            }
             if lacking > policy.ration || !is_heard && now >= self.witnessed_by(policy, broker) {
                 self.absences.insert(broker, Absence { lasted_until: now, found_again_by: BTreeSet::new() });
             }
@@ -167,18 +174,16 @@ impl Health {
         lost.filter(|broker| self.brokers.missed_by_few.contains(broker))
     }
 
-    /// The finding on a worker that is still alone in missing a broker, and by its tally has been so for too long.
-    pub(super) fn finding_by_tally(&self, now: Time, worker: WorkerId) -> Option<Finding> {
+    /// Suspects a worker that is still alone in missing a broker, and by its tally has been so for too long.
+    pub(super) fn suspect_by_tally(&self, now: Time, worker: WorkerId) -> Option<Suspicion> {
+        let Brokers { missed_by_few, missed_by_many, .. } = &self.brokers;
         self.brokers.said_by(now, &self.policy, worker).find_map(|(broker, reach)| {
             let Reach::LostAloneFor(time) = reach else { return None };
-            (time >= self.policy.last_resort_by_tally && self.brokers.missed_by_few.contains(&broker)).then(|| {
-                Finding {
-                    workers: vec![worker],
-                    fault: Fault::CutFromBroker,
-                    evidence: format!("it alone has missed {} for {} ms in all", describe(broker), time.as_millis()),
-                    also_suspected: Vec::new(),
-                }
-            })
+            let is_to_blame = missed_by_few.contains(&broker) && !missed_by_many.contains_key(&broker);
+            let heart =
+                self.heartbeats.get(worker).filter(|_| is_to_blame && time >= self.policy.last_resort_by_tally)?;
+            let evidence = format!("it alone has missed {} for {} ms in all", describe(broker), time.as_millis());
+            Some(Suspicion::of(&heart.member, Fault::CutFromBroker, now, now, evidence))
         })
     }
 

@@ -78,9 +78,13 @@ impl Health {
                 findings.push(suspicion);
             }
         }
-        if stuck.is_empty() {
-            let tallied = assignment.members.iter().filter_map(|member| self.finding_by_tally(now, member.id));
-            stuck.extend(tallied.filter(|finding| !survives(record, &finding.workers)));
+        // Stalls may have ended every suspicion before it was due.
+        if findings.is_empty() && stuck.is_empty() {
+            findings.extend(assignment.members.iter().filter_map(|member| self.suspect_by_tally(now, member.id)));
+            evicted.extend(findings.iter().flat_map(|it| &it.workers));
+            if !evicted.is_empty() && !survives(record, &evicted) {
+                stuck.extend(findings.drain(..).map(Suspicion::into_finding));
+            }
         }
         match () {
             () if !findings.is_empty() => self

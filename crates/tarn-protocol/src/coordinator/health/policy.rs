@@ -31,7 +31,7 @@ pub(in crate::coordinator) struct Policy {
     /// out or kept from primaries, and about how long a late heartbeat is remembered.
     pub last_resort: Duration,
     /// The same by a worker's own count of the time for which it alone has missed a broker. That outlasts stalls and
-    /// leaders, but knows nothing of a start or of the broker's return, and so allows for both.
+    /// leaders. A new leader knows nothing of a start or of the broker's return, so this allows for both.
     pub last_resort_by_tally: Duration,
     /// A host that has not failed for this long has a clean record again.
     pub memory: Duration,
