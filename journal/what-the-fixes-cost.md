@@ -40,4 +40,6 @@ Times are for the default `silence`. What was measured was measured on a crowded
 | [known-14](bugs/known-14-rebuilt-binary.md) | A Python job's own modules are copied and compiled again at each start of `tarn run` |
 | [waits-23](bugs/waits-23-coordinator-refused-for-its-sibling.md) | A coordinator's notice has another shape, and is some tens of bytes longer |
 | [waits-24](bugs/waits-24-stop-outlasts-its-launcher.md) | If the caller of a stop goes away, `tarn run` exits 15 s later |
+| [waits-25](bugs/waits-25-last-resort-counts-afresh.md) | Two more kinds of message, which pass only between processes with the same binary and arguments |
+| [audit-60](bugs/audit-60-rollback-under-a-leader-without-checkpoints.md) | One more kind of connection. In a long rollback, each coordinator looks in each store once in ten silences |
 | [waits-31](bugs/waits-31-failed-job-restarts-itself.md) | A service that spins keeps its core until the failed job's workers are restarted |

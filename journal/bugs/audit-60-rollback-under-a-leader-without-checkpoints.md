@@ -29,4 +29,4 @@ The look only reads. A leader that reaches a store but not all of it, such as on
 **Checked.** An independent review ran 150 random rollbacks in the simulator, in which only one coordinator of three had both stores, through pauses, outages for all and cuts between the coordinators. A replaced
 leader's calls arrived late. Once those faults had ended, each rollback had its target within 21 s and one change of leader, and all output was committed once. wide-4's scenarios pass unchanged.
 The two limits above break no promise: a time is promised only for a leader that cannot reach the checkpoint store, and a new job starts without that store.
-The test with real processes allowed 115 silences, and now allows the 60 of the case that it replaced. LEADERS
+The test with real processes allowed 115 silences, and now allows the 60 of the case that it replaced. So changed, it passed 20 times of 20 on crowded cores.

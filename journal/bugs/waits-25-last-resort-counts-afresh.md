@@ -24,7 +24,8 @@ A process that `--same-logic-as` has let in may be of an earlier build, so neith
 
 **Checked.** An independent review found three faults, and fixed them.
 
-- Builds do meet, in a rollout with `--same-logic-as`. A worker of the last release hung up on the leader 360 times in 44 s, at each `Order::Alone`. Hence the rule under Cost, which has a unit test at each end. MIXED
+- Builds do meet, in a rollout with `--same-logic-as`. A worker of the last release hung up on the leader 360 times in 44 s, at each `Order::Alone`. Hence the rule under Cost, which has a unit test at each end.
+  The same run then had no hang-up, nor had a new worker under an old leader. Both resumed a job that the last release had saved.
 - The tally cut short the ten seconds that a worker has to find a store again after an outage for all. So a store that came and went cost a rollback. A leader now acts on no tally in those
   ten seconds. Two scenarios of `last_resort.rs` fail without that.
 - The tally spared a worker that had standbys: [waits-41](waits-41-standbys-unused-under-a-stalling-leader.md).
