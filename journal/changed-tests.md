@@ -59,6 +59,7 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `stores.rs`, `no_checkpoint_counts_on_the_look_that_its_leader_took_as_a_spare` | It wanted a checkpoint to count on a spare's old look, and now forbids that ([audit-52](bugs/audit-52-leader-without-checkpoint-store.md)) | By reading: the old test demanded the bug. The new one has the same steps and wait, still allows one change of leader, and also needs a checkpoint once the store is back. It would pass idly if the spare's first look were lost too, but the old form's passing shows that it is not |
 | `known-issues/cases/leader_without_checkpoints.py` | It passed, and six scenarios in `stores.rs` replace it | By reading: stricter for the protocol, with over 20 checkpoints, no stall and no move, where the case wanted one checkpoint. **Lost:** the real processes. No test now has a real spare confirm its store, inspect it and back up the record |
 | audit-51's scenario | It is no longer expected to fail, and moved to `returning.rs` ([audit-51](bugs/audit-51-returning-worker-copied-whole.md)) | By reading: stricter. It has 15 cases for one, still allows no snapshot, and wants every primary back in its place, where any work would do. The old job is among them, but its pause of ten seconds strikes the primary of another task. A restart, which the old test did not try, is [audit-53](bugs/audit-53-restarted-worker-copied-whole.md) |
+| `faults.rs`, a partition without a leader; `Outsider::await_in_sync` | Their minute begins once the restarted broker is up, and not as it is launched ([kafka-33](bugs/kafka-33-flaky-restart.md)) | |
 
 The other lines that have left the tests were moved into shared functions, or into a loop that adds a case.
 

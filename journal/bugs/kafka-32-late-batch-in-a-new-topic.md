@@ -13,3 +13,8 @@ The rest is `late::known_issues::a_late_batch_is_refused_by_a_topic_that_was_cre
 
 **Cost.** Nothing that Tarn stores, or sends between its own processes, changes. By reading: a running job that writes to an output which was created again in the last half minute, and has not yet heard of that,
 now fails at that write. It used to fail at its first write after it had heard, unless the partition had by then been quiet for a minute.
+
+**Checked.** A review found no fault. That test passed on 4.1.0 and 4.3.0, and on 3.8.1 and 4.0.0 failed only at the topic that was created again. Four tests of the default sink passed on all four.
+Both tests in which brokers fail under load, one for each sink, passed on a cluster of 4.0.0 whose brokers came back as 4.1.0. On 4.0.0, a topic that was created again refused a late transactional batch for its epoch.
+By reading: transactions and the ledger give no ids, and so use the versions that they did. A broker that has not yet heard of an id is asked again, as it was for a name.
+The same code writes bookmarks, so those name their topic by id too. `tarn recover` was not run.

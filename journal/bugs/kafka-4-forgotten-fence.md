@@ -32,6 +32,7 @@ request, in the same state, as from a writer that was never replaced. Each of th
 - *A new marker* must come between the deletion and the late batch. Nothing tells the successor of a deletion, so polling would only shorten the race, and a stopped job has nobody to poll.
 - *A limit on timestamps* helps only if it is shorter than a deletion and a move, which is seconds. It binds all of a topic's producers, does nothing under `LogAppendTime`, and stops output if the brokers' clocks
   differ by as much. To demand it would refuse topics that the documents offer. The hour that Tarn gives its own outputs is too long to help here.
+  A minute instead would cut the ten in which a batch can arrive to one, and leave the bug. It would also refuse what other producers had held back for a minute, so that choice is the topic's owner's.
 - *A transaction* is what `sink=transactional` has, at [its cost](../idempotent-sink.md).
 
 **Test.** `a_zombie_stays_fenced_when_its_partition_is_emptied_and_the_broker_restarts`, on a user's topic with `LogAppendTime`.
@@ -40,3 +41,5 @@ In `late::known_issues`, `a_late_batch_is_refused_by_a_fresh_replica_of_an_empti
 **Cost.** A partition that has not been written for three seconds costs a fetch before its next batch. Output waits while brokers take longer than that to answer. Not measured.
 
 **Checked.** A review ran the reproducer and read the clearance, and found nothing.
+
+**Checked.** A review of what is left ran the probe again on 4.0.0, with the same answers, and found no other field of a write that a fresh replica could refuse it by. The guarantees now name both open cases.

@@ -32,3 +32,6 @@ could use up the check of its size. Serde names a field by a bare `str` and a ma
 (`copies::a_record_whose_flattened_map_has_no_order_does_not_excuse_another_of_its_size`).
 A record with a flattened `BTreeMap` still uses up the check for a later one of its type and size that has a `HashMap` instead. Only copies of every record would find that
 (`known_issues::a_flattened_hash_map_is_found_after_a_flattened_ordered_map_of_its_size`, which is expected to fail).
+
+**Checked.** A review of the last change wrote 600 records, with and without optional fields and with up to 299 entries, three times over. With a flattened `BTreeMap` or `serde_json::Map` none was refused, and only the first round made copies.
+A `HashMap` of one entry passed, and one of four was refused after a record of four fields. A type with two flattened `HashMap`s is refused though each has one entry, since each reads both back. By reading, that was so before.

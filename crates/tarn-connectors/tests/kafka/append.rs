@@ -352,13 +352,13 @@ async fn owners_change_all_the_time_while_brokers_die_freeze_and_lose_their_unre
     let sinks = JoinSet::from_iter((0..TASKS).map(|task| churn.clone().appoint(task)));
     churn.await_progress("at first").await;
     for (broker, fault, cure) in [("kafka-1", "kill", "start"), ("kafka-2", "pause", "resume")] {
-        churn.job.outsider.await_in_sync().await;
+        churn.job.outsider.await_in_sync(&servers).await;
         servers.order(fault, broker).await;
         churn.await_progress(&format!("after the {fault} of {broker}")).await;
         servers.order(cure, broker).await;
     }
     // What the third takes while the others are frozen is never replicated, and is cut off when it returns.
-    churn.job.outsider.await_in_sync().await;
+    churn.job.outsider.await_in_sync(&servers).await;
     for (verb, broker) in [("pause", 1), ("pause", 2), ("kill", 3), ("resume", 1), ("resume", 2)] {
         servers.order(verb, &format!("kafka-{broker}")).await;
         sleep(Duration::from_millis(300)).await;

@@ -155,7 +155,7 @@ async fn nothing_is_lost_or_doubled_while_each_of_three_brokers_fails_in_its_own
     for (broker, fault, cure) in
         [("kafka-1", "kill", "start"), ("kafka-2", "pause", "resume"), ("kafka-3", "stop", "start")]
     {
-        load.job.outsider.await_in_sync().await;
+        load.job.outsider.await_in_sync(&servers).await;
         servers.order(fault, broker).await;
         let struck_at = Instant::now();
         load.check_ledger().await;
@@ -207,7 +207,22 @@ async fn a_transaction_that_is_aborted_while_its_partition_has_no_leader_stays_a
     assert_fatal(open().await.commit(&half_too_large, position(1)).await, "too large");
 
     servers.order("stop", "kafka-3").await;
-    let (mut writer, ()) = tokio::join!(open(), servers.order("start", "kafka-3"));
+    // The sink tries all the while, but cannot open before the broker is up, so its minute begins only then.
+    // Only a start of all the members waits for that.
+    let is_up = AtomicBool::new(false);
+    let restart = async {
+        servers.order("start", "kafka").await;
+        is_up.store(true, SeqCst);
+    };
+    let reopen = async {
+        while !is_up.load(SeqCst) {
+            if let Some((writer, _)) = passing(kafka.open(role(0, 1)).await) {
+                return writer;
+            }
+        }
+        open().await
+    };
+    let (mut writer, ()) = tokio::join!(reopen, restart);
     while passing(commit(&mut writer, "committed", 1).await).is_none() {
         writer = open().await;
     }

@@ -1,6 +1,6 @@
 //! What other people do to a cluster. It shares no code with the connector: messages go through kcat (librdkafka).
 
-use crate::servers::{run, script, unique};
+use crate::servers::{Servers, run, script, unique};
 use bytes::Bytes;
 use kafka_protocol::messages::alter_replica_log_dirs_request::{AlterReplicaLogDir, AlterReplicaLogDirTopic};
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
@@ -158,8 +158,9 @@ impl Outsider {
         assert_eq!(response.markers[0].topics[0].partitions[0].error_code, 0);
     }
 
-    /// Waits until every partition has all its three replicas in sync.
-    pub async fn await_in_sync(&self) {
+    /// Waits until every broker is up, and then until every partition has all its three replicas in sync.
+    pub async fn await_in_sync(&self, servers: &Servers) {
+        servers.order("start", "kafka").await;
         crate::servers::eventually("all replicas are in sync", async || {
             let listing = Command::new("kcat").args(["-L", "-m", "1", "-b", &self.brokers]).output().unwrap().stdout;
             let listing = String::from_utf8(listing).unwrap();
