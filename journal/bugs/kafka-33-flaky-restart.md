@@ -12,3 +12,6 @@ The first two failures left no logs. A marker that Kafka has dropped gives the s
 
 **Test.** That one. It passed 20 times of 20 on a crowded machine, four of them on two cores together, and still fails on Kafka 4.3.0, as it should.
 With four copies on one core the restart then took about two minutes: two passed, and two met that limit on any server's start.
+
+At a load of 450, `nothing_is_lost_or_doubled_while_each_of_three_brokers_fails_in_its_own_way` once missed its first wait, before any fault, and its brokers logged no trouble. That wait asks for 21 transactions of each sink in a minute.
+Three copies on two cores took about 40 s for those, at a steady rate, so the cause is likely to be slowness alone. That is not proven, and the wait is unchanged.
