@@ -66,6 +66,7 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `returning.rs`, a restarted worker's former standbys | It counts three more beginnings from the disk, since the worker's former primaries now begin there too | |
 | `cache.rs`, known-40, again | It is no longer expected to fail. It uses new keys until the rows have come back in the background, and then asserts what it did, and checks every row. Another is expected to fail, for [the tables](bugs/known-40-spilled-for-good.md) | |
 | `model.rs` and `chains.rs` of `tarn-state`; the simulator's driver | The model has two more events and one more budget. `chains.rs` checks rows in a shared function. The driver keeps a log of keys, as a real state does | |
+| `faults.rs`, a partition without a leader; `Outsider::await_in_sync` | Their minute begins once the restarted broker is up, and not as it is launched ([kafka-33](bugs/kafka-33-flaky-restart.md)) | |
 
 The other lines that have left the tests were moved into shared functions, or into a loop that adds a case.
 
