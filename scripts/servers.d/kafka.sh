@@ -61,6 +61,8 @@ transaction.state.log.min.isr=$in_sync
 transaction.state.log.num.partitions=6
 group.initial.rebalance.delay.ms=0
 log.segment.delete.delay.ms=1000
+# The default is 128 MiB in one piece, for which a broker with a small heap does not always find room as it starts.
+log.cleaner.dedupe.buffer.size=16777216
 socket.send.buffer.bytes=-1
 socket.receive.buffer.bytes=-1
 replica.socket.receive.buffer.bytes=-1
