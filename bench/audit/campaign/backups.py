@@ -149,7 +149,7 @@ class BackupRound(Round):
         if said := self.takes_a_checkpoint(began):
             self.job.failure = f"with the newest put back: {said}"
             # Kafka has meanwhile ended the open transactions, and their markers went with the old topics.
-            self.has_lost_markers = bool(TOPICS.keys() & parts) and "without marking it" in said
+            self.has_lost_markers = bool(TOPICS.keys() & parts) and "has no marker for it" in said
 
     def judge(self, inputs):
         if self.tables:  # Its reader cannot follow a database that goes back.

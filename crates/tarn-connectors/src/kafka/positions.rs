@@ -54,11 +54,7 @@ impl Positions {
         outputs: &[String],
     ) -> Result<Progress> {
         if last.has_lost_marker(producer.identity()) {
-            return Err(Error::Fatal(format!(
-                "Kafka has ended task {task}'s last transaction without marking it in {}, so nothing tells whether \
-                 it was committed; Kafka 4.3 and 4.4 can do that, so use another release",
-                self.partition
-            )));
+            return Err(inquest::lost_marker(&self.client, task, &self.partition));
         }
         // The job may have no right to read a topic that it no longer writes.
         let receipts = &mut last.intent.before.receipts;
@@ -66,7 +62,7 @@ impl Positions {
         receipts.check(&self.client, Some(producer.identity())).await?;
         let progress = match last.fate {
             Fate::Open | Fate::Aborted => last.intent.before.clone(),
-            _ => inquest::hold(&self.client, task, &last, producer.identity()).await?,
+            _ => inquest::hold(&self.client, task, &last, producer).await?,
         };
         if !matches!(last.fate, Fate::Open | Fate::Aborted) {
             self.settle(last.offset, progress.clone()).await?;

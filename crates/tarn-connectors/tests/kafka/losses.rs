@@ -237,6 +237,26 @@ async fn output_that_was_compacted_or_deleted_or_whose_topic_was_created_again_i
     }
 }
 
+/// A sink's first transaction is in doubt if it is aborted, since no marker before it names a coordinator.
+#[tokio::test]
+async fn an_abort_marker_that_compaction_has_emptied_still_shows_that_a_partition_got_no_messages() {
+    let job = Job { options: vec![("sink", "transactional")], ..Job::on(&SHARED.endpoints) };
+    let (outsider, output) = (&job.outsider, job.output(0));
+    outsider.create_topic(output, 1, &[&EAGER_COMPACTION[..], &[("max.message.bytes", "1000")]].concat());
+    let kafka = job.claim().await;
+    let too_large = [frame(0, b"key", [[0; 2000]])];
+    let refused = async || kafka.open(role(0, 1)).await?.0.commit(&too_large, position(1)).await;
+    assert_fatal(settled(refused).await, "too large");
+    eventually("the intent is in", async || outsider.open_producer(&job.own_topic("positions"))).await;
+    outsider.abort_transaction(&job.own_topic("0"));
+    eventually("the marker is emptied", async || {
+        outsider.produce(output, &["key:other"], &[]);
+        outsider.begins_with_an_empty_batch(output).then_some(())
+    })
+    .await;
+    assert_eq!(settled(async || kafka.open(role(0, 2)).await).await.unwrap().1.count, 0);
+}
+
 #[tokio::test]
 async fn a_reader_goes_on_from_any_offset_among_markers_and_aborted_messages_also_once_they_are_compacted() {
     let job = Job::new().await;

@@ -7,6 +7,7 @@ use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableT
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
 use kafka_protocol::messages::describe_producers_request::TopicRequest;
 use kafka_protocol::messages::describe_producers_response::ProducerState;
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::write_txn_markers_request::{WritableTxnMarker, WritableTxnMarkerTopic};
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
@@ -133,6 +134,16 @@ impl Outsider {
         let mut response = self.call(DescribeProducersRequest::default().with_topics(vec![topic]), 0);
         let producers = response.topics.remove(0).partitions.remove(0).active_producers;
         producers.into_iter().find(|producer| producer.current_txn_start_offset >= 0)
+    }
+
+    /// Whether compaction has left the first batch of partition 0 with no record.
+    pub fn begins_with_an_empty_batch(&self, topic: &str) -> bool {
+        const RECORD_COUNT: std::ops::Range<usize> = 57..61;
+        let partition = FetchPartition::default().with_partition_max_bytes(1);
+        let topic = FetchTopic::default().with_topic(name(topic)).with_partitions(vec![partition]);
+        let mut response = self.call(FetchRequest::default().with_topics(vec![topic]), 11);
+        let batches = response.responses.remove(0).partitions.remove(0).records.unwrap_or_default();
+        batches.get(RECORD_COUNT) == Some(&[0; 4][..])
     }
 
     /// Has a lone broker abort this id's open transaction, as it would at its timeout, and waits for all the markers.

@@ -2,12 +2,13 @@
 
 use crate::Job;
 use crate::conformance::streams::{frame, position, role};
-use crate::servers::{Servers, assert_fatal, eventually};
+use crate::servers::{Servers, assert_fatal, eventually, settled};
 use bytes::Bytes;
 use std::ops::Range;
 use std::time::Duration;
 use tarn_connectors::kafka::Kafka;
-use tarn_connectors::{Error, Output, Position, Writer};
+use tarn_connectors::{Error, Output, Position, Renewal, Writer};
+use tarn_protocol::Epoch;
 
 /// A job of one sink, whose every frame has a message for each of its two outputs.
 struct Sink {
@@ -171,32 +172,53 @@ async fn transactions_are_refused_before_protocol_2_unless_they_are_trusted() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    /// audit-61: an inquest that finds no commit waits for a missing marker, even if Kafka has written all that it will.
-    /// It could stop the job for lost output instead, as it does when it finds a commit.
-    #[tokio::test]
-    #[should_panic(expected = "the sink waits for a marker that will never come")]
-    async fn a_sink_opens_or_stops_the_job_if_an_output_has_lost_the_end_of_an_aborted_transaction() {
-        let servers = Servers::start("kafka", &["--heap", "256m"]);
-        let (mut whole, mut cut) = (Sink::start(&servers).await, Sink::start(&servers).await);
-        eventually("frame 0 is out", async || cut.job.outsider.consume(&cut.topics[0], "%s").pop()).await;
-        let kept_bytes = servers.size_of_log(&cut.topics[0]);
-        for sink in [&mut whole, &mut cut] {
-            sink.tear(1..4, [false; 3]).await;
-        }
-        change_coordinator(&servers).await;
-        for sink in [&whole, &cut] {
-            sink.job.outsider.abort_transaction(&sink.job.own_topic("0"));
-        }
-        servers.cut_logs(&[(&cut.topics[0], kept_bytes)]);
-
-        assert_eq!(whole.reopen().await, position(1));
-        let is_waiting = eventually("Kafka answers", async || match cut.kafka.open(role(0, 2)).await {
-            Err(Error::Unavailable(text)) => text.contains("does not yet show how").then_some(true),
-            _ => Some(false),
-        });
-        assert!(!is_waiting.await, "the sink waits for a marker that will never come");
+/// The error with which a sink's open fails for good.
+async fn refusal(kafka: &Kafka) -> String {
+    match settled(async || kafka.open(role(0, 2)).await).await.err() {
+        Some(Error::Fatal(text)) => text,
+        other => panic!("expected a fatal error, but got {other:?}"),
     }
+}
+
+#[tokio::test]
+async fn an_output_that_has_lost_the_end_of_an_aborted_transaction_stops_the_job_until_that_is_given_up() {
+    let servers = Servers::start("kafka", &["--heap", "256m"]);
+    let (mut whole, mut cut) = (Sink::start(&servers).await, Sink::start(&servers).await);
+    eventually("frame 0 is out", async || cut.job.outsider.consume(&cut.topics[0], "%s").pop()).await;
+    let kept_bytes = servers.size_of_log(&cut.topics[0]);
+    for sink in [&mut whole, &mut cut] {
+        sink.tear(1..4, [false; 3]).await;
+    }
+    change_coordinator(&servers).await;
+    for sink in [&whole, &cut] {
+        sink.job.outsider.abort_transaction(&sink.job.own_topic("0"));
+    }
+    servers.cut_logs(&[(&cut.topics[0], kept_bytes)]);
+
+    assert_eq!(settled(async || whole.kafka.open(role(0, 2)).await).await.unwrap().1, position(1));
+    let text = refusal(&cut.kafka).await;
+    assert!(text.contains(&format!("{:?} has no marker", cut.topics[0])), "{text}");
+
+    // This is what `tarn recover` does about a sink that cannot open.
+    let waived = cut.job.process().in_generation(Epoch(3));
+    let renewal = Renewal { replaces_missing: true, forgets_positions: true, ..Renewal::default() };
+    settled(async || waived.renew(&renewal).await).await.unwrap();
+    assert_eq!(settled(async || waived.open(role(0, 3)).await).await.unwrap().1, Position::default());
+}
+
+#[tokio::test]
+async fn a_marker_that_the_positions_have_lost_is_blamed_on_no_release_that_would_have_been_refused() {
+    let servers = Servers::start("kafka", &["--heap", "256m"]);
+    let mut sink = Sink::start(&servers).await;
+    sink.tear(1..4, [false; 3]).await;
+    let kept_bytes = servers.size_of_log(&sink.topics[2]);
+    sink.job.outsider.abort_transaction(&sink.job.own_topic("0"));
+    servers.cut_logs(&[(&sink.topics[2], kept_bytes)]);
+
+    let text = refusal(&sink.kafka).await;
+    assert!(text.contains(&format!("{:?} has no marker", sink.topics[2])), "{text}");
+    assert!(text.contains("has lost its end") && !text.contains("4.3"), "{text}");
+    sink.job.options.push(("trust.transactions", "true"));
+    let text = refusal(&sink.job.process()).await;
+    assert!(text.contains("has lost its end") && text.contains("KAFKA-20734"), "{text}");
 }

@@ -156,7 +156,13 @@ pub(super) struct Metadata {
 }
 
 impl Metadata {
-    fn update(&mut self, response: MetadataResponse) {
+    pub(super) fn request(&self) -> MetadataRequest {
+        let wanted = |name: &TopicName| MetadataRequestTopic::default().with_name(Some(name.clone()));
+        let topics = self.topics.keys().map(wanted).collect();
+        MetadataRequest::default().with_topics(Some(topics)).with_allow_auto_topic_creation(false)
+    }
+
+    pub(super) fn update(&mut self, response: MetadataResponse) {
         let brokers = response.brokers.iter().map(|each| Broker::new(each.node_id.0, &each.host, each.port)).collect();
         let before = std::mem::replace(&mut self.brokers, brokers);
         for broker in before.iter().filter(|broker| !self.brokers.contains(broker)) {
@@ -231,9 +237,7 @@ impl Client {
                 return Ok(());
             }
             let started_at = Instant::now();
-            let wanted = |name: &TopicName| MetadataRequestTopic::default().with_name(Some(name.clone()));
-            let topics = self.metadata.read().topics.keys().map(wanted).collect();
-            let request = MetadataRequest::default().with_topics(Some(topics)).with_allow_auto_topic_creation(false);
+            let request = self.metadata.read().request();
             let response = self.ask_any(&request).await?;
             self.metadata.write().update(response);
             *refreshed_at = Some(started_at);

@@ -71,6 +71,16 @@ impl Producer {
         self.coordinator.bound_to = None;
     }
 
+    /// Has the client learn of the leaders that took the markers which `init` waited for, or of later ones. Any broker but
+    /// the coordinator may be behind, and name a deposed leader that never got them.
+    pub async fn learn_leaders(&self) -> Result<()> {
+        let client = &self.coordinator.client;
+        let request = client.metadata.read().request();
+        let response = client.retry(|| self.coordinator.send(&request)).await?;
+        client.metadata.write().update(response);
+        Ok(())
+    }
+
     /// Its producer id and epoch.
     pub fn identity(&self) -> (i64, i16) {
         (self.id.0, self.epoch)
@@ -175,6 +185,13 @@ impl Producer {
             self.sequences.clear();
         }
         Ok(())
+    }
+}
+
+impl Client {
+    /// Whether it would use a release of Kafka that leaves markers out. A transactional sink otherwise refuses those.
+    pub fn may_drop_markers(&self) -> bool {
+        self.options.trusts_transactions || !self.options.is_transactional
     }
 }
 
