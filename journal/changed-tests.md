@@ -59,7 +59,11 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `stores.rs`, `no_checkpoint_counts_on_the_look_that_its_leader_took_as_a_spare` | It wanted a checkpoint to count on a spare's old look, and now forbids that ([audit-52](bugs/audit-52-leader-without-checkpoint-store.md)) | By reading: the old test demanded the bug. The new one has the same steps and wait, still allows one change of leader, and also needs a checkpoint once the store is back. It would pass idly if the spare's first look were lost too, but the old form's passing shows that it is not |
 | `known-issues/cases/leader_without_checkpoints.py` | It passed, and six scenarios in `stores.rs` replace it | By reading: stricter for the protocol, with over 20 checkpoints, no stall and no move, where the case wanted one checkpoint. **Lost:** the real processes. No test now has a real spare confirm its store, inspect it and back up the record |
 | audit-51's scenario | It is no longer expected to fail, and moved to `returning.rs` ([audit-51](bugs/audit-51-returning-worker-copied-whole.md)) | By reading: stricter. It has 15 cases for one, still allows no snapshot, and wants every primary back in its place, where any work would do. The old job is among them, but its pause of ten seconds strikes the primary of another task. A restart, which the old test did not try, is [audit-53](bugs/audit-53-restarted-worker-copied-whole.md) |
-| `bench/audit/rig.py` | It keeps the last 1,500 characters of a launcher that has exited, not 400. The refusal of a copy has grown to 563, so `readers-copies` no longer found its first words | |
+| `bench/audit/rig.py` | It keeps the last 1,500 characters of a launcher that has exited, not 400. The refusal of a copy has grown to 563, so `readers-copies` no longer found its first words | By reading and running: 400 was too few, but the change was **weaker.** Every start appends to one log, so a launcher that exited for any other reason passed on the refusal of the start before. A stand-in that said only "address in use" did. The next row mends that |
+| `bench/audit/rig.py`, again | Those characters now come from the last start alone. The stand-in is then rejected, and a refusal of 563 characters is still found | |
+| audit-61's test | It is no longer expected to fail. It wanted any end to the wait, and now wants an error that names the topic, and a sink that opens after a waiver ([audit-61](bugs/audit-61-wait-for-a-lost-abort-marker.md)) | |
+| `bench/audit/campaign/backups.py` | It excuses a second refusal for a marker that the newest topics lack, and knows that by the error's new words ([audit-63](bugs/audit-63-lost-marker-blamed-on-a-release.md)). An output's marker now has that error too, and so is excused too | |
+| `scripts/servers`, every broker | The log cleaner's buffer is 16 MiB, not 128. A broker with a heap of 256 MiB, as many tests have, was seen to die as it started, for want of room for that | |
 
 The other lines that have left the tests were moved into shared functions, or into a loop that adds a case.
 

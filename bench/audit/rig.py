@@ -82,6 +82,7 @@ class Launcher(Job):
 
     def start(self):
         with open(f"{self.folder}.log", "a") as log:
+            self.log_start = log.tell()  # What earlier starts said must not pass for this one's last words.
             self.process = subprocess.Popen(self.command, stdout=log, stderr=log, start_new_session=True)
 
     def stop(self):
@@ -93,7 +94,7 @@ class Launcher(Job):
 
     def read_status(self):
         if self.process.poll() is not None:
-            raise Stuck("the launcher exited: " + Path(f"{self.folder}.log").read_text()[-1500:])
+            raise Stuck("the launcher exited: " + Path(f"{self.folder}.log").read_bytes()[self.log_start :].decode()[-1500:])
         try:
             return json.load(request(self.port, "GET", "/status"))
         except AWAY:
