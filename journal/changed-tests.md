@@ -67,6 +67,11 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `cache.rs`, known-40, again | It is no longer expected to fail. It uses new keys until the rows have come back in the background, and then asserts what it did, and checks every row. Another is expected to fail, for [the tables](bugs/known-40-spilled-for-good.md) | |
 | `model.rs` and `chains.rs` of `tarn-state`; the simulator's driver | The model has two more events and one more budget. `chains.rs` checks rows in a shared function. The driver keeps a log of keys, as a real state does | |
 | `faults.rs`, a partition without a leader; `Outsider::await_in_sync` | Their minute begins once the restarted broker is up, and not as it is launched ([kafka-33](bugs/kafka-33-flaky-restart.md)) | |
+| `bench/audit/rig.py` | It keeps the last 1,500 characters of a launcher that has exited, not 400. The refusal of a copy has grown to 563, so `readers-copies` no longer found its first words | By reading and running: 400 was too few, but the change was **weaker.** Every start appends to one log, so a launcher that exited for any other reason passed on the refusal of the start before. A stand-in that said only "address in use" did. The next row mends that |
+| `bench/audit/rig.py`, again | Those characters now come from the last start alone. The stand-in is then rejected, and a refusal of 563 characters is still found | |
+| audit-61's test | It is no longer expected to fail. It wanted any end to the wait, and now wants an error that names the topic, and a sink that opens after a waiver ([audit-61](bugs/audit-61-wait-for-a-lost-abort-marker.md)) | |
+| `bench/audit/campaign/backups.py` | It excuses a second refusal for a marker that the newest topics lack, and knows that by the error's new words ([audit-63](bugs/audit-63-lost-marker-blamed-on-a-release.md)). An output's marker now has that error too, and so is excused too | |
+| `scripts/servers`, every broker | The log cleaner's buffer is 16 MiB, not 128. A broker with a heap of 256 MiB, as many tests have, was seen to die as it started, for want of room for that | |
 
 The other lines that have left the tests were moved into shared functions, or into a loop that adds a case.
 
