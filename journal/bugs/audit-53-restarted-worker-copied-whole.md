@@ -19,10 +19,14 @@ is sent. The checkpoint that is being uploaded counts too, since its cut is comp
 
 **Checked.** 7,000 new seeds passed, each comparing every standby's rows with its primary's at the end. In audit-57's case, standbys were too stale 120 times in about 37 kills before the fix, and never with it.
 The campaign's `p23_returns` held in two of three runs. In the third, the worker was killed while tasks were being moved, and 1.2 of 2.3 MB were copied as the job was evened out afterwards. No copy was too stale there.
-`local-recovery`, `chained-checkpoints`, `pause-and-return` and `kill-each-role` passed. `during-rebuild` failed once and passed once, on crowded cores, and passed its one run without the fix. It wanted a rollback where none was due:
-the job was protected again 90 ms before the second kill. Whether the fix makes that likelier is not known.
+`local-recovery`, `chained-checkpoints`, `pause-and-return` and `kill-each-role` passed. `during-rebuild` counted on the waste that this fix ends, and has been [replaced](state-29-rebuild-case-counts-on-a-whole-copy.md).
+
+**Checked again.** A second reader followed the real log through its bound, deletions, timers, abandoned checkpoints, rollbacks, seeded and mended standbys, repeated takeovers, new versions and other histories, and found no way to a key too few.
+Four rounds of the campaign, two of them with spilled states, then struck three real workers 139 times, mostly by a kill and a restart with the disk, and often so soon that the copies which had just returned took over. All 424,114 outputs were right.
+CAMPAIGN2
 
 **Cost.** Each new primary copies that list once, on the event loop, at its first cut: 16 MiB at most, within the bound that it had. That was not timed. A worker that is not a member keeps its old local copies on disk until it is.
+The leader cannot tell whether a primary still has the keys, so it may seat a worker whose copy turns out too stale, and the task is then copied once more.
 
 **Not fixed.** A task that has had a second new primary meanwhile is still sent whole to a worker that was paused, or whose copy is of an earlier checkpoint. So is a task that the worker did not hold, when moves were under way.
 By reading, so is one whose changed keys take more than 16 MiB, an eighth of its state or a sixteenth of the worker's memory, or if a checkpoint completes between the death and the takeover and another follows.

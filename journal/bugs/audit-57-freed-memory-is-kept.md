@@ -50,3 +50,7 @@ The case was not run with a Python job, nor with a budget of 1 GiB or more, wher
 
 **Cost.** The `measure` example, with a million keys in 64 MiB, took 17.8, 18.0 and 20.8 s of CPU, and 19.3, 18.4 and 18.4 s without, in turn on those crowded cores. Waits were not measured. Work that comes after a pause of half a second
 starts a thread. In a worker that has spilled, every block of 128 KiB or more from `malloc` is mapped afresh, a Python job's too, and a call of `malloc` may wait while its heap is trimmed.
+
+**Checked again.** A Python job with spilled states passed `kill-each-role` and `lose-both-copies`. Its memory was not measured. By reading, nothing that outlives a job is kept in a thread of those pools, and the trimming thread never holds one heap's lock while it waits for another's.
+It does hold the event loop's for as long as that heap takes. In a bare Python process on crowded cores, 100,000 holes of 9 kB took 302 ms of CPU at the first trim and 57 ms at each later one, and 10,000 took 24 and 6 ms. So a job whose own code frees gigabytes in such pieces could stand still for a `silence`.
+With the fixed thresholds, making and freeing a block of 1 MiB took 407 µs there, and 28 µs without.

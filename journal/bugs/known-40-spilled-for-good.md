@@ -27,3 +27,7 @@ A state that does not fit took no more CPU than noise hides ([the runs](audit-57
 **Checked.** For the count, a second reader followed every way into and out of the cache and the store, and found none that makes the count too low. Rows reach the store only through the cache, or with
 files that are adopted, which leaves no count. The model gained scans of both copies, reads of one key at a time and `retain`, and passed about 1,300 histories. It fails if one eviction is
 not counted, and if a standby's whole row is counted as read back. The test in `ahead.rs` fails if what was read ahead is kept at zero.
+
+**The refill, checked.** A second reader found no way for a key to leave the cache, while the store has it, that is not counted as an eviction, and none for a row that was read ahead to outlive a page. A stress test, which was not kept, took room from a primary and its standby
+and gave it back, amid writes, deletions, reads ahead, snapshots and trades. In 240 finished refills of both, and others that were cut short, every read and every scan agreed with a map. An earlier form of it ran out of time twice, probably waiting for a busy cache to shrink, and showed no wrong row.
+Real workers with spilled states ran in [audit-53's rounds](audit-53-restarted-worker-copied-whole.md). By reading, cold rows that have come back count as any others, so a larger neighbour that grows may spill sooner than it would have.

@@ -28,7 +28,7 @@ pub fn spilling(mut options: Options) -> Options {
 }
 
 /// Waits until every copy of every task has been in its place for the whole of the last checkpoint.
-fn await_copies(run: &Run) -> Result<Status> {
+pub fn await_copies(run: &Run) -> Result<Status> {
     loop {
         let epoch = run.engine.await_settled()?.epoch;
         run.engine.await_checkpoint()?;

@@ -2,6 +2,7 @@
 
 use super::{Site, conduct, expect_no_rollback, one_role_each, with_flags};
 use crate::faults::RUN_UP;
+use crate::faults::local::await_copies;
 use crate::rig::sandbox::{KAFKA, S3};
 use crate::rig::{Cut, Signal, Status, Worker};
 use crate::run::{Aftermath, Options, Report, Run};
@@ -142,15 +143,18 @@ fn kill_one_more(run: &Run, status: &Status, stage: Option<&str>) -> Result<Stat
 }
 
 /// A low rebuild rate keeps the copy going for seconds. While it does, the task has no other copy than its primary's.
+///
+/// A worker that has the task's last checkpoint would be sent only changed rows, in a moment. So only the present
+/// holders may have it, and the first victim loses its disk.
 pub fn during_rebuild(name: &str, options: Options) -> Result<Report> {
     conduct(name, with_flags(one_role_each(options), &["--rebuild-rate=2MiB/s"]), &[], |run, _| {
         run.hold(3 * RUN_UP)?;
         for (copy, needs_rollback) in [(1, false), (0, true)] {
-            let status = run.engine.await_settled()?;
+            let status = await_copies(run)?;
             let first = status.holders_of("velocity")?[0];
             let mut lost_every_copy = needs_rollback;
-            let aftermath = run.strike(&format!("SIGKILL to {}, and in mid-rebuild another", first.name), |run| {
-                run.engine.kill(&[first])?;
+            let aftermath = run.strike(&format!("the loss of {}, and in mid-rebuild another", first.name), |run| {
+                run.engine.destroy(&[first])?;
                 run.engine.await_dismissal(&[first])?;
                 let is_copying = |status: &Status| joining_stages(status).eq(["velocity"]) && status.is_running();
                 let status = run.engine.await_status("only the largest state to be left to copy", is_copying)?;
