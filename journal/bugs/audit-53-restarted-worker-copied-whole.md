@@ -23,7 +23,7 @@ The campaign's `p23_returns` held in two of three runs. In the third, the worker
 
 **Checked again.** A second reader followed the real log through its bound, deletions, timers, abandoned checkpoints, rollbacks, seeded and mended standbys, repeated takeovers, new versions and other histories, and found no way to a key too few.
 Four rounds of the campaign, two of them with spilled states, then struck three real workers 139 times, mostly by a kill and a restart with the disk, and often so soon that the copies which had just returned took over. All 424,114 outputs were right.
-CAMPAIGN2
+Two more mixed 52 faults with upgrades, stops and rollbacks, and broke no promise. `upgrade` and `rescale` passed.
 
 **Cost.** Each new primary copies that list once, on the event loop, at its first cut: 16 MiB at most, within the bound that it had. That was not timed. A worker that is not a member keeps its old local copies on disk until it is.
 The leader cannot tell whether a primary still has the keys, so it may seat a worker whose copy turns out too stale, and the task is then copied once more.

@@ -10,6 +10,7 @@ was protected 0.7 s after that worker had reached a coordinator.
 
 **Fix.** The first victim loses its disk, and the case first waits until only the task's present holders have its last checkpoint. The second kill and the verdict are as they were.
 
-**Test.** DR3 A first form, which waited for one checkpoint and not two, failed one of six: the job was protected in 1.7 s, probably by a former holder's copy.
+**Test.** It passed six of six runs on crowded cores. As before, it needs the second kill to come within the seconds that the copy takes.
+A first form, which waited for one checkpoint and not two, failed one of six: the job was protected in 1.7 s, probably by a former holder's copy.
 
 **Cost.** The case takes some seconds longer. It no longer has a first victim that returns with its disk.
