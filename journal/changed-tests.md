@@ -41,7 +41,8 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | The drill `cold_backlog`, and `in_overload_a_worker_that_is_late_to_answer…` | They hang a worker that is short of time, where they held back its packets ([protocol-6](bugs/protocol-6-failure-in-a-backlog.md)) | The old tests were wrong: packets held for 2 to 4 s are a one-way cut, which must cost under two seconds. The lengths and assertions are kept, and drills still fail without the safeguard. They excuse less, by design: a worker with time to spare now has 1.25 s. The simulator counts any hang as lost time, which a slow record is not |
 | `health/tests.rs`, the row "in overload" | It became the table `a_backlog_excuses_only_what_it_can_explain` | Stricter. The old verdict at 9,750 ms is kept for a worker that is short of time and stalls, and six exact times are added. The old row's own input now gives 6,000 ms, which is the fix |
 | `large_broadcast_state.py` | It times the output after a kill, where it looked for repeated evictions ([tables-8](bugs/tables-8-large-broadcast-state.md)) | It shows what is still open, and is no test of the fix: evictions that came back would pass for the expected failure, if output resumed. A unit test checks the slices, but nothing checks that the worker's rounds go on between them |
-| `large_broadcast_state.py`, removed | Its bug is fixed. `cli/broadcast.rs` counts what a takeover decodes, where it timed one ([tables-8](bugs/tables-8-large-broadcast-state.md)) | |
+| `large_broadcast_state.py`, removed | Its bug is fixed. `cli/broadcast.rs` counts what a takeover decodes, where it timed one ([tables-8](bugs/tables-8-large-broadcast-state.md)) | Stricter about the cause, and silent on the time. The case could not fail CI by being slow, and its successors fail if a takeover decodes the map again. Nothing now times a takeover with a million entries. One wait in the new test could end too soon, and was mended |
+| audit-62's test | It moved into the suite. It waits for a refusal in doubt, where it forbade a timeout in three tries ([audit-62](bugs/audit-62-stale-bid-waits-out-an-election.md)) | |
 | audit-8's scenario | It gives the coordinators their hosts, resets the connections one after another, and leaves the fault one-way | The old test could not say that the leader shares a host, which the bug needs. The new one has twelve cases for one, still allows no rollback, and also bounds the stall. The real reproducer passes unchanged |
 | The simulator's random setups | One seed in four puts coordinators on workers' hosts | No draw was added, so every seed keeps its job and faults, and no check was changed. Those seeds now call the roll. Their coordinators still fail apart from the workers |
 | `replays.rs`, the order within a value | It gains a list within a variant ([operators-35](bugs/operators-35-sets-in-converted-types.md)) | Stricter: every case is kept |

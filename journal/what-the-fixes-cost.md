@@ -35,7 +35,7 @@ Times are for the default `silence`. What was measured was measured on a crowded
 | [audit-52](bugs/audit-52-leader-without-checkpoint-store.md) | Each spare repeats an inspection that takes the leader over 5 s. A leader that finds the store again 10 s after a spare is replaced |
 | [audit-54](bugs/audit-54-newcomer-evicted-as-a-stuck-worker-wakes.md) | A broken link between a newcomer and a worker that was stuck is found up to 0.75 s later |
 | [audit-58](bugs/audit-58-calls-lost-in-an-etcd-election.md) | A slow etcd gets a swap ten times a second, for two seconds at most. A swap that is refused is answered with the record |
-| [tables-8](bugs/tables-8-large-broadcast-state.md) | A standby keeps broadcast state decoded, at about 200 MB for a million small entries, and is ready only once it has decoded it |
+| [tables-8](bugs/tables-8-large-broadcast-state.md) | A standby keeps broadcast state decoded, at about 200 MB for a million small entries, and is ready only once it has decoded it, or tried to for 20 s |
 | [protocol-6](bugs/protocol-6-failure-in-a-backlog.md) | In a backlog, a worker whose event loop runs is evicted after 1.2 s without a broker, even if it is short of time |
 | [wide-29](bugs/wide-29-resent-rows-fill-a-fellow-standby.md), [wide-32](bugs/wide-32-return-waits-for-the-interval.md) | More cuts as a standby joins, if they are far apart or another standby lacks room. In that last case a return is slower |
 | [known-14](bugs/known-14-rebuilt-binary.md) | A Python job's own modules are copied and compiled again at each start of `tarn run` |

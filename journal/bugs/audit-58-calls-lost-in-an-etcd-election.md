@@ -13,7 +13,8 @@ The 14 faults ran again, on a crowded machine, and before the mistake below was 
 Three were still over 2 s: 2.3, 2.5 and 3.9 s, after elections of 1.8, 1.3 and 3.3 s. An earlier try, at a load of over 500, had waits of 2.2 to 5.0 s, and stalled after three faults. Its logs were not kept.
 
 **A mistake on the way.** A slow member gets the swap twice, and its "no" to one try could overtake its "yes" to the other. An older test then failed in 3 of 22 runs.
-The call now waits for that member's other answers (`a_swap_that_a_slow_member_is_sent_twice_is_still_confirmed`).
+The call then waited for that member's other answers, which caused [audit-62](audit-62-stale-bid-waits-out-an-election.md). Now the "no" itself confirms the swap, as below
+(`a_swap_that_a_slow_member_is_sent_twice_is_still_confirmed`).
 
 **A lost "yes".** A swap that was made just as the leader fell silent got only a "no" to its next try, and waited out its first tries, 2.4 s. A "no" now brings the record with it, from the same
 transaction. If another try is in doubt, and the record is at the next version with exactly this swap's bytes, the swap counts as made. The assignment is compared too, or must not have been
@@ -28,3 +29,7 @@ Tarn starts no etcd of its own. With the leader of three paused 20 times, a writ
 **Checked.** Each of the two tests fails with the code from before its own mend. The whole suite passed 24 times, three at once on two cores. By reading, every try compares the same version, so one at most
 is applied, and a "no" is given to the caller only when no other try can have won. `the_tries_of_a_swap_are_bounded_and_change_nothing_if_they_come_after_a_newer_one` delivers every try late.
 What the repeats do to a real etcd with a slow disk was not measured.
+
+**Checked again,** for the lost "yes", by reading every caller. Two processes can make the same change, and both be told that they made it, but none takes a "yes" to mean that it alone did.
+A coordinator turns it into the record, just as a read would give it, and leads only if that names it; its timers start from any answer of the store. The check of former sinks, a source's
+starting offsets and the recovery of a record need only that those bytes are stored, and at worst log a line twice. Claims are not kept in etcd, and notices are not swapped.

@@ -39,3 +39,6 @@ that were also compiling, had takeovers in both: `slow-disk` did not catch up an
 
 **Checked again,** after the second fix, at a load of 140 to 290 on 32 cores. `kafka-away`, `overload` and 1,000 fresh drills passed, and so does `workers_that_are_short_of_time_keep_their_places_while_the_brokers_are_slow`.
 `overload` had one takeover that it had not asked for. Its logs were not kept, so whether this rule caused it is not known. A second run, ended after 200 s, had none. `slow-disk` was not run.
+
+**The argument was checked** by reading. It holds: the two scenarios hang a worker in the same way, and differ only in whether it wakes. It shows that no rule can meet both of them. It does not
+show that the five seconds are the better choice, nor that a stage that hangs on one worker alone, as in a deadlock, could not be evicted sooner.

@@ -37,7 +37,16 @@ Nothing that is stored or sent has changed.
 | with 2 GiB, which cannot hold ten copies | 45 s | 51 and 58 s, with mirrors dropped |
 
 Of the 3.2 s, 2.75 passed before the death was noticed, with a `silence` of 10 s, and the takeover took 0.45. The run of 5.2 s kept no timeline.
-Thirty kills and pauses, while 60,000 keys were set and deleted, made 19 takeovers and no wrong answer. Python jobs use the same code, and were not run.
+Thirty kills and pauses, while 60,000 keys were set and deleted, made 19 takeovers and no wrong answer.
 
-**Cost.** A standby takes about 200 MB more for a million small entries, and runs the `Deserialize` and `Ord` of their types. A new one is ready only once it has decoded them all. A takeover in the
+**Cost.** A standby takes about 200 MB more for a million small entries, and runs the `Deserialize` and `Ord` of their types. A new one is ready only once it has decoded them all, or tried to for 20 s. A takeover in the
 middle of a large load still decodes what the mirror is behind by. A worker that goes over its `memory` as it decodes drops the mirror and warns, and that task's takeover then waits as before.
+
+**Checked.** Entries were set, deleted and all cleared while workers were killed, paused, drained, added, killed during a drain, and all killed at once, and while the job was rescaled and upgraded.
+After each fault, the map that the tasks showed was compared with a model. Rust jobs with one standby and with two had 43 takeovers, 11 handovers and 10 rollbacks, and a Python job 15, 16 and 5. No answer was wrong.
+A `Deserialize` that panicked on a standby cost only its mirror. A Python standby runs no Python, since its keys and values stay bytes, and the 121 tests in the three Python files that use broadcast state pass.
+By reading, a mirror starts empty whenever its rows come from a snapshot, a stale copy or a local one, and is shown only chunks that are applied. No migration was run; a new version's standbys start with empty mirrors.
+A stage that changes a broadcast value through a `Cell` is not repeatable, with a mirror or without.
+
+The review found [tables-16](tables-16-slow-decoding-on-a-standby.md), [tables-17](tables-17-standby-waits-for-its-mirror.md) and [tables-18](tables-18-former-primary-keeps-every-change.md). Also, a mirror of 10,000 entries or fewer was
+never dropped for want of memory, however large they were; now it is. And the test with real workers counted what a sender reads back, which could have passed for the work of a standby beside it.

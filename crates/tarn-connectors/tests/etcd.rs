@@ -148,6 +148,17 @@ async fn a_swap_whose_yes_is_lost_is_confirmed_by_the_no_to_its_next_try() {
     }
 }
 
+/// A call that waited for the lost try could only time out. The repeats allow for a machine that stands still.
+#[tokio::test]
+async fn a_swap_that_is_refused_after_an_election_does_not_wait_for_the_tries_that_were_lost() {
+    eventually("a refusal comes before any timeout", async || {
+        let outcome = losing_first_answer(&unique("job"), false).await.swap(7, None, "stale".into()).await;
+        assert_ne!(outcome, Ok(true));
+        matches!(outcome, Err(Error::Unavailable(why)) if why.contains("may have made this very swap")).then_some(())
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_swap_that_is_in_doubt_is_not_confirmed_by_a_rivals_that_differs_in_any_way() {
     type Swap = (Option<&'static str>, &'static str);
@@ -306,32 +317,4 @@ async fn a_renewed_client_certificate_is_used_with_no_restart() {
     std::fs::copy(pem("server.crt"), certificate).unwrap();
     std::fs::copy(pem("server.key"), key).unwrap();
     servers::eventually("etcd lets it in", async || etcd.read().await.ok()).await;
-}
-
-mod known_issues {
-    use super::*;
-
-    /// audit-62: a member's "no" is held back while that member has another try unanswered, in case a "yes" follows. A try
-    /// that was lost in an election never is answered. The wait for it could be as short as that between two tries.
-    #[tokio::test]
-    #[should_panic(expected = "the refusal waited for a timeout")]
-    async fn a_swap_that_is_refused_after_an_election_does_not_wait_for_the_tries_that_were_lost() {
-        let old_leader = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        // Several, so that no stall of the machine can hide the bug.
-        for _ in 0..3 {
-            let (follower, etcd) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), SHARED.endpoints.clone());
-            let endpoints = format!("{},{}", follower.local_addr().unwrap(), old_leader.local_addr().unwrap());
-            tokio::spawn(async move {
-                let _lost = follower.accept().await.unwrap();
-                loop {
-                    let (mut caller, mut server) =
-                        (follower.accept().await.unwrap().0, TcpStream::connect(&etcd).await.unwrap());
-                    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut server).await });
-                }
-            });
-            let store = Etcd::new(&endpoints, Access::default(), &unique("job")).unwrap();
-            let outcome = format!("{:?}", store.swap(7, None, "stale".into()).await);
-            assert!(!outcome.contains("timed out"), "the refusal waited for a timeout: {outcome}");
-        }
-    }
 }

@@ -8,10 +8,13 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use tarn::Job;
 use tarn::format::Json;
 
 static TALLY: OnceLock<File> = OnceLock::new();
+/// A sender reads each value back as a check. That is not counted, or it could pass for the work of a standby beside it.
+static UNCHECKED: AtomicU32 = AtomicU32::new(0);
 
 /// Counts what it decodes.
 #[derive(clap::Parser)]
@@ -26,7 +29,9 @@ struct Tariff(u32);
 
 impl<'de> Deserialize<'de> for Tariff {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Tariff, D::Error> {
-        TALLY.get().unwrap().write_all(b".").unwrap();
+        if UNCHECKED.try_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_err() {
+            TALLY.get().unwrap().write_all(b".").unwrap();
+        }
         u32::deserialize(deserializer).map(Tariff)
     }
 }
@@ -37,7 +42,10 @@ fn main() -> ExitCode {
         let job = Job::new("tariffs");
         let tariffs = job
             .source("read-tariffs", "tariffs", Json)
-            .flat_map("spread", |count: u32, _| (0..count).map(|key| (key, Some(Tariff(key)))))
+            .flat_map("spread", |count: u32, _| {
+                UNCHECKED.fetch_add(count, Relaxed);
+                (0..count).map(|key| (key, Some(Tariff(key))))
+            })
             .broadcast("tariffs");
         job.source::<u32>("read", "in", Json)
             .key_by(|key| *key)

@@ -105,7 +105,7 @@ impl Gateway {
         let is_open = |open_turns: &[usize], turn| open_turns.iter().any(|open| member(*open) == member(turn));
         let (mut asked, mut open_turns) = (FuturesUnordered::new(), Vec::new());
         let (mut next_turn, mut is_due, mut doubt) = (0, true, None);
-        let mut may_repeat = !matches!(repeat, Repeat::IfUnsent);
+        let may_repeat = !matches!(repeat, Repeat::IfUnsent);
         let is_swap = matches!(repeat, Repeat::IfUnanswered { .. });
         loop {
             if is_due {
@@ -128,15 +128,12 @@ impl Gateway {
                 Ok(response) if is_swap && !response.succeeded => {
                     let unsure = || Error::Unavailable("another of etcd's members may have made this very swap".into());
                     doubt = doubt.or((!asked.is_empty()).then(unsure));
-                    // The "yes" to another try may have been lost with etcd's leader.
+                    // The "yes" to another try may be on its way, or have been lost with etcd's leader.
                     if doubt.is_some() && matches!(repeat, Repeat::IfUnanswered { is_made } if is_made(&response)) {
                         return Ok(Response { succeeded: true, ..response });
                     }
-                    if !is_open(&open_turns, turn) {
-                        return doubt.map_or(Ok(response), Err);
-                    }
-                    // A member that is only slow has had the swap twice, and its "yes" may be about to follow.
-                    (is_due, may_repeat) = (false, false);
+                    // The other tries are not waited for: those that were lost in an election are never answered.
+                    return doubt.map_or(Ok(response), Err);
                 }
                 Ok(response) => return Ok(response),
                 Err(Failure { error, may_have_run }) => {

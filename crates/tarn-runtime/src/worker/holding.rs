@@ -27,6 +27,8 @@ const OVERDUE_BYTES_MAX: u64 = 16 << 20;
 const JOINING_OVERDUE_BYTES_MAX: u64 = 4 << 30;
 /// With no room it still takes this much, so that the cuts of a job that is held up complete, and checkpoints free files.
 const OVERDRAFT_BYTES_MAX: u64 = 2 << 20;
+/// A mirror may never catch up with rows that keep changing. Until its standby has joined, a failure means a rollback.
+const DECODING_WAIT_MAX: Duration = Duration::from_secs(20);
 
 pub(super) struct Holding {
     /// `None` while it is being restored or copied, or is on loan to a query.
@@ -53,8 +55,8 @@ pub(super) struct Holding {
     pub repairs: Repairs,
     /// Whether this standby's rows have yet to catch up for the first time.
     pub is_joining: bool,
-    /// Whether they have, and the protocol has yet to hear of it.
-    pub has_just_joined: bool,
+    /// When they did, if the protocol has yet to hear of it.
+    pub joined_at: Option<Instant>,
     /// A primary's stages, until they have loaded what they keep in memory and are `running`.
     pub loading: Option<Running>,
     pub running: Option<Running>,
@@ -105,7 +107,7 @@ impl Holding {
             ledger_pages: None,
             repairs: Repairs::default(),
             is_joining: false,
-            has_just_joined: false,
+            joined_at: None,
             loading: None,
             running: None,
             sink: None,
@@ -170,10 +172,13 @@ impl Holding {
         self.mirror.is_some() && !self.is_mirror_current
     }
 
-    /// True once, when this standby could first take over without delay.
-    pub fn take_news_of_joining(&mut self) -> bool {
-        self.has_just_joined |= self.is_up_to_date() && std::mem::take(&mut self.is_joining);
-        !self.is_mirror_behind() && std::mem::take(&mut self.has_just_joined)
+    /// True once, when this standby could first take over without delay, or has waited too long for its mirror.
+    pub fn take_news_of_joining(&mut self, now: Instant) -> bool {
+        if self.is_up_to_date() && std::mem::take(&mut self.is_joining) {
+            self.joined_at = Some(now);
+        }
+        let is_decoding = self.is_mirror_behind();
+        self.joined_at.take_if(|at| !is_decoding || now >= *at + DECODING_WAIT_MAX).is_some()
     }
 
     pub fn apply_until(&mut self, deadline: Instant) {

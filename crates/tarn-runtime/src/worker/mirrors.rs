@@ -11,10 +11,10 @@ use tarn_protocol::{Role, TaskId};
 
 /// The least time that a round gives to decoding, if there is any to do, and all that it gives to freeing.
 const SLICE_TIME: Duration = Duration::from_millis(1);
+/// The most that it gives to decoding. A round that was held up must not be made twice as late.
+const SLICE_TIME_MAX: Duration = Duration::from_millis(50);
 /// How many values are freed between two looks at the clock.
 const FREED_AT_ONCE: usize = 1024;
-/// A mirror with no more rows than this is not why a worker is short of memory.
-const SMALL_ROWS_MAX: usize = 10_000;
 
 #[derive(Default)]
 pub(super) struct Mirrors {
@@ -35,11 +35,11 @@ impl Mirrors {
         worked: Duration,
         lacks_memory: impl Fn() -> bool,
     ) -> bool {
-        let (mut has_more, deadline) = (self.free_some(), Instant::now() + worked.max(SLICE_TIME));
+        let (mut has_more, deadline) = (self.free_some(), Instant::now() + worked.clamp(SLICE_TIME, SLICE_TIME_MAX));
         for (role, holding) in holdings.iter_mut().filter(|(_, it)| it.is_mirror_behind() && it.is_up_to_date()) {
             let Some(memo) = memo_of(*role) else { continue };
             has_more |= !self.follow_until(role.task, holding, memo, deadline);
-            if holding.mirror.as_ref().is_some_and(|mirror| mirror.rows() > SMALL_ROWS_MAX) && lacks_memory() {
+            if holding.mirror.as_ref().is_some_and(|mirror| mirror.rows() > 0) && lacks_memory() {
                 self.give_up(role.task, holding, "this worker has used up its memory; give it more");
             }
         }
@@ -104,7 +104,7 @@ mod tests {
         }
 
         fn rows(&self) -> usize {
-            SMALL_ROWS_MAX + 1
+            1
         }
 
         fn into_garbage(self: Box<Self>) -> Box<dyn Iterator<Item = ()>> {
@@ -112,8 +112,8 @@ mod tests {
         }
     }
 
-    /// Gives a new standby one chunk. Returns how many rounds it then takes to join, and whether it still has its mirror.
-    fn catch_up(mirror: Lagging, lacks_memory: bool) -> (usize, bool) {
+    /// Gives a new standby one chunk. Returns how many rounds of a second it takes to join, and whether it still has its mirror.
+    fn catch_up(mirror: Lagging, lacks_memory: bool) -> (u64, bool) {
         let (dir, pool) = (tempfile::tempdir().unwrap(), Pool::new(1 << 30).unwrap());
         let [mut primary, standby] = ["primary", "standby"].map(|name| State::create(&pool, dir.path().join(name)));
         let mut rows = Vec::new();
@@ -129,7 +129,8 @@ mod tests {
 
         let role = Role { task: TaskId(0), since: Epoch::default() };
         let (mut holdings, mut mirrors, mut rounds) = (BTreeMap::from([(role, holding)]), Mirrors::default(), 0);
-        while !holdings.get_mut(&role).unwrap().take_news_of_joining() {
+        let began = Instant::now();
+        while !holdings.get_mut(&role).unwrap().take_news_of_joining(began + Duration::from_secs(rounds)) {
             mirrors.tend(&mut holdings, |_| Some(&[]), Duration::ZERO, || lacks_memory);
             rounds += 1;
         }
@@ -141,5 +142,10 @@ mod tests {
         assert_eq!(catch_up(Lagging(Some(2)), false), (3, true));
         assert_eq!(catch_up(Lagging(Some(2)), true), (1, false));
         assert_eq!(catch_up(Lagging(None), false), (1, false));
+    }
+
+    #[test]
+    fn a_standby_whose_mirror_cannot_keep_up_joins_all_the_same() {
+        assert_eq!(catch_up(Lagging(Some(1000)), false), (20, true));
     }
 }

@@ -20,8 +20,6 @@ use tarn_state::{Row, State};
 
 /// How many entries are decoded in one go. That takes about a millisecond, if they are small.
 const SLICE_ENTRIES: usize = 1024;
-/// The same for a standby, whose worker has records to get back to.
-const STANDBY_SLICE_ENTRIES: usize = 256;
 /// A row's key is this, a slot and a number.
 const ROW_PREFIX: &[u8] = b"\xffbroadcast";
 
@@ -62,8 +60,8 @@ struct Replica<B, V> {
 pub(crate) trait AnyReplica: Any {
     fn note_changed(&mut self, row_key: &[u8]);
 
-    /// Does a slice of catching up with `state`, which is at the cut that gave `memo`. Returns whether none was needed.
-    fn follow_slice(&mut self, slot: u8, memo: &[u8], state: &State) -> Result<bool>;
+    /// Catches up with `state`, which is at the cut that gave `memo`, by so many `entries` at most. Returns whether none was needed.
+    fn follow_slice(&mut self, slot: u8, memo: &[u8], state: &State, entries: usize) -> Result<bool>;
 
     fn rows(&self) -> usize;
 
@@ -158,23 +156,25 @@ impl<B: Data + Ord, V: Data> AnyReplica for Replica<B, V> {
         self.changed.extend(number.filter(|number| *number < self.keys.len()));
     }
 
-    fn follow_slice(&mut self, slot: u8, memo: &[u8], state: &State) -> Result<bool> {
+    fn follow_slice(&mut self, slot: u8, memo: &[u8], state: &State, entries: usize) -> Result<bool> {
         if std::mem::replace(&mut self.slot, slot) != slot && !self.keys.is_empty() {
             return Err(Fault::new("its entries have moved to another slot"));
         }
+        // A former primary may have left the map with an older version. Until it is read, every change would be kept.
+        self.map.read(|_| ());
         let (count, held) = (stored_numbers(memo)?.end, self.keys.len());
         // An entry can move to another row, so every changed one is taken out before any is read.
         if !self.changed.is_empty() {
-            let numbers = Vec::from_iter(std::iter::from_fn(|| self.changed.pop_first()).take(STANDBY_SLICE_ENTRIES));
+            let numbers = Vec::from_iter(std::iter::from_fn(|| self.changed.pop_first()).take(entries));
             numbers.into_iter().for_each(|number| self.make_hole(number));
         } else if held > count {
-            for number in (count..held).rev().take(STANDBY_SLICE_ENTRIES) {
+            for number in (count..held).rev().take(entries) {
                 self.make_hole(number);
                 self.holes.remove(&number);
                 self.keys.pop();
             }
         } else if held < count || !self.holes.is_empty() {
-            let numbers = self.holes.iter().copied().chain(held..count).take(STANDBY_SLICE_ENTRIES);
+            let numbers = self.holes.iter().copied().chain(held..count).take(entries);
             for (number, row) in Vec::from_iter(numbers.map(|number| (number, state.peek(&row_key(slot, number))))) {
                 self.fill(number, decode(row.value(ENGINE_SLOT)?.ok_or_else(missing)?)?)?;
             }

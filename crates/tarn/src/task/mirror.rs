@@ -8,6 +8,9 @@ use std::collections::BTreeMap;
 use tarn_runtime::program::{Failure, Mirror};
 use tarn_state::{State, changed_keys};
 
+/// The most that a standby decodes between two looks at the clock. Its worker has records to get back to.
+const SLICE_ENTRIES_MAX: usize = 256;
+
 /// By the stage's name.
 pub(crate) struct Replicas(BTreeMap<String, Box<dyn AnyReplica>>);
 
@@ -37,10 +40,13 @@ impl Mirror for Replicas {
                     if memo.is_empty() { Memo::default() } else { postcard::from_bytes(memo)? };
                 // It has no slot only before its first cut, and then has no entries either.
                 let (slot, part) = (slots.find(stage).unwrap_or_default(), parts.get(stage).map_or(&[][..], |it| it));
-                while !replica.follow_slice(slot, part, state)? {
+                // A job's own type may take any time to decode, so slices start small.
+                let mut entries = 1;
+                while !replica.follow_slice(slot, part, state, entries)? {
                     if !has_time() {
                         return Ok(false);
                     }
+                    entries = (2 * entries).min(SLICE_ENTRIES_MAX);
                 }
                 Ok(true)
             })?;

@@ -6,6 +6,7 @@ use crate::{Job, Stream, Timed, Watermarks, Windows};
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 use tarn_protocol::{VertexId, Watermark};
 use tarn_runtime::program::{Fetched, Legacy, Mirror, Stages, StepInput, StepOutput};
@@ -203,15 +204,28 @@ fn large_broadcast_state_is_loaded_in_slices_and_whole() {
 }
 
 thread_local!(static DECODED: Cell<usize> = const { Cell::new(0) });
+// Has a reference for each `Counted` that there is.
+thread_local!(static ALIVE: Rc<()> = Rc::new(()));
 
 /// A value that counts how often it is decoded. Its length varies, so that rows are both patched and replaced.
 #[derive(Clone, Serialize)]
-struct Counted(String);
+#[serde(transparent)]
+struct Counted {
+    text: String,
+    #[serde(skip)]
+    _alive: Rc<()>,
+}
+
+impl Counted {
+    fn new(text: String) -> Counted {
+        Counted { text, _alive: ALIVE.with(Rc::clone) }
+    }
+}
 
 impl<'de> Deserialize<'de> for Counted {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Counted, D::Error> {
         DECODED.set(DECODED.get() + 1);
-        String::deserialize(deserializer).map(Counted)
+        String::deserialize(deserializer).map(Counted::new)
     }
 }
 
@@ -230,7 +244,7 @@ impl Pair {
 
     fn new() -> Pair {
         let job = Job::new("test");
-        let value = |number: usize| Counted(format!("{number:.>width$}", width = 100 + number % 2));
+        let value = |number: usize| Counted::new(format!("{number:.>width$}", width = 100 + number % 2));
         let spread = move |changes: Changes| changes.into_iter().map(move |(key, number)| (key, number.map(value)));
         let table = job.source("read", "in", Json).flat_map("spread", move |all, _| spread(all)).broadcast("table");
         let events = job.source::<u32>("read-events", "events", Json).key_by(|key| *key);
@@ -242,15 +256,24 @@ impl Pair {
         Pair { standby: (bench.mirror(Pair::VERTEX).unwrap(), bench.state()), primary, bench, memo: Vec::new() }
     }
 
-    fn step(&mut self, from: usize, value: &[u8]) -> Vec<u8> {
+    /// What a source sends on for one message.
+    fn frame(&self, from: usize, value: &[u8]) -> (VertexId, Vec<u8>) {
         let (mut state, mut sent) = (self.bench.state(), StepOutput { channels: vec![vec![]], ..Default::default() });
         let message = tarn_connectors::Message::new(None, value);
         let messages = &[Fetched { partition: 0, offset: 0, message, is_truncated: false }];
         let mut source = self.bench.task(from, &[], &mut state).unwrap();
         source.run(StepInput { messages, ..nothing() }, &mut state, &mut sent).unwrap();
+        (VertexId(from), sent.channels.remove(0))
+    }
+
+    fn step(&mut self, from: usize, value: &[u8]) -> Vec<u8> {
+        self.run(&[self.frame(from, value)])
+    }
+
+    fn run(&mut self, frames: &[(VertexId, Vec<u8>)]) -> Vec<u8> {
         let ((stages, state), mut output) = (&mut self.primary, StepOutput::default());
-        let input = StepInput { frames: &[(VertexId(from), &sent.channels[0])], ..nothing() };
-        stages.run(input, state, &mut output).unwrap();
+        let frames = &Vec::from_iter(frames.iter().map(|(from, frame)| (*from, &frame[..])));
+        stages.run(StepInput { frames, ..nothing() }, state, &mut output).unwrap();
         state.end_step();
         output.sink
     }
@@ -266,14 +289,17 @@ impl Pair {
         }
     }
 
-    fn follow(&mut self, has_time: bool) -> bool {
-        self.standby.0.follow(&self.memo, &self.standby.1, &|| has_time).unwrap()
+    /// Has time for one slice, and for so many more.
+    fn follow(&mut self, more_slices: usize) -> bool {
+        let left = Cell::new(more_slices);
+        let has_time = || left.replace(left.get().saturating_sub(1)) > 0;
+        self.standby.0.follow(&self.memo, &self.standby.1, &has_time).unwrap()
     }
 
     /// The two change places. Returns how many values were decoded for that.
     fn trade(&mut self) -> usize {
         let before = DECODED.get();
-        assert!(self.follow(true));
+        assert!(self.follow(usize::MAX));
         std::mem::swap(&mut self.primary.1, &mut self.standby.1);
         let mut heir = self.bench.unloaded_task(Pair::VERTEX, &self.memo, &mut self.primary.1).unwrap();
         heir.use_mirror(std::mem::replace(&mut self.standby.0, self.primary.0.take_mirror().unwrap()));
@@ -287,8 +313,8 @@ impl Pair {
 fn a_takeover_decodes_only_the_broadcast_entries_that_the_standby_has_not() {
     let mut pair = Pair::new();
     pair.change((0..5000).map(|key| (key, Some(0))).collect());
-    assert!(!pair.follow(false), "it is done in slices");
-    assert!(pair.follow(true));
+    assert!(!pair.follow(0), "it is done in slices");
+    assert!(pair.follow(usize::MAX));
     pair.change(vec![(7, Some(1)), (8, None), (5000, Some(2))]);
     let output = pair.step(1, b"1");
     // The last row's entry has moved into the gap.
@@ -296,6 +322,33 @@ fn a_takeover_decodes_only_the_broadcast_entries_that_the_standby_has_not() {
     assert_eq!(pair.step(1, b"1"), output);
     assert_eq!(pair.trade(), 0, "the former primary keeps what it had");
     assert_eq!(pair.step(1, b"1"), output);
+}
+
+#[test]
+fn a_standby_decodes_no_more_entries_without_a_look_at_the_clock_than_it_has_had_time_for() {
+    let mut pair = Pair::new();
+    pair.change((0..5000).map(|key| (key, Some(0))).collect());
+    for (more_slices, count) in [(0, 1), (3, 15), (0, 1)] {
+        let before = DECODED.get();
+        assert!(!pair.follow(more_slices));
+        assert_eq!(DECODED.get() - before, count);
+    }
+}
+
+#[test]
+fn a_former_primary_frees_the_broadcast_values_that_are_replaced() {
+    let mut pair = Pair::new();
+    pair.change(vec![(0, Some(0)), (1, Some(0))]);
+    // The record is shown the map from before the deletion, and the cut has no need to read the newer one.
+    pair.run(&[pair.frame(1, b"1"), pair.frame(0, b"[[1, null]]")]);
+    pair.change(Vec::new());
+    pair.trade();
+    let mut alive = |number| {
+        pair.change(vec![(0, Some(number))]);
+        assert!(pair.follow(usize::MAX));
+        ALIVE.with(Rc::strong_count)
+    };
+    assert_eq!(Vec::from_iter((1..10).map(&mut alive)), [alive(10); 9]);
 }
 
 /// The other pair's primary never changes. Both must also keep each entry in the same row, or the next cut would differ.
@@ -316,7 +369,7 @@ fn broadcast_state_is_the_same_after_a_takeover_however_far_the_standby_had_deco
         let changes = Changes::from_iter((0..count).map(change));
         pair.change(changes.clone());
         steady.change(changes);
-        (0..random.u8(..6)).for_each(|_| _ = pair.follow(false));
+        (0..random.u8(..4)).for_each(|_| _ = pair.follow(random.usize(..12)));
         match random.u8(..12) {
             0 => pair.standby.0 = pair.bench.mirror(Pair::VERTEX).unwrap(),
             1..5 => _ = pair.trade(),
