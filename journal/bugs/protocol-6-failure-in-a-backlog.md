@@ -40,5 +40,6 @@ that were also compiling, had takeovers in both: `slow-disk` did not catch up an
 **Checked again,** after the second fix, at a load of 140 to 290 on 32 cores. `kafka-away`, `overload` and 1,000 fresh drills passed, and so does `workers_that_are_short_of_time_keep_their_places_while_the_brokers_are_slow`.
 `overload` had one takeover that it had not asked for. Its logs were not kept, so whether this rule caused it is not known. A second run, ended after 200 s, had none. `slow-disk` was not run.
 
-**The argument was checked** by reading. It holds: the two scenarios hang a worker in the same way, and differ only in whether it wakes. It shows that no rule can meet both of them. It does not
-show that the five seconds are the better choice, nor that a stage that hangs on one worker alone, as in a deadlock, could not be evicted sooner.
+**The argument was checked** by reading. It holds for a worker that has already stalled for seconds, so the issue cannot be closed. It does not show that it cannot be narrowed: the worker in the
+open test has stalled only for 0.3 s, and those in the other for 0.4, 1.2 and 2.5 s in turn. An allowance that grew with a worker's longest recent stall might pass both. That was not tried, and it
+would evict a worker whose first long stall came with little warning.

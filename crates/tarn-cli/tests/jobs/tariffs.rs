@@ -2,19 +2,18 @@
 //!
 //! A number in `tariffs` sets that many entries. For each record of `in` it writes how many entries there are.
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::cell::Cell;
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use tarn::Job;
 use tarn::format::Json;
 
 static TALLY: OnceLock<File> = OnceLock::new();
-/// A sender reads each value back as a check. That is not counted, or it could pass for the work of a standby beside it.
-static UNCHECKED: AtomicU32 = AtomicU32::new(0);
+thread_local!(static JUST_WRITTEN: Cell<Option<u32>> = const { Cell::new(None) });
 
 /// Counts what it decodes.
 #[derive(clap::Parser)]
@@ -23,16 +22,24 @@ struct Arguments {
     tallies: PathBuf,
 }
 
-#[derive(Clone, Serialize)]
-#[serde(transparent)]
+#[derive(Clone)]
 struct Tariff(u32);
+
+impl Serialize for Tariff {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        JUST_WRITTEN.set(Some(self.0));
+        self.0.serialize(serializer)
+    }
+}
 
 impl<'de> Deserialize<'de> for Tariff {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Tariff, D::Error> {
-        if UNCHECKED.try_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_err() {
+        let value = u32::deserialize(deserializer)?;
+        // A sender reads each value back as a check. If that counted, it could pass for the work of a standby beside it.
+        if JUST_WRITTEN.take() != Some(value) {
             TALLY.get().unwrap().write_all(b".").unwrap();
         }
-        u32::deserialize(deserializer).map(Tariff)
+        Ok(Tariff(value))
     }
 }
 
@@ -42,10 +49,7 @@ fn main() -> ExitCode {
         let job = Job::new("tariffs");
         let tariffs = job
             .source("read-tariffs", "tariffs", Json)
-            .flat_map("spread", |count: u32, _| {
-                UNCHECKED.fetch_add(count, Relaxed);
-                (0..count).map(|key| (key, Some(Tariff(key))))
-            })
+            .flat_map("spread", |count: u32, _| (0..count).map(|key| (key, Some(Tariff(key)))))
             .broadcast("tariffs");
         job.source::<u32>("read", "in", Json)
             .key_by(|key| *key)
