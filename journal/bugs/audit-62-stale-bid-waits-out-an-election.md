@@ -16,3 +16,6 @@ as it did after the timeout, and the spare reads the record and bids again.
 **Test.** `a_swap_that_is_refused_after_an_election_does_not_wait_for_the_tries_that_were_lost`, in `tarn-connectors/tests/etcd.rs`. Without the fix, every try in a minute timed out.
 
 **Cost.** A swap that was made, and followed by another before its "no" was given, ends in doubt though its "yes" may be on the way. The caller then reads the record.
+
+**Run again,** with seeds 36900 and 36901, at a load of 220 to 400 on 32 cores. In all 8 faults the spare led after 1.1 to 1.6 s, and no record was lost or wrong.
+Output still waited 1.6 to 3.8 s. Where the rest of that time went was not traced; it also waited 1.1 to 2.7 s as each fault ended.

@@ -46,6 +46,9 @@ middle of a large load still decodes what the mirror is behind by. A worker that
 After each fault, the map that the tasks showed was compared with a model. Rust jobs with one standby and with two had 43 takeovers, 11 handovers and 10 rollbacks, and a Python job 15, 16 and 5. No answer was wrong.
 A `Deserialize` that panicked on a standby cost only its mirror. A Python standby runs no Python, since its keys and values stay bytes, and the 121 tests in the three Python files that use broadcast state pass.
 By reading, a mirror starts empty whenever its rows come from a snapshot, a stale copy or a local one, and is shown only chunks that are applied. No migration was run; a new version's standbys start with empty mirrors.
+With 1.2 million entries and workers of 256 MiB, mirrors were dropped and the answers stayed right. In one of three such runs, at a load of over 400, a worker was evicted as too slow,
+and the job was not protected again within 90 s. Its logs were not kept, so whether mirrors had a part in that is not known; one run without them was sound.
+With a million entries and ten tasks on two workers, output resumed 1.2 s after a kill, and the job was protected again after 21 s, with one more takeover that was not looked into.
 A stage that changes a broadcast value through a `Cell` is not repeatable, with a mirror or without.
 
 The review found [tables-16](tables-16-slow-decoding-on-a-standby.md), [tables-17](tables-17-standby-waits-for-its-mirror.md) and [tables-18](tables-18-former-primary-keeps-every-change.md). Also, a mirror of 10,000 entries or fewer was
