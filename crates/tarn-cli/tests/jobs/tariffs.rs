@@ -2,7 +2,8 @@
 //!
 //! A number in `tariffs` sets that many entries. For each record of `in` it writes how many entries there are.
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::cell::Cell;
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
@@ -12,6 +13,7 @@ use tarn::Job;
 use tarn::format::Json;
 
 static TALLY: OnceLock<File> = OnceLock::new();
+thread_local!(static JUST_WRITTEN: Cell<Option<u32>> = const { Cell::new(None) });
 
 /// Counts what it decodes.
 #[derive(clap::Parser)]
@@ -20,14 +22,24 @@ struct Arguments {
     tallies: PathBuf,
 }
 
-#[derive(Clone, Serialize)]
-#[serde(transparent)]
+#[derive(Clone)]
 struct Tariff(u32);
+
+impl Serialize for Tariff {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        JUST_WRITTEN.set(Some(self.0));
+        self.0.serialize(serializer)
+    }
+}
 
 impl<'de> Deserialize<'de> for Tariff {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Tariff, D::Error> {
-        TALLY.get().unwrap().write_all(b".").unwrap();
-        u32::deserialize(deserializer).map(Tariff)
+        let value = u32::deserialize(deserializer)?;
+        // A sender reads each value back as a check. If that counted, it could pass for the work of a standby beside it.
+        if JUST_WRITTEN.take() != Some(value) {
+            TALLY.get().unwrap().write_all(b".").unwrap();
+        }
+        Ok(Tariff(value))
     }
 }
 
