@@ -40,4 +40,5 @@ Times are for the default `silence`. What was measured was measured on a crowded
 | [known-14](bugs/known-14-rebuilt-binary.md) | A Python job's own modules are copied and compiled again at each start of `tarn run` |
 | [waits-23](bugs/waits-23-coordinator-refused-for-its-sibling.md) | A coordinator's notice has another shape, and is some tens of bytes longer |
 | [waits-24](bugs/waits-24-stop-outlasts-its-launcher.md) | If the caller of a stop goes away, `tarn run` exits 15 s later. A command whose server answers and then hangs gives up after 30 s, not 15 s |
+| [waits-48](bugs/waits-48-late-stop-behind-a-proxy.md) | Behind a proxy, a command whose server has gone for good gives up after 15 s, and not at once |
 | [waits-31](bugs/waits-31-failed-job-restarts-itself.md) | A service that spins keeps its core until the failed job's workers are restarted |

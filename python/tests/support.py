@@ -12,7 +12,6 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
 
-from stalls import Stalls
 from tarn.testing import TestRun
 
 T = TypeVar("T")
@@ -24,19 +23,13 @@ JOBS = Path(__file__).parent / "jobs"
 SERVERS = ROOT / "scripts/servers"
 PROGRAMS = Path(sys.executable).parent
 PATIENCE_S = 25
-ROUNDS_MAX = 8
 
 
 def wait_for(find: Callable[[], T | None]) -> T:
-    """The machine's stalls do not count against its patience, up to ten times that in all."""
-    began = time.monotonic()
-    with Stalls() as stalls:
-        while not (found := find()):
-            if (waited := time.monotonic() - began) - min(stalls.total_s(), 9 * PATIENCE_S) >= PATIENCE_S:
-                stalls.catch_up()
-                stalled = min(stalls.total_s(), 9 * PATIENCE_S)
-                assert waited - stalled < PATIENCE_S, "what the test waits for did not happen"
-            time.sleep(0.05)
+    deadline = time.monotonic() + PATIENCE_S
+    while not (found := find()):
+        assert time.monotonic() < deadline, "what the test waits for did not happen"
+        time.sleep(0.05)
     return found
 
 
@@ -103,18 +96,6 @@ class Launcher:
 
     def values(self, stream: str, count: int) -> list[Any]:
         return [json.loads(line)["value"] for line in self.lines(stream, count)]
-
-
-def unless_the_machine_raises_an_alarm(folder: Path, script: Path, test: Callable[[Launcher], str | None]) -> None:
-    """Runs a test that a false alarm would fail. It passes only by a round that passes whole. One that gives a
-    complaint is void, and is run again, only if it had such an alarm and the machine was stalling the job at the first.
-    An exception is final."""
-    for number in range(1, ROUNDS_MAX + 1):
-        with Stalls() as stalls, Launcher(folder, script) as job:
-            if not (complaint := test(job)):
-                return
-            assert number < ROUNDS_MAX and stalls.explain_first_alarm(folder), complaint
-        (folder / "tarn-data").rename(folder / f"void-{number}")
 
 
 @contextlib.contextmanager

@@ -17,7 +17,7 @@ import onnx
 import onnxruntime
 import pytest
 import tarn
-from support import EXAMPLES, JOBS, PROGRAMS, ROOT, Launcher, server, unless_the_machine_raises_an_alarm, wait_for
+from support import EXAMPLES, JOBS, PATIENCE_S, PROGRAMS, ROOT, Launcher, server, wait_for
 
 
 def python(*words: object, folder: Path, input: str | None = None) -> str:
@@ -71,8 +71,7 @@ def test_a_models_scores_equal_those_of_a_batch_through_kills(tmp_path: Path) ->
     script = EXAMPLES / "scoring.py"
     python(script, "train", folder=tmp_path)
     lines = python(script, "generate", folder=tmp_path).splitlines(keepends=True)
-
-    def score(job: Launcher) -> str | None:
+    with Launcher(tmp_path, script) as job:
         for turn in range(4):
             job.await_protection()
             # In the middle of a flow of payments, so that the kill finds work under way.
@@ -83,11 +82,8 @@ def test_a_models_scores_equal_those_of_a_batch_through_kills(tmp_path: Path) ->
                     kill.start()
             kill.join()
         scores = "\n".join(job.lines("scores", len(lines)))
-        status = job.status()
-        assert "of which 100000 equal" in python(script, "compare", folder=tmp_path, input=scores)
-        return None if (status["takeovers"], status["rollbacks"]) == (4, 0) else f"it had {status['recoveries']}"
-
-    unless_the_machine_raises_an_alarm(tmp_path, script, score)
+        assert (job.status()["takeovers"], job.status()["rollbacks"]) == (4, 0)
+    assert "of which 100000 equal" in python(script, "compare", folder=tmp_path, input=scores)
 
 
 def test_an_onnx_models_scores_equal_those_of_a_batch_through_a_kill_and_a_rollback(tmp_path: Path) -> None:
@@ -193,14 +189,9 @@ def refusal(job: Launcher, *words: object, **variables: str) -> str:
     own["PYTHONPATH"] = os.environ.get("PYTHONPATH", "")
     settings = dict(pair.split("=", 1) for pair in pairs if pair) | own | variables
     command = [sys.executable, *map(str, words), "worker"]
-    with (log := job.folder / "guest.log").open("w") as file:
-        guest = subprocess.Popen(command, env=settings, cwd=job.folder, stdout=subprocess.DEVNULL, stderr=file)
-    try:
-        wait_for(lambda: guest.poll() is not None)
-    finally:
-        guest.kill()
-    assert guest.returncode == 78, log.read_text()
-    return str(re.findall("differs from the running job in (.*?);", log.read_text())[-1])
+    done = subprocess.run(command, env=settings, cwd=job.folder, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 78, done.stderr
+    return str(re.findall("differs from the running job in (.*?);", done.stderr)[-1])
 
 
 def test_processes_that_differ_are_refused(tmp_path: Path) -> None:
@@ -409,8 +400,7 @@ def test_state_that_is_rewritten_needs_no_migration_later_and_state_that_is_disc
     with launch(later, 2) as job:
         assert pay(job, "a", 99) == [True]
     with launch(later.replace("judge", "weigh"), 3) as job:
-        wait_for(lambda: job.process.poll() is not None)
-        assert job.process.returncode != 0 and "discard" in job.log.read_text()
+        assert job.process.wait(PATIENCE_S) != 0 and "discard" in job.log.read_text()
     # Under its first class, the stage could not even read what it kept.
     with launch(first, 3, 'job.discard("judge", since=3)') as job:
         assert pay(job, "a", 999) == [False]

@@ -6,9 +6,6 @@
 #[expect(dead_code, reason = "the other tests of `tarn` use the rest")]
 #[path = "cli/harness.rs"]
 mod harness;
-#[expect(dead_code, reason = "the other tests of `tarn` use the rest")]
-#[path = "cli/stalls.rs"]
-mod stalls;
 
 use harness::*;
 use serde_json::json;
@@ -33,9 +30,8 @@ fn await_output(launcher: &Launcher, count: u64) -> Vec<(u64, u64, u64)> {
     })
 }
 
-/// Wrong output is a panic, and other recoveries than these are an error.
 #[track_caller]
-fn assert_right(launcher: &Launcher, count: u64, takeovers: u64) -> Result<(), String> {
+fn assert_right(launcher: &Launcher, count: u64, takeovers: u64) {
     let (output, mut counts) = (await_output(launcher, count), BTreeMap::new());
     assert_eq!(output.len() as u64, count);
     for (key, number, counted) in output {
@@ -43,45 +39,28 @@ fn assert_right(launcher: &Launcher, count: u64, takeovers: u64) -> Result<(), S
         assert_eq!((number, counted), (key + earlier * KEYS, earlier + 1));
     }
     let status = launcher.status();
-    let is_right = status["takeovers"] == takeovers && status["rollbacks"] == 0;
-    if is_right { Ok(()) } else { Err(format!("{takeovers} takeovers were due, but it had {}", status["recoveries"])) }
-}
-
-fn command(dir: &TempDir, arguments: &str) -> Command {
-    tarn_run_job(dir.path(), "--workers 3 --parallelism 3", &example("slow"), arguments)
-}
-
-fn await_protection(launcher: &Launcher) {
-    eventually("the job is protected", || (launcher.status()["protected"] == true).then_some(()));
+    assert_eq!((&status["takeovers"], &status["rollbacks"]), (&json!(takeovers), &json!(0)));
 }
 
 fn start(dir: &TempDir, arguments: &str) -> Launcher {
-    let launcher = Launcher::start_as(dir, &mut command(dir, arguments));
-    await_protection(&launcher);
+    let mut command = tarn_run_job(dir.path(), "--workers 3 --parallelism 3", &example("slow"), arguments);
+    let launcher = Launcher::start_as(dir, &mut command);
+    eventually("the job is protected", || (launcher.status()["protected"] == true).then_some(()));
     launcher
-}
-
-/// For a test that counts takeovers.
-fn with_protected_job(arguments: &str, test: impl Fn(&Launcher) -> Result<(), String>) {
-    let test = |launcher: &Launcher| {
-        await_protection(launcher);
-        test(launcher)
-    };
-    stalls::unless_the_machine_raises_an_alarm(|dir| command(dir, arguments), test);
 }
 
 /// Works off one backlog undisturbed, and another through the death of a worker.
 fn works_off_backlogs(arguments: &str) {
     for (millis, count) in [(2, 3000), (10, 600), (50, 150)] {
-        with_protected_job(arguments, |launcher| {
-            send(launcher, &[(0..count, millis)]);
-            assert_right(launcher, count, 0)?;
-            send(launcher, &[(count..2 * count, millis)]);
-            await_output(launcher, count + count / 8);
-            signal(launcher.status()["workers"][0]["pid"].as_u64().unwrap() as u32, Signal::KILL);
-            eventually("a standby takes over", || (launcher.status()["takeovers"] != 0).then_some(()));
-            assert_right(launcher, 2 * count, 1)
-        });
+        let dir = TempDir::new().unwrap();
+        let launcher = start(&dir, arguments);
+        send(&launcher, &[(0..count, millis)]);
+        assert_right(&launcher, count, 0);
+        send(&launcher, &[(count..2 * count, millis)]);
+        await_output(&launcher, count + count / 8);
+        signal(launcher.status()["workers"][0]["pid"].as_u64().unwrap() as u32, Signal::KILL);
+        eventually("a standby takes over", || (launcher.status()["takeovers"] != 0).then_some(()));
+        assert_right(&launcher, 2 * count, 1);
     }
 }
 
@@ -108,10 +87,10 @@ fn and_one_whose_timers_are_slow() {
 #[test]
 fn a_stage_that_turns_slow_at_full_speed_costs_no_takeover() {
     for place in ["source", "keyed"] {
-        with_protected_job(place, |launcher| {
-            send(launcher, &[(0..20_000, 0), (20_000..20_900, 10), (20_900..30_000, 0)]);
-            assert_right(launcher, 30_000, 0)
-        });
+        let dir = TempDir::new().unwrap();
+        let launcher = start(&dir, place);
+        send(&launcher, &[(0..20_000, 0), (20_000..20_900, 10), (20_900..30_000, 0)]);
+        assert_right(&launcher, 30_000, 0);
     }
 }
 

@@ -172,7 +172,8 @@ async fn repeat_until_done(
 /// If nothing has ever answered, the address is more likely wrong than the job down.
 fn may_pass(failure: &Failure, was_answered: bool) -> bool {
     match failure {
-        Failure::Absent(_) => was_answered,
+        // A proxy answers in one of these ways for a server that is absent.
+        Failure::Absent(_) | Failure::Refused(StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT, _) => was_answered,
         Failure::Unanswered(_) | Failure::Spare(_) => true,
         Failure::Insecure(_) => false,
         Failure::Refused(status, _) => *status == StatusCode::SERVICE_UNAVAILABLE,

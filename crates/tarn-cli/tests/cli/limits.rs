@@ -1,7 +1,7 @@
 //! Input and stages that would stop a job, or hold it up for ever. Each must work, or be named and have a way out.
 
 use crate::servers::{Broker, run, script};
-use crate::stalls::{NEW_LEADER, Stalls, alarms};
+use crate::stalls::Stalls;
 use crate::*;
 use serde_json::json;
 use std::fs;
@@ -64,10 +64,9 @@ fn await_failure_through_deaths(dir: &TempDir, launcher: &Launcher, deaths_max: 
     let stalls = Stalls::of(launcher);
     for count in 1..=deaths_max {
         let is_due = || {
-            let deposed = alarms(dir).iter().filter(|it| it.line.contains(NEW_LEADER) && stalls.explain(it)).count();
             let has_failed = has_failed();
             if !has_failed {
-                stalls.assert_within(PATIENCE * (1 + deposed as u32), "the job has not failed");
+                stalls.assert_within(PATIENCE * (1 + stalls.leaders_deposed(dir)), "the job has not failed");
             }
             has_failed || said().matches(") died (").count() >= count
         };

@@ -1,6 +1,5 @@
 //! `tarn new`, and stopping and upgrading real jobs. The fault suite does the same to Kestrel, under load.
 
-use crate::stalls::{attempt, unless_the_machine_raises_an_alarm};
 use crate::*;
 use std::collections::BTreeMap;
 use std::fs;
@@ -130,29 +129,20 @@ fn http_address_of(coordinator: &Value) -> String {
 
 #[test]
 fn a_drain_needs_a_worker_to_spare_and_a_spare_coordinator_names_the_leader() {
-    unless_the_machine_raises_an_alarm(
-        |dir| tally(dir, "", ""),
-        |launcher| {
-            attempt(|| {
-                launcher.await_state("running");
-                assert_refused(&mut launcher.tarn("drain worker-9"), "no worker named");
-                assert_refused(&mut launcher.tarn("drain worker-1"), "add one first");
-                assert_refused(&mut launcher.tarn("scale --workers 1"), "there must be 2 to");
-                outcome(&mut launcher.tarn("scale --workers 3"), "").unwrap();
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start_as(&dir, &mut tally(&dir, "", ""));
+    launcher.await_state("running");
+    assert_refused(&mut launcher.tarn("drain worker-9"), "no worker named");
+    assert_refused(&mut launcher.tarn("drain worker-1"), "add one first");
+    assert_refused(&mut launcher.tarn("scale --workers 1"), "there must be 2 to");
+    outcome(&mut launcher.tarn("scale --workers 3"), "").unwrap();
 
-                for coordinator in launcher.status()["coordinators"].as_array().unwrap() {
-                    let address = http_address_of(coordinator);
-                    assert!(
-                        outcome(&mut tarn(&format!("drain worker-1 --url {address}")), "")
-                            .unwrap()
-                            .contains("has no tasks")
-                    );
-                    let status = outcome(&mut tarn(&format!("status --url {address}")), "").unwrap();
-                    assert!(status.contains("worker-3") && !status.contains("worker-1"), "{status}");
-                }
-            })
-        },
-    );
+    for coordinator in launcher.status()["coordinators"].as_array().unwrap() {
+        let address = http_address_of(coordinator);
+        assert!(outcome(&mut tarn(&format!("drain worker-1 --url {address}")), "").unwrap().contains("has no tasks"));
+        let status = outcome(&mut tarn(&format!("status --url {address}")), "").unwrap();
+        assert!(status.contains("worker-3") && !status.contains("worker-1"), "{status}");
+    }
 }
 
 #[test]
@@ -174,17 +164,12 @@ fn a_job_is_shown_as_protected_all_through_a_drain() {
 
 #[test]
 fn scaling_after_a_drain_brings_the_drained_worker_back() {
-    unless_the_machine_raises_an_alarm(
-        |dir| tally(dir, "--workers 3", ""),
-        |launcher| {
-            attempt(|| {
-                launcher.await_state("running");
-                outcome(&mut launcher.tarn("drain worker-2"), "").unwrap();
-                assert!(outcome(&mut launcher.tarn("scale --workers 4"), "").unwrap().contains("has 4 workers"));
-                assert_eq!(launcher.status()["takeovers"], 0);
-            })
-        },
-    );
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start_as(&dir, &mut tally(&dir, "--workers 3", ""));
+    launcher.await_state("running");
+    outcome(&mut launcher.tarn("drain worker-2"), "").unwrap();
+    assert!(outcome(&mut launcher.tarn("scale --workers 4"), "").unwrap().contains("has 4 workers"));
+    assert_eq!(launcher.status()["takeovers"], 0);
 }
 
 #[test]

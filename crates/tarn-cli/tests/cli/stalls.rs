@@ -1,24 +1,23 @@
-//! Tells what the machine did to a job from what the job did, so that a test can be strict and yet not measure the machine.
+//! Measures how long a job may have been held up, so that a limit on time can bind on a quiet machine and spare a busy one.
 //!
 //! A stall is a time in which the kernel kept a thread of the job waiting for a core, had a process frozen or its event
-//! loop waiting for the disk, or was as late with this watcher's own sleep or small write.
+//! loop waiting for the disk, or was as late with this watcher's own sleep or small write. The job's own threads can cause
+//! any of these, so a stall is no proof that the job is sound, and no reason to run a failed test again.
 
 use crate::harness::*;
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// A look takes some time on any machine.
 const NOISE: Duration = Duration::from_millis(10);
-/// No shorter stall explains an alarm. To be evicted as slow, a worker must lose more than this between two looks.
+/// No shorter stall explains a change of leader.
 const ALARMING: Duration = Duration::from_millis(50);
-/// How far from an alarm its stall may be.
+/// How far from such a change its stall may be.
 const NEAR: Duration = Duration::from_secs(2);
-const ROUNDS_MAX: u32 = 8;
 
 /// The stalls of a launcher and its processes, from now until this is dropped.
 pub struct Stalls {
@@ -92,9 +91,13 @@ impl Stalls {
         });
     }
 
-    pub fn explain(&self, alarm: &Alarm) -> bool {
-        let is_near = |span: &Range<SystemTime>| span.start <= alarm.at + NEAR && alarm.at <= span.end + NEAR;
-        self.all.lock().unwrap().iter().any(|stall| stall.longest >= ALARMING && is_near(&stall.span))
+    /// How often the job in `dir` has had its leader replaced in a stall.
+    pub fn leaders_deposed(&self, dir: &TempDir) -> u32 {
+        let (changes, all) = (leader_changes(dir), self.all.lock().unwrap());
+        let explains = |Stall { span, longest }: &Stall, at: SystemTime| {
+            *longest >= ALARMING && span.start <= at + NEAR && at <= span.end + NEAR
+        };
+        changes.into_iter().filter(|at| all.iter().any(|stall| explains(stall, *at))).count() as u32
     }
 }
 
@@ -129,49 +132,11 @@ impl Waits {
     }
 }
 
-/// A leader that was replaced, or a worker that was evicted for being late.
-pub struct Alarm {
-    at: SystemTime,
-    pub line: String,
-}
-
-pub const NEW_LEADER: &str = "leading from epoch ";
-
-/// Those of the job's first run in `dir`, oldest first.
-pub fn alarms(dir: &TempDir) -> Vec<Alarm> {
+/// When the job in `dir` has had its leader replaced.
+fn leader_changes(dir: &TempDir) -> Vec<SystemTime> {
     let logs =
         [1, 2].map(|it| fs::read_to_string(dir.path().join(format!("coordinator-{it}.log"))).unwrap_or_default());
-    let is_alarm = |line: &&str| {
-        let is_late = ["went silent", "stopped hearing", "stopped answering", "too slow"].map(|it| line.contains(it));
-        line.contains("evicted in epoch") && is_late.contains(&true)
-            || line.split_once(NEW_LEADER).is_some_and(|(_, epoch)| epoch != "1")
-    };
-    let parse =
-        |line: &str| Some(Alarm { at: humantime::parse_rfc3339(line.split_once(' ')?.0).ok()?, line: line.into() });
-    let mut alarms = Vec::from_iter(logs.iter().flat_map(|log| log.lines()).filter(is_alarm).filter_map(parse));
-    alarms.sort_by_key(|alarm| alarm.at);
-    alarms
-}
-
-/// Runs a test that a false alarm would fail. It passes only by a round that passes whole. One that gives an error is void,
-/// and is run again, only if it had such an alarm and the machine was stalling the job at the first. A panic is final.
-pub fn unless_the_machine_raises_an_alarm(
-    command: impl Fn(&TempDir) -> Command,
-    test: impl Fn(&Launcher) -> Result<(), String>,
-) {
-    for round in 1.. {
-        let dir = TempDir::new().unwrap();
-        let launcher = Launcher::start_as(&dir, &mut command(&dir));
-        let stalls = Stalls::of(&launcher);
-        let Err(failure) = test(&launcher) else { return };
-        stalls.catch_up();
-        let alarms = alarms(&dir);
-        alarms.iter().for_each(|it| println!("round {round}, in a stall: {}: {}", stalls.explain(it), it.line));
-        assert!(round < ROUNDS_MAX && alarms.first().is_some_and(|first| stalls.explain(first)), "{failure}");
-    }
-}
-
-/// For steps that look at no output, and any of which an alarm could fail.
-pub fn attempt(steps: impl FnOnce()) -> Result<(), String> {
-    catch_unwind(AssertUnwindSafe(steps)).map_err(|_| "a step failed, as is told above".into())
+    let is_change = |line: &&str| line.split_once("leading from epoch ").is_some_and(|(_, epoch)| epoch != "1");
+    let time = |line: &str| humantime::parse_rfc3339(line.split_once(' ')?.0).ok();
+    logs.iter().flat_map(|log| log.lines()).filter(is_change).filter_map(time).collect()
 }

@@ -4,6 +4,8 @@ use crate::limits::NO_FALSE_ALARM;
 use crate::operations::tally;
 use crate::*;
 use std::fs::{self, File};
+use std::io;
+use std::net::{Shutdown, TcpListener};
 use std::os::unix::process::CommandExt;
 
 impl Launcher {
@@ -129,24 +131,48 @@ fn one_that_never_asks_again_does_not_keep_the_launcher_for_ever() {
 }
 
 /// A `tarn stop` that has been told to ask again, of a job that cannot stop until a file named `release` is in `dir`.
-fn stop_that_is_held_up(dir: &TempDir) -> (Launcher, ByHand) {
+fn stop_that_is_held_up(dir: &TempDir, route: fn(&Launcher) -> String) -> (Launcher, ByHand) {
     let launcher = limits::start(dir, NO_FALSE_ALARM, "");
     limits::send(&launcher, &format!("knock and dawdle until {}/release", dir.path().display()), 0..1);
     eventually("the stage is held", || dir.path().join("knock").exists().then_some(()));
     let said = File::create(dir.path().join("caller")).unwrap();
     // In a group of its own, since the kernel hangs up on a paused process if the shell that made its group exits.
-    let caller =
-        ByHand(launcher.tarn("stop").process_group(0).stdout(said.try_clone().unwrap()).stderr(said).spawn().unwrap());
+    let mut stop = tarn(&format!("stop --url {}", route(&launcher)));
+    let caller = ByHand(stop.process_group(0).stdout(said.try_clone().unwrap()).stderr(said).spawn().unwrap());
     // By its first reminder it has long since made all its requests.
     let said = || fs::read_to_string(dir.path().join("caller")).unwrap();
     eventually("it has been told twice", || (said().matches("in flight").count() >= 2).then_some(()));
     (launcher, caller)
 }
 
+fn directly(launcher: &Launcher) -> String {
+    launcher.url.clone()
+}
+
+/// The proxy passes on each connection, or answers 502 if the launcher does not take it.
+fn through_a_proxy(launcher: &Launcher) -> String {
+    let (listener, behind) = (TcpListener::bind("127.0.0.1:0").unwrap(), launcher.url.replace("http://", ""));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let pass_on = |mut from: TcpStream, mut to: TcpStream| {
+        std::thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Write)));
+    };
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            if let Ok(server) = TcpStream::connect(&behind) {
+                pass_on(client.try_clone().unwrap(), server.try_clone().unwrap());
+                pass_on(server, client);
+            } else if client.read(&mut [0; 4096]).is_ok() {
+                let _ = client.write_all(b"HTTP/1.1 502 Bad Gateway\r\nConnection: close\r\n\r\n");
+            }
+        }
+    });
+    url
+}
+
 /// The caller is paused while `meanwhile` ends the job, and until the launcher has exited.
-fn assert_late_caller_hears(meanwhile: fn(&TempDir, Launcher), code: i32, words: &str) {
+fn assert_late_caller_hears(route: fn(&Launcher) -> String, meanwhile: fn(&TempDir, Launcher), code: i32, words: &str) {
     let dir = TempDir::new().unwrap();
-    let (launcher, mut caller) = stop_that_is_held_up(&dir);
+    let (launcher, mut caller) = stop_that_is_held_up(&dir, route);
     signal(caller.0.id(), Signal::STOP);
     wait_for_text(Path::new(&format!("/proc/{}/stat", caller.0.id())), ") T ");
     meanwhile(&dir, launcher);
@@ -156,13 +182,21 @@ fn assert_late_caller_hears(meanwhile: fn(&TempDir, Launcher), code: i32, words:
     assert!(exit.code() == Some(code) && said.contains(words), "{exit}: {said}");
 }
 
+fn release_and_outwait(dir: &TempDir, mut launcher: Launcher) {
+    fs::write(dir.path().join("release"), "").unwrap();
+    // The launcher's own wait for the caller begins only after this.
+    wait_for_text(&dir.path().join("said"), "the job is stopped");
+    assert!(eventually("the launcher has ended", || launcher.child.try_wait().unwrap()).success());
+}
+
 #[test]
 fn a_caller_that_stalls_until_the_launcher_has_gone_hears_that_the_job_has_stopped() {
-    let wait = |dir: &TempDir, mut launcher: Launcher| {
-        fs::write(dir.path().join("release"), "").unwrap();
-        assert!(eventually("the launcher has ended", || launcher.child.try_wait().unwrap()).success());
-    };
-    assert_late_caller_hears(wait, 0, "the job has stopped");
+    assert_late_caller_hears(directly, release_and_outwait, 0, "the job has stopped");
+}
+
+#[test]
+fn so_does_a_late_caller_behind_a_proxy() {
+    assert_late_caller_hears(through_a_proxy, release_and_outwait, 0, "the job has stopped");
 }
 
 #[test]
@@ -171,17 +205,17 @@ fn so_does_the_slower_of_two_callers() {
         fs::write(dir.path().join("release"), "").unwrap();
         launcher.end("stop");
     };
-    assert_late_caller_hears(stop, 0, "the job has stopped");
+    assert_late_caller_hears(directly, stop, 0, "the job has stopped");
 }
 
 #[test]
 fn a_late_caller_does_not_take_a_cancel_for_its_stop() {
-    assert_late_caller_hears(|_, launcher| launcher.end("cancel"), 1, "no stopping point");
+    assert_late_caller_hears(directly, |_, launcher| launcher.end("cancel"), 1, "no stopping point");
 }
 
 #[test]
 fn nor_a_launcher_that_was_killed() {
-    assert_late_caller_hears(|_, launcher| drop(launcher), 1, "may have been carried out");
+    assert_late_caller_hears(directly, |_, launcher| drop(launcher), 1, "may have been carried out");
 }
 
 #[test]
