@@ -110,18 +110,18 @@ These wait for what they assert, or make sure of their fault. Unless it says oth
 
 ## Telling the machine from the job
 
-`stalls.rs` and `stalls.py` read from the kernel how long a job's threads waited for a core or were frozen, and time a small write. These tests use that, to ask again what the rows above had lost.
+`stalls.rs` reads from the kernel how long a job's threads waited for a core or were frozen, and times a small write. These tests use that, to ask again what the rows above had lost.
 A limit on time then binds in full on a quiet machine, and hardly at all on one that is so crowded that some thread always waits.
 
 | test | what changed, and the fault that was planted to try it | what the independent review found |
 | --- | --- | --- |
-| `pool.rs`, beside `cache.rs`'s empty pool | A new test asks RocksDB for the cache's capacity, which must be exact. One byte more failed it | |
-| `limits.rs`, stages that loop, and workers that vanish | The minute for the whole is back, less stalls, and with one more for each leader that was replaced in a stall. The bounds on deaths stay. Restarts that took 30 s each failed it | |
-| `limits.rs`, eight million messages | The minute is back, less stalls. The output still may not stand still for one. Three planted slowdowns failed it, but each by that rule, so the new bound was not seen to catch one alone | |
-| `floods.rs`, six hundred processes | A round is void only if every peer that failed had had its 5 s, and the test's own thread and stalls took half of that time. A store that began to answer 7 s late, and so only in the first round, failed it | |
-| `operations.rs`, two drains; `slow.rs`; `test_processes.py`, a model's scores | They pass only by a round that meets every old assertion. A failed round is void only if its first false alarm or change of leader came within 2 s of a stall of 50 ms, and the eighth never is. Wrong output is final. With a silence of 16 ms, `slow.rs` had alarms in no stall, and failed in its first round | |
-| Python's `wait_for`, and the two other uses of its 25 s | Stalls do not count, up to 250 s in all. No fault was planted | |
-| The fault suite's `await_settled` | It also waits for the status to say `settled` ([wide-30](bugs/wide-30-settled-too-soon.md)) | |
+| `pool.rs`, beside `cache.rs`'s empty pool | A new test asks RocksDB for the cache's capacity, which must be exact. One byte more failed it | By reading: stricter, since it only adds. The capacity is exact again. That what the cache holds stays within it is still checked only to 8 KiB |
+| `limits.rs`, stages that loop, and workers that vanish | The minute for the whole is back, less stalls, and with one more for each leader that was replaced in a stall. The bounds on deaths stay. Restarts that took 30 s each failed it | Stricter than the form above, all of whose limits stay, so it cannot hang. **Looser than a plain minute:** the job's own threads can make stalls. At a load of 250 to 550, all the time of 28 waits counted as stalls, so the new bound asked nothing. All passed. The review had no quiet machine |
+| `limits.rs`, eight million messages | The minute is back, less stalls. The output still may not stand still for one. Three planted slowdowns failed it, but each by that rule, so the new bound was not seen to catch one alone | The same verdict. At a load of about 500 it failed three times of three, each by the older rule that output may not stand still for a minute. As that load fell it passed twice |
+| `floods.rs`, six hundred processes | A round is void only if every peer that failed had had its 5 s, and the test's own thread and stalls took half of that time. A store that began to answer 7 s late, and so only in the first round, failed it | Stricter than the form above, since it repeats fewer rounds, in the same 120 s. **Still looser than a single round.** At a load of 250 to 550 it failed 2 runs of 14, both by those 120 s, and none by a new assertion |
+| `operations.rs`, two drains; `slow.rs`; `test_processes.py`, a model's scores | A failed round was run again, up to eight in all, if its first false alarm came within 2 s of a stall of 50 ms. **Undone** | By reading: **not as strict.** A stall does not show whose fault it is: the job's own busy threads count, and so does its event loop's own wait for the disk. On a busy machine every alarm is near a stall, so a fault that shows in half the rounds would pass 255 times in 256. The drains forgave any failed step. All are again just as they were, and a machine that stalls a worker for a silence can fail them |
+| Python's `wait_for`, and the two other uses of its 25 s | Stalls did not count, up to 250 s in all. **Undone** | By reading: **not as strict.** A busy machine, or a job that keeps its own threads waiting, had 250 s, which is more than the 90 s that once hid [python-28](bugs/python-28-late-warning.md). No failure is on record that the 25 s caused wrongly. They are back |
+| The fault suite's `await_settled` | It also waits for the status to say `settled` ([wide-30](bugs/wide-30-settled-too-soon.md)) | Stricter: every old condition stays, and so do the 120 s. The page says what was run |
 
 ## Seen to fail without the fix
 

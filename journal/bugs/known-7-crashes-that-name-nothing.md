@@ -33,3 +33,7 @@ those still counted against a stage that was asleep. That is [waits-22](waits-22
 So the warning, the log and the error now say what is known: which thread crashed, and which stage was asleep. The error adds that the stage may have nothing to do with it. The second such crash still fails the job, as
 the guarantees say of a stage that waits. The worker sends two messages that it already had, one after the other, so no format changes.
 The test is `a_stage_that_only_sleeps_while_a_thread_crashes_is_not_said_to_have_crashed`. Its crash recurs until the job fails, so it does not depend on the scheduler.
+
+**Checked.** An independent review ran that test with the old runtime, where it failed with `stage "obey" has cost the job two workers`. With the fix it passed 29 times on crowded cores.
+The error now blames the thread, and names the stage only as asleep. A job whose own thread crashes twice beside a sleeping stage still fails, where beside a busy stage it would go on.
+By reading, such a crash also still counts as that stage's first, so one true crash of the stage within ten minutes fails the job.
