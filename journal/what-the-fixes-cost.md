@@ -45,4 +45,5 @@ Times are for the default `silence`. What was measured was measured on a crowded
 | [waits-24](bugs/waits-24-stop-outlasts-its-launcher.md) | If the caller of a stop goes away, `tarn run` exits 15 s later. A command whose server answers and then hangs gives up after 30 s, not 15 s |
 | [waits-25](bugs/waits-25-last-resort-counts-afresh.md) | Two more kinds of message, which pass only between processes with the same binary and arguments |
 | [audit-60](bugs/audit-60-rollback-under-a-leader-without-checkpoints.md) | One more kind of connection. In a long rollback, each coordinator looks in each store once in ten silences |
+| [waits-48](bugs/waits-48-late-stop-behind-a-proxy.md) | Behind a proxy, a command whose server has gone for good gives up after 15 s, and not at once |
 | [waits-31](bugs/waits-31-failed-job-restarts-itself.md) | A service that spins keeps its core until the failed job's workers are restarted |
