@@ -10,6 +10,7 @@ use rocksdb::{AsRawPtr, DB};
 use std::ffi::{CStr, CString};
 use std::fs::File;
 use std::io::Seek;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::ptr::null_mut;
 
@@ -21,12 +22,21 @@ pub(super) fn ingest(db: &DB, paths: &[PathBuf]) -> Result<()> {
     };
     let tables = paths.iter().map(open).collect::<Result<Vec<_>>>()?;
     check_and_move(db, paths).at(db.path())?;
-    for ((before, file), path) in tables.iter().zip(paths) {
-        if checksum(file, path)? != *before {
-            return Err(Error::corrupt(path));
-        }
+    tables.iter().zip(paths).try_for_each(|((before, file), path)| check_unchanged(file, path, *before))
+}
+
+/// The table has been moved from `former_path`, so an error gives the name that it has now.
+fn check_unchanged(file: &File, former_path: &Path, before: u32) -> Result<()> {
+    if checksum(file, former_path)? == before {
+        return Ok(());
     }
-    Ok(())
+    Err(Error::corrupt(&present_path(file, former_path).unwrap_or_else(|| former_path.into())))
+}
+
+fn present_path(file: &File, former_path: &Path) -> Option<PathBuf> {
+    let (inode, entries) = (file.metadata().ok()?.ino(), former_path.parent()?.read_dir().ok()?);
+    let mut paths = entries.flatten().map(|entry| entry.path());
+    paths.find(|path| path != former_path && path.metadata().is_ok_and(|it| it.ino() == inode))
 }
 
 fn checksum(mut file: &File, path: &Path) -> Result<u32> {
@@ -54,5 +64,26 @@ fn check_and_move(db: &DB, paths: &[PathBuf]) -> Result<(), String> {
         let reason = CStr::from_ptr(error).to_string_lossy().into_owned();
         ffi::rocksdb_free(error.cast());
         Err(reason)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    #[test]
+    fn a_table_that_is_damaged_as_it_is_taken_in_is_named_as_it_is_now() {
+        let dir = tempfile::tempdir().unwrap();
+        let [former, other, present] = ["table.incoming", "000001.sst", "000002.sst"].map(|it| dir.path().join(it));
+        [&former, &other].into_iter().for_each(|path| fs::write(path, "sound").unwrap());
+        let file = File::open(&former).unwrap();
+        let before = checksum(&file, &former).unwrap();
+        fs::rename(&former, &present).unwrap();
+        check_unchanged(&file, &former, before).unwrap();
+
+        fs::write(&present, "wound").unwrap();
+        let error = check_unchanged(&file, &former, before).unwrap_err().to_string();
+        assert!(error.contains("000002.sst"), "{error}");
     }
 }
