@@ -61,12 +61,6 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `stores.rs`, `no_checkpoint_counts_on_the_look_that_its_leader_took_as_a_spare` | It wanted a checkpoint to count on a spare's old look, and now forbids that ([audit-52](bugs/audit-52-leader-without-checkpoint-store.md)) | By reading: the old test demanded the bug. The new one has the same steps and wait, still allows one change of leader, and also needs a checkpoint once the store is back. It would pass idly if the spare's first look were lost too, but the old form's passing shows that it is not |
 | `known-issues/cases/leader_without_checkpoints.py` | It passed, and six scenarios in `stores.rs` replace it | By reading: stricter for the protocol, with over 20 checkpoints, no stall and no move, where the case wanted one checkpoint. **Lost:** the real processes. No test now has a real spare confirm its store, inspect it and back up the record |
 | audit-51's scenario | It is no longer expected to fail, and moved to `returning.rs` ([audit-51](bugs/audit-51-returning-worker-copied-whole.md)) | By reading: stricter. It has 15 cases for one, still allows no snapshot, and wants every primary back in its place, where any work would do. The old job is among them, but its pause of ten seconds strikes the primary of another task. A restart, which the old test did not try, is [audit-53](bugs/audit-53-restarted-worker-copied-whole.md) |
-| `bench/audit/rig.py` | It keeps the last 1,500 characters of a launcher that has exited, not 400. The refusal of a copy has grown to 563, so `readers-copies` no longer found its first words | |
-| `heaps.rs` | It is no longer expected to fail ([audit-57](bugs/audit-57-freed-memory-is-kept.md)). It measures resident memory and not glibc's count of free bytes, which trimming does not lower. It waits for the memory to go, with the same limit of 12 MiB, and also leaves holes in the heaps | |
-| audit-53's scenario | It is no longer expected to fail, moved to `returning.rs`, and has six absences for one. Another is expected to fail, for [what is left](bugs/audit-53-restarted-worker-copied-whole.md) | |
-| `returning.rs`, a restarted worker's former standbys | It counts three more beginnings from the disk, since the worker's former primaries now begin there too | |
-| `cache.rs`, known-40, again | It is no longer expected to fail. It uses new keys until the rows have come back in the background, and then asserts what it did, and checks every row. Another is expected to fail, for [the tables](bugs/known-40-spilled-for-good.md) | |
-| `model.rs` and `chains.rs` of `tarn-state`; the simulator's driver | The model has two more events and one more budget. `chains.rs` checks rows in a shared function. The driver keeps a log of keys, as a real state does | |
 | `faults.rs`, a partition without a leader; `Outsider::await_in_sync` | Their minute begins once the restarted broker is up, and not as it is launched ([kafka-33](bugs/kafka-33-flaky-restart.md)) | |
 | `bench/audit/rig.py` | It keeps the last 1,500 characters of a launcher that has exited, not 400. The refusal of a copy has grown to 563, so `readers-copies` no longer found its first words | By reading and running: 400 was too few, but the change was **weaker.** Every start appends to one log, so a launcher that exited for any other reason passed on the refusal of the start before. A stand-in that said only "address in use" did. The next row mends that |
 | `bench/audit/rig.py`, again | Those characters now come from the last start alone. The stand-in is then rejected, and a refusal of 563 characters is still found | |
