@@ -64,6 +64,7 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | audit-61's test | It is no longer expected to fail. It wanted any end to the wait, and now wants an error that names the topic, and a sink that opens after a waiver ([audit-61](bugs/audit-61-wait-for-a-lost-abort-marker.md)) | |
 | `bench/audit/campaign/backups.py` | It excuses a second refusal for a marker that the newest topics lack, and knows that by the error's new words ([audit-63](bugs/audit-63-lost-marker-blamed-on-a-release.md)). An output's marker now has that error too, and so is excused too | |
 | `scripts/servers`, every broker | The log cleaner's buffer is 16 MiB, not 128. A broker with a heap of 256 MiB, as many tests have, was seen to die as it started, for want of room for that | |
+| `faults.rs`, a partition without a leader; `Outsider::await_in_sync` | Their minute begins once the restarted broker is up, and not as it is launched ([kafka-33](bugs/kafka-33-flaky-restart.md)) | |
 
 The other lines that have left the tests were moved into shared functions, or into a loop that adds a case.
 

@@ -1,7 +1,8 @@
 //! What other people do to a cluster. It shares no code with the connector: messages go through kcat (librdkafka).
 
-use crate::servers::{run, script, unique};
+use crate::servers::{Servers, run, script, unique};
 use bytes::Bytes;
+use kafka_protocol::messages::alter_replica_log_dirs_request::{AlterReplicaLogDir, AlterReplicaLogDirTopic};
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
@@ -13,6 +14,7 @@ use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use std::io::{Read, Seek, Write};
 use std::net::TcpStream;
+use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -123,6 +125,14 @@ impl Outsider {
         assert_eq!(self.call(request, 2).topics[0].partitions[0].error_code, 0);
     }
 
+    /// Has a lone broker begin to move partition 0 to another of its folders.
+    pub fn move_replica(&self, topic: &str, folder: &Path) {
+        let topic = AlterReplicaLogDirTopic::default().with_name(name(topic)).with_partitions(vec![0]);
+        let folder = AlterReplicaLogDir::default().with_path(folder.display().to_string().into());
+        let request = AlterReplicaLogDirsRequest::default().with_dirs(vec![folder.with_topics(vec![topic])]);
+        assert_eq!(self.call(request, 2).results[0].partitions[0].error_code, 0);
+    }
+
     /// The number of the broker that coordinates a transactional id.
     pub fn coordinator_of(&self, id: &str) -> i32 {
         self.call(FindCoordinatorRequest::default().with_key_type(1).with_key(name(id).0), 3).node_id.0
@@ -167,8 +177,9 @@ impl Outsider {
         assert_eq!(response.markers[0].topics[0].partitions[0].error_code, 0);
     }
 
-    /// Waits until every partition has all its three replicas in sync.
-    pub async fn await_in_sync(&self) {
+    /// Waits until every broker is up, and then until every partition has all its three replicas in sync.
+    pub async fn await_in_sync(&self, servers: &Servers) {
+        servers.order("start", "kafka").await;
         crate::servers::eventually("all replicas are in sync", async || {
             let listing = Command::new("kcat").args(["-L", "-m", "1", "-b", &self.brokers]).output().unwrap().stdout;
             let listing = String::from_utf8(listing).unwrap();
