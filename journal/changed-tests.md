@@ -60,11 +60,11 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `known-issues/cases/leader_without_checkpoints.py` | It passed, and six scenarios in `stores.rs` replace it | By reading: stricter for the protocol, with over 20 checkpoints, no stall and no move, where the case wanted one checkpoint. **Lost:** the real processes. No test now has a real spare confirm its store, inspect it and back up the record |
 | audit-51's scenario | It is no longer expected to fail, and moved to `returning.rs` ([audit-51](bugs/audit-51-returning-worker-copied-whole.md)) | By reading: stricter. It has 15 cases for one, still allows no snapshot, and wants every primary back in its place, where any work would do. The old job is among them, but its pause of ten seconds strikes the primary of another task. A restart, which the old test did not try, is [audit-53](bugs/audit-53-restarted-worker-copied-whole.md) |
 | `bench/audit/rig.py` | It keeps the last 1,500 characters of a launcher that has exited, not 400. The refusal of a copy has grown to 563, so `readers-copies` no longer found its first words | By reading and running: 400 was too few, but the change was **weaker.** Every start appends to one log, so a launcher that exited for any other reason passed on the refusal of the start before. A stand-in that said only "address in use" did. The next row mends that |
-| `bench/audit/rig.py`, again | Those characters now come from the last start alone. The stand-in is then rejected, and a refusal of 563 characters is still found | |
-| audit-61's test | It is no longer expected to fail. It wanted any end to the wait, and now wants an error that names the topic, and a sink that opens after a waiver ([audit-61](bugs/audit-61-wait-for-a-lost-abort-marker.md)) | |
-| `bench/audit/campaign/backups.py` | It excuses a second refusal for a marker that the newest topics lack, and knows that by the error's new words ([audit-63](bugs/audit-63-lost-marker-blamed-on-a-release.md)). An output's marker now has that error too, and so is excused too | |
-| `scripts/servers`, every broker | The log cleaner's buffer is 16 MiB, not 128. A broker with a heap of 256 MiB, as many tests have, was seen to die as it started, for want of room for that | |
-| `faults.rs`, a partition without a leader; `Outsider::await_in_sync` | Their minute begins once the restarted broker is up, and not as it is launched ([kafka-33](bugs/kafka-33-flaky-restart.md)) | |
+| `bench/audit/rig.py`, again | Those characters now come from the last start alone. The stand-in is then rejected, and a refusal of 563 characters is still found | As strict as the first form, and stricter about earlier starts. Three stand-ins in turn, with a refusal of 563 characters, with "address in use" and with no words, each gave its own words alone |
+| audit-61's test | It is no longer expected to fail. It wanted any end to the wait, and now wants an error that names the topic, and a sink that opens after a waiver ([audit-61](bugs/audit-61-wait-for-a-lost-abort-marker.md)) | Stricter. The faults are the same, but any answer other than that one wait used to do. The sink that has lost nothing must now open without ever getting a fatal error, where one was tried again. It passed |
+| `bench/audit/campaign/backups.py` | It excuses a second refusal for a marker that the newest topics lack, and knows that by the error's new words ([audit-63](bugs/audit-63-lost-marker-blamed-on-a-release.md)). An output's marker now has that error too, and so is excused too | **Weaker.** Once any topic had been put back it excused a missing marker in any partition, and so would have hidden a sound job that audit-61's fix had failed. The partition that the error names must now be one that was put back. That rule was tried on sample errors, and not in a campaign. It still does not read the partition to see that the marker is missing |
+| `scripts/servers`, every broker | The log cleaner's buffer is 16 MiB, not 128. A broker with a heap of 256 MiB, as many tests have, was seen to die as it started, for want of room for that | As strict. The buffer holds about 600,000 keys, and the largest compacted topic that the review found, the fraud example's, has a few thousand. A full buffer only makes the cleaner take more passes. Five tests of the connector that wait for compaction passed |
+| `faults.rs`, a partition without a leader; `Outsider::await_in_sync` | Their minute begins once the restarted broker is up, and not as it is launched ([kafka-33](bugs/kafka-33-flaky-restart.md)) | The first is as strict about the sink: it tries through the whole outage, any fatal error fails the test, and the same messages must come out. Only the broker's start is no longer counted against it. The second was **weaker:** its wait also started a broker that had died by itself, which used to fail the test. It now fails if a broker had to be started. The three tests passed once each |
 
 The other lines that have left the tests were moved into shared functions, or into a loop that adds a case.
 

@@ -25,10 +25,15 @@ The client initialised the id again, and took each partition's first answer that
 
 **Fix.** If Kafka has written every marker and a partition has none, the job fails, and names the partition. To go on would be unsafe: the lost marker may have been the only commit of a torn transaction.
 A deposed leader must not cause that. So a search that has ended in vain first takes the leaders from the transaction's coordinator, which knows who took the markers, and then goes on for three seconds as before.
-The client never goes back to an earlier leader. No test has a deposed leader that answers for so long; that step rests on reasoning.
+The client never goes back to an earlier leader. No test in the suite has a deposed leader that answers for so long; an experiment, below, had one.
 
 **Test.** `torn::an_output_that_has_lost_the_end_of_an_aborted_transaction_stops_the_job_until_that_is_given_up`, in `tarn-connectors/tests/kafka`. A second sink there loses nothing, and opens. Without the fix, the first never gets an answer.
 
 Seed 36006 was run again. The job stopped with the new error, and the round broke no promise. In two more rounds of that loss, `tarn recover --yes` then had the job running, and each input had its effect on state once.
 
 **Cost.** One more search and one request for metadata, only where a marker was not found. Nothing that is stored or sent between Tarn's processes has changed.
+
+**Checked.** An independent review found no fault. It cut an output's leader off from the other two brokers, but not from the client, until it was deposed, and changed the client to refresh its metadata from that broker alone.
+Without the step that asks the coordinator, the sound job was failed for a lost marker. With it, the same sink opened at the right position. That ran once, and is not in the suite, since the real client asks the brokers in turn.
+The rest is by reading. A late marker keeps the id from being initialised. A new leader whose high watermark is behind gives an error, not an end. Retention and `DeleteRecords` show as deleted messages, as before.
+An intent is written only once all its partitions are in the transaction, so each gets a marker, written to or not. The check of earlier transactions' receipts does not ask the coordinator, and still relies on asking the brokers in turn for three seconds.

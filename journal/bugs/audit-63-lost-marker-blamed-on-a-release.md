@@ -13,3 +13,5 @@ or once it has changed to the default sink. An output that lacks its marker gets
 **Test.** `torn::a_marker_that_the_positions_have_lost_is_blamed_on_no_release_that_would_have_been_refused`, in `tarn-connectors/tests/kafka`, cuts the marker off, and reads the error with and without that option.
 
 **Cost.** An alert that looks for "without marking it" must now look for "has no marker for it".
+
+**Checked.** An independent review read the change and ran its test, and found no fault. The campaign's excuse for this error had become too wide, and was [narrowed](../changed-tests.md).

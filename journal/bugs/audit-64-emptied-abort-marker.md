@@ -13,3 +13,6 @@ A gap before the marker still stops the job, since it may have held those messag
 **Test.** `losses::an_abort_marker_that_compaction_has_emptied_still_shows_that_a_partition_got_no_messages`, in `tarn-connectors/tests/kafka`.
 
 **Cost.** None.
+
+**Checked.** An independent review tore a transaction and had compaction empty its only *commit* marker. The messages had gone before the marker, and their gap stopped the job, as it should.
+Where the messages stayed, so did the commit, and the sink found the transaction torn. Each ran once. By reading, the fix helps only while Kafka keeps the empty batch; once that has gone too, the gap stops the job.

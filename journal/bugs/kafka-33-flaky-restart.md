@@ -15,3 +15,5 @@ With four copies on one core the restart then took about two minutes: two passed
 
 At a load of 450, `nothing_is_lost_or_doubled_while_each_of_three_brokers_fails_in_its_own_way` once missed its first wait, before any fault, and its brokers logged no trouble. That wait asks for 21 transactions of each sink in a minute.
 Three copies on two cores took about 40 s for those, at a steady rate, so the cause is likely to be slowness alone. That is not proven, and the wait is unchanged.
+
+**Checked.** An independent review found that the new wait in `await_in_sync` would also start a broker that had died by itself. That now fails the test, as it did before.

@@ -5,6 +5,7 @@ import re
 import signal
 import time
 from collections import Counter, defaultdict
+from fnmatch import fnmatch
 
 from world import BINARIES, background, sh, wait_for
 
@@ -149,7 +150,13 @@ class BackupRound(Round):
         if said := self.takes_a_checkpoint(began):
             self.job.failure = f"with the newest put back: {said}"
             # Kafka has meanwhile ended the open transactions, and their markers went with the old topics.
-            self.has_lost_markers = bool(TOPICS.keys() & parts) and "has no marker for it" in said
+            self.has_lost_markers = self.blames_a_restored_partition(said, parts)
+
+    def blames_a_restored_partition(self, said, parts):
+        """A partition that was not put back has lost nothing, so it is wrong to miss a marker there."""
+        found = re.search(r'partition (\d+) of topic "([^"]+)" has no marker for it', said)
+        patterns = [f"*{self.prefix}{it}" for part in parts for it in TOPICS.get(part, [])]
+        return bool(found) and any(fnmatch(f"{found[2]}-{found[1]}", it) for it in patterns)
 
     def judge(self, inputs):
         if self.tables:  # Its reader cannot follow a database that goes back.

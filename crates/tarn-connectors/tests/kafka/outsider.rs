@@ -179,7 +179,10 @@ impl Outsider {
 
     /// Waits until every broker is up, and then until every partition has all its three replicas in sync.
     pub async fn await_in_sync(&self, servers: &Servers) {
+        let pids = || [1, 2, 3].map(|it| std::fs::read_to_string(servers.dir.join(format!("kafka-{it}/pid"))).unwrap());
+        let launched = pids();
         servers.order("start", "kafka").await;
+        assert_eq!(pids(), launched, "a broker has died by itself");
         crate::servers::eventually("all replicas are in sync", async || {
             let listing = Command::new("kcat").args(["-L", "-m", "1", "-b", &self.brokers]).output().unwrap().stdout;
             let listing = String::from_utf8(listing).unwrap();
