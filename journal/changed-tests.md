@@ -73,6 +73,11 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `cache.rs`, known-40, again | It is no longer expected to fail. It uses new keys until the rows have come back in the background, and then asserts what it did, and checks every row. Another is expected to fail, for [the tables](bugs/known-40-spilled-for-good.md) | By reading: looser only in that rows may come back in the background, which the old form left no time for. The keys that it uses meanwhile have no rows, so only a refill can end its wait. It asserts the same, and more. It and its new neighbours passed 20 runs on crowded cores |
 | `model.rs` and `chains.rs` of `tarn-state`; the simulator's driver | The model has two more events and one more budget. `chains.rs` checks rows in a shared function. The driver keeps a log of keys, as a real state does | By reading: nothing is checked less, though the old events are drawn a little less often. The model's sleeps decide only whether a page comes, and nothing asserts that one does. The new test of `chains.rs` is seeded. Both passed three runs on crowded cores. The simulator's log has no bound, so only unit tests show an overflow |
 | `during-rebuild` | Its first victim loses its disk, after a wait for two checkpoints, so that the copy still takes seconds ([state-29](bugs/state-29-rebuild-case-counts-on-a-whole-copy.md)) | |
+| `bench/audit/rig.py`, again | Those characters now come from the last start alone. The stand-in is then rejected, and a refusal of 563 characters is still found | As strict as the first form, and stricter about earlier starts. Three stand-ins in turn, with a refusal of 563 characters, with "address in use" and with no words, each gave its own words alone |
+| audit-61's test | It is no longer expected to fail. It wanted any end to the wait, and now wants an error that names the topic, and a sink that opens after a waiver ([audit-61](bugs/audit-61-wait-for-a-lost-abort-marker.md)) | Stricter. The faults are the same, but any answer other than that one wait used to do. The sink that has lost nothing must now open without ever getting a fatal error, where one was tried again. It passed |
+| `bench/audit/campaign/backups.py` | It excuses a second refusal for a marker that the newest topics lack, and knows that by the error's new words ([audit-63](bugs/audit-63-lost-marker-blamed-on-a-release.md)). An output's marker now has that error too, and so is excused too | **Weaker.** Once any topic had been put back it excused a missing marker in any partition, and so would have hidden a sound job that audit-61's fix had failed. The partition that the error names must now be one that was put back. That rule was tried on sample errors, and not in a campaign. It still does not read the partition to see that the marker is missing |
+| `scripts/servers`, every broker | The log cleaner's buffer is 16 MiB, not 128. A broker with a heap of 256 MiB, as many tests have, was seen to die as it started, for want of room for that | As strict. The buffer holds about 600,000 keys, and the largest compacted topic that the review found, the fraud example's, has a few thousand. A full buffer only makes the cleaner take more passes. Five tests of the connector that wait for compaction passed |
+| `faults.rs`, a partition without a leader; `Outsider::await_in_sync` | Their minute begins once the restarted broker is up, and not as it is launched ([kafka-33](bugs/kafka-33-flaky-restart.md)) | The first is as strict about the sink: it tries through the whole outage, any fatal error fails the test, and the same messages must come out. Only the broker's start is no longer counted against it. The second was **weaker:** its wait also started a broker that had died by itself, which used to fail the test. It now fails if a broker had to be started. The three tests passed once each |
 
 The other lines that have left the tests were moved into shared functions, or into a loop that adds a case.
 
