@@ -40,9 +40,9 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `sorted.rs`, operators-19 | The expected-to-fail test now has a stage between the sort and the timers, and 200,000 timers that set each other | It shows what is still open. The case that it had is fixed, and the new passing test asks more of it: every tick in order, through a crash, a rollback and a stop |
 | The drill `cold_backlog`, and `in_overload_a_worker_that_is_late_to_answer…` | They hang a worker that is short of time, where they held back its packets ([protocol-6](bugs/protocol-6-failure-in-a-backlog.md)) | The old tests were wrong: packets held for 2 to 4 s are a one-way cut, which must cost under two seconds. The lengths and assertions are kept, and drills still fail without the safeguard. They excuse less, by design: a worker with time to spare now has 1.25 s. The simulator counts any hang as lost time, which a slow record is not |
 | `health/tests.rs`, the row "in overload" | It became the table `a_backlog_excuses_only_what_it_can_explain` | Stricter. The old verdict at 9,750 ms is kept for a worker that is short of time and stalls, and six exact times are added. The old row's own input now gives 6,000 ms, which is the fix |
-| `large_broadcast_state.py` | It times the output after a kill, where it looked for repeated evictions ([tables-8](bugs/tables-8-large-broadcast-state.md)) | It shows what is still open, and is no test of the fix: evictions that came back would pass for the expected failure, if output resumed. A unit test checks the slices, but nothing checks that the worker's rounds go on between them |
+| `large_broadcast_state.py` | It times the output after a kill, where it looked for repeated evictions ([tables-8](bugs/tables-8-large-broadcast-state.md)) | It showed what was then open, and was no test of the fix: evictions that came back would pass for the expected failure, if output resumed. A unit test checks the slices, but nothing checks that the worker's rounds go on between them |
 | `large_broadcast_state.py`, removed | Its bug is fixed. `cli/broadcast.rs` counts what a takeover decodes, where it timed one ([tables-8](bugs/tables-8-large-broadcast-state.md)) | Stricter about the cause, and silent on the time. The case could not fail CI by being slow, and its successors fail if a takeover decodes the map again. Nothing now times a takeover with a million entries. One wait in the new test could end too soon, and was mended |
-| audit-62's test | It moved into the suite. It waits for a refusal in doubt, where it forbade a timeout in three tries ([audit-62](bugs/audit-62-stale-bid-waits-out-an-election.md)) | |
+| audit-62's test | It moved into the suite. It waits for a refusal in doubt, where it forbade a timeout in three tries ([audit-62](bugs/audit-62-stale-bid-waits-out-an-election.md)) | By reading: it has the same lost try and the same stale swap. It is stricter about the answer, which must be that very refusal, where any outcome but a timeout would do. It is **looser about how often:** one such answer in a minute passes, where three of three had to, so a wait that came back only now and then would be missed. The bug itself strikes every try, and three of three would fail a sound client on a machine that stalls for 2.4 s. Neither form bounds a wait that is shorter than the timeout |
 | audit-8's scenario | It gives the coordinators their hosts, resets the connections one after another, and leaves the fault one-way | The old test could not say that the leader shares a host, which the bug needs. The new one has twelve cases for one, still allows no rollback, and also bounds the stall. The real reproducer passes unchanged |
 | The simulator's random setups | One seed in four puts coordinators on workers' hosts | No draw was added, so every seed keeps its job and faults, and no check was changed. Those seeds now call the roll. Their coordinators still fail apart from the workers |
 | `replays.rs`, the order within a value | It gains a list within a variant ([operators-35](bugs/operators-35-sets-in-converted-types.md)) | Stricter: every case is kept |
@@ -72,7 +72,7 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `returning.rs`, a restarted worker's former standbys | It counts three more beginnings from the disk, since the worker's former primaries now begin there too | By reading: as strict. The count is still exact, and 12 tasks on four workers make three primaries. It would not tell which tasks began so, and nor did the old one |
 | `cache.rs`, known-40, again | It is no longer expected to fail. It uses new keys until the rows have come back in the background, and then asserts what it did, and checks every row. Another is expected to fail, for [the tables](bugs/known-40-spilled-for-good.md) | By reading: looser only in that rows may come back in the background, which the old form left no time for. The keys that it uses meanwhile have no rows, so only a refill can end its wait. It asserts the same, and more. It and its new neighbours passed 20 runs on crowded cores |
 | `model.rs` and `chains.rs` of `tarn-state`; the simulator's driver | The model has two more events and one more budget. `chains.rs` checks rows in a shared function. The driver keeps a log of keys, as a real state does | By reading: nothing is checked less, though the old events are drawn a little less often. The model's sleeps decide only whether a page comes, and nothing asserts that one does. The new test of `chains.rs` is seeded. Both passed three runs on crowded cores. The simulator's log has no bound, so only unit tests show an overflow |
-| `during-rebuild` | Its first victim loses its disk, after a wait for two checkpoints, so that the copy still takes seconds ([state-29](bugs/state-29-rebuild-case-counts-on-a-whole-copy.md)) | |
+| `during-rebuild` | Its first victim loses its disk, after a wait for two checkpoints, so that the copy still takes seconds ([state-29](bugs/state-29-rebuild-case-counts-on-a-whole-copy.md)) | By reading: the old case was wrong to count on a whole copy for a worker that kept its disk, which P23 forbids. It is as strict: the rate, the wait for a copy under way, the second kill and the verdict on the rollback are unchanged, and a lost disk is the harsher fault. **Lost:** a second death while the first victim is catching up from its own disk, which only random faults now meet. The case also starts from a calmer job, and its new wait has no limit of its own if the epoch never stops changing |
 
 The other lines that have left the tests were moved into shared functions, or into a loop that adds a case.
 
@@ -85,9 +85,7 @@ These ask less than they did, or have other timing.
 
 | test | the race, and the change | what the independent review found |
 | --- | --- | --- |
-| `checkpoints.rs`, a worker that alone cannot download * | It needed some 75 silences with no stall of one. A silence is now 1 s, not 200 ms | The old test was **not** wrong: it met [waits-25](bugs/waits-25-last-resort-counts-afresh.md), which the change hid. That bug has since been fixed, and the change undone. For audit-42 the test is as strict: 300 silences, and the same counts |
 | `cache.rs`, an empty pool * | RocksDB's block cache held 25,727 and 26,093 bytes for a limit of 25,600. Two blocks more are allowed | The old test was wrong, since that cache has no strict limit. **Lost:** a cache that is up to 8 KiB too large would pass, and no other test measures it. That only blocks are left, and none if nothing was spilled, is still exact |
-| `operations.rs`, two drains; `test_processes.py`, a model's scores * | A longer silence kept false alarms out of their counts, and was undone | By reading: all three are again just as they were, so nothing is lost. Their race is back too: a machine that stalls a worker for a silence can fail them |
 | `limits.rs`, two stages that are not repeatable | A false alarm would fail the job. `silence` is 10 s | The same assertions, none of which is about time or faults. |
 | `limits.rs`, stages that loop *, and workers that vanish | One minute had to hold several watchdogs in turn. Now each death has a minute, and there may be 12, or 75 | The old limit measured the machine. **Lost:** the bound on the whole time. The bound on deaths is what a minute had room for, and the error must now say "12s", so a job that goes on dying or a longer patience is still caught |
 | `limits.rs`, eight million messages * | They had a minute. Now the output may not stand still for one | The old limit was on speed, which is not promised. **Lost:** a slowdown, which only the benchmark shows. A stall, an error, or any number lost or doubled still fails it |
@@ -97,7 +95,7 @@ These ask less than they did, or have other timing.
 | `torn.rs` * | A torn transaction timed out while other sinks were set up. It may now stay open for 15 minutes | The old test was wrong, since the abort undid the tear. Stricter, if anything: no timeout ends a transaction that the sink should have ended |
 | The fault suite's `await_settled` | It waits 1.5 s for a new epoch, not the 1 s after which the leader rebalances ([wide-30](bugs/wide-30-settled-too-soon.md)) | By reading: the old wait was wrong, since it ended just as the leader may first move tasks, and cases blame every move on their fault. It is as strict: every fault, assertion and limit is kept. Only a fault's chance meeting with a handover is rarer, and the soak keeps that. Waiting for the event would be sounder, but the status shows neither a planned trade nor that the leader has nothing to move. So the race is narrower, not gone: a leader or cut that is half a second late, a trade whose cut takes 1.5 s, or a move for measured work after 20 s can still fail a sound job. None can pass an unsound one |
 | `limits.rs`, a failed job stays so | A new leader raises the epoch. It compares state, rollbacks, members, roles and incarnations | As strict: a restart changes those |
-| `checkpoints.rs`, a worker that alone cannot download, again | [waits-25](bugs/waits-25-last-resort-counts-afresh.md) is fixed. The silence is 200 ms again, with 60 s, and the ignored twin is gone | Stricter: it is the test as it was before that change, with the same body, limit and counts |
+| `checkpoints.rs`, a worker that alone cannot download * | A silence of 1 s had hidden [waits-25](bugs/waits-25-last-resort-counts-afresh.md), which is fixed. The silence is 200 ms again, with 60 s, and the ignored twin is gone | Stricter: it is the test as it was before that change, with the same body, limit and counts |
 | `known_issues.rs` of the simulator, a leader that stalls | It is in `last_resort.rs`, and must pass. It has 100 s, not 200 s, and more cases | Stricter: the same three stalls in half the time, and the output is checked too |
 | `known-issues/cases/rollback_without_checkpoints.py` | Replaced by `leaders.rs` ([audit-60](bugs/audit-60-rollback-under-a-leader-without-checkpoints.md)). That allowed 115 silences, not 60, for a busy machine's sake. The simulator's `fencing.rs` demands 32 | It was less strict: 115 would pass a spare that took nearly four times as long as is promised. It allows 60 silences again, from the kill, and a silence is 2 s so that a busy machine's delays count for less. It also checks the output. A gate that hangs up stands for the old case's lost packets, which only the simulator now has |
 | `local.rs` of the simulator, a second rollback | It holds only the workers' calls to the checkpoint store, since the leader's fencing now calls it too | As strict: the downloads are still held, and the assertion is the same. The old barrier would stop the rollback before the part that is tested |
@@ -139,9 +137,7 @@ A limit on time then binds in full on a quiet machine, and hardly at all on one 
 | `limits.rs`, stages that loop, and workers that vanish | The minute for the whole is back, less stalls, and with one more for each leader that was replaced in a stall. The bounds on deaths stay. Restarts that took 30 s each failed it | Stricter than the form above, all of whose limits stay, so it cannot hang. **Looser than a plain minute:** the job's own threads can make stalls. At a load of 250 to 550, all the time of 28 waits counted as stalls, so the new bound asked nothing. All passed. The review had no quiet machine |
 | `limits.rs`, eight million messages | The minute is back, less stalls. The output still may not stand still for one. Three planted slowdowns failed it, but each by that rule, so the new bound was not seen to catch one alone | The same verdict. At a load of about 500 it failed three times of three, each by the older rule that output may not stand still for a minute. As that load fell it passed twice |
 | `floods.rs`, six hundred processes | A round is void only if every peer that failed had had its 5 s, and the test's own thread and stalls took half of that time. A store that began to answer 7 s late, and so only in the first round, failed it | Stricter than the form above, since it repeats fewer rounds, in the same 120 s. **Still looser than a single round.** At a load of 250 to 550 it failed 2 runs of 14, both by those 120 s, and none by a new assertion |
-| `operations.rs`, two drains; `slow.rs`; `test_processes.py`, a model's scores | A failed round was run again, up to eight in all, if its first false alarm came within 2 s of a stall of 50 ms. **Undone** | By reading: **not as strict.** A stall does not show whose fault it is: the job's own busy threads count, and so does its event loop's own wait for the disk. On a busy machine every alarm is near a stall, so a fault that shows in half the rounds would pass 255 times in 256. The drains forgave any failed step. All are again just as they were, and a machine that stalls a worker for a silence can fail them |
-| Python's `wait_for`, and the two other uses of its 25 s | Stalls did not count, up to 250 s in all. **Undone** | By reading: **not as strict.** A busy machine, or a job that keeps its own threads waiting, had 250 s, which is more than the 90 s that once hid [python-28](bugs/python-28-late-warning.md). No failure is on record that the 25 s caused wrongly. They are back |
-| The fault suite's `await_settled` | It also waits for the status to say `settled` ([wide-30](bugs/wide-30-settled-too-soon.md)) | Stricter: every old condition stays, and so do the 120 s. The page says what was run |
+| The fault suite's `await_settled`, again | It also waits for the status to say `settled` ([wide-30](bugs/wide-30-settled-too-soon.md)) | Stricter: every old condition stays, and so do the 120 s. The page says what was run |
 
 ## Seen to fail without the fix
 

@@ -17,7 +17,7 @@ Each page in [`bugs`](bugs) names its own costs, and most say that they were not
 
 Those are medians, and ranges, though the fourth series' were not kept. The rate's median was 17% lower, 3% higher, 2% lower and 1% lower, which is within the noise. So the runs show no cost, though
 they vary enough to hide a small one. Every answer was right. In the third series a payment logged 12.2 bytes of decisions instead of 11.5, which is beyond the noise.
-The README's figures are from before the fixes.
+The README's first table is from `a04dc4b`, and its other figures name their commits. The fixes that came after `a04dc4b` are in none of these series.
 
 A job whose state is far larger than its memory does pay: [about a tenth more CPU](bugs/wide-31-slow-after-an-overload.md) for each record, half of it for checking new tables.
 
@@ -35,9 +35,18 @@ Times are for the default `silence`. What was measured was measured on a crowded
 | [operators-42](bugs/operators-42-slow-samples.md) | Each value of a type whose samples average over 2 KiB is read back as it is written |
 | [audit-51](bugs/audit-51-returning-worker-copied-whole.md) | After a worker is lost for good, the others are evened out after 70 s, and not after about one |
 | [audit-52](bugs/audit-52-leader-without-checkpoint-store.md) | Each spare repeats an inspection that takes the leader over 5 s. A leader that finds the store again 10 s after a spare is replaced |
+| [audit-53](bugs/audit-53-restarted-worker-copied-whole.md) | A new primary copies a list of keys once, on the event loop: 16 MiB at most, and not timed. A worker keeps its old local copies on disk until it is a member. One that is seated for a copy which proves too stale costs one more copy of the task |
 | [audit-54](bugs/audit-54-newcomer-evicted-as-a-stuck-worker-wakes.md) | A broken link between a newcomer and a worker that was stuck is found up to 0.75 s later |
+| [audit-57](bugs/audit-57-freed-memory-is-kept.md) | Once a worker has spilled, each block of 128 KiB or more from `malloc` is mapped afresh, a Python job's too: making and freeing 1 MiB took 407 µs, not 28. A call of `malloc` waits while its heap is trimmed, about 0.3 s for a gigabyte that was freed in small pieces. Work that comes after a pause of half a second starts a thread |
 | [audit-58](bugs/audit-58-calls-lost-in-an-etcd-election.md) | A slow etcd gets a swap ten times a second, for two seconds at most. A swap that is refused is answered with the record |
-| [tables-8](bugs/tables-8-large-broadcast-state.md) | A standby keeps broadcast state decoded, at about 200 MB for a million small entries, and is ready only once it has decoded it, or tried to for 20 s |
+| [audit-62](bugs/audit-62-stale-bid-waits-out-an-election.md) | A swap that was made, and then followed by another, can end in doubt though its "yes" is on the way. The caller then reads the record |
+| [audit-61](bugs/audit-61-wait-for-a-lost-abort-marker.md) | Where an abort marker is not found, one more search and one request for metadata. If it is still missing, the job fails where it waited for ever |
+| [audit-63](bugs/audit-63-lost-marker-blamed-on-a-release.md) | An alert that looks for "without marking it" must now look for "has no marker for it" |
+| [kafka-32](bugs/kafka-32-late-batch-in-a-new-topic.md) | From Kafka 4.1 on, a job whose output has been created again fails at its next write there, and not only once it has heard of that |
+| [tables-8](bugs/tables-8-large-broadcast-state.md) | A standby keeps broadcast state decoded, at about 200 MB for a million small entries, and so runs the `Deserialize` and `Ord` of its types. It is ready only once it has decoded it, or tried to for 20 s |
+| [tables-17](bugs/tables-17-standby-waits-for-its-mirror.md) | A standby may join before it has decoded its broadcast state. A takeover by it, or a handover to it, then waits for the rest |
+| [known-40](bugs/known-40-spilled-for-good.md) | A spilled state whose rows seem to fit again reads them back at up to 32 MiB a second, and fills free memory with rows that may be cold |
+| [wide-33](bugs/wide-33-slow-worker-let-in-again.md) | The standbys that a slow worker had begun before its second eviction are copied again elsewhere |
 | [protocol-6](bugs/protocol-6-failure-in-a-backlog.md) | In a backlog, a worker whose event loop runs is evicted after 1.2 s without a broker, even if it is short of time |
 | [wide-29](bugs/wide-29-resent-rows-fill-a-fellow-standby.md), [wide-32](bugs/wide-32-return-waits-for-the-interval.md) | More cuts as a standby joins, if they are far apart or another standby lacks room. In that last case a return is slower |
 | [known-14](bugs/known-14-rebuilt-binary.md) | A Python job's own modules are copied and compiled again at each start of `tarn run` |

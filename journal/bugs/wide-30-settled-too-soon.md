@@ -22,4 +22,4 @@ while a worker is missing, but the suite waits until none is.
 **Checked.** An independent review read what keeps `settled` false. Beyond what the suite already waited for, that is a move or a drain under way, or a newcomer whose links are unproven. The 70 s of audit-51 do not.
 With real processes and `tolerate` at 0, 1 and 2, it was true as soon as the old wait ended in all 21 tries: after a start, a kill, a pause, a return, a new leader, a drain and a scale.
 Fifteen cases of the suite ran to their end at a load of 200 to 400, and none timed out in this wait. Twelve passed. `cut-leader` and `cut-from-kafka` failed after starved workers were evicted as slow.
-`corrupt-state` failed because the worker that found damage named a file `table.incoming-...`, and not one of the damaged tables; why was not found. The other long cases have not run to their end with this wait.
+`corrupt-state` failed because the worker that found damage named a file `table.incoming-...`, and not one of the damaged tables. That is [state-30](state-30-damaged-table-named-as-it-was.md). The other long cases have not run to their end with this wait.
