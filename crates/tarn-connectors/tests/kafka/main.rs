@@ -17,6 +17,7 @@ mod outsider;
 mod pairs;
 mod requests;
 mod security;
+mod slow;
 mod torn;
 
 use conformance::Clients;

@@ -13,8 +13,10 @@
 use super::lease::Lease;
 use crate::kafka::client::{Client, Deadline, Partition};
 use crate::kafka::receipts::Receipt;
+use crate::kafka::usage;
 use crate::{Error, Result};
 use parking_lot::Mutex;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -37,34 +39,47 @@ pub(super) struct Clearance {
     pub partition: Partition,
     /// That of the batch before it.
     pub receipt: Option<Receipt>,
-    pub by_partition: Mutex<Deadline>,
+    /// At first, what that batch has earned.
+    pub until: Mutex<Deadline>,
     pub by_bookmark: watch::Receiver<Deadline>,
 }
 
 impl Clearance {
     /// Waits until the batch may be sent, and says until when.
     pub async fn obtain(&self) -> Result<Option<Deadline>> {
-        let (began, mut by_bookmark, mut receipt) = (Instant::now(), self.by_bookmark.clone(), self.receipt);
-        while began.elapsed() < PATIENCE {
+        let mut asking = pin!(self.ask());
+        if let Ok(outcome) = timeout(PATIENCE, &mut asking).await {
+            return outcome.map(Some);
+        }
+        let _warning = usage::note_late_answers(&self.partition.topic.name);
+        asking.await.map(Some)
+    }
+
+    /// Late answers are no reason to give up, since opening the sink again would ask far more of the same brokers.
+    async fn ask(&self) -> Result<Deadline> {
+        let (mut unanswered, mut by_bookmark, mut receipt) = (Duration::ZERO, self.by_bookmark.clone(), self.receipt);
+        loop {
             self.lease.timestamp_ms()?;
-            let cleared_until = *self.by_partition.lock();
+            let cleared_until = *self.until.lock();
             if !cleared_until.has_passed() {
-                return Ok(Some(cleared_until));
+                return Ok(cleared_until);
             }
             // The receipt goes first, since a new batch's would hide that the last one has been lost.
             if let Some(last) = receipt {
-                let deadline = deadline();
-                match last.find(&self.client, &self.partition).await {
-                    Ok(Some(_)) => *self.by_partition.lock() = deadline,
+                let _turn = self.client.await_clearing_turn(&self.partition).await;
+                let (asked_at, deadline) = (Instant::now(), deadline());
+                let found = last.find(&self.client, &self.partition).await;
+                unanswered = if found.is_ok() { Duration::ZERO } else { unanswered + asked_at.elapsed() };
+                match found {
+                    Ok(Some(_)) => *self.until.lock() = deadline,
                     Ok(None) => receipt = None,
-                    Err(Error::Unavailable(_)) if began.elapsed() < PATIENCE => {}
+                    Err(Error::Unavailable(_)) if unanswered < PATIENCE => {}
                     Err(error) => return Err(doubt(error)),
                 }
             } else if let Ok(cleared) = timeout(CLEARED_FOR, by_bookmark.wait_for(|it| !it.has_passed())).await {
-                return Ok(Some(*cleared.map_err(|_| Error::Unavailable("a sink's writer has ended".into()))?));
+                *self.until.lock() = *cleared.map_err(|_| Error::Unavailable("a sink's writer has ended".into()))?;
             }
         }
-        Err(Error::Unavailable(format!("Kafka is too slow to confirm that this sink may write to {}", self.partition)))
     }
 }
 

@@ -249,16 +249,21 @@ impl Pump {
             lease: self.to.lease,
             partition: partition.clone(),
             receipt: lane.receipt,
-            by_partition: lane.cleared_until.into(),
+            until: lane.cleared_until.into(),
             by_bookmark: self.cleared_until.subscribe(),
         });
         let may_send = move || {
             let clearance = clearance.clone();
             async move { clearance.obtain().await }
         };
+        let clearing = may_send();
         let appending = self.append(partition, batch.compressed(self.to.client.compression()), sequence, may_send)?;
         let place = move |offset| (Receipt { offset, producer }, offset + count as u64);
-        self.requests.push(Box::pin(async move { Ok(Done::Written(id, appending.await?.map(place), earned)) }));
+        self.requests.push(Box::pin(async move {
+            // However long this takes, it uses up none of the time for which the batch is tried.
+            clearing.await?;
+            Ok(Done::Written(id, appending.await?.map(place), earned))
+        }));
         Ok(())
     }
 

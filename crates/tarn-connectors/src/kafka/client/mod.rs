@@ -80,6 +80,7 @@ pub struct Client {
     latency: Mutex<Latency>,
     shared_fetches: SharedFetches,
     fetch_turns: Turns,
+    clearing_turns: Turns,
     group_coordinator: Mutex<Option<Broker>>,
     warming: Mutex<Option<tokio::task::JoinHandle<()>>>,
 }
@@ -99,6 +100,7 @@ impl Client {
             latency: Mutex::default(),
             shared_fetches: SharedFetches::default(),
             fetch_turns: Turns::default(),
+            clearing_turns: Turns::default(),
             group_coordinator: Mutex::default(),
             warming: Mutex::default(),
         }

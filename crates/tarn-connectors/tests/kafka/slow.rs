@@ -1,0 +1,170 @@
+//! The default sink on a broker that is slow, but answers.
+
+use crate::conformance::streams::{frame, position, role};
+use crate::servers::settled;
+use crate::{Job, SHARED};
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_connectors::kafka::usage;
+use tarn_connectors::{Output, Result, Writer, partition_of};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+/// How long a sign that a partition has forgotten nothing lets batches leave.
+const CLEARED_FOR: Duration = Duration::from_secs(3);
+/// Only a sink that is stuck takes this long.
+const PATIENCE: Duration = Duration::from_secs(240);
+const PRODUCE: u8 = 0;
+const FETCH: u8 = 1;
+
+#[derive(Clone, Copy)]
+enum Pace {
+    Prompt,
+    /// Fetches are served one after another, and each takes this long.
+    Queued(Duration),
+    /// Every fetch and every write is answered this much later.
+    Late(Duration),
+}
+
+/// Stands in for the shared broker, and holds back its answers.
+struct Proxy {
+    broker: SocketAddr,
+    address: SocketAddr,
+    pace: Mutex<Pace>,
+    busy_until: Mutex<Instant>,
+}
+
+impl Proxy {
+    /// Gives a job that goes through it, and whose outputs have so many partitions.
+    async fn start(partitions: u32) -> (Arc<Proxy>, Job) {
+        let job = Job::on(&SHARED.endpoints);
+        (0..2).for_each(|stream| job.outsider.create_topic(job.output(stream), partitions as i32, &[]));
+        let broker: SocketAddr = SHARED.endpoints.parse().unwrap();
+        let listener = TcpListener::bind((broker.ip(), 0)).await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let proxy = Arc::new(Proxy { broker, address, pace: Pace::Prompt.into(), busy_until: Instant::now().into() });
+        let serving = proxy.clone();
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                tokio::spawn(serving.clone().serve(client));
+            }
+        });
+        (proxy, Job { brokers: address.to_string(), options: Vec::new(), ..job })
+    }
+
+    async fn serve(self: Arc<Proxy>, mut client: TcpStream) -> std::io::Result<()> {
+        let mut broker = TcpStream::connect(self.broker).await?;
+        let encode = |at: SocketAddr| [at.ip().to_string().as_bytes(), &u32::from(at.port()).to_be_bytes()].concat();
+        let (theirs, ours) = (encode(self.broker), encode(self.address));
+        loop {
+            let request = read_frame(&mut client).await?;
+            broker.write_all(&request).await?;
+            let mut response = read_frame(&mut broker).await?;
+            while let Some(at) = response.windows(theirs.len()).position(|bytes| bytes == theirs) {
+                response[at..][..ours.len()].copy_from_slice(&ours);
+            }
+            if let Some(due) = self.answer_at(request[5]) {
+                sleep_until(due).await;
+            }
+            client.write_all(&response).await?;
+        }
+    }
+
+    fn answer_at(&self, api_key: u8) -> Option<Instant> {
+        match (*self.pace.lock(), api_key) {
+            (Pace::Queued(each), FETCH) => {
+                let mut busy_until = self.busy_until.lock();
+                *busy_until = Instant::now().max(*busy_until) + each;
+                Some(*busy_until)
+            }
+            (Pace::Late(delay), FETCH | PRODUCE) => Some(Instant::now() + delay),
+            _ => None,
+        }
+    }
+
+    /// Returns once whatever was answered at the old pace clears no batch any more.
+    async fn slow_down(&self, pace: Pace) {
+        *self.pace.lock() = pace;
+        sleep(CLEARED_FOR).await;
+    }
+}
+
+async fn read_frame(stream: &mut TcpStream) -> std::io::Result<Vec<u8>> {
+    let size_bytes = stream.read_u32().await?;
+    let mut frame = size_bytes.to_be_bytes().to_vec();
+    frame.resize(4 + size_bytes as usize, 0);
+    stream.read_exact(&mut frame[4..]).await?;
+    Ok(frame)
+}
+
+/// Commits frame number `count`, and waits until every partition has it.
+async fn commit(writer: &mut Box<dyn Writer>, frame: bytes::Bytes, count: u64) -> Result<()> {
+    writer.commit(&[frame], position(count)).await?;
+    while writer.partial().unwrap().start < count {
+        sleep(Duration::from_millis(20)).await;
+        writer.flush(count, false).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sinks_with_many_quiet_partitions_do_not_ask_a_busy_broker_more_than_it_can_answer_in_time() {
+    const SINKS: u32 = 16;
+    const PARTITIONS: u32 = 32;
+    let (proxy, job) = Proxy::start(PARTITIONS).await;
+    let kafka = job.claim().await;
+    let key_in = |index| (0u32..).map(u32::to_be_bytes).find(|key| partition_of(key, PARTITIONS) == index).unwrap();
+    let values = |task, count| (0..PARTITIONS).map(move |index| (index, format!("{task} {count} {index}")));
+    let spread = |task, count| {
+        let frames = values(task, count).map(|(index, value)| frame(0, &key_in(index), [value]));
+        Vec::from_iter(frames).concat().into()
+    };
+    let begin = async |task| {
+        let (mut writer, _) = settled(async || kafka.open(role(task, 1)).await).await.unwrap();
+        commit(&mut writer, spread(task, 1), 1).await.unwrap();
+        writer
+    };
+    let mut writers = join_all((0..SINKS).map(begin)).await;
+
+    // A fetch for each sink and partition takes ten seconds in all.
+    proxy.slow_down(Pace::Queued(Duration::from_millis(20))).await;
+    let commits = writers.iter_mut().zip(0..).map(|(writer, task)| commit(writer, spread(task, 2), 2));
+    timeout(PATIENCE, try_join_all(commits)).await.unwrap().unwrap();
+
+    let all = (0..SINKS).flat_map(|task| values(task, 1).chain(values(task, 2))).map(|(_, value)| value);
+    let (mut expected, mut found) = (Vec::from_iter(all), job.outsider.consume(job.output(0), "%s"));
+    expected.sort();
+    found.sort();
+    assert_eq!(found, expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sink_whose_answers_all_come_too_late_writes_nothing_and_says_so_and_goes_on_without_being_opened_again() {
+    let (proxy, job) = Proxy::start(1).await;
+    let kafka = job.claim().await;
+    let (mut writer, _) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
+    commit(&mut writer, frame(0, b"key", ["before"]), 1).await.unwrap();
+    let written = || [0, 1].map(|stream| job.outsider.consume(job.output(stream), "%s").join(" "));
+    let is_warned_of = |stream| usage::warnings().iter().any(|warning| warning.contains(job.output(stream)));
+
+    // One batch waits for a fetch of the one before it. The other is its partition's first, and waits for a bookmark.
+    proxy.slow_down(Pace::Late(CLEARED_FOR + Duration::from_millis(100))).await;
+    let both = [frame(0, b"key", ["after"]), frame(1, b"key", ["first"])].concat();
+    let committing = tokio::spawn(async move { commit(&mut writer, both.into(), 2).await });
+    let warned = async {
+        while !(is_warned_of(0) && is_warned_of(1) || committing.is_finished()) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(PATIENCE, warned).await.unwrap();
+    assert_eq!(written(), ["before", ""]);
+
+    *proxy.pace.lock() = Pace::Prompt;
+    timeout(PATIENCE, committing).await.unwrap().unwrap().unwrap();
+    assert_eq!(written(), ["before after", "first"]);
+    assert!(!is_warned_of(0) && !is_warned_of(1));
+}
