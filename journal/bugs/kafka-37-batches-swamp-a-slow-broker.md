@@ -9,6 +9,7 @@ The output's offsets, markers included, rose all along, to 913,822 for 2,097,152
 **Cause,** by reading and from those counts. Nothing bounds the batches that a process has at one broker, here a quarter of a million. A shared request fails as a whole if it times out, or if any of its batches'
 clearances ends before it has a connection. Each batch then goes again alone, on a connection of its own, and one that fails after 30 s has its sink opened again.
 
-**Tried.** At most 1,024 batches at one broker, each with its turn from before its clearance until Kafka had it. In 143 s at a load of 200, that left 15 failures, 4,700 retries and 1,900 connections. But
-the offsets stood nearly still for 45 s, and reached only 150,191, against some 500,000 without it. A worker's one thread for stores was busy, mostly in the pump, which looks at all of a sink's lanes for each
-answer. A sink that waits also goes on writing bookmarks and asking for floors. So it was taken out: a bound needs a waiting sink to cost nothing.
+**Tried.** At most 1,024 batches at one broker, each with its turn from before its clearance until Kafka had it. In 178 s at a load of 200, that left 15 failures, 6,100 retries and 1,900 connections at a time.
+But the offsets stood nearly still for 45 s. They had then reached 324,649, and were rising by 5,000 a second. Without the bound they had reached 738,234 by then, an unknown part of them markers.
+A worker's one thread for stores was busy, mostly in the pump, which looks at all of a sink's lanes for each answer. A sink that waits also goes on writing bookmarks and asking for floors.
+It is promising, and was left out because that standstill is not explained and no run was watched to its end.
