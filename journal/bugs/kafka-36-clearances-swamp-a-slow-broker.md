@@ -16,3 +16,7 @@ are served one at a time in 20 ms. In the second, every answer takes 3.1 s: noth
 
 **Left.** Output still waits while *every* answer takes over three seconds, as [the documents](../../docs/kafka.md#how-long-the-fence-lasts) say. And wide-4's job still has its sinks opened again, because of
 [kafka-37](kafka-37-batches-swamp-a-slow-broker.md). It has not been shown to finish sooner.
+
+**Checked.** A review found that even 32 fetches can keep each other late, which is [kafka-38](kafka-38-clearances-late-by-their-own-queue.md). The rest was by reading. The fence is no weaker: every deadline
+is still taken before its request is sent. Turns and the warning end with the futures that hold them. A takeover's first batch is cleared by its open, and queues only if that is three seconds old.
+At a silent broker, sinks with many waiting batches give up much later than after 30 s, since the wait for a turn is not counted. An open would need that broker too, and a worker's eviction goes by `client/watch.rs`, not by its sinks.

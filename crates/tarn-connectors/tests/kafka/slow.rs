@@ -12,6 +12,7 @@ use tarn_connectors::kafka::usage;
 use tarn_connectors::{Output, Result, Writer, partition_of};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// How long a sign that a partition has forgotten nothing lets batches leave.
@@ -20,6 +21,8 @@ const CLEARED_FOR: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(240);
 const PRODUCE: u8 = 0;
 const FETCH: u8 = 1;
+/// A request with this in it is never answered.
+const UNANSWERED: &str = "unanswered value";
 
 #[derive(Clone, Copy)]
 enum Pace {
@@ -36,6 +39,8 @@ struct Proxy {
     address: SocketAddr,
     pace: Mutex<Pace>,
     busy_until: Mutex<Instant>,
+    /// How many connections are waiting for an answer that will not come.
+    held: watch::Sender<usize>,
 }
 
 impl Proxy {
@@ -46,7 +51,8 @@ impl Proxy {
         let broker: SocketAddr = SHARED.endpoints.parse().unwrap();
         let listener = TcpListener::bind((broker.ip(), 0)).await.unwrap();
         let address = listener.local_addr().unwrap();
-        let proxy = Arc::new(Proxy { broker, address, pace: Pace::Prompt.into(), busy_until: Instant::now().into() });
+        let (pace, busy_until) = (Pace::Prompt.into(), Instant::now().into());
+        let proxy = Arc::new(Proxy { broker, address, pace, busy_until, held: watch::Sender::new(0) });
         let serving = proxy.clone();
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
@@ -62,6 +68,12 @@ impl Proxy {
         let (theirs, ours) = (encode(self.broker), encode(self.address));
         loop {
             let request = read_frame(&mut client).await?;
+            if request.windows(UNANSWERED.len()).any(|bytes| bytes == UNANSWERED.as_bytes()) {
+                self.held.send_modify(|count| *count += 1);
+                let closed = client.read_u8().await;
+                self.held.send_modify(|count| *count -= 1);
+                return closed.map(drop);
+            }
             broker.write_all(&request).await?;
             let mut response = read_frame(&mut broker).await?;
             while let Some(at) = response.windows(theirs.len()).position(|bytes| bytes == theirs) {
@@ -111,14 +123,12 @@ async fn commit(writer: &mut Box<dyn Writer>, frame: bytes::Bytes, count: u64) -
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn sinks_with_many_quiet_partitions_do_not_ask_a_busy_broker_more_than_it_can_answer_in_time() {
-    const SINKS: u32 = 16;
-    const PARTITIONS: u32 = 32;
-    let (proxy, job) = Proxy::start(PARTITIONS).await;
+/// Has each sink write to every partition, and again once all are quiet and fetches have to queue.
+async fn assert_quiet_partitions_are_written(sinks: u32, partitions: u32, each_fetch: Duration) {
+    let (proxy, job) = Proxy::start(partitions).await;
     let kafka = job.claim().await;
-    let key_in = |index| (0u32..).map(u32::to_be_bytes).find(|key| partition_of(key, PARTITIONS) == index).unwrap();
-    let values = |task, count| (0..PARTITIONS).map(move |index| (index, format!("{task} {count} {index}")));
+    let key_in = |index| (0u32..).map(u32::to_be_bytes).find(|key| partition_of(key, partitions) == index).unwrap();
+    let values = |task, count| (0..partitions).map(move |index| (index, format!("{task} {count} {index}")));
     let spread = |task, count| {
         let frames = values(task, count).map(|(index, value)| frame(0, &key_in(index), [value]));
         Vec::from_iter(frames).concat().into()
@@ -128,18 +138,29 @@ async fn sinks_with_many_quiet_partitions_do_not_ask_a_busy_broker_more_than_it_
         commit(&mut writer, spread(task, 1), 1).await.unwrap();
         writer
     };
-    let mut writers = join_all((0..SINKS).map(begin)).await;
+    let mut writers = join_all((0..sinks).map(begin)).await;
 
-    // A fetch for each sink and partition takes ten seconds in all.
-    proxy.slow_down(Pace::Queued(Duration::from_millis(20))).await;
+    proxy.slow_down(Pace::Queued(each_fetch)).await;
     let commits = writers.iter_mut().zip(0..).map(|(writer, task)| commit(writer, spread(task, 2), 2));
     timeout(PATIENCE, try_join_all(commits)).await.unwrap().unwrap();
 
-    let all = (0..SINKS).flat_map(|task| values(task, 1).chain(values(task, 2))).map(|(_, value)| value);
+    let all = (0..sinks).flat_map(|task| values(task, 1).chain(values(task, 2))).map(|(_, value)| value);
     let (mut expected, mut found) = (Vec::from_iter(all), job.outsider.consume(job.output(0), "%s"));
     expected.sort();
     found.sort();
     assert_eq!(found, expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sinks_with_many_quiet_partitions_do_not_ask_a_busy_broker_more_than_it_can_answer_in_time() {
+    // A fetch for each sink and partition takes ten seconds in all.
+    assert_quiet_partitions_are_written(16, 32, Duration::from_millis(20)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fewer_fetches_go_at_once_if_their_own_queue_makes_them_late() {
+    // As many fetches as have turns take five seconds in all.
+    assert_quiet_partitions_are_written(1, 64, Duration::from_millis(150)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -167,4 +188,30 @@ async fn a_sink_whose_answers_all_come_too_late_writes_nothing_and_says_so_and_g
     timeout(PATIENCE, committing).await.unwrap().unwrap().unwrap();
     assert_eq!(written(), ["before after", "first"]);
     assert!(!is_warned_of(0) && !is_warned_of(1));
+}
+
+mod known_issues {
+    use super::*;
+
+    /// kafka-37: when a shared request fails, each of its batches goes again alone, and nothing bounds how many a process
+    /// has at one broker. They should take turns there, or go again together.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    #[should_panic(expected = "connections were waiting at one broker")]
+    async fn batches_that_a_broker_is_slow_to_answer_do_not_each_take_a_connection() {
+        const PARTITIONS: u32 = 64;
+        const CONNECTIONS_MAX: usize = 16;
+        let (proxy, job) = Proxy::start(PARTITIONS).await;
+        let kafka = job.claim().await;
+        let (mut writer, _) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
+        let key_in = |index| (0u32..).map(u32::to_be_bytes).find(|key| partition_of(key, PARTITIONS) == index).unwrap();
+        let frames = Vec::from_iter((0..PARTITIONS).map(|index| frame(0, &key_in(index), [UNANSWERED])));
+
+        let mut held = proxy.held.subscribe();
+        tokio::select! {
+            count = async { *held.wait_for(|count| *count > CONNECTIONS_MAX).await.unwrap() } => {
+                panic!("{count} connections were waiting at one broker")
+            }
+            ended = timeout(PATIENCE, commit(&mut writer, frames.concat().into(), 1)) => assert!(ended.unwrap().is_err()),
+        }
+    }
 }

@@ -58,6 +58,7 @@ impl Clearance {
     /// Late answers are no reason to give up, since opening the sink again would ask far more of the same brokers.
     async fn ask(&self) -> Result<Deadline> {
         let (mut unanswered, mut by_bookmark, mut receipt) = (Duration::ZERO, self.by_bookmark.clone(), self.receipt);
+        let mut late_answers = 0;
         loop {
             self.lease.timestamp_ms()?;
             let cleared_until = *self.until.lock();
@@ -66,11 +67,12 @@ impl Clearance {
             }
             // The receipt goes first, since a new batch's would hide that the last one has been lost.
             if let Some(last) = receipt {
-                let _turn = self.client.await_clearing_turn(&self.partition).await;
+                let _turn = self.client.await_clearing_turn(&self.partition, late_answers).await;
                 let (asked_at, deadline) = (Instant::now(), deadline());
                 let found = last.find(&self.client, &self.partition).await;
                 unanswered = if found.is_ok() { Duration::ZERO } else { unanswered + asked_at.elapsed() };
                 match found {
+                    Ok(Some(_)) if deadline.has_passed() => late_answers += 1,
                     Ok(Some(_)) => *self.until.lock() = deadline,
                     Ok(None) => receipt = None,
                     Err(Error::Unavailable(_)) if unanswered < PATIENCE => {}

@@ -19,6 +19,7 @@ use tokio::time::timeout;
 
 const TURNS_PER_BROKER: usize = 8;
 const CLEARING_TURNS_PER_BROKER: usize = 32;
+const CLEARING_DOUBLINGS_MAX: u32 = 3;
 const CLEARING_POLL: Duration = Duration::from_secs(5);
 
 /// It lasts until it is dropped.
@@ -40,30 +41,35 @@ impl Client {
     }
 
     /// Waits for a turn to fetch what clears a batch. A partition that has no leader has no turns, and needs none.
-    pub async fn await_clearing_turn(&self, partition: &Partition) -> Option<Turn> {
+    ///
+    /// Even so few fetches may be what makes their answers late, so each of the batch's `late_answers` doubles the turns that
+    /// it takes. It never takes all, in case only its own partition is slow.
+    pub async fn await_clearing_turn(&self, partition: &Partition, late_answers: u32) -> Option<Turn> {
+        let count = 1 << late_answers.min(CLEARING_DOUBLINGS_MAX);
         loop {
             let route = self.route(partition).await.ok()?;
             let turns = self.clearing_turns.at(&route, CLEARING_TURNS_PER_BROKER);
             // Every partition of every sink may be waiting, so each looks seldom.
-            if let Ok(turn) = self.await_one_of(turns, partition, &route, CLEARING_POLL).await {
+            if let Ok(turn) = self.await_some_of(turns, count, partition, &route, CLEARING_POLL).await {
                 return Some(turn);
             }
         }
     }
 
     pub(super) async fn await_turn_at(&self, partition: &Partition, route: &Route) -> Attempt<Turn> {
-        self.await_one_of(self.fetch_turns.at(route, TURNS_PER_BROKER), partition, route, DEPARTURE_POLL).await
+        self.await_some_of(self.fetch_turns.at(route, TURNS_PER_BROKER), 1, partition, route, DEPARTURE_POLL).await
     }
 
     /// Fails if the partition gets another leader meanwhile.
-    async fn await_one_of(
+    async fn await_some_of(
         &self,
         turns: Arc<Semaphore>,
+        count: u32,
         partition: &Partition,
         route: &Route,
         poll: Duration,
     ) -> Attempt<Turn> {
-        let mut waiting = pin!(turns.acquire_owned());
+        let mut waiting = pin!(turns.acquire_many_owned(count));
         loop {
             if let Ok(turn) = timeout(poll, &mut waiting).await {
                 return Ok(turn.expect("the semaphore is never closed"));

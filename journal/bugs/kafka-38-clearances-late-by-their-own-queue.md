@@ -1,0 +1,14 @@
+# kafka-38: the fetches that clear batches could keep each other late until the lease ended
+
+**Showed.** In the review of [kafka-36](kafka-36-clearances-swamp-a-slow-broker.md). One sink wrote 64 quiet partitions of a broker that served a fetch in 150 ms, one at a time. Its commit was not through after four minutes.
+
+**Cause.** 32 fetches at once then queue for 4.8 s. Each answer was too late, and its fetch went straight back, so the queue never shrank. Many workers can do the same to a quicker broker.
+Before kafka-36's fix the sink gave up after 30 s, which at least emptied the queue.
+
+**Fix.** Each late answer doubles the turns that its batch takes for the next fetch, up to 8 of the 32. What clears a batch, and for how long, is unchanged.
+
+**Test.** `fewer_fetches_go_at_once_if_their_own_queue_makes_them_late`, which is that case.
+
+**Cost.** The batches that have waited through a slow spell are cleared as few as four at a time. Four partitions whose answers are always late, where it was 32, can delay a broker's other quiet ones. Not measured.
+
+**Left.** Output still waits at a broker that needs over three seconds for four fetches from each worker, and the status says so.
