@@ -7,7 +7,7 @@ Before kafka-36's fix the sink gave up after 30 s, which at least emptied the qu
 
 **Fix.** Each late answer doubles the turns that its batch takes for the next fetch, up to 8 of the 32. What clears a batch, and for how long, is unchanged.
 
-**Test.** `fewer_fetches_go_at_once_if_their_own_queue_makes_them_late`, which is that case.
+**Test.** `fewer_fetches_go_at_once_if_their_own_queue_makes_them_late`, which is that case. It timed out without the fix, and passed 20 times of 20 with it, on crowded cores.
 
 **Cost.** The batches that have waited through a slow spell are cleared as few as four at a time. Four partitions whose answers are always late, where it was 32, can delay a broker's other quiet ones. Not measured.
 
