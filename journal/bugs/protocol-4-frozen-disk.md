@@ -4,7 +4,7 @@
 
 **Cause.** Only background threads touched the disk, and only the event loop was watched.
 
-**Fix.** A worker syncs one byte every two seconds. If none has ended for 20 s it warns, and tells the leader, which treats the disk as a full one: it evicts
+**Fix.** A worker syncs one byte every two seconds (every second since [wide-34](wide-34-stopped-disk-under-spilling-state.md)). If none has ended for 20 s it warns, and tells the leader, which treats the disk as a full one: it evicts
 the worker if the others have room, and gives it no copies, even in a rollback. The worker does not exit by itself, since a disk that all share would then cost every copy.
 
 **Test.** `a_worker_whose_disk_is_stuck_is_replaced_and_given_nothing_unless_all_disks_are`, `a_rollback_puts_nothing_on_a_disk_that_is_stuck`, and

@@ -6,7 +6,7 @@ before its second eviction. In a run with a minute's warm-up that took 3.0 s, an
 **Cause.** Every tick waits for a member's rounds. But a starved worker was evicted only from a protected job, and the job was unprotected until that very worker had copied its standbys.
 
 **Fix.** A worker whose own eviction as starved was the latest, and whose host is the only one to have failed since the job was protected, is evicted again without that wait.
-That leaves the job as the first eviction did. It is kept out twice as long each time, as before, and no last copy is taken.
+The job has then still lost only that host. It is kept out twice as long each time, as before, and no last copy is taken.
 
 **Test.** `a_slow_worker_that_is_let_in_again_before_the_job_is_protected_is_soon_evicted_again` fails without the fix.
 `only_that_worker_is_evicted_as_slow_from_a_job_that_is_not_protected_and_only_if_no_other_has_failed` is the other side.
@@ -15,6 +15,11 @@ That leaves the job as the first eviction did. It is kept out twice as long each
 
 **Checked.** `slow-disk` ran twice with the fix and a minute's warm-up. Every eviction came after at most 0.65 s of starvation, and the worst waits under the slow disk were 1.51 and 1.22 s.
 2,500 fresh seeds and 600 fresh drills passed.
+
+An independent review ran 686 scripts in the simulator under the old rule and the new: seven layouts, with `tolerate` 1 and 2 and one or two workers to a host, slow copies, and a second host killed or silenced at twelve moments.
+Every one committed its input exactly once, and none rolled back at `tolerate` 2, or with the slow host as its only fault. A worker that stayed slow for two minutes was evicted seven times under either rule.
+It found [wide-37](wide-37-second-worker-of-a-slow-host.md) and [wide-38](wide-38-slow-worker-ends-other-copies.md). With those fixed, 198 scripts rolled back where 200 had, all after a second host failed at `tolerate` 1.
+Two of the 198 did not under the old rule, and four of the 200 no longer do: the moments at which the job lacks a standby are not the same.
 
 **Still open.** Without the warm-up, as the case first showed it, the fix was not enough. The cold brokers kept the case's cores full, the returning worker was starved for 6.1 s before its eviction,
 and payments waited up to 3.96 s. It was even handed primaries meanwhile. Two other rules can put that eviction off, and the log does not say which did: a starved worker gets four seconds more while input is piling up, and

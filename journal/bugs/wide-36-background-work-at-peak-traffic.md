@@ -16,4 +16,5 @@ The three misses in `silence` each came within seven seconds of a checkpoint's s
 
 **Fix.** None. Copies that had only idle time once left a job unprotected for 15 to 32 s, and still missed on full cores. Not tried: giving each task one new standby before any gets its second, and putting off a checkpoint while input waits.
 
-**Test.** None is expected to fail, since the simulator has no processor to be short of. To see it: `tarn-bench neighbours --cpus 0-3 --peak-traffic`.
+**Test.** `a_checkpoint_is_put_off_while_standbys_are_copied_and_input_piles_up` is expected to fail. The simulator has no processor to be short of, so it shows one cause and not the waits, and
+to make it pass would not close this bug. To see the waits: `tarn-bench neighbours --cpus 0-3 --peak-traffic`.

@@ -363,8 +363,13 @@ pub struct Effort {
     pub tasks: Vec<(TaskId, u16)>,
     /// The bytes in each primary's rows.
     pub sizes: Vec<(TaskId, u64)>,
-    /// Its disk, if that has a limit.
+    /// Its disk, if that has a limit. A disk that is late with a write is left out, unless it is full or stuck.
     pub disk: Option<Disk>,
+}
+
+impl Effort {
+    /// The `lost_percent` of a worker whose disk finishes no write, and keeps one of its tasks from doing anything.
+    pub const HELD_BY_DISK: u8 = 100;
 }
 
 /// A worker's disk.

@@ -132,6 +132,7 @@ impl Coordinator {
             &self.contacts,
             tolerate,
             &mut self.reusing,
+            |member| self.health.is_slow_again(&member.host),
         );
         self.reseat_newcomers(&mut next);
         changed |= drain::note(&mut next, &self.contacts, epoch);

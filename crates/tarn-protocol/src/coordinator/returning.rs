@@ -78,7 +78,8 @@ impl Coordinator {
     /// Seats each new member of `next` for the tasks that it has copies of and that have all their standbys, in place of
     /// the latest. Only new members are, since any move leaves a copy behind.
     pub(super) fn reseat_newcomers(&self, next: &mut Assignment) {
-        let newcomers = next.members.iter().map(|it| it.id).filter(|id| self.record.assignment.member(*id).is_none());
+        let trusted = next.members.iter().filter(|it| !self.health.is_slow_again(&it.host));
+        let newcomers = trusted.map(|it| it.id).filter(|id| self.record.assignment.member(*id).is_none());
         let offers = newcomers.flat_map(|id| self.useful_copies(id).into_iter().map(move |task| (id, task)));
         let mut load = None;
         for (worker, task) in Vec::from_iter(offers) {

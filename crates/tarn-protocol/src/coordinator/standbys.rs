@@ -4,7 +4,7 @@ use super::contacts::Contacts;
 use super::effort::Efforts;
 use super::load::Load;
 use crate::message::Report;
-use crate::{Assignment, Epoch, Move, Role, Seat, TaskId, Topology};
+use crate::{Assignment, Epoch, Member, Move, Role, Seat, TaskId, Topology};
 use std::collections::BTreeSet;
 
 /// Gives every task the standbys that it lacks, as far as there are hosts for them. Returns whether it added any.
@@ -33,7 +33,7 @@ pub(super) fn fill(next: &mut Assignment, topology: &Topology, efforts: &Efforts
 }
 
 /// Seats a missing standby, or one that is still copying, on a member that has the task's old files instead. Returns
-/// whether it seated any.
+/// whether it seated any. One that `is_doubtful` may soon be evicted, and the copy that it had ended would begin again.
 pub(super) fn reuse_leftovers(
     next: &mut Assignment,
     topology: &Topology,
@@ -41,13 +41,14 @@ pub(super) fn reuse_leftovers(
     contacts: &Contacts,
     tolerate: usize,
     reusing: &mut BTreeSet<Role>,
+    is_doubtful: impl Fn(&Member) -> bool,
 ) -> bool {
     let mut load = None;
     let seats = |task: TaskId| next.tasks.get(task.index()).into_iter().flat_map(|placement| &placement.standbys);
     reusing.retain(|role| seats(role.task).any(|seat| seat.since == role.since));
     let report = |worker| contacts.get(worker).and_then(|contact| contact.report.as_ref());
     let leftovers = |worker| report(worker).map_or(&[][..], |report| &report.leftovers);
-    let staying = next.members.iter().filter(|member| !next.leaving.contains(&member.id));
+    let staying = next.members.iter().filter(|member| !next.leaving.contains(&member.id) && !is_doubtful(member));
     let offers = staying.flat_map(|member| leftovers(member.id).iter().map(|task| (member.id, *task)));
     let mut seated = false;
     let mut offers = Vec::from_iter(offers);

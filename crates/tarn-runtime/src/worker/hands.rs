@@ -130,7 +130,11 @@ impl Hands {
 
     /// Whether the disks are keeping up with this task.
     fn may_step(&mut self, role: Role) -> bool {
-        self.at_work(role).is_some_and(|(_, state)| !state.is_congested())
+        let may_step = self.at_work(role).is_some_and(|(_, state)| !state.is_congested());
+        if may_step && !self.archive.is_behind() {
+            self.holding(role).held_reviews = 0;
+        }
+        may_step
     }
 
     /// Does a slice of a new primary's start.

@@ -57,6 +57,8 @@ pub(super) struct Holding {
     pub materializing: Option<(Materializer, Errand)>,
     /// Whether this primary has yet to clear what queued up while it recovered.
     pub is_catching_up: bool,
+    /// How many reviews in a row have found it waiting for the disk, with nothing done in between.
+    pub held_reviews: u32,
     /// A restore or a copy, which ends when this is dropped.
     pub _errand: Option<Errand>,
 }
@@ -102,6 +104,7 @@ impl Holding {
             sink: None,
             materializing: None,
             is_catching_up: false,
+            held_reviews: 0,
             _errand: None,
         }
     }
@@ -140,6 +143,15 @@ impl Holding {
         (has_no_room && self.overdraft_bytes > OVERDRAFT_BYTES_MAX)
             || self.unapplied.overdue_bytes()
                 > if self.is_joining { JOINING_OVERDUE_BYTES_MAX } else { OVERDUE_BYTES_MAX }
+    }
+
+    /// Gives its `held_reviews`, this one included. A standby's wait counts only if it holds its primary back.
+    pub fn review_wait(&mut self, disk: &DiskSpace, is_log_behind: bool) -> u32 {
+        let is_congested = self.state.as_ref().is_some_and(State::is_congested);
+        let is_held =
+            if self.running.is_some() { is_congested || is_log_behind } else { is_congested && self.is_behind(disk) };
+        self.held_reviews = if is_held { self.held_reviews + 1 } else { 0 };
+        self.held_reviews
     }
 
     /// Whether there are changes that could be applied now.
@@ -225,6 +237,7 @@ impl Holding {
     }
 
     fn apply_one(&mut self) {
+        self.held_reviews = 0;
         let state = self.state.as_mut().expect("changes are applied only once the state is here");
         let Some(chunk) = self.unapplied.pop().unwrap_or_else(|error| die(error)) else { return };
         let applied = if self.stale_bytes > 0 { state.apply_to_stale(&chunk) } else { state.apply(&chunk) };

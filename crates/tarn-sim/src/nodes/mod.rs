@@ -22,6 +22,8 @@ pub(crate) struct Process {
     pub is_starved: bool,
     /// A worker's primaries wait for its disk, and take no live step.
     pub is_congested: bool,
+    /// When a worker began a write to its disk that has not ended.
+    pub disk_stopped_at: Option<Time>,
     /// What a worker says of its disk.
     pub disk: Option<Disk>,
     /// Of the job's code. Processes of different versions refuse each other.
@@ -48,6 +50,7 @@ impl Process {
             life: Life::Running,
             is_starved,
             is_congested,
+            disk_stopped_at: None,
             disk: None,
             version,
             inbox: Vec::new(),

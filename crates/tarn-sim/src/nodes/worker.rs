@@ -7,7 +7,7 @@ use crate::FailureKind;
 use crate::world::{Cargo, Due, Node, Reply, Store, World};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tarn_protocol::message::{Broker, Effort, Hearing, LocalCopies, Order, Reach, Report};
+use tarn_protocol::message::{Broker, Disk, Effort, Hearing, LocalCopies, Order, Reach, Report};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{CoordinatorId, Member, TaskId, Time, Worker, WorkerId};
 
@@ -219,10 +219,18 @@ impl WorkerNode {
         let primaries = self.holdings.iter().filter(|(_, holding)| holding.is_live).map(|(role, _)| role.task);
         let cost = |task: TaskId| Some((task, *world.setup.costs_permille.get(task.index())?));
         let size = |task: TaskId| Some((task, *world.setup.sizes_bytes.get(task.index())?));
+        let stopped_for = |silences| {
+            self.process.disk_stopped_at.is_some_and(|at| world.now > at + world.setup.config.silence * silences)
+        };
+        let is_held = self.process.is_congested && stopped_for(4);
+        let is_member = self.machine.record().assignment.member(self.member.id).is_some();
+        let is_stuck = stopped_for(40) || is_held && !is_member;
+        let disk = self.process.disk.map(|disk| Disk { is_stuck: disk.is_stuck || is_stuck, ..disk });
+        let lost_percent = if self.process.is_starved || self.has_lost_time { 90 } else { 0 };
         Effort {
             sizes: primaries.clone().filter_map(size).collect(),
-            disk: self.process.disk,
-            lost_percent: if self.process.is_starved || self.has_lost_time { 90 } else { 0 },
+            disk: disk.filter(|disk| !stopped_for(1) || disk.is_full || disk.is_stuck),
+            lost_percent: if is_held && is_member { Effort::HELD_BY_DISK } else { lost_percent },
             is_behind: world.is_overloaded,
             tasks: primaries.filter_map(cost).collect(),
         }

@@ -163,6 +163,53 @@ fn nobody_is_replaced_for_being_the_first_or_the_last_to_find_a_shared_disk_stuc
 }
 
 #[test]
+fn a_worker_whose_stopped_disk_holds_a_task_up_is_replaced_within_seconds_and_kept_out() {
+    let (mut sim, workers) = with_sound_disks(4);
+    sim.set_disk_stopped(workers[0], true);
+    sim.set_congested(workers[0], true);
+    let stall = longest_stall_millis(&mut sim, 40_000, Sim::committed);
+    assert!((1000..=3500).contains(&stall), "output stood still for {stall} ms");
+    assert_eq!((sim.record().assignment.takeovers, copies_on(&sim, workers[0]), sim.is_protected()), (1, 0, true));
+    sim.set_disk_stopped(workers[0], false);
+    sim.set_congested(workers[0], false);
+    sim.finish();
+}
+
+/// The others begin their next write up to a second later, and the held worker's is the last to end.
+#[test]
+fn nobody_is_replaced_for_being_the_only_one_that_a_shared_disk_holds_up() {
+    for (count, millis) in [3, 4].into_iter().flat_map(|count| [2000, 5000, 15_000, 40_000].map(|it| (count, it))) {
+        let (mut sim, workers) = with_sound_disks(count);
+        sim.set_disk_stopped(workers[0], true);
+        sim.set_congested(workers[0], true);
+        sim.run_for_millis(1000);
+        workers[1..].iter().for_each(|worker| sim.set_disk_stopped(*worker, true));
+        sim.run_for_millis(millis);
+        workers[1..].iter().for_each(|worker| sim.set_disk_stopped(*worker, false));
+        sim.run_for_millis(5000);
+        sim.set_disk_stopped(workers[0], false);
+        sim.set_congested(workers[0], false);
+        sim.finish();
+        assert_eq!(sim.record().assignment.takeovers, 0, "{count} workers, for {millis} ms");
+    }
+}
+
+#[test]
+fn a_stopped_disk_that_holds_a_task_up_costs_no_last_copy() {
+    let (mut sim, workers) = with_sound_disks(4);
+    let rebuilding = sim.hold(|packet| packet.fetches_snapshot());
+    sim.crash(sim.standbys(SOURCE)[0]);
+    sim.set_disk_stopped(workers[0], true);
+    sim.set_congested(workers[0], true);
+    sim.run_for_millis(40_000);
+    assert_eq!((sim.primary(SOURCE), sim.count(Moment::Rollback)), (workers[0], 0));
+    sim.set_disk_stopped(workers[0], false);
+    sim.set_congested(workers[0], false);
+    sim.lift(rebuilding);
+    sim.finish();
+}
+
+#[test]
 fn a_rollback_puts_nothing_on_a_disk_that_is_stuck() {
     let mut sim = four_workers();
     let stuck = sim.primary(SOURCE);

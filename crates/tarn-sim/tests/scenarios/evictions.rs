@@ -259,6 +259,43 @@ fn a_slow_worker_that_is_let_in_again_before_the_job_is_protected_is_soon_evicte
     assert_eq!(sim.count(Moment::Rollback), 0);
 }
 
+/// It is never kept out for more than 30 s, so a copy that takes longer would never end.
+#[test]
+fn a_worker_that_stays_slow_does_not_keep_taking_the_seats_of_standbys_that_are_copying() {
+    let mut sim = settled(packed(&[2, 2], 1, 4));
+    let slow = sim.primary(SOURCE);
+    let rebuilding = hold_new_standbys(&mut sim, slow);
+    sim.set_starved(slow, true);
+    sim.run_until(|sim| sim.count(Moment::EvictionOfLaggard) == 2);
+    sim.run_until(|sim| sim.standbys(SOURCE).iter().any(|it| *it != slow));
+    let copying_since = |sim: &Sim| Vec::from_iter(sim.record().assignment.tasks[0].standbys.iter().map(|it| it.since));
+    let before = copying_since(&sim);
+    sim.run_until(|sim| sim.count(Moment::EvictionOfLaggard) == 5);
+    assert_eq!(copying_since(&sim), before, "the copy began again");
+    sim.lift(rebuilding);
+    sim.run_until_protected();
+    sim.set_starved(slow, false);
+    sim.finish();
+}
+
+/// Their accounts come at different times, so they are seldom evicted together.
+#[test]
+fn the_second_worker_of_a_slow_host_is_evicted_without_waiting_for_protection() {
+    let mut sim = settled(Setup { hosts: vec![0, 0, 1, 1, 2, 2, 3, 3], ..packed(&[4, 4], 1, 8) });
+    let slow = [0, 1].map(Node::Worker);
+    let rebuilding = sim.hold(|packet| packet.fetches_snapshot());
+    for worker in slow {
+        sim.set_starved(worker, true);
+        sim.run_for_millis(400);
+    }
+    sim.run_for_millis(1200);
+    assert_eq!((sim.record().assignment.members.len(), sim.is_protected()), (6, false));
+    sim.lift(rebuilding);
+    slow.into_iter().for_each(|worker| sim.set_starved(worker, false));
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
+
 #[test]
 fn only_that_worker_is_evicted_as_slow_from_a_job_that_is_not_protected_and_only_if_no_other_has_failed() {
     for is_other_slow in [true, false] {

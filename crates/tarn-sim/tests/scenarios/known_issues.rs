@@ -66,14 +66,14 @@ fn a_host_that_fails_together_with_etcds_leader_costs_under_two_seconds() {
     assert!(has_resumed, "output stood still for the whole election");
 }
 
-/// wide-34. Primaries that wait for their worker's disk take no step, but its event loop runs on, and counts that time as
-/// idle. So the worker is neither stuck nor starved, and only its probe finds the disk, after 20 s. Its account could say
-/// for how long the disk has kept a primary from any step.
+/// wide-34. A stopped disk is believed only once other workers have had time to find theirs stopped too, and they try a
+/// write only once a second. The leader could ask them to try at once, as it does for a store.
 #[test]
 #[should_panic(expected = "output stood still")]
 fn a_disk_that_stops_under_a_state_that_must_spill_costs_under_two_seconds() {
-    let mut sim = settled(chain(1));
-    sim.congest(sim.primary(MIDDLE));
+    let (mut sim, workers) = with_sound_disks(4);
+    sim.set_disk_stopped(workers[0], true);
+    sim.set_congested(workers[0], true);
     let stall = longest_stall_millis(&mut sim, 7000, Sim::committed);
     assert!(stall <= 2000, "output stood still for {stall} ms");
 }
@@ -94,4 +94,24 @@ fn a_worker_that_is_far_too_slow_during_a_backlog_is_evicted_within_two_seconds(
     };
     assert!(is_evicted(false), "slowness is never noticed");
     assert!(is_evicted(true), "it is still a member");
+}
+
+/// wide-36, of which this is one cause. The simulator has no processor to be short of, so it shows the decision and not the
+/// waits: a checkpoint begins by the clock alone, though the job has just lost a worker, is still copying its standbys,
+/// and is falling behind. It could be put off for a bounded time.
+#[test]
+#[should_panic(expected = "a checkpoint began")]
+fn a_checkpoint_is_put_off_while_standbys_are_copied_and_input_piles_up() {
+    let mut setup = packed(&[2, 2], 1, 4);
+    setup.config.checkpoint_interval = Duration::from_secs(30);
+    let mut sim = Sim::protected(setup);
+    sim.run_until_next(Moment::Checkpoint);
+    assert_eq!(count_within(&mut sim, Moment::Checkpoint, 27_000), 0, "it is not due yet");
+    sim.hold(|packet| packet.fetches_snapshot());
+    sim.crash(sim.primary(SOURCE));
+    sim.overload();
+    let checkpoints = count_within(&mut sim, Moment::Checkpoint, 5000);
+    assert!(!sim.is_protected());
+    sim.finish();
+    assert!(checkpoints == 0, "a checkpoint began all the same");
 }

@@ -55,6 +55,15 @@ fn settled(setup: Setup) -> Sim {
     sim
 }
 
+/// A settled chain with one task and a disk for each of its workers, which are given in the order of their tasks.
+fn with_sound_disks(count: u32) -> (Sim, Vec<Node>) {
+    let mut sim = Sim::protected(packed(&vec![1; count as usize], 1, count as usize));
+    let workers = Vec::from_iter((0..count).map(|task| sim.primary(TaskId(task))));
+    workers.iter().for_each(|worker| sim.set_disk(*worker, 1 << 40, false));
+    sim.run_for_millis(15_000);
+    (sim, workers)
+}
+
 /// The longest that `progress` stands still in the next `millis`.
 fn longest_stall_millis<T: Ord>(sim: &mut Sim, millis: u64, progress: impl Fn(&Sim) -> T) -> u64 {
     let (mut reached, mut stall, mut longest) = (progress(sim), 0, 0);

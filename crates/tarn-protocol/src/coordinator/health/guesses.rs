@@ -88,11 +88,10 @@ impl Health {
         }
     }
 
-    /// Whether the job lacks standbys only because this very worker was evicted as starved. To evict it again leaves the
-    /// job as that did, and to wait for protection would be to wait for the slow worker's own copies.
+    /// Whether the job lacks standbys only because a worker of this very host was evicted as starved. Then still only
+    /// one host has failed, and to wait for protection would be to wait for the slow host's own copies.
     fn is_relapse(&self, suspicion: &Suspicion) -> bool {
-        self.hosts.spent.iter().eq([&suspicion.host])
-            && suspicion.workers.iter().all(|worker| self.last_evicted_as_starved.contains(worker))
+        self.hosts.spent.iter().eq([&suspicion.host]) && self.last_evicted_as_starved.contains(&suspicion.host)
     }
 
     /// A worker that is heard and cannot hear holds the frontier back as surely as a dead one.

@@ -21,6 +21,16 @@ struct Account {
     short_of_time_at: Option<Time>,
     starved_since: Option<Time>,
     behind_since: Option<Time>,
+    /// When it last did not say that its disk is sound.
+    disk_doubted_at: Option<Time>,
+}
+
+impl Account {
+    /// Whether its disk has gone on finishing writes after another's stopped at `since`. Workers that share a disk find
+    /// it sound again some seconds apart, so one that has only just done so is no witness.
+    fn vouches_for_disk(&self, since: Time, policy: &Policy) -> bool {
+        self.given_at > since && self.disk_doubted_at.is_none_or(|at| self.given_at >= at + policy.aftermath)
+    }
 }
 
 impl Accounts {
@@ -36,6 +46,9 @@ impl Accounts {
         let is_starved = effort.lost_percent >= policy.lost_percent.end && !is_starting;
         account.starved_since = is_starved.then(|| account.starved_since.unwrap_or(now));
         account.behind_since = effort.is_behind.then(|| account.behind_since.unwrap_or(now));
+        if !effort.disk.is_some_and(|disk| disk.is_usable()) {
+            account.disk_doubted_at = Some(now);
+        }
     }
 
     pub fn follow(&mut self, assignment: &Assignment) {
@@ -66,16 +79,19 @@ impl Health {
         accounts.iter().filter_map(move |(worker, account)| {
             // A single pause is one account, so the time counts only as far as the last one.
             let since = account.starved_since.filter(|since| account.given_at >= *since + policy.silence)?;
-            let healthy = accounts.values().filter(|it| it.lost_percent < policy.lost_percent.start).count();
+            let is_held = account.lost_percent == Effort::HELD_BY_DISK;
+            let witnesses = accounts.values().filter(|it| !is_held || it.vouches_for_disk(since, policy));
+            let healthy = witnesses.filter(|it| it.lost_percent < policy.lost_percent.start).count();
             let average = accounts.values().map(|it| it.used_permille).sum::<u32>() / accounts.len() as u32;
             let has_fair_share = account.used_permille >= policy.fair_permille
                 && policy.fair_percent_of_average.contains(&(100 * account.used_permille / average.max(1)));
-            if has_fair_share || healthy * 3 < accounts.len() * 2 {
+            if has_fair_share && !is_held || healthy * 3 < accounts.len() * 2 {
                 return None;
             }
             let evidence = format!(
-                "starved for {} ms, it last lost {}% of its time and used {}‰ of a core; the average is {average}‰, \
+                "{} for {} ms, it last lost {}% of its time and used {}‰ of a core; the average is {average}‰, \
                  and {healthy} of {} workers lose little",
+                if is_held { "held up by a disk that finishes no write" } else { "starved" },
                 (account.given_at - since).as_millis(),
                 account.lost_percent,
                 account.used_permille,
