@@ -18,7 +18,7 @@ A worker leaves its disk out of its account while a write has taken over a `sile
 `nobody_is_replaced_for_being_the_only_one_that_a_shared_disk_holds_up`, which fails without the witnesses. The simulator only models the worker's side. Of that, the probe has
 `a_disk_that_holds_a_task_up_is_told_of_after_three_seconds_without_a_write`, and the counting of a task's wait has only the runs below.
 
-**Ran,** on a machine at a load of 200 to 470, with a real disk that all shared. Each ran once, without the fix of [wide-38](wide-38-slow-worker-ends-other-copies.md). The first three had no wrong verdict.
+**Ran,** on a machine at a load of up to 470, with a real disk that all shared. All but the last were without the fix of [wide-38](wide-38-slow-worker-ends-other-copies.md). None that finished had a wrong verdict.
 
 | run | outcome |
 | --- | --- |
@@ -26,6 +26,7 @@ A worker leaves its disk out of its account while a write has taken over a `sile
 | Four workers at 2,000 a second. One's probe and the threads that write its state were stopped for 25 s | It was evicted, and the wait was 2.7 s. Later waits of up to 4.1 s, with no eviction, are not explained |
 | The same, with every worker's probe stopped | Nobody was evicted, and the wait was 27 s |
 | `slow-disk`, twice more | The event loop got stuck, so this rule had no part. At half the rate it passed. At the full rate it **failed** to catch up in 120 s, with three later evictions as starved |
+| `slow-disk --warm-up 60s`, with wide-38's fix | Passed. The event loop got stuck again, and the stopped disk cost under 1.5 s. Under the slow disk, payments waited up to 5.5 s |
 
 **Cost.** A sync every second, where it was every two. A disk that alone takes over two seconds for one, while a task waits, can cost a takeover. What the leader knows of a disk's room is older while that disk is late.
 No message changed its shape, but two values gained a meaning. An older leader takes such a worker as starved, without the witnesses' disks. An older worker is a witness until its disk is stuck.
