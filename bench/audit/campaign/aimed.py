@@ -124,7 +124,7 @@ class ElectionRound(SingleRound):
 
     def etcd_leader(self):
         answers = {it: call(self.stores.endpoint(it), "POST", "/v3/maintenance/status", {}, 10)[1] for it in self.stores.members}
-        return next((it for it, answer in answers.items() if answer["leader"] == answer["header"]["member_id"]), None)
+        return next((it for it, answer in answers.items() if answer.get("leader") == answer["header"]["member_id"]), None)
 
     def choices(self):
         job, stores, member = self.job, self.stores, wait_for(self.etcd_leader, 20)
