@@ -61,18 +61,12 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `stores.rs`, `no_checkpoint_counts_on_the_look_that_its_leader_took_as_a_spare` | It wanted a checkpoint to count on a spare's old look, and now forbids that ([audit-52](bugs/audit-52-leader-without-checkpoint-store.md)) | By reading: the old test demanded the bug. The new one has the same steps and wait, still allows one change of leader, and also needs a checkpoint once the store is back. It would pass idly if the spare's first look were lost too, but the old form's passing shows that it is not |
 | `known-issues/cases/leader_without_checkpoints.py` | It passed, and six scenarios in `stores.rs` replace it | By reading: stricter for the protocol, with over 20 checkpoints, no stall and no move, where the case wanted one checkpoint. **Lost:** the real processes. No test now has a real spare confirm its store, inspect it and back up the record |
 | audit-51's scenario | It is no longer expected to fail, and moved to `returning.rs` ([audit-51](bugs/audit-51-returning-worker-copied-whole.md)) | By reading: stricter. It has 15 cases for one, still allows no snapshot, and wants every primary back in its place, where any work would do. The old job is among them, but its pause of ten seconds strikes the primary of another task. A restart, which the old test did not try, is [audit-53](bugs/audit-53-restarted-worker-copied-whole.md) |
-| `faults.rs`, a partition without a leader; `Outsider::await_in_sync` | Their minute begins once the restarted broker is up, and not as it is launched ([kafka-33](bugs/kafka-33-flaky-restart.md)) | |
 | `bench/audit/rig.py` | It keeps the last 1,500 characters of a launcher that has exited, not 400. The refusal of a copy has grown to 563, so `readers-copies` no longer found its first words | By reading and running: 400 was too few, but the change was **weaker.** Every start appends to one log, so a launcher that exited for any other reason passed on the refusal of the start before. A stand-in that said only "address in use" did. The next row mends that |
-| `bench/audit/rig.py`, again | Those characters now come from the last start alone. The stand-in is then rejected, and a refusal of 563 characters is still found | |
-| audit-61's test | It is no longer expected to fail. It wanted any end to the wait, and now wants an error that names the topic, and a sink that opens after a waiver ([audit-61](bugs/audit-61-wait-for-a-lost-abort-marker.md)) | |
-| `bench/audit/campaign/backups.py` | It excuses a second refusal for a marker that the newest topics lack, and knows that by the error's new words ([audit-63](bugs/audit-63-lost-marker-blamed-on-a-release.md)). An output's marker now has that error too, and so is excused too | |
-| `scripts/servers`, every broker | The log cleaner's buffer is 16 MiB, not 128. A broker with a heap of 256 MiB, as many tests have, was seen to die as it started, for want of room for that | |
 | `heaps.rs` | It is no longer expected to fail ([audit-57](bugs/audit-57-freed-memory-is-kept.md)). It measures resident memory and not glibc's count of free bytes, which trimming does not lower. It waits for the memory to go, with the same limit of 12 MiB, and also leaves holes in the heaps | By reading: as strict for what a user sees, with the same limit, and it adds holes. It is looser in that it waits, so a trim can stand in for the fixed thresholds in its first half. It waits for the very figure that it asserts, and passed 20 runs on crowded cores |
 | audit-53's scenario | It is no longer expected to fail, moved to `returning.rs`, and has six absences for one. Another is expected to fail, for [what is left](bugs/audit-53-restarted-worker-copied-whole.md) | By reading: stricter. The old absence of a second is among the six, none allows a snapshot, and each now ends with the simulator's check of every row. It is seeded, so the machine cannot sway it |
 | `returning.rs`, a restarted worker's former standbys | It counts three more beginnings from the disk, since the worker's former primaries now begin there too | By reading: as strict. The count is still exact, and 12 tasks on four workers make three primaries. It would not tell which tasks began so, and nor did the old one |
 | `cache.rs`, known-40, again | It is no longer expected to fail. It uses new keys until the rows have come back in the background, and then asserts what it did, and checks every row. Another is expected to fail, for [the tables](bugs/known-40-spilled-for-good.md) | By reading: looser only in that rows may come back in the background, which the old form left no time for. The keys that it uses meanwhile have no rows, so only a refill can end its wait. It asserts the same, and more. It and its new neighbours passed 20 runs on crowded cores |
 | `model.rs` and `chains.rs` of `tarn-state`; the simulator's driver | The model has two more events and one more budget. `chains.rs` checks rows in a shared function. The driver keeps a log of keys, as a real state does | By reading: nothing is checked less, though the old events are drawn a little less often. The model's sleeps decide only whether a page comes, and nothing asserts that one does. The new test of `chains.rs` is seeded. Both passed three runs on crowded cores. The simulator's log has no bound, so only unit tests show an overflow |
-| `during-rebuild` | Its first victim loses its disk, after a wait for two checkpoints, so that the copy still takes seconds ([state-29](bugs/state-29-rebuild-case-counts-on-a-whole-copy.md)) | |
 | `bench/audit/rig.py`, again | Those characters now come from the last start alone. The stand-in is then rejected, and a refusal of 563 characters is still found | As strict as the first form, and stricter about earlier starts. Three stand-ins in turn, with a refusal of 563 characters, with "address in use" and with no words, each gave its own words alone |
 | audit-61's test | It is no longer expected to fail. It wanted any end to the wait, and now wants an error that names the topic, and a sink that opens after a waiver ([audit-61](bugs/audit-61-wait-for-a-lost-abort-marker.md)) | Stricter. The faults are the same, but any answer other than that one wait used to do. The sink that has lost nothing must now open without ever getting a fatal error, where one was tried again. It passed |
 | `bench/audit/campaign/backups.py` | It excuses a second refusal for a marker that the newest topics lack, and knows that by the error's new words ([audit-63](bugs/audit-63-lost-marker-blamed-on-a-release.md)). An output's marker now has that error too, and so is excused too | **Weaker.** Once any topic had been put back it excused a missing marker in any partition, and so would have hidden a sound job that audit-61's fix had failed. The partition that the error names must now be one that was put back. That rule was tried on sample errors, and not in a campaign. It still does not read the partition to see that the marker is missing |

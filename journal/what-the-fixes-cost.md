@@ -14,10 +14,13 @@ Each page in [`bugs`](bugs) names its own costs, and most say that they were not
 | | `349bd2a`, with the fixes to memory, disks, waits and restored stores too | 1,421,000 (1,339,000 to 1,529,000) | 139,000 (132,000 to 150,000) |
 | four runs of 20 s | `83b3822` | 1,388,000 | 134,100 |
 | | `a04dc4b`, with [the later fixes](#the-later-fixes) | 1,374,000 | 135,600 |
+| three runs of 20 s | `83b3822` | 1,120,000 (988,000 to 1,188,000) | 102,000 (100,000 to 118,000) |
+| | `51f471f`, with all but the last few | 933,000 (774,000 to 1,020,000) | 95,000 (85,000 to 103,000) |
 
-Those are medians, and ranges, though the fourth series' were not kept. The rate's median was 17% lower, 3% higher, 2% lower and 1% lower, which is within the noise. So the runs show no cost, though
-they vary enough to hide a small one. Every answer was right. In the third series a payment logged 12.2 bytes of decisions instead of 11.5, which is beyond the noise.
-The README's first table is from `a04dc4b`, and its other figures name their commits. The fixes that came after `a04dc4b` are in none of these series.
+Those are medians, and ranges, though the fourth series' were not kept. In the first four the rate's median was 17% lower, 3% higher, 2% lower and 1% lower, which is within the noise.
+**In the fifth it was 17% lower, and below the earlier commit's whole range**, with 7% less done in a core-second. Three such runs do not prove a cost, and no cause has been looked for.
+Every answer was right. In the third series a payment logged 12.2 bytes of decisions instead of 11.5, which is beyond the noise.
+The README's first table is from `a04dc4b`, and its other figures name their commits.
 
 A job whose state is far larger than its memory does pay: [about a tenth more CPU](bugs/wide-31-slow-after-an-overload.md) for each record, half of it for checking new tables.
 
@@ -56,3 +59,6 @@ Times are for the default `silence`. What was measured was measured on a crowded
 | [audit-60](bugs/audit-60-rollback-under-a-leader-without-checkpoints.md) | One more kind of connection. In a long rollback, each coordinator looks in each store once in ten silences |
 | [waits-48](bugs/waits-48-late-stop-behind-a-proxy.md) | Behind a proxy, a command whose server has gone for good gives up after 15 s, and not at once |
 | [waits-31](bugs/waits-31-failed-job-restarts-itself.md) | A service that spins keeps its core until the failed job's workers are restarted |
+| [kafka-36](bugs/kafka-36-clearances-swamp-a-slow-broker.md), [kafka-38](bugs/kafka-38-clearances-late-by-their-own-queue.md) | A worker clears at most 32 quiet partitions of one broker at a time, and as few as four after a slow spell |
+| [wide-34](bugs/wide-34-stopped-disk-under-spilling-state.md) | A sync every second, not every two. A disk that alone takes over two seconds for one, while a task waits, can cost a takeover |
+| [wide-37](bugs/wide-37-second-worker-of-a-slow-host.md), [wide-38](bugs/wide-38-slow-worker-ends-other-copies.md) | A slow host's workers may all be evicted before the job is protected. One that was slow twice is not given the seats of standbys that are still copying |
