@@ -125,7 +125,7 @@ These wait for what they assert, or make sure of their fault. Unless it says oth
 | Kafka's `Outsider`; `faults.rs`, a forgotten id | It read before the markers were written, or before the brokers knew each other. An open could meet the expiry | It waits only for transactions that have been ended, so one that is left open still shows |
 | `test_processes.py`, the README's job | The fourth payment could overtake three in another partition. It waits for their verdicts | The kill still comes before that wait |
 | `test_servers.py`, the tables | A stop could leave 3,000 rows unread. It waits for them | The count after the stop is still exact |
-| `a_disk_that_stops_under_a_state_that_must_spill_costs_under_two_seconds` | The simulator now models the disk's probe, so the test stops the disk as well as the task, on a chain whose workers have disks ([wide-34](bugs/wide-34-stopped-disk-under-spilling-state.md)). Its limit is the same, and it is still expected to fail | |
+| `a_disk_that_stops_under_a_state_that_must_spill_costs_under_two_seconds` | The simulator now models the disk's probe, so the test stops the disk as well as the task, on a chain whose workers have disks ([wide-34](bugs/wide-34-stopped-disk-under-spilling-state.md)). Its limit is the same, and it is still expected to fail | By reading, as strict: the 2,000 ms limit, the 7 s window, the measure and the expected symptom are unchanged, and stopping the disk too is the fault that the test names. The held task is now the source of four workers that share roles, and a new passing test bounds the same stall at 3.5 s |
 
 ## Telling the machine from the job
 

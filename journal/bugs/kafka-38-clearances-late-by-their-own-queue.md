@@ -12,3 +12,5 @@ Before kafka-36's fix the sink gave up after 30 s, which at least emptied the qu
 **Cost.** The batches that have waited through a slow spell are cleared as few as four at a time. Four partitions whose answers are always late, where it was 32, can delay a broker's other quiet ones. Not measured.
 
 **Left.** Output still waits at a broker that needs over three seconds for four fetches from each worker, and the status says so.
+
+**Checked.** An independent review, by reading, found no deadlock and no starvation. Only an answer that comes late doubles the turns. If fetches time out instead, the sink is opened again after 30 s, as before.

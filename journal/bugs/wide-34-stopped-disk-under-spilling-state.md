@@ -33,3 +33,6 @@ No message changed its shape, but two values gained a meaning. An older leader t
 
 **Still open.** The wait is about three seconds at best, and longer while other disks are busy or input is piling up. It is still 30 s in a job that is not protected, or that has only `tolerate` + 1 workers.
 `a_disk_that_stops_under_a_state_that_must_spill_costs_under_two_seconds` is expected to fail.
+
+**Checked.** An independent review, by reading, followed every reader of an account's disk, and found that leaving it out erases nothing. It found that the time for which a shared disk had held a worker counted as starvation
+once that disk was back, so one slow account could evict it. The two are now timed apart (`nor_for_being_slow_for_a_moment_once_that_disk_is_back`, which failed before). And lost time alone can no longer read as 100%.

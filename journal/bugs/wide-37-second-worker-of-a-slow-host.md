@@ -9,3 +9,5 @@
 **Test.** `the_second_worker_of_a_slow_host_is_evicted_without_waiting_for_protection` fails without the fix. No real processes were run.
 
 **Cost.** More tasks lack a standby at the same time, as when the host dies.
+
+**Checked.** An independent review, by reading, found that a last copy is still kept, and that only one host may have failed.

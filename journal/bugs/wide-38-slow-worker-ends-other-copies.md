@@ -11,3 +11,5 @@ Before the fix of wide-33 it did the same, but caught up before each eviction.
 **Test.** `a_worker_that_stays_slow_does_not_keep_taking_the_seats_of_standbys_that_are_copying` fails without the fix.
 
 **Cost.** If such a worker has in fact recovered, the job waits for the whole copies that are under way, where its changed rows would have been quicker. Its first return still ends the copies of its first two seconds away.
+
+**Checked.** An independent review, by reading, found no task that stays without a standby: such a worker can still be given an empty seat.

@@ -85,7 +85,7 @@ impl Meter {
         let loss = period.saturating_sub(used + ended.idle).div_duration_f32(period);
         self.usual_loss = (ended.usual_loss * 3.0 + loss) / 4.0;
         Effort {
-            lost_percent: (100.0 * loss) as u8,
+            lost_percent: ((100.0 * loss) as u8).min(Effort::HELD_BY_DISK - 1),
             is_behind,
             tasks: stepping.into_iter().map(|(task, time)| (task, permille(time))).collect(),
             ..Effort::default()

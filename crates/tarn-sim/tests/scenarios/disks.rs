@@ -194,6 +194,22 @@ fn nobody_is_replaced_for_being_the_only_one_that_a_shared_disk_holds_up() {
     }
 }
 
+/// It loses time for one account more, as when it reads the rows that it has been waiting for.
+#[test]
+fn nor_for_being_slow_for_a_moment_once_that_disk_is_back() {
+    let (mut sim, workers) = with_sound_disks(4);
+    workers.iter().for_each(|worker| sim.set_disk_stopped(*worker, true));
+    sim.set_congested(workers[0], true);
+    sim.run_for_millis(5000);
+    workers.iter().for_each(|worker| sim.set_disk_stopped(*worker, false));
+    sim.set_congested(workers[0], false);
+    sim.set_starved(workers[0], true);
+    sim.run_for_millis(300);
+    sim.set_starved(workers[0], false);
+    sim.finish();
+    assert_eq!(sim.record().assignment.takeovers, 0);
+}
+
 #[test]
 fn a_stopped_disk_that_holds_a_task_up_costs_no_last_copy() {
     let (mut sim, workers) = with_sound_disks(4);

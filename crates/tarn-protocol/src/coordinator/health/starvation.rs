@@ -40,6 +40,10 @@ impl Accounts {
         if effort.lost_percent >= policy.lost_percent.start {
             account.short_of_time_at = Some(now);
         }
+        // A wait for the disk and other lost time have different witnesses, so neither counts towards the other.
+        if (account.lost_percent == Effort::HELD_BY_DISK) != (effort.lost_percent == Effort::HELD_BY_DISK) {
+            account.starved_since = None;
+        }
         (account.given_at, account.lost_percent) = (now, effort.lost_percent);
         account.used_permille = effort.tasks.iter().map(|(_, permille)| u32::from(*permille)).sum::<u32>().min(1000);
         // Opening stores and touching memory for the first time is lost time too, and a standby would lose the same.
