@@ -24,7 +24,7 @@ That run had little state. Neither 8 TB nor 1,000 machines has ever been tried.
 ## Thirty machines, with 4 GB a worker
 
 A third of the state was in memory. Nine faults cost 1.0 to 1.6 s, and **one 2.76 s**: two links between sound machines went silent just after an eviction, and the leader would not
-evict another worker on a guess. Five sound workers were evicted in 13 minutes of faults, and protection took 2 to 41 s to return. The report is the last in `bench/results/large-state.jsonl`.
+evict another worker on a guess. Five sound workers were evicted in 13 minutes of faults, and protection took 2 to 41 s to return. In the run's last incident two workers were evicted, the job rolled back, and payments waited 11.9 s. The report is the last in `bench/results/large-state.jsonl`.
 
 ## Eight workers on eight cores
 

@@ -42,4 +42,4 @@ In `late::known_issues`, `a_late_batch_is_refused_by_a_fresh_replica_of_an_empti
 
 **Checked.** A review ran the reproducer and read the clearance, and found nothing.
 
-**Checked.** A review of what is left ran the probe again on 4.0.0, with the same answers, and found no other field of a write that a fresh replica could refuse it by. The guarantees now name both open cases.
+**Checked.** A review of what is left ran the probe again on 4.0.0, with the same answers, and found no other field of a write that a fresh replica could refuse it by. The guarantees name both cases as open bugs.
