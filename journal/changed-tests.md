@@ -50,7 +50,7 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `features.rs`, again | The backlog grows for each new primary of the source ([audit-50](bugs/audit-50-flaky-alignment-again.md)) | By reading: the old test was wrong to count on no handover. With none, the new one asks the same. After one it still needs the pushback, but its bound on the count says little, as the old one's did. That this caused the failure is not proven |
 | `rows.rs`, a worker that alone loses the database | It moved into a function, which the test of [audit-36](bugs/audit-36-worker-that-lost-the-log.md) shares | By reading: the same flags, victim, cut and assertions |
 | `limits.rs`, the slow stage, again | It waits for three members, and lists them before the stage starts ([known-34](bugs/known-34-flaky-warning.md)) | By reading: stricter, since all three are now paused, evicted or not. Every wait and assertion is kept |
-| The campaign's `p32_growth` | After two failures it compares the last three of 24 faults with the 10th to 12th, and not with the first three | By reading: **weaker, and no fair check of P32.** A warm-up is reasonable, but the margin of a half lets a steady leak pass unless each fault adds over an eighth of the starting size. It has not run in this form ([the record](../bench/results/promises.md#what-went-wrong)) |
+| The campaign's `p32_growth` | After two failures it compares the last three of 24 faults with the 10th to 12th, and not with the first three | By reading: **weaker, and no fair check of P32.** A warm-up is reasonable, but the margin of a half lets a steady leak pass unless each fault adds over an eighth of the starting size. It has not run in this form ([the record](../bench/results/promises.md#what-went-wrong)). **That form is gone.** The check now in the tree is that of "The campaign's check of P32", above, and was read again: a thread or a file that is leaked at every sixth fault fails it, and so does over half a MiB at each. It failed before the fix of [audit-57](bugs/audit-57-freed-memory-is-kept.md), and held after. It measures neither disks, checkpoints nor the ledger |
 | `joining.rs`, the edited wrapper | The expected-to-fail test wanted an edited wrapper's worker to rejoin by itself. Two passing tests want it named, and back after an upgrade or once the wrapper is put back ([known-14](bugs/known-14-rebuilt-binary.md)) | **Weaker for a wrapper:** the old assertion would still fail, since the worker is still refused. That is now a refusal with a remedy, which loses nothing. The new tests are strict about that: the warning's words, its end, and exact output. The old demand is made of Python jobs, in `test_processes.py` |
 | `cache.rs`, known-40 | The expected-to-fail test no longer reads its rows back ([known-40](bugs/known-40-spilled-for-good.md)) | As strict: the old case, with the same steps and assertion, must now pass. The new form shows the rows that stay on disk. No test shows the slower snapshots, and none did |
 | `test_processes.py`, `refusal()` | The guest worker has the test's `PYTHONPATH`, not the launcher's | As strict: with the launcher's it would run the kept copy, and not the edit that it is to be refused for. Every expected difference is kept, and the exact matches also show that a copy has its original's identity |
@@ -73,6 +73,8 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `scripts/servers`, every broker | The log cleaner's buffer is 16 MiB, not 128. A broker with a heap of 256 MiB, as many tests have, was seen to die as it started, for want of room for that | As strict. The buffer holds about 600,000 keys, and the largest compacted topic that the review found, the fraud example's, has a few thousand. A full buffer only makes the cleaner take more passes. Five tests of the connector that wait for compaction passed |
 | `faults.rs`, a partition without a leader; `Outsider::await_in_sync` | Their minute begins once the restarted broker is up, and not as it is launched ([kafka-33](bugs/kafka-33-flaky-restart.md)) | The first is as strict about the sink: it tries through the whole outage, any fatal error fails the test, and the same messages must come out. Only the broker's start is no longer counted against it. The second was **weaker:** its wait also started a broker that had died by itself, which used to fail the test. It now fails if a broker had to be started. The three tests passed once each |
 | `during-rebuild` | Its first victim loses its disk, after a wait for two checkpoints, so that the copy still takes seconds ([state-29](bugs/state-29-rebuild-case-counts-on-a-whole-copy.md)) | By reading: the old case was wrong to count on a whole copy for a worker that kept its disk, which P23 forbids. It is as strict: the rate, the wait for a copy under way, the second kill and the verdict on the rollback are unchanged, and a lost disk is the harsher fault. **Lost:** a second death while the first victim is catching up from its own disk, which only random faults now meet. The case also starts from a calmer job, and its new wait has no limit of its own if the epoch never stops changing |
+| audit-62's test, again | Three tries of three must give that very refusal. A wrong answer fails it at once, unless the test's thread overslept by 0.8 s in that try, of the 1.6 s that a sound client has to spare. The follower now refuses by itself, on that thread, so no other process can make a try late. A real etcd's refusal is still met by the two tests beside it | |
+| `bench/audit/campaign/launcher.py` | A round under the launcher can run Motley, in Rust or Python, and counts its processes among the job's | By reading: as strict, since it only adds. Loom and Tide get the clients that they had, and an unknown job is now an error. Without the two new names, a power cut or a pause would have missed Motley's processes. The search sees only the campaign's own namespace. As before, it misses the workers of `--aimed edited`, which run a copy of the script, so `pause_any` strikes only the launcher there |
 
 The other lines that have left the tests were moved into shared functions, or into a loop that adds a case.
 
@@ -135,9 +137,9 @@ A limit on time then binds in full on a quiet machine, and hardly at all on one 
 | test | what changed, and the fault that was planted to try it | what the independent review found |
 | --- | --- | --- |
 | `pool.rs`, beside `cache.rs`'s empty pool | A new test asks RocksDB for the cache's capacity, which must be exact. One byte more failed it | By reading: stricter, since it only adds. The capacity is exact again. That what the cache holds stays within it is still checked only to 8 KiB |
-| `limits.rs`, stages that loop, and workers that vanish | The minute for the whole is back, less stalls, and with one more for each leader that was replaced in a stall. The bounds on deaths stay. Restarts that took 30 s each failed it | Stricter than the form above, all of whose limits stay, so it cannot hang. **Looser than a plain minute:** the job's own threads can make stalls. At a load of 250 to 550, all the time of 28 waits counted as stalls, so the new bound asked nothing. All passed. The review had no quiet machine |
-| `limits.rs`, eight million messages | The minute is back, less stalls. The output still may not stand still for one. Three planted slowdowns failed it, but each by that rule, so the new bound was not seen to catch one alone | The same verdict. At a load of about 500 it failed three times of three, each by the older rule that output may not stand still for a minute. As that load fell it passed twice |
-| `floods.rs`, six hundred processes | A round is void only if every peer that failed had had its 5 s, and the test's own thread and stalls took half of that time. A store that began to answer 7 s late, and so only in the first round, failed it | Stricter than the form above, since it repeats fewer rounds, in the same 120 s. **Still looser than a single round.** At a load of 250 to 550 it failed 2 runs of 14, both by those 120 s, and none by a new assertion |
+| `limits.rs`, stages that loop, and workers that vanish | The minute for the whole is back, less stalls, and with one more for each leader that was replaced in a stall. The bounds on deaths stay. Restarts that took 30 s each failed it. It stays looser than the original, whose plain minute failed a sound job on crowded cores, as any limit would that counted stalls | Stricter than the form above, all of whose limits stay, so it cannot hang. **Looser than a plain minute:** the job's own threads can make stalls. At a load of 250 to 550, all the time of 28 waits counted as stalls, so the new bound asked nothing. All passed. The review had no quiet machine |
+| `limits.rs`, eight million messages | The minute is back, less stalls. The output still may not stand still for one. Three planted slowdowns failed it, but each by that rule, so the new bound was not seen to catch one alone. It stays so for the same reason. All that the original asked more was that stalls count against the job | The same verdict. At a load of about 500 it failed three times of three, each by the older rule that output may not stand still for a minute. As that load fell it passed twice |
+| `floods.rs`, six hundred processes | A round is void only if every peer that failed had had its 5 s, and the test's own thread and stalls took half of that time. A store that began to answer 7 s late, and so only in the first round, failed it. It stays so, since the original's single round failed whenever the test's own thread was kept from its handshakes for 5 s, and the server is right to hang up then | Stricter than the form above, since it repeats fewer rounds, in the same 120 s. **Still looser than a single round.** At a load of 250 to 550 it failed 2 runs of 14, both by those 120 s, and none by a new assertion |
 | The fault suite's `await_settled`, again | It also waits for the status to say `settled` ([wide-30](bugs/wide-30-settled-too-soon.md)) | Stricter: every old condition stays, and so do the 120 s. The page says what was run |
 
 ## Seen to fail without the fix
@@ -146,4 +148,5 @@ A limit on time then binds in full on a quiet machine, and hardly at all on one 
 - The two tests of protocol-5 and the four of protocol-9, with their commit undone.
 - The two unit tests of kafka-6, with a batch that cannot be unpacked made fatal again.
 - The tests of audit-8, audit-30 and audit-35, with the rule of each switched off, and that of audit-36, with a job built before its fix.
+- The unit tests of wide-34 and audit-61, and audit-62's test in its present form, with each rule that their pages name switched off.
 - The test of known-58, with its rule switched off, and ten of the twelve cases in `test_kept.py`, with the first form of `_kept.py`.

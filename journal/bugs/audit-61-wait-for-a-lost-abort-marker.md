@@ -9,7 +9,7 @@ Those were saved before Kafka had aborted the open transactions, and so had no m
 One loss is enough: a sink dies with a transaction open, its broker restarts and aborts that, and an output partition then loses its end before the sink has opened again.
 By reading, `tarn recover` was refused, since the job had not failed.
 
-**Cause.** An abort by a new coordinator leaves a transaction in doubt, so the sink looks for its marker in each partition (`kafka/inquest.rs`). A partition that ends before the marker is `Unfinished`.
+**Cause.** An abort by a new coordinator leaves a transaction in doubt, so the sink looks for its marker in each partition (`kafka/inquest/`). A partition that ends before the marker is `Unfinished`.
 That counted as lost output only if the transaction committed somewhere. Otherwise it was `Unavailable`, even when `is_settled` said that Kafka had written every marker that it would. Nothing writes another.
 
 **When a partition that has lost nothing shows no marker.** A client of raw requests asked this of Kafka 4.2.0. Each transaction had messages in half of its partitions and none in the rest.
@@ -25,9 +25,10 @@ The client initialised the id again, and took each partition's first answer that
 
 **Fix.** If Kafka has written every marker and a partition has none, the job fails, and names the partition. To go on would be unsafe: the lost marker may have been the only commit of a torn transaction.
 A deposed leader must not cause that. So a search that has ended in vain first takes the leaders from the transaction's coordinator, which knows who took the markers, and then goes on for three seconds as before.
-The client never goes back to an earlier leader. No test in the suite has a deposed leader that answers for so long; an experiment, below, had one.
+The client never goes back to an earlier leader.
 
 **Test.** `torn::an_output_that_has_lost_the_end_of_an_aborted_transaction_stops_the_job_until_that_is_given_up`, in `tarn-connectors/tests/kafka`. A second sink there loses nothing, and opens. Without the fix, the first never gets an answer.
+`a_marker_is_not_taken_for_lost_on_the_word_of_a_deposed_leader`, in `kafka/inquest/tests.rs`, has two made-up brokers: a deposed leader that is prompt, and a coordinator that is slow. It fails if the coordinator is not asked, and if the client goes back to an earlier leader.
 
 Seed 36006 was run again. The job stopped with the new error, and the round broke no promise. In two more rounds of that loss, `tarn recover --yes` then had the job running, and each input had its effect on state once.
 

@@ -13,7 +13,7 @@ and no "yes" can have been lost, since etcd's leader was paused before the kill.
 **Fix.** A "no" ends the call. It brings the record with it, so a swap that another try has made is confirmed with no "yes". Otherwise, if any try is unanswered, the call ends in doubt,
 as it did after the timeout, and the spare reads the record and bids again.
 
-**Test.** `a_swap_that_is_refused_after_an_election_does_not_wait_for_the_tries_that_were_lost`, in `tarn-connectors/tests/etcd.rs`. Without the fix, every try in a minute timed out.
+**Test.** `a_swap_that_is_refused_after_an_election_does_not_wait_for_the_tries_that_were_lost`, in `tarn-connectors/tests/etcd.rs`. Three tries of three must be refused in time, unless the test's thread has stalled. It fails at once if every try waits, and if only the second does.
 
 **Cost.** A swap that was made, and followed by another before its "no" was given, ends in doubt though its "yes" may be on the way. The caller then reads the record.
 

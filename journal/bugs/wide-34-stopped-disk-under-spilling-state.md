@@ -16,7 +16,8 @@ A worker leaves its disk out of its account while a write has taken over a `sile
 
 **Test.** In the simulator, `a_worker_whose_stopped_disk_holds_a_task_up_is_replaced_within_seconds_and_kept_out`, `a_stopped_disk_that_holds_a_task_up_costs_no_last_copy`, and
 `nobody_is_replaced_for_being_the_only_one_that_a_shared_disk_holds_up`, which fails without the witnesses. The simulator only models the worker's side. Of that, the probe has
-`a_disk_that_holds_a_task_up_is_told_of_after_three_seconds_without_a_write`, and the counting of a task's wait has only the runs below.
+`a_disk_that_holds_a_task_up_is_told_of_after_three_seconds_without_a_write`. The counting of a primary's wait and of a standby's has a test each in `holding.rs`, and the cap on lost time one in `effort.rs`.
+They failed with each of ten rules switched off in turn. That the event loop passes the count to the probe has only the runs below.
 
 **Ran,** on a machine at a load of up to 470, with a real disk that all shared. All but the last were without the fix of [wide-38](wide-38-slow-worker-ends-other-copies.md). None that finished had a wrong verdict.
 
@@ -32,6 +33,7 @@ A worker leaves its disk out of its account while a write has taken over a `sile
 No message changed its shape, but two values gained a meaning. An older leader takes such a worker as starved, without the witnesses' disks. An older worker is a witness until its disk is stuck.
 
 **Still open.** The wait is about three seconds at best, and longer while other disks are busy or input is piling up. It is still 30 s in a job that is not protected, or that has only `tolerate` + 1 workers.
+By reading, a new primary that is still applying its changes is counted as a standby, so with under 16 MiB overdue it too waits for the probe.
 `a_disk_that_stops_under_a_state_that_must_spill_costs_under_two_seconds` is expected to fail.
 
 **Checked.** An independent review, by reading, followed every reader of an account's disk, and found that leaving it out erases nothing. It found that the time for which a shared disk had held a worker counted as starvation

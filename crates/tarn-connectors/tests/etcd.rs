@@ -6,8 +6,10 @@ mod servers;
 use bytes::Bytes;
 use servers::{PORT, Servers, assert_fatal, eventually, unique};
 use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 use tarn_connectors::etcd::{Access, Etcd, SWAPS_PER_COMPACTION};
 use tarn_connectors::{ControlStore, Error};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 
 static SHARED: LazyLock<Servers> = LazyLock::new(|| Servers::start("etcd", &[]));
@@ -105,7 +107,7 @@ async fn a_swap_that_a_slow_member_is_sent_twice_is_still_confirmed() {
             }
             for (mut from_server, mut to_caller) in tries.into_iter().rev() {
                 tokio::spawn(async move { tokio::io::copy(&mut from_server, &mut to_caller).await });
-                tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+                tokio::time::sleep(Duration::from_millis(50)).await;
             }
             std::future::pending::<()>().await
         });
@@ -148,15 +150,49 @@ async fn a_swap_whose_yes_is_lost_is_confirmed_by_the_no_to_its_next_try() {
     }
 }
 
-/// A call that waited for the lost try could only time out. The repeats allow for a machine that stands still.
+/// A follower that loses the first try and refuses the others at once. It runs on the test's thread and needs no etcd, so
+/// only a stall of that thread can make it late.
+async fn refuse_all_but_the_first(follower: TcpListener) {
+    let mut callers = vec![follower.accept().await.unwrap().0];
+    loop {
+        let caller = callers.push_mut(follower.accept().await.unwrap().0);
+        _ = caller.peek(&mut [0]).await;
+        _ = caller.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\nconnection: close\r\n\r\n{}").await;
+    }
+}
+
+/// The work's outcome, and by how much this thread overslept meanwhile.
+async fn with_time_lost<T>(work: impl Future<Output = T>) -> (T, Duration) {
+    const NAP: Duration = Duration::from_millis(50);
+    let (began, mut naps, mut work) = (Instant::now(), 0, std::pin::pin!(work));
+    loop {
+        match tokio::time::timeout(NAP, &mut work).await {
+            Ok(outcome) => return (outcome, began.elapsed().saturating_sub(NAP * naps)),
+            Err(_) => naps += 1,
+        }
+    }
+}
+
+/// A call that waited for the lost try could only time out. Any other is refused 1.6 s before that, so a wrong answer is
+/// excused only if the thread has lost much of that time.
 #[tokio::test]
 async fn a_swap_that_is_refused_after_an_election_does_not_wait_for_the_tries_that_were_lost() {
-    eventually("a refusal comes before any timeout", async || {
-        let outcome = losing_first_answer(&unique("job"), false).await.swap(7, None, "stale".into()).await;
+    let old_leader = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let attempt = async || {
+        let follower = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoints = format!("{},{}", follower.local_addr().unwrap(), old_leader.local_addr().unwrap());
+        tokio::spawn(refuse_all_but_the_first(follower));
+        let store = Etcd::new(&endpoints, Access::default(), "job").unwrap();
+        let (outcome, lost) = with_time_lost(store.swap(7, None, "stale".into())).await;
         assert_ne!(outcome, Ok(true));
-        matches!(outcome, Err(Error::Unavailable(why)) if why.contains("may have made this very swap")).then_some(())
-    })
-    .await;
+        let is_refused =
+            matches!(&outcome, Err(Error::Unavailable(why)) if why.contains("may have made this very swap"));
+        assert!(is_refused || lost >= Duration::from_millis(800), "only {lost:?} were lost, and it gave {outcome:?}");
+        is_refused.then_some(())
+    };
+    for _ in 0..3 {
+        eventually("a try meets no stall", attempt).await;
+    }
 }
 
 #[tokio::test]

@@ -1,22 +1,15 @@
 //! Motley, a job that takes awkward values across two `key_by`s and through state. `campaign/motley.py` knows what must come out.
 
+#[path = "../arguments.rs"]
+mod arguments;
+
+use arguments::Arguments;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::process::ExitCode;
 use tarn::collections::{ListState, MapState};
 use tarn::format::Json;
 use tarn::{Job, SelfDescribing};
-
-/// Echoes hash maps, sets, floats and enums
-#[derive(clap::Parser)]
-struct Arguments {
-    /// Goes in front of the names of the job and its streams
-    #[arg(long, default_value = "")]
-    prefix: String,
-    /// The job's version
-    #[arg(long, default_value_t = 1)]
-    level: u32,
-}
 
 type Tags = HashSet<String>;
 
@@ -89,13 +82,11 @@ struct Row {
 const ALIKE: MapState<Tags, Item> = MapState::new("alike");
 const EARLIER: ListState<Item> = ListState::new("earlier");
 
-fn motley(Arguments { prefix, level }: Arguments) -> Job {
-    let named = |name: &str| format!("{prefix}{name}");
-    let job = Job::new(named("motley"));
-    job.version(level);
-    job.rewrite_state(level / 3 * 3);
-    let source =
-        |side: &str| job.source::<Item>(&format!("read-{side}"), &named(side), Json).key_by(|it| it.key.clone());
+fn motley(arguments: Arguments) -> Job {
+    let job = arguments.job("motley");
+    let source = |side: &str| {
+        job.source::<Item>(&format!("read-{side}"), &arguments.named(side), Json).key_by(|it| it.key.clone())
+    };
     source("left")
         .union(source("right"))
         .process("chain", |item, (n, last): &mut (u64, Option<Item>), cx| {
@@ -111,7 +102,7 @@ fn motley(Arguments { prefix, level }: Arguments) -> Job {
             cx.list(EARLIER).push(&echo.item);
             Some(Row { m: tally.values().sum(), echo, tally: tally.clone(), earlier })
         })
-        .sink(&named("rows"), Json);
+        .sink(&arguments.named("rows"), Json);
     job
 }
 

@@ -102,3 +102,17 @@ fn time_queued() -> Duration {
 fn thread_cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The period is so long that whatever the thread did in it rounds to nothing.
+    #[test]
+    fn a_period_that_is_wholly_lost_does_not_read_as_a_wait_for_the_disk() {
+        let mut meter = Meter::start();
+        meter.since -= Duration::from_secs(1 << 30);
+        let effort = meter.take(Vec::new(), Waits { sampled_sleep: Duration::ZERO, for_rows: Duration::ZERO }, false);
+        assert_eq!(effort.lost_percent, 99);
+    }
+}

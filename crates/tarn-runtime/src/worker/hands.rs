@@ -140,11 +140,9 @@ impl Hands {
 
     /// Whether the disks are keeping up with this task.
     fn may_step(&mut self, role: Role) -> bool {
-        let may_step = self.at_work(role).is_some_and(|(_, state)| !state.is_congested());
-        if may_step && !self.archive.is_behind() {
-            self.holding(role).held_reviews = 0;
-        }
-        may_step
+        let is_log_behind = self.archive.is_behind();
+        let holding = self.holding(role);
+        holding.running.is_some() && holding.offer_step(is_log_behind)
     }
 
     /// Does a slice of a new primary's start.

@@ -158,11 +158,23 @@ impl Holding {
 
     /// Gives its `held_reviews`, this one included. A standby's wait counts only if it holds its primary back.
     pub fn review_wait(&mut self, disk: &DiskSpace, is_log_behind: bool) -> u32 {
+        self.review_wait_as(self.running.is_some(), disk, is_log_behind)
+    }
+
+    fn review_wait_as(&mut self, is_running: bool, disk: &DiskSpace, is_log_behind: bool) -> u32 {
         let is_congested = self.state.as_ref().is_some_and(State::is_congested);
-        let is_held =
-            if self.running.is_some() { is_congested || is_log_behind } else { is_congested && self.is_behind(disk) };
+        let is_held = if is_running { is_congested || is_log_behind } else { is_congested && self.is_behind(disk) };
         self.held_reviews = if is_held { self.held_reviews + 1 } else { 0 };
         self.held_reviews
+    }
+
+    /// Whether its state lets a primary step. If the sent log does too, its wait for the disk is over.
+    pub fn offer_step(&mut self, is_log_behind: bool) -> bool {
+        let may_step = self.state.as_ref().is_some_and(|state| !state.is_congested());
+        if may_step && !is_log_behind {
+            self.held_reviews = 0;
+        }
+        may_step
     }
 
     /// Whether there are changes that could be applied now.
@@ -276,6 +288,7 @@ impl Holding {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::path::Path;
     use std::time::Duration;
     use tarn_state::Pool;
 
@@ -304,5 +317,62 @@ mod tests {
             sent_bytes += cut_bytes;
         }
         assert_eq!(sent_bytes / (ROWS * ROW_BYTES), 1);
+    }
+
+    /// One whose state is congested, or not, as the function says. Its rows fit unless the pool leaves room for others.
+    fn with_congestion(dir: &Path) -> (Holding, impl Fn(bool) + use<>) {
+        let pool = Pool::new(16 << 20).unwrap();
+        let (mut state, mut rows) = (State::create(&pool, dir.join("task")), Vec::new());
+        for key in 0..9000_usize {
+            state.resolve(&[&key.to_le_bytes()], &mut rows).unwrap();
+            state.set(rows[key], 0, &[1; 1000]);
+        }
+        state.end_step();
+        state.maintain().unwrap();
+        let holding = Holding { state: Some(state), ..Holding::with(Unapplied::new(dir.into(), 1 << 30)) };
+        (holding, move |is_congested| pool.leave_room_for(if is_congested { usize::MAX } else { 0 }))
+    }
+
+    #[test]
+    fn a_primary_waits_for_the_disk_from_when_its_state_or_the_sent_log_stops_it_until_it_could_step() {
+        let dir = tempfile::tempdir().unwrap();
+        let (disk, (mut holding, set_congested)) = (DiskSpace::new(dir.path()).unwrap(), with_congestion(dir.path()));
+        let review = |holding: &mut Holding, is_log_behind| holding.review_wait_as(true, &disk, is_log_behind);
+        assert_eq!([false, true, true, false, true].map(|is_behind| review(&mut holding, is_behind)), [0, 1, 2, 0, 1]);
+        assert_eq!((holding.offer_step(true), review(&mut holding, true)), (true, 2));
+        set_congested(true);
+        assert_eq!((holding.offer_step(false), review(&mut holding, false)), (false, 3));
+
+        // A disk that is only slow lets it step between two reviews, each of which finds it congested.
+        set_congested(false);
+        assert!(holding.offer_step(false));
+        set_congested(true);
+        assert_eq!(review(&mut holding, false), 1);
+    }
+
+    #[test]
+    fn a_standby_waits_for_the_disk_only_while_it_holds_its_primary_back_and_applies_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        let (disk, (mut holding, set_congested)) = (DiskSpace::new(dir.path()).unwrap(), with_congestion(dir.path()));
+        // The sent log is behind throughout, which is nothing to a standby.
+        let review = |holding: &mut Holding| holding.review_wait(&disk, true);
+        let chunk = with_congestion(&dir.path().join("primary")).0.state.unwrap().cut(true).remove(0);
+        let add_cut = |holding: &mut Holding| {
+            holding.unapplied.push(chunk.clone()).unwrap();
+            holding.unapplied.complete(chunk.len() as u64);
+        };
+        set_congested(true);
+        while holding.unapplied.overdue_bytes() <= OVERDUE_BYTES_MAX {
+            assert_eq!(review(&mut holding), 0);
+            add_cut(&mut holding);
+        }
+        add_cut(&mut holding);
+        assert_eq!([review(&mut holding), review(&mut holding)], [1, 2]);
+        holding.apply_one();
+        assert_eq!(review(&mut holding), 1);
+
+        // It is as far behind, but not for want of the disk.
+        set_congested(false);
+        assert_eq!(review(&mut holding), 0);
     }
 }

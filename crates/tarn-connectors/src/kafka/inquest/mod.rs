@@ -3,6 +3,9 @@
 //! If it is torn, its sink was never told that it had committed, and so still has its frames. The next transaction gives the
 //! partitions that aborted it what they lack, and passes over the others.
 
+#[cfg(test)]
+mod tests;
+
 use super::client::{Client, Partition, Producer, Search};
 use super::intent::Progress;
 use super::receipts::{Receipt, has_markers};
