@@ -148,5 +148,5 @@ A limit on time then binds in full on a quiet machine, and hardly at all on one 
 - The two tests of protocol-5 and the four of protocol-9, with their commit undone.
 - The two unit tests of kafka-6, with a batch that cannot be unpacked made fatal again.
 - The tests of audit-8, audit-30 and audit-35, with the rule of each switched off, and that of audit-36, with a job built before its fix.
-- The unit tests of wide-34 and audit-61, and audit-62's test in its present form, with each rule that their pages name switched off.
+- The unit tests of wide-34 and audit-61, and audit-62's test in its present form, with the parts of each fix switched off in turn.
 - The test of known-58, with its rule switched off, and ten of the twelve cases in `test_kept.py`, with the first form of `_kept.py`.

@@ -1,4 +1,4 @@
-//! An inquest against two made-up brokers, since a real one does not stay deposed and unaware for long enough.
+//! An inquest against two made-up brokers, of which a deposed leader always answers first.
 
 use super::*;
 use crate::Position;
