@@ -73,6 +73,7 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `scripts/servers`, every broker | The log cleaner's buffer is 16 MiB, not 128. A broker with a heap of 256 MiB, as many tests have, was seen to die as it started, for want of room for that | As strict. The buffer holds about 600,000 keys, and the largest compacted topic that the review found, the fraud example's, has a few thousand. A full buffer only makes the cleaner take more passes. Five tests of the connector that wait for compaction passed |
 | `faults.rs`, a partition without a leader; `Outsider::await_in_sync` | Their minute begins once the restarted broker is up, and not as it is launched ([kafka-33](bugs/kafka-33-flaky-restart.md)) | The first is as strict about the sink: it tries through the whole outage, any fatal error fails the test, and the same messages must come out. Only the broker's start is no longer counted against it. The second was **weaker:** its wait also started a broker that had died by itself, which used to fail the test. It now fails if a broker had to be started. The three tests passed once each |
 | `during-rebuild` | Its first victim loses its disk, after a wait for two checkpoints, so that the copy still takes seconds ([state-29](bugs/state-29-rebuild-case-counts-on-a-whole-copy.md)) | By reading: the old case was wrong to count on a whole copy for a worker that kept its disk, which P23 forbids. It is as strict: the rate, the wait for a copy under way, the second kill and the verdict on the rollback are unchanged, and a lost disk is the harsher fault. **Lost:** a second death while the first victim is catching up from its own disk, which only random faults now meet. The case also starts from a calmer job, and its new wait has no limit of its own if the epoch never stops changing |
+| `task/tests.rs`, two tests of a mirror | A mirror now looks at the clock after each entry ([tables-19](bugs/tables-19-slow-entries-after-quick-work.md)). So time for three looks decodes 3 entries, not 15. The random test has the same draws, and gives 2ⁿ − 1 looks where it gave n, so that it still stops far into a change | |
 
 The other lines that have left the tests were moved into shared functions, or into a loop that adds a case.
 

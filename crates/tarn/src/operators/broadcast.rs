@@ -61,7 +61,16 @@ pub(crate) trait AnyReplica: Any {
     fn note_changed(&mut self, row_key: &[u8]);
 
     /// Catches up with `state`, which is at the cut that gave `memo`, by so many `entries` at most. Returns whether none was needed.
-    fn follow_slice(&mut self, slot: u8, memo: &[u8], state: &State, entries: usize) -> Result<bool>;
+    ///
+    /// It decodes all but the first only while it `has_time`, since one entry may take far longer than those before it.
+    fn follow_slice(
+        &mut self,
+        slot: u8,
+        memo: &[u8],
+        state: &State,
+        entries: usize,
+        has_time: &dyn Fn() -> bool,
+    ) -> Result<bool>;
 
     fn rows(&self) -> usize;
 
@@ -156,7 +165,14 @@ impl<B: Data + Ord, V: Data> AnyReplica for Replica<B, V> {
         self.changed.extend(number.filter(|number| *number < self.keys.len()));
     }
 
-    fn follow_slice(&mut self, slot: u8, memo: &[u8], state: &State, entries: usize) -> Result<bool> {
+    fn follow_slice(
+        &mut self,
+        slot: u8,
+        memo: &[u8],
+        state: &State,
+        entries: usize,
+        has_time: &dyn Fn() -> bool,
+    ) -> Result<bool> {
         if std::mem::replace(&mut self.slot, slot) != slot && !self.keys.is_empty() {
             return Err(Fault::new("its entries have moved to another slot"));
         }
@@ -177,6 +193,9 @@ impl<B: Data + Ord, V: Data> AnyReplica for Replica<B, V> {
             let numbers = self.holes.iter().copied().chain(held..count).take(entries);
             for (number, row) in Vec::from_iter(numbers.map(|number| (number, state.peek(&row_key(slot, number))))) {
                 self.fill(number, decode(row.value(ENGINE_SLOT)?.ok_or_else(missing)?)?)?;
+                if !has_time() {
+                    break;
+                }
             }
         } else {
             return Ok(true);

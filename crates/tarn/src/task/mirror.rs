@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use tarn_runtime::program::{Failure, Mirror};
 use tarn_state::{State, changed_keys};
 
-/// The most that a standby decodes between two looks at the clock. Its worker has records to get back to.
+/// The most entries that a standby reads ahead, or takes out between two looks at the clock.
 const SLICE_ENTRIES_MAX: usize = 256;
 
 /// By the stage's name.
@@ -40,9 +40,9 @@ impl Mirror for Replicas {
                     if memo.is_empty() { Memo::default() } else { postcard::from_bytes(memo)? };
                 // It has no slot only before its first cut, and then has no entries either.
                 let (slot, part) = (slots.find(stage).unwrap_or_default(), parts.get(stage).map_or(&[][..], |it| it));
-                // A job's own type may take any time to decode, so slices start small.
+                // What has been read ahead is wasted when time runs out, so slices start small.
                 let mut entries = 1;
-                while !replica.follow_slice(slot, part, state, entries)? {
+                while !replica.follow_slice(slot, part, state, entries, has_time)? {
                     if !has_time() {
                         return Ok(false);
                     }

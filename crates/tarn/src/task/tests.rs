@@ -289,9 +289,9 @@ impl Pair {
         }
     }
 
-    /// Has time for one slice, and for so many more.
-    fn follow(&mut self, more_slices: usize) -> bool {
-        let left = Cell::new(more_slices);
+    /// Finds that it has time at so many looks at the clock.
+    fn follow(&mut self, looks: usize) -> bool {
+        let left = Cell::new(looks);
         let has_time = || left.replace(left.get().saturating_sub(1)) > 0;
         self.standby.0.follow(&self.memo, &self.standby.1, &has_time).unwrap()
     }
@@ -328,10 +328,25 @@ fn a_takeover_decodes_only_the_broadcast_entries_that_the_standby_has_not() {
 fn a_standby_decodes_no_more_entries_without_a_look_at_the_clock_than_it_has_had_time_for() {
     let mut pair = Pair::new();
     pair.change((0..5000).map(|key| (key, Some(0))).collect());
-    for (more_slices, count) in [(0, 1), (3, 15), (0, 1)] {
+    for (looks, count) in [(0, 1), (3, 3), (0, 1)] {
         let before = DECODED.get();
-        assert!(!pair.follow(more_slices));
+        assert!(!pair.follow(looks));
         assert_eq!(DECODED.get() - before, count);
+    }
+}
+
+/// Only decoding takes time here, so that the slices have grown by then, over the entries that were taken out.
+#[test]
+fn a_standby_stops_decoding_as_soon_as_its_time_is_up_however_quick_the_work_before() {
+    let mut pair = Pair::new();
+    for (number, time) in [(0, 1), (1, 1), (2, 300)] {
+        pair.change((0..1000).map(|key| (key, Some(number))).collect());
+        let (output, before) = (pair.step(1, b"1"), DECODED.get());
+        let has_time = || DECODED.get() < before + time;
+        assert!(!pair.standby.0.follow(&pair.memo, &pair.standby.1, &has_time).unwrap());
+        assert_eq!(DECODED.get() - before, time);
+        assert_eq!(pair.trade(), 1000 - time);
+        assert_eq!(pair.step(1, b"1"), output);
     }
 }
 
@@ -369,7 +384,7 @@ fn broadcast_state_is_the_same_after_a_takeover_however_far_the_standby_had_deco
         let changes = Changes::from_iter((0..count).map(change));
         pair.change(changes.clone());
         steady.change(changes);
-        (0..random.u8(..4)).for_each(|_| _ = pair.follow(random.usize(..12)));
+        (0..random.u8(..4)).for_each(|_| _ = pair.follow((1 << random.usize(..12)) - 1));
         match random.u8(..12) {
             0 => pair.standby.0 = pair.bench.mirror(Pair::VERTEX).unwrap(),
             1..5 => _ = pair.trade(),
