@@ -33,3 +33,5 @@ What the repeats do to a real etcd with a slow disk was not measured.
 **Checked again,** for the lost "yes", by reading every caller. Two processes can make the same change, and both be told that they made it, but none takes a "yes" to mean that it alone did.
 A coordinator turns it into the record, just as a read would give it, and leads only if that names it; its timers start from any answer of the store. The check of former sinks, a source's
 starting offsets and the recovery of a record need only that those bytes are stored, and at worst log a line twice. Claims are not kept in etcd, and notices are not swapped.
+
+**Checked a third time,** by reading, with audit-62's fix: a "no" confirms a swap only at the very next version, and a renewal cannot pass for a bid, nor a bid for a renewal.

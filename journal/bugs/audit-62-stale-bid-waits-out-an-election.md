@@ -19,3 +19,5 @@ as it did after the timeout, and the spare reads the record and bids again.
 
 **Run again,** with seeds 36900 and 36901, at a load of 220 to 400 on 32 cores. In all 8 faults the spare led after 1.1 to 1.6 s, and no record was lost or wrong.
 Output still waited 1.6 to 3.8 s. Where the rest of that time went was not traced; it also waited 1.1 to 2.7 s as each fault ended.
+
+**Checked.** By an independent reading of the gateway and its callers: a plain "no" is given only if no other try is open or in doubt, and after an error a coordinator reads the record.

@@ -14,3 +14,5 @@ Before kafka-36's fix the sink gave up after 30 s, which at least emptied the qu
 **Left.** Output still waits at a broker that needs over three seconds for four fetches from each worker, and the status says so.
 
 **Checked.** An independent review, by reading, found no deadlock and no starvation. Only an answer that comes late doubles the turns. If fetches time out instead, the sink is opened again after 30 s, as before.
+
+**Checked again,** by reading: a fetch's three seconds begin before it is sent, and the lease is looked at after every wait. A batch whose timestamp grows too old for its topic meanwhile only has its sink opened again.

@@ -10,3 +10,5 @@ it stopped answering its peer, and it was evicted three times in 25 s. The job s
 **Test.** `a_standby_decodes_no_more_entries_without_a_look_at_the_clock_than_it_has_had_time_for`, which counts 256 without the fix. No test covers the 50 ms.
 
 **Cost.** None was seen. A primary that has no mirror, as after a rollback, still loads 1,024 entries at a time, as it always has.
+
+**Checked.** An independent review found, and showed by running, that quick work could still let 256 slow entries be decoded at once. That is [tables-19](tables-19-slow-entries-after-quick-work.md).

@@ -10,3 +10,5 @@ workers busy, a job was unprotected for 51 s after a kill. A second failure in t
 **Test.** `a_standby_whose_mirror_cannot_keep_up_joins_all_the_same`, which fails without the fix.
 
 **Cost.** A takeover by such a standby, or a handover to it, waits for what its mirror has yet to decode.
+
+**Checked.** By an independent reading: a primary takes a mirror only once it has followed every applied change and has as many rows as the cut says, so joining early cannot give a wrong answer.

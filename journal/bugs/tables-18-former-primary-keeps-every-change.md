@@ -10,3 +10,5 @@ the entry in the last row. As a standby it never read the map, so each change ma
 **Test.** `a_former_primary_frees_the_broadcast_values_that_are_replaced`. Without the fix, it finds one more value alive after each change.
 
 **Cost.** None.
+
+**Checked.** By an independent reading: the former primary's stages are dropped before its mirror reads the map, so no older version is left to keep changes alive.

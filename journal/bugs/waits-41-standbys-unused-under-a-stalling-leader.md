@@ -10,3 +10,5 @@ in every three seconds. After 93 s the worker still had its task, though a last 
 **Test.** `a_worker_that_has_standbys_is_replaced_too_however_often_the_leader_stalls`, in the simulator's `last_resort.rs`. It fails without the fix.
 
 **Cost.** None.
+
+**Checked.** By an independent reading: a tally costs a rollback only if the standbys cannot take over, and counts only while another worker hears that store or broker.

@@ -10,3 +10,5 @@
 
 **Cost.** Behind a proxy, such a command gives up 15 s after its server has gone for good, and not at once.
 A proxy that holds back an answer's headers until its body comes makes the command ask for `/end` anew every 15 s. It was not tried behind one.
+
+**Checked.** By an independent reading: Tarn gives no 502 or 504, neither is passed over before a first answer, and success is reported only on the server's own word.

@@ -36,3 +36,5 @@ No message changed its shape, but two values gained a meaning. An older leader t
 
 **Checked.** An independent review, by reading, followed every reader of an account's disk, and found that leaving it out erases nothing. It found that the time for which a shared disk had held a worker counted as starvation
 once that disk was back, so one slow account could evict it. The two are now timed apart (`nor_for_being_slow_for_a_moment_once_that_disk_is_back`, which failed before). And lost time alone can no longer read as 100%.
+
+**Checked again,** by reading, for that last mend: timing the two apart can only put an eviction off.

@@ -11,3 +11,5 @@
 **Cost.** More tasks lack a standby at the same time, as when the host dies.
 
 **Checked.** An independent review, by reading, found that a last copy is still kept, and that only one host may have failed.
+
+**Checked again,** by reading: the rule lapses once any other host loses a member, and never leads to a rollback.

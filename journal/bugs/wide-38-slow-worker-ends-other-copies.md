@@ -13,3 +13,5 @@ Before the fix of wide-33 it did the same, but caught up before each eviction.
 **Cost.** If such a worker has in fact recovered, the job waits for the whole copies that are under way, where its changed rows would have been quicker. Its first return still ends the copies of its first two seconds away.
 
 **Checked.** An independent review, by reading, found no task that stays without a standby: such a worker can still be given an empty seat.
+
+**Checked again,** by reading: the rule only withholds a preference for a seat, and ends with the next other eviction or with the host's record.
