@@ -75,7 +75,7 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `during-rebuild` | Its first victim loses its disk, after a wait for two checkpoints, so that the copy still takes seconds ([state-29](bugs/state-29-rebuild-case-counts-on-a-whole-copy.md)) | By reading: the old case was wrong to count on a whole copy for a worker that kept its disk, which P23 forbids. It is as strict: the rate, the wait for a copy under way, the second kill and the verdict on the rollback are unchanged, and a lost disk is the harsher fault. **Lost:** a second death while the first victim is catching up from its own disk, which only random faults now meet. The case also starts from a calmer job, and its new wait has no limit of its own if the epoch never stops changing |
 | audit-62's test, again | Three tries of three must give that very refusal. A wrong answer fails it at once, unless the test's thread overslept by 0.8 s in that try, of the 1.6 s that a sound client has to spare. The follower now refuses by itself, on that thread, so no other process can make a try late. A real etcd's refusal is still met by the two tests beside it | By reading: as strict as the first form, but for a try in which its own thread stood still. A call that waits for the lost try leaves that thread idle, and so is not excused |
 | `bench/audit/campaign/launcher.py` | A round under the launcher can run Motley, in Rust or Python, and counts its processes among the job's | By reading: as strict, since it only adds. Loom and Tide get the clients that they had, and an unknown job is now an error. Without the two new names, a power cut or a pause would have missed Motley's processes. The search sees only the campaign's own namespace. As before, it misses the workers of `--aimed edited`, which run a copy of the script, so `pause_any` strikes only the launcher there |
-| `task/tests.rs`, two tests of a mirror | A mirror now looks at the clock after each entry ([tables-19](bugs/tables-19-slow-entries-after-quick-work.md)). So time for three looks decodes 3 entries, not 15. The random test has the same draws, and gives 2ⁿ − 1 looks where it gave n, so that it still stops far into a change | |
+| `task/tests.rs`, two tests of a mirror | A mirror now looks at the clock after each entry ([tables-19](bugs/tables-19-slow-entries-after-quick-work.md)). So time for three looks decodes 3 entries, not 15. The random test has the same draws, and gives 2ⁿ − 1 looks where it gave n, so that it still stops far into a change | By reading: the first is stricter, since it allows fewer entries for each look. The second keeps every assertion, and stops at about the same depths |
 
 The other lines that have left the tests were moved into shared functions, or into a loop that adds a case.
 

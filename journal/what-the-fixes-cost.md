@@ -50,6 +50,7 @@ Times are for the default `silence`. What was measured was measured on a crowded
 | [kafka-32](bugs/kafka-32-late-batch-in-a-new-topic.md) | From Kafka 4.1 on, a job whose output has been created again fails at its next write there, and not only once it has heard of that |
 | [tables-8](bugs/tables-8-large-broadcast-state.md) | A standby keeps broadcast state decoded, at about 200 MB for a million small entries, and so runs the `Deserialize` and `Ord` of its types. It is ready only once it has decoded it, or tried to for 20 s |
 | [tables-17](bugs/tables-17-standby-waits-for-its-mirror.md) | A standby may join before it has decoded its broadcast state. A takeover by it, or a handover to it, then waits for the rest |
+| [tables-19](bugs/tables-19-slow-entries-after-quick-work.md) | A standby looks at the clock for each broadcast entry that it decodes |
 | [known-40](bugs/known-40-spilled-for-good.md) | A spilled state whose rows seem to fit again reads them back at up to 32 MiB a second, and fills free memory with rows that may be cold |
 | [wide-33](bugs/wide-33-slow-worker-let-in-again.md) | The standbys that a slow worker had begun before its second eviction are copied again elsewhere |
 | [protocol-6](bugs/protocol-6-failure-in-a-backlog.md) | In a backlog, a worker whose event loop runs is evicted after 1.2 s without a broker, even if it is short of time |

@@ -11,3 +11,5 @@ is that alone loses most of its time. Three primaries were also killed while the
 **Test.** `a_standby_stops_decoding_as_soon_as_its_time_is_up_however_quick_the_work_before`, which counts 256 in place of 1 without the fix.
 
 **Cost.** A look at the clock for each entry, and up to 255 rows that are read again in the next turn. Not measured.
+
+**Checked.** By reading: a slice that stops early has filled a prefix of its entries, just as a smaller slice would, and the first entry is always decoded, so a turn cannot go by without progress.
