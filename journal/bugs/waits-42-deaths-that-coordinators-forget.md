@@ -1,13 +1,33 @@
-# waits-42: the deaths that should fail a job are counted only in the coordinators' memory
+# waits-42: the deaths that should fail a job were counted only in the coordinators' memory
 
-**Open.** It is what is left of [waits-25](waits-25-last-resort-counts-afresh.md), and misses P36 and the guarantees' "Stages that misbehave". Nothing is lost, and no output is wrong.
+**Open in part.** It was what was left of [waits-25](waits-25-last-resort-counts-afresh.md), and missed P36 and the guarantees' "Stages that misbehave". Nothing is lost, and no output is wrong.
 
-**Showed.** With real processes. A stage aborts its worker, both coordinators are killed and come back, and the stage aborts another. The job goes on, where the second death in ten minutes should fail it.
-By reading, it also takes one more death if the leader changes just after the second. And the count of 15 rollbacks that get a job nowhere starts again with each new leader.
-So such a job fails later than is promised, and never if its coordinators keep dying too.
+**Showed.** With real processes. A stage aborts its worker, both coordinators are killed and come back, and the stage aborts another. The job went on, where the second death in ten minutes should fail it.
+And the count of 15 rollbacks that get a job nowhere started again with each new leader. So such a job failed later than is promised, and never if its coordinators kept dying too.
 
-**Cause.** `Culprits` and `Relapses` are stored nowhere. A spare hears a worker's last words, but only a leader has the frontier, which shows whether the job has run.
+**Cause.** `Culprits` and `Relapses` were stored nowhere.
 
-**A fix** has not been tried. The record could keep both counts, which changes what is stored. A spare that guessed from the record whether the job has run could fail a sound one.
+**Fix.** The leader keeps both counts, and any ban, in a subrecord of the control store, `deaths/INSTANCE`. A new leader reads that once. The record and the messages are as they were, and an earlier build never looks there,
+so `wire::VERSION` stays. Nothing waits for the subrecord, and one that cannot be decoded counts as empty.
 
-**Test.** `a_stage_fails_the_job_though_every_coordinator_restarts_between_its_two_deaths`, in `limits.rs`, which is expected to fail. The count of rollbacks has none of its own.
+A stale count could fail a sound job, so a stored one is used only if all of these hold.
+
+| it must be | or else |
+| --- | --- |
+| Of the same binary, arguments and generation | The code may have been fixed |
+| By the same choice of the job's time, and under ten minutes old by that | Two clocks would be compared |
+| From no earlier than the rollback since which the reader has seen that the job has not ended. So the leader stores strikes again after each rollback, and a spare that has missed one forgets its own | The job may have failed or stopped, and been put right |
+| For rollbacks and a ban, from the last leader's last term | The job may have run under a leader that stored nothing |
+
+A strike names its worker, so one that was both heard and read counts once. The stored count of rollbacks is cleared once the job has run for a quarter of a second, and any shorter run counts as that long.
+Clearing the subrecord when a job ends would not do in place of the third rule, since the leader can die first.
+
+**Test.** `a_stage_fails_the_job_though_every_coordinator_restarts_between_its_deaths` in `limits.rs`. In `culprits/tests.rs`, `the_fifteenth_rollback_fails_the_job_though_each_is_under_a_new_coordinator`
+uses a real control store, and others check each rule.
+
+**Cost.** One more key, one read by each new leader, a write for each strike, and up to three for each rollback with restarted workers. One stale count is still possible, by reading. A job has had 14 such
+rollbacks in a row, and then runs, but its leader dies or loses the control store before it has stored that. If workers die within ten minutes, before the next leader has seen the job run, that counts as the fifteenth.
+
+**What is left.** A worker says why it ends only to the coordinators of that moment, so a death that none hears of is not counted.
+`a_stage_fails_the_job_though_no_coordinator_hears_of_one_of_its_two_deaths` shows that, and is expected to fail. By reading, a count is also lost if its leader dies before it has stored it and no spare knows it,
+or once all processes have been restarted together. A note in the worker's folder would mend the first only where the folder outlives the worker, and would need a new message and a clock to judge its age. That was not tried.

@@ -340,13 +340,85 @@ fn a_stage_fails_the_job_though_each_death_that_it_causes_is_under_another_leade
     fails_though_coordinators_die(8, |coordinator| coordinator["leader"] == true);
 }
 
+#[test]
+fn a_stage_fails_the_job_though_every_coordinator_restarts_between_its_deaths() {
+    fails_though_coordinators_die(8, |_| true);
+}
+
+/// A job whose stage obeys each order in one worker only, so that a standby gets past it.
+struct Fused {
+    launcher: Launcher,
+    dir: TempDir,
+}
+
+impl Fused {
+    fn start() -> Fused {
+        let dir = TempDir::new().unwrap();
+        Fused { launcher: start(&dir, "--workers 3 --silence 2s", ""), dir }
+    }
+
+    fn send(&self, orders: &str, number: u64) {
+        eventually("it is protected", || (self.launcher.status()["protected"] == true).then_some(()));
+        // A rollback replays earlier orders.
+        let fuse = self.dir.path().join(format!("fuse-{number}"));
+        fs::write(&fuse, "").unwrap();
+        send(&self.launcher, &format!("once for {}: {orders}", fuse.display()), number..number + 1);
+    }
+
+    /// Waits until the job has failed, or is past the record with this number.
+    fn fails_at(&self, number: u64) -> bool {
+        eventually("it is past that record, or has failed", || {
+            let is_past = read(&self.launcher, "out").len() as u64 > number;
+            let has_failed = self.launcher.status()["state"] == "failed";
+            (is_past || has_failed).then_some(has_failed)
+        })
+    }
+
+    fn fails_for(&self, order: &str, number: u64) -> bool {
+        self.send(order, number);
+        self.fails_at(number)
+    }
+}
+
+#[test]
+fn a_crash_that_a_stage_slept_through_does_not_make_its_own_first_crash_the_second() {
+    let job = Fused::start();
+    assert!(!job.fails_for("sleep beside a stray", 0));
+    assert!(!job.fails_for("stray", 1), "{}", job.launcher.status()["error"]);
+}
+
 /// Bugs that are still open, and that the README lists.
 mod known_issues {
-    /// waits-42. Only the coordinators' memory has the first death. The record could, but that changes what is stored.
+    use super::*;
+
+    /// known-7. Nothing tells a stage that waits for a thread from one that only sleeps.
     #[test]
     #[should_panic(expected = "and the job goes on")]
-    fn a_stage_fails_the_job_though_every_coordinator_restarts_between_its_two_deaths() {
-        super::fails_though_coordinators_die(2, |_| true);
+    fn a_stage_fails_the_job_if_it_ends_one_worker_itself_and_another_on_a_thread_that_it_waits_for() {
+        let job = Fused::start();
+        assert!(!job.fails_for("stray", 0));
+        assert!(job.fails_for("stray in a pool", 1), "the stage has cost two workers, and the job goes on");
+    }
+
+    /// waits-42. A worker says why it ends only to the coordinators of that moment.
+    #[test]
+    #[should_panic(expected = "and the job goes on")]
+    fn a_stage_fails_the_job_though_no_coordinator_hears_of_one_of_its_two_deaths() {
+        let job = Fused::start();
+        let (knock, release) = (job.dir.path().join("knock"), job.dir.path().join("release"));
+        let coordinators = eventually("both coordinators are up", || {
+            let all = job.launcher.status_from_leader()["coordinators"].take();
+            Some([all[0]["pid"].as_u64()? as u32, all[1]["pid"].as_u64()? as u32])
+        });
+        job.send(&format!("knock and dawdle until {}; abort", release.display()), 0);
+        eventually("the stage is under way", || knock.exists().then_some(()));
+        // The launcher would replace coordinators that had been killed before the worker ended.
+        coordinators.iter().for_each(|pid| signal(*pid, Signal::STOP));
+        fs::write(release, "").unwrap();
+        wait_for_text(&job.dir.path().join("said"), "SIGABRT");
+        coordinators.iter().for_each(|pid| signal(*pid, Signal::KILL));
+        assert!(!job.fails_at(0));
+        assert!(job.fails_for("abort", 1), "the stage has cost two workers, and the job goes on");
     }
 }
 

@@ -4,30 +4,65 @@
 //! go the same way. The workers are then told to refuse the stage, so that one of them fails the job as it would for a
 //! panic. Were the leader to fail it alone, the death of the last stuck worker would look like an operator's restart.
 //!
-//! A worker's last words go to the spares too, so that the next leader knows of the first offence.
+//! The leader [stores](super::stored_deaths) what it has counted, for the next one. A worker's last words go to the spares
+//! too, since the leader may be gone.
 
-use super::relapses::Relapses;
+use super::relapses::{Relapses, Streak};
+use super::stored_deaths::{Deaths, Keeper, Run};
+use crate::clock::Clock;
 use crate::net::{Ban, Offence};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
-use tarn_protocol::coordinator::Coordinator;
-use tarn_protocol::{Member, WorkerId};
+use tarn_connectors::ControlStore;
+use tarn_protocol::{Assignment, Epoch, Member, Record, Tick, WorkerId};
 
 /// How long a first offence is held against a stage.
 const MEMORY: Duration = Duration::from_secs(600);
 /// Each is needed only for the moment in which its worker may go on to name a stage.
 const CRASHES_KEPT: usize = 4096;
 
+/// All that is known of a death's cause. Two deaths add up only if this is the same.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Suspect {
+    stage: String,
+    /// If the stage was only asleep: the name of the thread that crashed, up to any digit, since a pool numbers its threads.
+    thread: Option<String>,
+}
+
+/// One death.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Strike {
+    worker: WorkerId,
+    warning: String,
+    /// What the job fails with, if this is the second.
+    reason: String,
+}
+
 #[derive(Default)]
 pub(super) struct Culprits {
-    /// By stage: when it last offended, and the warning about that.
-    suspects: BTreeMap<String, (Instant, String)>,
-    /// The same for the last thread to end a worker.
+    /// The last strike of each, and when that was.
+    suspects: BTreeMap<Suspect, (Instant, Strike)>,
+    /// When a thread last ended a worker, and the warning about that.
     thread: Option<(Instant, String)>,
     /// The names of the threads that have ended workers.
     crashed: BTreeMap<WorkerId, String>,
-    relapses: Relapses,
     ban: Option<Ban>,
+    /// The rollback since which the job is known not to have ended. What ran before an end may have been put right.
+    unbroken_since: Epoch,
+    term: Term,
+}
+
+/// What holds only for as long as the leader stays the same.
+#[derive(Default)]
+struct Term {
+    relapses: Relapses,
+    keeper: Option<Keeper>,
+    /// Nothing is stored until what was there has been taken in.
+    has_recalled: bool,
+    has_new_strike: bool,
+    /// The last rollback and streak to be stored.
+    stored: (Epoch, Streak),
 }
 
 impl Culprits {
@@ -41,22 +76,34 @@ impl Culprits {
         self.thread.take_if(|_| thread.is_some());
         let warning = format!("{worker} was lost because {cause}; if that recurs, the job fails");
         tracing::warn!("{warning}");
-        let earlier = self.suspects.insert(stage.clone(), (Instant::now(), warning));
-        if earlier.is_some_and(|(at, _)| at.elapsed() < MEMORY) {
-            let remedy = match offence {
-                Offence::Hung(_) => "Fix its loop, or if it is only slow, raise --silence",
-                Offence::Blocked(_) => "Have it await its answers, or call what blocks through spawn_blocking",
-                Offence::Aborted | Offence::Crashed => "Fix its code; those workers' logs have their last words",
-            };
-            let reason = match thread {
-                Some(_) => format!(
-                    "the job has lost two workers, the last because {cause}. The stage may have been waiting for that \
-                     thread, or may have nothing to do with it. Fix the code that the thread runs"
-                ),
-                None => format!("stage \"{stage}\" has cost the job two workers: it {offence}. {remedy}"),
-            };
-            self.ban.get_or_insert(Ban { stage: Some(stage), reason });
+        let remedy = match offence {
+            Offence::Hung(_) => "Fix its loop, or if it is only slow, raise --silence",
+            Offence::Blocked(_) => "Have it await its answers, or call what blocks through spawn_blocking",
+            Offence::Aborted | Offence::Crashed => "Fix its code; those workers' logs have their last words",
+        };
+        let reason = match thread {
+            Some(_) => format!(
+                "the job has lost two workers, the last because {cause}. The stage may have been waiting for that \
+                 thread, or may have nothing to do with it. Fix the code that the thread runs"
+            ),
+            None => format!("stage \"{stage}\" has cost the job two workers: it {offence}. {remedy}"),
+        };
+        let thread = thread.map(|name| name.chars().take_while(|it| !it.is_ascii_digit()).collect());
+        self.count(Suspect { stage, thread }, Instant::now(), Strike { worker: *id, warning, reason });
+    }
+
+    /// It may be one that has been counted already, or older than that.
+    fn count(&mut self, suspect: Suspect, at: Instant, strike: Strike) {
+        self.suspects.retain(|_, (at, _)| at.elapsed() < MEMORY);
+        let (stage, worker) = (Some(suspect.stage.clone()), strike.worker);
+        let latest = self.suspects.entry(suspect).or_insert_with(|| (at, strike.clone()));
+        if latest.1.worker != worker {
+            if latest.0 <= at {
+                *latest = (at, strike);
+            }
+            self.ban.get_or_insert(Ban { stage, reason: latest.1.reason.clone() });
         }
+        self.term.has_new_strike = true;
     }
 
     /// Nothing is banned, since the thread need not be the job's and its crash need not recur.
@@ -72,11 +119,82 @@ impl Culprits {
         self.crashed.insert(*id, thread);
     }
 
-    /// Bans every stage if workers keep dying though none has named one.
-    pub fn watch(&mut self, leader: &Coordinator) {
-        if let Some(reason) = self.relapses.watch(Instant::now(), &leader.record().assignment, leader.frontier()) {
+    /// Takes each record as it is read or written. A spare reads only some.
+    pub fn follow(&mut self, old: &Record, new: &Record) {
+        let (was, is, is_next) = (&old.assignment, &new.assignment, new.version == old.version + 1);
+        // Only a rollback or a reshaping starts a job that has ended.
+        let may_have_ended = old.version == 0
+            || old.progress.has_ended()
+            || was.generation() != is.generation()
+            || was.rollback != is.rollback && !is_next;
+        if may_have_ended {
+            self.suspects.clear();
+            (self.ban, self.unbroken_since, self.term) = (None, is.rollback, Term::default());
+        } else if was.leader != is.leader {
+            self.term = Term::default();
+        }
+    }
+
+    /// For the leader. Bans every stage if workers keep dying though none has named one.
+    pub fn watch(&mut self, now: Instant, assignment: &Assignment, frontier: Tick) {
+        if let Some(reason) = self.term.relapses.watch(now, assignment, frontier) {
             self.ban.get_or_insert(Ban { stage: None, reason });
         }
+    }
+
+    /// For the leader of a job that has not ended. Takes in what the last one counted, and stores whatever is new.
+    pub fn keep(&mut self, control: &dyn ControlStore, clock: &Clock, assignment: &Assignment) {
+        let keeper = self.term.keeper.get_or_insert_with(|| Keeper::start(control, assignment.instance));
+        let Some(time_chosen_at_us) = clock.chosen_at_us() else { return };
+        let run =
+            || Run { identity: assignment.identity.clone(), generation: assignment.generation(), time_chosen_at_us };
+        if let Some(found) = keeper.take_found() {
+            self.term.has_recalled = true;
+            if let Some(deaths) = found {
+                self.recall(deaths, &run(), clock.unix_us(), assignment);
+            }
+        }
+        if self.has_news(assignment) {
+            let deaths = self.deaths(run(), clock.unix_us(), assignment);
+            (self.term.has_new_strike, self.term.stored) = (false, (deaths.rollback, deaths.streak));
+            self.term.keeper.as_ref().expect("it has been started").store(deaths);
+        }
+    }
+
+    fn recall(&mut self, deaths: Deaths, run: &Run, now_us: u64, assignment: &Assignment) {
+        let age = Duration::from_micros(now_us.abs_diff(deaths.at_us));
+        if deaths.run != *run || deaths.rollback < self.unbroken_since || age >= MEMORY {
+            return;
+        }
+        // Under a leader in between, which stored nothing, the job may have run.
+        if assignment.former_leaders.iter().nth_back(1).is_none_or(|last_but_one| last_but_one.epoch < deaths.epoch) {
+            self.term.relapses.resume(deaths.streak, deaths.rollback != assignment.rollback);
+            self.ban = self.ban.take().or(deaths.ban);
+        }
+        for (suspect, age_then, strike) in deaths.strikes {
+            if let Some(at) = Instant::now().checked_sub(age + age_then).filter(|at| at.elapsed() < MEMORY) {
+                self.count(suspect, at, strike);
+            }
+        }
+    }
+
+    /// Strikes are stored again after each rollback, to show that it was no restart.
+    fn has_news(&self, assignment: &Assignment) -> bool {
+        let Term { has_recalled, has_new_strike, stored: (rollback, streak), relapses, .. } = &self.term;
+        let has_any = || *streak != Streak::default() || self.strikes().next().is_some();
+        *has_recalled
+            && (*has_new_strike || *streak != relapses.streak() || *rollback != assignment.rollback && has_any())
+    }
+
+    fn deaths(&self, run: Run, at_us: u64, assignment: &Assignment) -> Deaths {
+        let Assignment { epoch, rollback, .. } = *assignment;
+        let strikes = self.strikes().map(|(suspect, (at, strike))| (suspect.clone(), at.elapsed(), strike.clone()));
+        let (strikes, streak, ban) = (strikes.collect(), self.term.relapses.streak(), self.ban.clone());
+        Deaths { run, epoch, rollback, at_us, strikes, streak, ban }
+    }
+
+    fn strikes(&self) -> impl Iterator<Item = (&Suspect, &(Instant, Strike))> {
+        self.suspects.iter().filter(|(_, (at, _))| at.elapsed() < MEMORY)
     }
 
     /// For a spare. The leader may have missed an offence, and the job may have run for days by the time that the spare leads.
@@ -89,10 +207,10 @@ impl Culprits {
     }
 
     pub fn warnings(&self) -> impl Iterator<Item = String> {
-        self.suspects
-            .values()
-            .chain(&self.thread)
-            .filter(|(at, _)| at.elapsed() < MEMORY)
-            .map(|(_, warning)| warning.clone())
+        let of_thread = self.thread.iter().filter(|(at, _)| at.elapsed() < MEMORY).map(|(_, warning)| warning);
+        self.strikes().map(|(_, (_, strike))| &strike.warning).chain(of_thread).cloned()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -4,6 +4,7 @@
 //! that does run between its failures starts the count afresh, however many they are. Rollbacks for which no process
 //! ended do not count, since a network or a store that comes back mends those.
 
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use tarn_protocol::{Assignment, Tick, WorkerId};
@@ -17,6 +18,8 @@ const MOVE_TIME_MAX: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Relapses {
     count: u32,
+    /// The longest that the job has been seen to run between two rollbacks.
+    longest_run: Duration,
     /// As of the last rollback: how many there have been, and the workers.
     rollbacks: Option<u64>,
     members: BTreeSet<WorkerId>,
@@ -26,17 +29,44 @@ pub(super) struct Relapses {
     running: Duration,
 }
 
+/// What the next leader needs to go on counting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Streak {
+    count: u32,
+    /// Whether the job has run at all since the last rollback. If so, that was for half of [`RUNNING_TIME`] at most.
+    has_moved: bool,
+}
+
 impl Relapses {
+    /// It errs towards a job that has run, and changes only three times for each rollback.
+    pub fn streak(&self) -> Streak {
+        let is_over = self.count == 0 || self.running > RUNNING_TIME / 2;
+        if is_over { Streak::default() } else { Streak { count: self.count, has_moved: !self.running.is_zero() } }
+    }
+
+    /// Adds the last leader's streak to what this one has seen since it took the lead.
+    pub fn resume(&mut self, streak: Streak, has_rolled_back_since: bool) {
+        let running = if streak.has_moved { RUNNING_TIME / 2 } else { Duration::ZERO };
+        if running + self.longest_run < RUNNING_TIME {
+            self.count += streak.count;
+        }
+        if !has_rolled_back_since {
+            self.running += running;
+        }
+    }
+
     /// Gives the reason to fail the job, once there is one.
     pub fn watch(&mut self, now: Instant, assignment: &Assignment, frontier: Tick) -> Option<String> {
         if self.rollbacks != Some(assignment.rollbacks) {
             let members = BTreeSet::from_iter(assignment.members.iter().map(|member| member.id));
             let count = self.count + u32::from(self.rollbacks.is_some() && !members.is_subset(&self.members));
-            *self = Relapses { count, rollbacks: Some(assignment.rollbacks), members, frontier, ..Relapses::default() };
+            let (longest_run, rollbacks) = (self.longest_run, Some(assignment.rollbacks));
+            *self = Relapses { count, longest_run, rollbacks, members, frontier, ..Relapses::default() };
         }
         if std::mem::replace(&mut self.frontier, frontier) < frontier {
             self.running += self.moved_at.replace(now).map_or(Duration::ZERO, |at| (now - at).min(MOVE_TIME_MAX));
         }
+        self.longest_run = self.longest_run.max(self.running);
         if self.running >= RUNNING_TIME {
             self.count = 0;
         }
