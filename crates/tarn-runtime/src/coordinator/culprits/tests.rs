@@ -184,7 +184,7 @@ fn and_once_the_job_has_been_started_again_though_nobody_saw_it_end() {
 
 #[test]
 fn rollbacks_add_up_across_leaders_only_if_the_job_cannot_have_run() {
-    let fails = |millis_before, millis_after, is_read_late, has_other_between| {
+    let fails = |millis_before, millis_after, is_read_late: bool, has_other_between| {
         let mut first = Desk::first();
         first.roll_back(14);
         first.run_for(millis_before);
