@@ -23,7 +23,10 @@ A strike names its worker, so one that was both heard and read counts once. The 
 Clearing the subrecord when a job ends would not do in place of the third rule, since the leader can die first.
 
 **Test.** `a_stage_fails_the_job_though_every_coordinator_restarts_between_its_deaths` in `limits.rs`. In `culprits/tests.rs`, `the_fifteenth_rollback_fails_the_job_though_each_is_under_a_new_coordinator`
-uses a real control store, and others check each rule.
+uses a real control store, and others check each rule. Without the fix the first went on after eight deaths.
+
+The rollbacks were also run by hand, with the leader or both coordinators killed at every fourth. Without the fix, both jobs went on past 40 rollbacks. With it they failed at 26 and 25.
+Left alone, either build failed at 18 to 21, since not every rollback has a restarted worker.
 
 **Cost.** One more key, one read by each new leader, a write for each strike, and up to three for each rollback with restarted workers. One stale count is still possible, by reading. A job has had 14 such
 rollbacks in a row, and then runs, but its leader dies or loses the control store before it has stored that. If workers die within ten minutes, before the next leader has seen the job run, that counts as the fifteenth.

@@ -102,7 +102,7 @@ impl Desk {
     }
 
     /// Whether one more death of the stage, or one more rollback, fails the job.
-    fn is_on_the_brink(mut self) -> bool {
+    fn fails_after_one_more(mut self) -> bool {
         self.lose(99, None);
         self.roll_back(1);
         self.fails()
@@ -156,7 +156,7 @@ fn a_count_is_void_for_other_code_or_another_time_and_after_ten_minutes() {
         let (mut heir, mut deaths) = (Desk::succeeding(&first.record, 2), first.deaths());
         change(&mut deaths);
         heir.recall(deaths);
-        heir.is_on_the_brink()
+        heir.fails_after_one_more()
     };
     assert!(counts_after(|it| it.at_us -= 60_000_000));
     assert!(!counts_after(|it| it.at_us -= 600_000_000) && !counts_after(|it| it.at_us += 600_000_000));
@@ -178,7 +178,7 @@ fn and_once_the_job_has_been_started_again_though_nobody_saw_it_end() {
     for mut heir in [witness, on_the_brink(), Desk::default()] {
         heir.take_lead(&restarted, 2);
         heir.recall(on_the_brink().deaths());
-        assert!(!heir.is_on_the_brink());
+        assert!(!heir.fails_after_one_more());
     }
 }
 
@@ -215,7 +215,7 @@ fn a_leader_that_returns_has_forgotten_the_rollbacks_of_its_last_term() {
     let mut desk = Desk::first();
     desk.roll_back(14);
     desk.take_lead(&next(&desk.record, 2, false), 1);
-    assert!(!desk.is_on_the_brink());
+    assert!(!desk.fails_after_one_more());
 }
 
 #[tokio::test]
