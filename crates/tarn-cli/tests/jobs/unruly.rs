@@ -72,10 +72,10 @@ fn obey(order: &str, number: u64) -> impl Iterator<Item = (u64, String)> + use<>
         _ if order.strip_prefix("abort for ").is_some_and(|path| std::fs::remove_file(path).is_ok()) => {
             std::process::abort()
         }
-        _ if let Some((fuse, orders)) = order.strip_prefix("once for ").and_then(|rest| rest.split_once(": ")) => {
-            if std::fs::remove_file(fuse).is_ok() {
-                orders.split("; ").flat_map(|order| obey(order, number)).for_each(drop);
-            }
+        _ if let Some((fuse, orders)) = order.strip_prefix("once for ").and_then(|rest| rest.split_once(": "))
+            && std::fs::remove_file(fuse).is_ok() =>
+        {
+            orders.split("; ").flat_map(|order| obey(order, number)).for_each(drop)
         }
         _ if let Some(thread) = order.strip_prefix("stray as ") => _ = stray_apart(thread).join(),
         _ if let Some(path) = order.strip_prefix("dawdle until ") => dawdle(number, Path::new(path)),
