@@ -139,7 +139,7 @@ A limit on time then binds in full on a quiet machine, and hardly at all on one 
 | `limits.rs`, eight million messages | The minute is back, less stalls. The output still may not stand still for one. Three planted slowdowns failed it, but each by that rule, so the new bound was not seen to catch one alone | The same verdict. At a load of about 500 it failed three times of three, each by the older rule that output may not stand still for a minute. As that load fell it passed twice |
 | `floods.rs`, six hundred processes | A round is void only if every peer that failed had had its 5 s, and the test's own thread and stalls took half of that time. A store that began to answer 7 s late, and so only in the first round, failed it | Stricter than the form above, since it repeats fewer rounds, in the same 120 s. **Still looser than a single round.** At a load of 250 to 550 it failed 2 runs of 14, both by those 120 s, and none by a new assertion |
 | The fault suite's `await_settled`, again | It also waits for the status to say `settled` ([wide-30](bugs/wide-30-settled-too-soon.md)) | Stricter: every old condition stays, and so do the 120 s. The page says what was run |
-| `limits.rs`, every coordinator restarts | It is no longer expected to fail ([waits-42](bugs/waits-42-deaths-that-coordinators-forget.md)). Like its sibling it now allows eight deaths, not two, since a busy machine can cost a worker its last words. Unit tests assert that it is the second | |
+| `limits.rs`, every coordinator restarts | It is no longer expected to fail ([waits-42](bugs/waits-42-deaths-that-coordinators-forget.md)). Like its sibling it now allows eight deaths, not two, since a busy machine can cost a worker its last words. Unit tests assert that it is the second | **It was looser**, since a count that failed the job at the third death passed. Mended, for its sibling too: the second death must fail the job if both coordinators logged both, with no rollback or other change of leader. Only otherwise are eight allowed. The old runtime fails that new assertion. The reviewer wrote it, and nobody else has checked it |
 
 ## Seen to fail without the fix
 

@@ -63,4 +63,3 @@ Times are for the default `silence`. What was measured was measured on a crowded
 | [wide-34](bugs/wide-34-stopped-disk-under-spilling-state.md) | A sync every second, not every two. A disk that alone takes over two seconds for one, while a task waits, can cost a takeover |
 | [wide-37](bugs/wide-37-second-worker-of-a-slow-host.md), [wide-38](bugs/wide-38-slow-worker-ends-other-copies.md) | A slow host's workers may all be evicted before the job is protected. One that was slow twice is not given the seats of standbys that are still copying |
 | [waits-42](bugs/waits-42-deaths-that-coordinators-forget.md) | One more key in the control store, which each new leader reads. A write there for each death that names a stage, and up to three for each rollback with restarted workers |
-| [known-7](bugs/known-7-crashes-that-name-nothing.md) | A stage that crashes both itself and on a thread that it waits for costs one more worker before the job fails |

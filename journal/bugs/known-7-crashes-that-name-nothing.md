@@ -1,7 +1,5 @@
 # known-7: a stage that segfaulted rolled the job back for ever, and nothing was named
 
-**Open in part.** See the last paragraph.
-
 **Showed.** One bad record killed 55 workers and caused 53 rollbacks in a minute, with no error and no warning.
 
 **Cause.** The watchdog caught only SIGABRT, and only on the event loop. Nothing counted rollbacks.
@@ -38,12 +36,11 @@ The test is `a_stage_that_only_sleeps_while_a_thread_crashes_is_not_said_to_have
 
 **Checked.** An independent review ran that test with the old runtime, where it failed with `stage "obey" has cost the job two workers`. With the fix it passed 29 times on crowded cores.
 The error now blames the thread, and names the stage only as asleep. A job whose own thread crashes twice beside a sleeping stage still fails, where beside a busy stage it would go on.
-Such a crash also still counted as that stage's first, so one true crash of the stage within ten minutes failed the job.
+Such a crash also counts as that stage's first, so one true crash of the stage within ten minutes fails the job.
 
-**Strikes are kept apart.** A death now counts against all that is known of it: a stage alone, or a sleeping stage together with the thread that crashed. Only two of a kind add up.
-A thread's name counts up to its first digit, since a pool numbers its threads. The tests are `a_crash_that_a_stage_slept_through_does_not_make_its_own_first_crash_the_second` in `limits.rs`, and
-`a_crash_beside_a_sleeping_stage_adds_up_only_with_one_of_the_same_pool` in `culprits/tests.rs`.
+**The error names both deaths.** In that case it said that the stage had cost the job two workers, and left the thread out. If either death was a thread's, it now gives the cause of each, and says that the stage may have
+nothing to do with the thread's. The test is `a_crash_beside_a_sleeping_stage_counts_but_is_never_said_to_be_its_own`, in `culprits/tests.rs`.
 
-**What is left.** A stage that crashes once itself and once on a thread that it does wait for, or on two threads of different names, now fails the job only when one of those recurs. That misses P36 by a death.
-From outside, a stage that polls for a thread is just like one that sleeps beside it, so one of the two must be misjudged, and this way no job is failed for a crash that was not the stage's.
-`a_stage_fails_the_job_if_it_ends_one_worker_itself_and_another_on_a_thread_that_it_waits_for` is expected to fail. Threads that have no names of their own, or whose names differ only from a digit on, still count as one.
+**Checked.** Counting a thread's crashes apart from the stage's own was tried, and an independent review took it out. A stage that crashed once itself and once on a thread that it did wait for then went on, against P36
+and the guarantees. So did one whose pool names its threads otherwise than by number. No rule can spare the one stage and fail the other, since a stage that polls for a thread looks just like one that sleeps
+beside it. The guarantees say so, and either way the job's own code has ended two workers in ten minutes. The reviewer wrote the new error, and nobody else has checked that.

@@ -34,3 +34,8 @@ rollbacks in a row, and then runs, but its leader dies or loses the control stor
 **What is left.** A worker says why it ends only to the coordinators of that moment, so a death that none hears of is not counted.
 `a_stage_fails_the_job_though_no_coordinator_hears_of_one_of_its_two_deaths` shows that, and is expected to fail. By reading, a count is also lost if its leader dies before it has stored it and no spare knows it,
 or once all processes have been restarted together. A note in the worker's folder would mend the first only where the folder outlives the worker, and would need a new message and a clock to judge its age. That was not tried.
+
+**Checked.** An independent review ran it by hand on etcd and on the embedded store. The second death failed the job across a restart of both coordinators. No count outlived a failure, whether the same code or fixed code
+came next, nor a restart of every process. On etcd there was one key throughout, under the job's prefix, and junk in it was ignored and replaced. Python jobs, etcd's permissions, a slow store and a deposed leader's late write were
+only read. It found no stale count but the one under Cost. It made the test [demand the second death](../changed-tests.md) again. That test, its sibling and the one that is expected to fail each passed 52 runs of 52, 24 of them on crowded
+cores with processes frozen at random for three seconds.

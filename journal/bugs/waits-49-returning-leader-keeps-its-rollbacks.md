@@ -10,3 +10,5 @@ coordinator. When the first leads again, one rollback before it has seen the job
 **Test.** `a_leader_that_returns_has_forgotten_the_rollbacks_of_its_last_term`, in `culprits/tests.rs`.
 
 **Cost.** None.
+
+**Checked.** An independent review read the fix, and found nothing. The test passed 40 runs of 40 on crowded cores. It was not run without the fix.

@@ -301,8 +301,10 @@ fn and_a_stage_that_waits_for_a_thread_that_does() {
     fails_by_name_and_resumes_once_fixed("stray in a pool", "--workers 2", "bad pointer");
 }
 
-/// Has a stage end one worker at a time, up to `deaths_max`, and between two kills the coordinators that `is_victim` picks.
-fn fails_though_coordinators_die(deaths_max: u64, is_victim: fn(&&Value) -> bool) {
+/// Has a stage end one worker at a time, and between two kills the coordinators that `is_victim` picks. The second death
+/// must fail the job, unless a busy machine has cost a worker its last words, or the job a leader or a rollback.
+fn fails_though_coordinators_die(is_victim: fn(&&Value) -> bool) {
+    const DEATHS_MAX: u64 = 8;
     let dir = TempDir::new().unwrap();
     let (launcher, fuse) = (start(&dir, "--workers 3 --silence 2s", ""), dir.path().join("fuse"));
     let has_failed = || launcher.status()["state"] == "failed";
@@ -311,7 +313,13 @@ fn fails_though_coordinators_die(deaths_max: u64, is_victim: fn(&&Value) -> bool
         let look = || Some(launcher.status_from_leader()).filter(|it| is_ready(it) || it["state"] == "failed");
         eventually("it is protected, or has failed", look)
     };
-    for number in 0..deaths_max {
+    let count_in_logs = |words: &str| {
+        let log = |it| fs::read_to_string(dir.path().join(format!("coordinator-{it}.log"))).unwrap_or_default();
+        [1, 2].map(|it| log(it).matches(words).count())
+    };
+    let setbacks = || (await_ready()["rollbacks"].take(), count_in_logs("leading from epoch").iter().sum::<usize>());
+    let (rollbacks, leaders) = setbacks();
+    for number in 0..DEATHS_MAX {
         if number > 0 {
             let pids = |status: &Value, picks: fn(&&Value) -> bool| {
                 let picked = status["coordinators"].as_array().unwrap().iter().filter(picks);
@@ -327,22 +335,29 @@ fn fails_though_coordinators_die(deaths_max: u64, is_victim: fn(&&Value) -> bool
         send(&launcher, &format!("abort for {}", fuse.display()), number..number + 1);
         let is_past = || read(&launcher, "out").len() as u64 > number;
         eventually("it is past that record, or has failed", || (is_past() || has_failed()).then_some(()));
+        let is_due = || number == 1 && count_in_logs("was lost because") == [2, 2];
+        if !has_failed() && is_due() && setbacks() == (rollbacks.clone(), leaders + 1) {
+            // A standby may have got past the record before it was told to refuse the stage.
+            eventually("the second death has failed the job", || {
+                send(&launcher, "", 2..3);
+                has_failed().then_some(())
+            });
+        }
         if has_failed() {
             return await_failure(&launcher, &["stage \"obey\"", "aborted the process"]);
         }
     }
-    panic!("the stage has cost {deaths_max} workers, and the job goes on");
+    panic!("the stage has cost {DEATHS_MAX} workers, and the job goes on");
 }
 
-/// Two deaths are enough, unless a busy machine costs a worker its last words.
 #[test]
 fn a_stage_fails_the_job_though_each_death_that_it_causes_is_under_another_leader() {
-    fails_though_coordinators_die(8, |coordinator| coordinator["leader"] == true);
+    fails_though_coordinators_die(|coordinator| coordinator["leader"] == true);
 }
 
 #[test]
 fn a_stage_fails_the_job_though_every_coordinator_restarts_between_its_deaths() {
-    fails_though_coordinators_die(8, |_| true);
+    fails_though_coordinators_die(|_| true);
 }
 
 /// A job whose stage obeys each order in one worker only, so that a standby gets past it.
@@ -380,25 +395,9 @@ impl Fused {
     }
 }
 
-#[test]
-fn a_crash_that_a_stage_slept_through_does_not_make_its_own_first_crash_the_second() {
-    let job = Fused::start();
-    assert!(!job.fails_for("sleep beside a stray", 0));
-    assert!(!job.fails_for("stray", 1), "{}", job.launcher.status()["error"]);
-}
-
 /// Bugs that are still open, and that the README lists.
 mod known_issues {
     use super::*;
-
-    /// known-7. Nothing tells a stage that waits for a thread from one that only sleeps.
-    #[test]
-    #[should_panic(expected = "and the job goes on")]
-    fn a_stage_fails_the_job_if_it_ends_one_worker_itself_and_another_on_a_thread_that_it_waits_for() {
-        let job = Fused::start();
-        assert!(!job.fails_for("stray", 0));
-        assert!(job.fails_for("stray in a pool", 1), "the stage has cost two workers, and the job goes on");
-    }
 
     /// waits-42. A worker says why it ends only to the coordinators of that moment.
     #[test]

@@ -22,27 +22,51 @@ const MEMORY: Duration = Duration::from_secs(600);
 /// Each is needed only for the moment in which its worker may go on to name a stage.
 const CRASHES_KEPT: usize = 4096;
 
-/// All that is known of a death's cause. Two deaths add up only if this is the same.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Suspect {
-    stage: String,
-    /// If the stage was only asleep: the name of the thread that crashed, up to any digit, since a pool numbers its threads.
-    thread: Option<String>,
-}
-
-/// One death.
+/// One death, which counts against a stage.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Strike {
     worker: WorkerId,
-    warning: String,
-    /// What the job fails with, if this is the second.
-    reason: String,
+    worker_name: String,
+    offence: Offence,
+    /// The thread that crashed, if the stage was asleep. That counts too, since it may have been waiting for the thread.
+    thread: Option<String>,
+}
+
+impl Strike {
+    fn cause(&self, stage: &str) -> String {
+        match &self.thread {
+            Some(thread) => format!("its thread \"{thread}\" {}, while stage \"{stage}\" was asleep", self.offence),
+            None => format!("stage \"{stage}\" {}", self.offence),
+        }
+    }
+
+    fn warning(&self, stage: &str) -> String {
+        format!("{} was lost because {}; if that recurs, the job fails", self.worker_name, self.cause(stage))
+    }
+
+    /// What the job fails with. It blames the stage only for what the stage is known to have done.
+    fn reason(&self, earlier: &Strike, stage: &str) -> String {
+        if self.thread.is_some() || earlier.thread.is_some() {
+            let (first, last) = (earlier.cause(stage), self.cause(stage));
+            let first = if first == last { "both".into() } else { format!("the first because {first}, and the last") };
+            return format!(
+                "the job has lost two workers, {first} because {last}. The stage may have been waiting for that thread, \
+                 or may have nothing to do with it. Fix the code that crashed"
+            );
+        }
+        let remedy = match self.offence {
+            Offence::Hung(_) => "Fix its loop, or if it is only slow, raise --silence",
+            Offence::Blocked(_) => "Have it await its answers, or call what blocks through spawn_blocking",
+            Offence::Aborted | Offence::Crashed => "Fix its code; those workers' logs have their last words",
+        };
+        format!("stage \"{stage}\" has cost the job two workers: it {}. {remedy}", self.offence)
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Culprits {
-    /// The last strike of each, and when that was.
-    suspects: BTreeMap<Suspect, (Instant, Strike)>,
+    /// The last strike of each stage, and when that was.
+    suspects: BTreeMap<String, (Instant, Strike)>,
     /// When a thread last ended a worker, and the warning about that.
     thread: Option<(Instant, String)>,
     /// The names of the threads that have ended workers.
@@ -66,42 +90,24 @@ struct Term {
 }
 
 impl Culprits {
-    pub fn note(&mut self, Member { id, name: worker, .. }: &Member, stage: String, offence: Offence) {
-        let thread = self.crashed.remove(id);
-        let cause = match &thread {
-            Some(thread) => format!("its thread \"{thread}\" {offence}, while stage \"{stage}\" was asleep"),
-            None => format!("stage \"{stage}\" {offence}"),
-        };
+    pub fn note(&mut self, Member { id, name, .. }: &Member, stage: String, offence: Offence) {
+        let strike = Strike { worker: *id, worker_name: name.clone(), offence, thread: self.crashed.remove(id) };
         // This warning says all that the thread's own did.
-        self.thread.take_if(|_| thread.is_some());
-        let warning = format!("{worker} was lost because {cause}; if that recurs, the job fails");
-        tracing::warn!("{warning}");
-        let remedy = match offence {
-            Offence::Hung(_) => "Fix its loop, or if it is only slow, raise --silence",
-            Offence::Blocked(_) => "Have it await its answers, or call what blocks through spawn_blocking",
-            Offence::Aborted | Offence::Crashed => "Fix its code; those workers' logs have their last words",
-        };
-        let reason = match thread {
-            Some(_) => format!(
-                "the job has lost two workers, the last because {cause}. The stage may have been waiting for that \
-                 thread, or may have nothing to do with it. Fix the code that the thread runs"
-            ),
-            None => format!("stage \"{stage}\" has cost the job two workers: it {offence}. {remedy}"),
-        };
-        let thread = thread.map(|name| name.chars().take_while(|it| !it.is_ascii_digit()).collect());
-        self.count(Suspect { stage, thread }, Instant::now(), Strike { worker: *id, warning, reason });
+        self.thread.take_if(|_| strike.thread.is_some());
+        tracing::warn!("{}", strike.warning(&stage));
+        self.count(stage, Instant::now(), strike);
     }
 
     /// It may be one that has been counted already, or older than that.
-    fn count(&mut self, suspect: Suspect, at: Instant, strike: Strike) {
+    fn count(&mut self, stage: String, at: Instant, mut strike: Strike) {
         self.suspects.retain(|_, (at, _)| at.elapsed() < MEMORY);
-        let (stage, worker) = (Some(suspect.stage.clone()), strike.worker);
-        let latest = self.suspects.entry(suspect).or_insert_with(|| (at, strike.clone()));
-        if latest.1.worker != worker {
-            if latest.0 <= at {
-                *latest = (at, strike);
+        let (latest_at, latest) = self.suspects.entry(stage.clone()).or_insert_with(|| (at, strike.clone()));
+        if latest.worker != strike.worker {
+            if *latest_at <= at {
+                *latest_at = at;
+                std::mem::swap(latest, &mut strike);
             }
-            self.ban.get_or_insert(Ban { stage, reason: latest.1.reason.clone() });
+            self.ban.get_or_insert(Ban { reason: latest.reason(&strike, &stage), stage: Some(stage) });
         }
         self.term.has_new_strike = true;
     }
@@ -171,9 +177,10 @@ impl Culprits {
             self.term.relapses.resume(deaths.streak, deaths.rollback != assignment.rollback);
             self.ban = self.ban.take().or(deaths.ban);
         }
-        for (suspect, age_then, strike) in deaths.strikes {
-            if let Some(at) = Instant::now().checked_sub(age + age_then).filter(|at| at.elapsed() < MEMORY) {
-                self.count(suspect, at, strike);
+        for (stage, age_then, strike) in deaths.strikes {
+            let at = Instant::now().checked_sub(age.saturating_add(age_then));
+            if let Some(at) = at.filter(|at| at.elapsed() < MEMORY) {
+                self.count(stage, at, strike);
             }
         }
     }
@@ -188,12 +195,12 @@ impl Culprits {
 
     fn deaths(&self, run: Run, at_us: u64, assignment: &Assignment) -> Deaths {
         let Assignment { epoch, rollback, .. } = *assignment;
-        let strikes = self.strikes().map(|(suspect, (at, strike))| (suspect.clone(), at.elapsed(), strike.clone()));
+        let strikes = self.strikes().map(|(stage, (at, strike))| (stage.clone(), at.elapsed(), strike.clone()));
         let (strikes, streak, ban) = (strikes.collect(), self.term.relapses.streak(), self.ban.clone());
         Deaths { run, epoch, rollback, at_us, strikes, streak, ban }
     }
 
-    fn strikes(&self) -> impl Iterator<Item = (&Suspect, &(Instant, Strike))> {
+    fn strikes(&self) -> impl Iterator<Item = (&String, &(Instant, Strike))> {
         self.suspects.iter().filter(|(_, (at, _))| at.elapsed() < MEMORY)
     }
 
@@ -208,7 +215,7 @@ impl Culprits {
 
     pub fn warnings(&self) -> impl Iterator<Item = String> {
         let of_thread = self.thread.iter().filter(|(at, _)| at.elapsed() < MEMORY).map(|(_, warning)| warning);
-        self.strikes().map(|(_, (_, strike))| &strike.warning).chain(of_thread).cloned()
+        self.strikes().map(|(stage, (_, strike))| strike.warning(stage)).chain(of_thread.cloned())
     }
 }
 

@@ -4,7 +4,7 @@
 //! it to be read or written, and it is not backed up: a count that is lost only has the job fail later. A stale one could
 //! fail a sound job, so each says what it is true of, and counts for nothing once that is in doubt.
 
-use super::culprits::{Strike, Suspect};
+use super::culprits::Strike;
 use super::relapses::Streak;
 use crate::net::Ban;
 use crate::retry::persist;
@@ -34,8 +34,8 @@ pub(super) struct Deaths {
     pub rollback: Epoch,
     /// By the job's time.
     pub at_us: u64,
-    /// Each with the age that it then had.
-    pub strikes: Vec<(Suspect, Duration, Strike)>,
+    /// Each with its stage, and the age that it then had.
+    pub strikes: Vec<(String, Duration, Strike)>,
     pub streak: Streak,
     pub ban: Option<Ban>,
 }

@@ -118,18 +118,17 @@ fn on_the_brink() -> Desk {
 }
 
 #[test]
-fn a_crash_beside_a_sleeping_stage_adds_up_only_with_one_of_the_same_pool() {
-    let fails = |first, second| {
+fn a_crash_beside_a_sleeping_stage_counts_but_is_never_said_to_be_its_own() {
+    let threads = [None, Some("pool"), Some("bystander")];
+    for (first, second) in threads.into_iter().flat_map(|first| threads.map(|second| (first, second))) {
         let mut desk = Desk::first();
         desk.lose(1, first);
-        desk.lose(2, second);
-        desk.fails()
-    };
-    assert!(!fails(Some("bystander"), None) && !fails(None, Some("bystander")));
-    assert!(!fails(Some("bystander"), Some("pool")));
-    assert!(
-        fails(None, None) && fails(Some("pool"), Some("pool")) && fails(Some("pool-9 (work"), Some("pool-10 (wor"))
-    );
+        let mut heir = desk.hand_over();
+        heir.lose(2, second);
+        let reason = &heir.culprits.ban().expect("the second death fails the job").reason;
+        assert_eq!(reason.contains("has cost the job two workers"), first.or(second).is_none(), "{reason}");
+        assert!(first.into_iter().chain(second).chain(["score"]).all(|name| reason.contains(name)), "{reason}");
+    }
 }
 
 #[test]
