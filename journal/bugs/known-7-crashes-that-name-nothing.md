@@ -36,4 +36,11 @@ The test is `a_stage_that_only_sleeps_while_a_thread_crashes_is_not_said_to_have
 
 **Checked.** An independent review ran that test with the old runtime, where it failed with `stage "obey" has cost the job two workers`. With the fix it passed 29 times on crowded cores.
 The error now blames the thread, and names the stage only as asleep. A job whose own thread crashes twice beside a sleeping stage still fails, where beside a busy stage it would go on.
-By reading, such a crash also still counts as that stage's first, so one true crash of the stage within ten minutes fails the job.
+Such a crash also counts as that stage's first, so one true crash of the stage within ten minutes fails the job.
+
+**The error names both deaths.** In that case it said that the stage had cost the job two workers, and left the thread out. If either death was a thread's, it now gives the cause of each, and says that the stage may have
+nothing to do with the thread's. The test is `a_crash_beside_a_sleeping_stage_counts_but_is_never_said_to_be_its_own`, in `culprits/tests.rs`.
+
+**Checked.** Counting a thread's crashes apart from the stage's own was tried, and an independent review took it out. A stage that crashed once itself and once on a thread that it did wait for then went on, against P36
+and the guarantees. So did one whose pool names its threads otherwise than by number. No rule can spare the one stage and fail the other, since a stage that polls for a thread looks just like one that sleeps
+beside it. The guarantees say so, and either way the job's own code has ended two workers in ten minutes. The reviewer wrote the new error, and nobody else has checked that.
