@@ -316,7 +316,7 @@ class Round:
         with open(self.folder.parent / "results.jsonl", "a") as results:
             print(json.dumps(result | dict(breaches=list({it.split(":")[0]: it[:500] for it in self.breaches}.values()))), file=results)
         if self.breaches:
-            (self.folder / "output.json").write_text(json.dumps({stream: {partition: [(offset, value[:2000].decode(), at) for offset, value, at in seen]
+            (self.folder / "output.json").write_text(json.dumps({stream: {partition: [(offset, value[:2000].decode(errors="replace"), at) for offset, value, at in seen]
                                                      for partition, seen in partitions.items()} for stream, partitions in self.load.seen.items()}))
         elif not self.options.keep_logs:
             (self.folder / "diary").rename(f"{self.folder}.diary")
