@@ -56,6 +56,7 @@ Times are for the default `silence`. What was measured was measured on a crowded
 | [waits-23](bugs/waits-23-coordinator-refused-for-its-sibling.md) | A coordinator's notice has another shape, and is some tens of bytes longer |
 | [waits-24](bugs/waits-24-stop-outlasts-its-launcher.md) | If the caller of a stop goes away, `tarn run` exits 15 s later. A command whose server answers and then hangs gives up after 30 s, not 15 s |
 | [waits-25](bugs/waits-25-last-resort-counts-afresh.md) | Two more kinds of message, which pass only between processes with the same binary and arguments |
+| [waits-43](bugs/waits-43-links-and-deafness-count-afresh.md) | Two more of the same sort. While a last copy's broken link or deafness holds the job up, the leader and each worker exchange one of each, twice in a silence |
 | [audit-60](bugs/audit-60-rollback-under-a-leader-without-checkpoints.md) | One more kind of connection. In a long rollback, each coordinator looks in each store once in ten silences |
 | [waits-48](bugs/waits-48-late-stop-behind-a-proxy.md) | Behind a proxy, a command whose server has gone for good gives up after 15 s, and not at once |
 | [waits-31](bugs/waits-31-failed-job-restarts-itself.md) | A service that spins keeps its core until the failed job's workers are restarted |

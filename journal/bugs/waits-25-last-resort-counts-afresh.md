@@ -31,4 +31,4 @@ A process that `--same-logic-as` has let in may be of an earlier build, so neith
 - The tally spared a worker that had standbys: [waits-41](waits-41-standbys-unused-under-a-stalling-leader.md).
 
 A worker's own pauses cost no rollback in the simulator. By reading, no death counts twice: each coordinator hears of it once, and none passes it on.
-What coordinators still forget does break promises, and is open as [waits-42](waits-42-deaths-that-coordinators-forget.md) and [waits-43](waits-43-links-and-deafness-count-afresh.md).
+What coordinators still forgot did break promises: see [waits-42](waits-42-deaths-that-coordinators-forget.md) and [waits-43](waits-43-links-and-deafness-count-afresh.md).

@@ -329,6 +329,24 @@ pub enum Reach {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Hearing(pub Vec<(Broker, Reach)>);
 
+/// What holds the job up, and can be ended only by giving up a task's last copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Trouble {
+    /// This member hears no leader.
+    Deaf(WorkerId),
+    /// One member gets no answer from another.
+    Link {
+        /// The one that says so.
+        accuser: WorkerId,
+        /// The other.
+        accused: WorkerId,
+    },
+}
+
+/// From a worker to the leader, beside each [`Effort`]: for how long leaders have told it of each trouble that stands.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tallies(pub Vec<(Trouble, Duration)>);
+
 /// What holds for every one of some primaries. The default vouches for nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Standing {
@@ -411,6 +429,8 @@ pub enum Order {
     RollCall(RollCall),
     /// Others hear this broker, which the worker has lost. The driver passes that to its [`Tally`](crate::worker::Tally).
     Alone(Broker),
+    /// By this leader's word, these troubles still stand, and any others have ended.
+    Troubles(CoordinatorId, Vec<Trouble>),
 }
 
 /// A tick, and the news that travels with it.

@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 use tarn_connectors::transport::Socket;
-use tarn_protocol::message::{Effort, Hearing, Order, Report};
+use tarn_protocol::message::{Effort, Hearing, Order, Report, Tallies};
 use tarn_protocol::{CoordinatorId, Epoch, Member, TaskId, Tick, WorkerId, wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -137,6 +137,8 @@ pub(crate) enum FromWorker {
         thread: String,
         offence: Offence,
     },
+    /// Only for a leader of the same build.
+    Tallies(Tallies),
 }
 
 /// What a worker has measured for those who watch the job: first how things stand, then what is new since the last.

@@ -27,6 +27,9 @@ impl Coordinator {
                 None => self.actions.push_back(Action::Broadcast(beat)),
             }
         }
+        if let Some(standing) = self.health.review_troubles(now) {
+            self.actions.push_back(Action::Broadcast(Order::Troubles(self.me, standing)));
+        }
         if self.pulse.mark_is_due(now, &self.config) {
             self.actions.push_back(Action::MarkLedger);
         }

@@ -18,6 +18,7 @@ mod stale_copies;
 mod store_watch;
 mod tally;
 mod tree;
+mod troubles;
 mod turns;
 mod uploads;
 
@@ -29,7 +30,7 @@ pub(crate) use stale_copies::StaleCopies;
 pub use store_watch::StoreWatch;
 pub use tally::Tally;
 
-use crate::message::{Beat, Body, Letter, LocalCopies, Message, Order, Report, RollCall, Standing};
+use crate::message::{Beat, Body, Letter, LocalCopies, Message, Order, Report, RollCall, Standing, Tallies};
 use crate::primary::{Primary, Survey};
 use crate::{
     Config, CoordinatorId, Course, Mark, Placement, Record, Role, Safeguard, TaskId, Tick, Time, Topology, Watermarks,
@@ -42,6 +43,7 @@ use ledger::LedgerWriter;
 use roles::{Duty, Roles};
 use std::collections::BTreeSet;
 use tree::Tree;
+use troubles::Troubles;
 use turns::Turns;
 
 /// One worker's share of the protocol.
@@ -58,6 +60,7 @@ pub struct Worker {
     /// When the leader last spoke. `None` if it never has, or its connection has been reset since.
     led_at: Option<Time>,
     roll_call: Option<RollCall>,
+    troubles: Troubles,
     swept_at: Time,
     departure: Option<Departure>,
     /// The members that have told it themselves that they are leaving.
@@ -83,6 +86,7 @@ impl Worker {
             leftovers: Vec::new(),
             led_at: None,
             roll_call: None,
+            troubles: Troubles::default(),
             swept_at: Time::ZERO,
             departure: None,
             leavers: BTreeSet::new(),
@@ -179,7 +183,10 @@ impl Worker {
             Order::Assign(record) => self.adopt(now, driver, record),
             Order::Beat(beat) => self.on_beat(now, driver, beat),
             Order::RollCall(call) => self.roll_call = Some(call),
-            Order::Witness(_) | Order::Alone(_) => {}
+            Order::Troubles(leader, standing) if leader == self.record().assignment.leader => {
+                self.troubles.on_told(now, self.shared.config.silence, &standing)
+            }
+            Order::Witness(_) | Order::Alone(_) | Order::Troubles(..) => {}
         }
     }
 
@@ -334,6 +341,11 @@ impl Worker {
             }
         }
         report
+    }
+
+    /// Its tallies of the job's troubles, if it has any. The leader should be sent them about twice in a silence.
+    pub fn tallies(&self, now: Time) -> Option<Tallies> {
+        self.troubles.tallies(now, self.shared.config.silence)
     }
 
     /// Whether the leader should be sent `report` at once, rather than with the next heartbeat, given the `last` one.

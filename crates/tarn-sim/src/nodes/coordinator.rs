@@ -54,6 +54,9 @@ impl CoordinatorNode {
             (Node::Worker(index), Cargo::Effort(effort)) => {
                 return self.machine.on_effort(now, workers[index].member.id, effort);
             }
+            (Node::Worker(index), Cargo::Tallies(tallies)) => {
+                return self.machine.on_tallies(now, workers[index].member.id, tallies);
+            }
             (Node::Worker(index), Cargo::Hearing(hearing)) => {
                 self.machine.on_hearing(now, workers[index].member.id, hearing);
                 return self.act(world);

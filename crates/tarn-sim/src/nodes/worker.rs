@@ -182,6 +182,7 @@ impl WorkerNode {
         if now >= self.accounted_at + world.setup.config.silence / 2 && self.machine.record().version > 0 {
             self.accounted_at = now;
             world.send(me, leader, Cargo::Effort(self.effort(world)));
+            self.machine.tallies(now).into_iter().for_each(|tallies| world.send(me, leader, Cargo::Tallies(tallies)));
             self.has_lost_time = false;
         }
         if busy {

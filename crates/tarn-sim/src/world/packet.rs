@@ -4,7 +4,7 @@ use super::partitions::{Bookmark, Opening, Write};
 use crate::job::Rows;
 use crate::nodes::key_log::KeyLog;
 use bytes::Bytes;
-use tarn_protocol::message::{Body, Effort, Hearing, Letter, Message, Order, Report};
+use tarn_protocol::message::{Body, Effort, Hearing, Letter, Message, Order, Report, Tallies};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Epoch, Record, Role, TaskId, Tick, Time};
 
@@ -47,6 +47,7 @@ pub(crate) enum Cargo {
     Message(Message),
     Report(Box<Report>),
     Effort(Effort),
+    Tallies(Tallies),
     Hearing(Hearing),
     /// A question to a store, or its answer, that only shows the way to be open.
     Greeting,

@@ -32,21 +32,6 @@ fn a_paused_worker_whose_task_has_moved_again_is_sent_no_snapshot_of_it() {
     assert!(copies == 0, "{copies} of its copies were too stale");
 }
 
-/// waits-43. Only a leader counts the 60 silences for which a last copy must be deaf to it, and only a coordinator that has
-/// lived through them counts a broken link's. The worker could keep a tally of both, as it does for a store.
-#[test]
-#[should_panic(expected = "held up")]
-fn a_last_copy_that_has_lost_its_peers_or_the_ticks_is_given_up_though_no_coordinator_lives_for_long() {
-    let deafen = |sim: &mut Sim, victim| _ = sim.lose(move |it| it.to == victim && it.from.is_coordinator());
-    let outcomes = [cut_from_workers, deafen].map(|strike| {
-        let mut sim = Sim::protected(chain(0));
-        let victim = sim.primary(SINK);
-        strike(&mut sim, victim);
-        last_resort::rolls_back(&mut sim, 10_000, last_resort::replace_leader)
-    });
-    assert!(outcomes == [true; 2], "the job was held up for 100 s: {outcomes:?}");
-}
-
 /// audit-58. A takeover must be stored before it begins, and etcd stores nothing while it elects a leader. With its defaults
 /// that takes up to two seconds, and longer if the vote is split. Only a takeover that needs no etcd would not wait.
 #[test]

@@ -26,6 +26,7 @@ mod returning;
 mod rules;
 mod stores;
 mod trades;
+mod troubles;
 mod waits;
 
 use std::time::Duration;

@@ -142,6 +142,19 @@ fn workers_that_a_backlog_holds_up_for_ever_longer_keep_their_places() {
     assert_eq!(sim.count(Moment::Alarm), 0);
 }
 
+/// The queue of a disk can grow at a stroke, so short stalls say little of the next.
+#[test]
+fn so_does_one_whose_first_long_stall_comes_with_little_warning() {
+    for millis in [2000, 2500, 3800] {
+        let (mut sim, victim) = short_of_time();
+        sim.set_hung(victim, true);
+        sim.run_for_millis(millis);
+        sim.set_hung(victim, false);
+        sim.finish();
+        assert_eq!(sim.count(Moment::Alarm), 0, "after a stall of {millis} ms");
+    }
+}
+
 /// A worker that has died is replaced by one that cannot reach `is_closed` peers. Gives the longest stall of event time.
 fn stall_by_newcomer_millis(relays_from: usize, is_closed: impl Fn(Node) -> bool + 'static) -> u64 {
     let mut setup = Setup { event_time: true, ..packed(&[8, 8], 1, 9) };

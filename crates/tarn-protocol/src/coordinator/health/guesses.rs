@@ -5,6 +5,7 @@
 
 use super::{Fault, Finding, Health, Verdict};
 use crate::coordinator::roles::survives;
+use crate::message::Trouble;
 use crate::{Assignment, Member, Record, Safeguard, Time, WorkerId};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -23,12 +24,15 @@ pub(super) struct Suspicion {
     pub evidence: String,
     /// The workers that would explain the evidence equally well, its own included.
     pub also_suspected: Vec<WorkerId>,
+    /// The evidence that other workers can keep a tally of, the oldest first.
+    pub troubles: Vec<Trouble>,
 }
 
 impl Suspicion {
     pub fn of(member: &Member, fault: Fault, since: Time, due: Time, evidence: String) -> Suspicion {
         let (host, workers) = (member.host.clone(), vec![member.id]);
-        Suspicion { fault, host, workers, since, began_at: since, due, evidence, also_suspected: Vec::new() }
+        let (also_suspected, troubles) = Default::default();
+        Suspicion { fault, host, workers, since, began_at: since, due, evidence, also_suspected, troubles }
     }
 
     fn into_finding(self) -> Finding {
@@ -73,7 +77,10 @@ impl Health {
             let with_it = [&evicted[..], &suspicion.workers].concat();
             if !survives(record, &with_it) {
                 let first_due = suspicion.began_at + suspicion.due.saturating_sub(suspicion.since);
-                let is_last_resort = now >= first_due + policy.last_resort || !policy.keeps(Safeguard::LastCopy);
+                let is_last_resort = now >= first_due + policy.last_resort
+                    || self.is_overdue_by_tally(now, &suspicion)
+                    || !policy.keeps(Safeguard::LastCopy);
+                self.troubles.count(&suspicion);
                 stuck.extend(is_last_resort.then(|| suspicion.into_finding()));
             } else if !is_rationed || findings.first().is_none_or(|first| first.host == suspicion.host) {
                 evicted = with_it;
@@ -112,7 +119,8 @@ impl Health {
             let evidence = format!("it has said for {} ms that it hears no leader", (now - since).as_millis());
             let suspicion = Suspicion::of(member, Fault::Deaf, since, since + self.policy.silence, evidence);
             let heart = self.heartbeats.get(member.id)?;
-            Some(Suspicion { began_at: heart.deaf_since?.max(heart.outage_ended_at), ..suspicion })
+            let began_at = heart.deaf_since?.max(heart.outage_ended_at);
+            Some(Suspicion { began_at, troubles: vec![Trouble::Deaf(member.id)], ..suspicion })
         })
     }
 

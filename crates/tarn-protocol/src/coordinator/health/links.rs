@@ -5,6 +5,7 @@
 
 use super::{Fault, Health, Suspicion};
 use crate::coordinator::roles;
+use crate::message::Trouble;
 use crate::{Assignment, Member, Record, Safeguard, Time, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,6 +42,10 @@ impl Complaints {
         }
         self.unstuck_at.extend(before.contains_key(&accuser).then_some((accuser, now)));
         before
+    }
+
+    pub fn since(&self, accuser: WorkerId, accused: WorkerId) -> Option<Time> {
+        self.by_accuser.get(&accuser)?.get(&accused).copied()
     }
 
     fn says_it_is_stuck(&self, worker: WorkerId) -> bool {
@@ -152,6 +157,7 @@ impl Health {
             due: mutual.into_iter().chain(seconded).fold(alone, Time::min),
             evidence: format!("{} complaints ({})", links.len(), Vec::from_iter(shown).join(", ")),
             also_suspected: Vec::new(),
+            troubles: links.iter().map(|it| Trouble::Link { accuser: it.accuser.id, accused: it.accused.id }).collect(),
         }
     }
 

@@ -30,8 +30,8 @@ pub(in crate::coordinator) struct Policy {
     /// How long a guess may hold the job up before it is worth a rollback. It is also the longest that a host is kept
     /// out or kept from primaries, and about how long a late heartbeat is remembered.
     pub last_resort: Duration,
-    /// The same by a worker's own count of the time for which it alone has missed a broker. That outlasts stalls and
-    /// leaders. A new leader knows nothing of a start or of the broker's return, so this allows for both.
+    /// The same by a worker's tally, which outlasts stalls and leaders. A new leader knows nothing of a start, of a broker's
+    /// return or of earlier allowances, so this allows for them.
     pub last_resort_by_tally: Duration,
     /// A host that has not failed for this long has a clean record again.
     pub memory: Duration,

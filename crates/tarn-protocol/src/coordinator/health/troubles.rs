@@ -1,0 +1,86 @@
+//! How the wait for a last copy's broken link or deafness outlasts the leader that began it.
+//!
+//! The leader keeps telling the workers which such troubles stand, and they repeat their tallies of that time to whoever
+//! leads. A tally is no evidence. It only shortens the wait of a leader that has had the same trouble since its election.
+
+use super::{Health, Suspicion};
+use crate::Time;
+use crate::message::{Tallies, Trouble};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(super) struct Troubles {
+    /// Those that are being counted, and when a worker last said of each that it has lasted for too long.
+    counted: BTreeMap<Trouble, Option<Time>>,
+    /// When this leader will have heard of those that it took over.
+    briefed_at: Time,
+    /// When it last looked which still stand, and what it found.
+    reviewed_at: Time,
+    standing: Vec<Trouble>,
+}
+
+impl Troubles {
+    /// Has the workers count the oldest trouble of a suspicion that waits for the last resort.
+    pub fn count(&mut self, suspicion: &Suspicion) {
+        if !suspicion.troubles.iter().any(|trouble| self.counted.contains_key(trouble)) {
+            self.counted.extend(suspicion.troubles.first().map(|trouble| (*trouble, None)));
+        }
+    }
+}
+
+impl Health {
+    /// Notes that the lead has changed hands.
+    pub fn on_new_leader(&mut self, now: Time) {
+        let briefed_at = now + self.policy.settling;
+        self.troubles = Troubles { briefed_at, reviewed_at: briefed_at, ..Troubles::default() };
+    }
+
+    pub(super) fn on_tallies(&mut self, now: Time, Tallies(tallies): Tallies) {
+        for (trouble, total) in tallies {
+            let overdue_at = self.troubles.counted.entry(trouble).or_default();
+            if total >= self.policy.last_resort_by_tally {
+                *overdue_at = Some(now);
+            }
+        }
+    }
+
+    /// What the workers should now be told, if anything: those of the counted troubles that have stood since they last were.
+    /// A leader that is out of touch with most says nothing, since the fault may be its own or the network's.
+    pub fn review_troubles(&mut self, now: Time) -> Option<Vec<Trouble>> {
+        let last_at = self.troubles.reviewed_at;
+        // An end is told at once, or the next leader might not learn of it.
+        let has_ended = |trouble: &Trouble| !self.has_stood_since(last_at, *trouble);
+        let is_due = now >= last_at + self.policy.witness_wait || self.troubles.standing.iter().any(has_ended);
+        if !is_due || self.heartbeats.is_in_minority(now, &self.assignment) {
+            return None;
+        }
+        let mut counted = std::mem::take(&mut self.troubles.counted);
+        let had_any = !counted.is_empty();
+        counted.retain(|trouble, _| self.has_stood_since(last_at, *trouble));
+        let standing = counted.keys().copied().collect();
+        self.troubles = Troubles { counted, reviewed_at: now, standing, ..self.troubles };
+        had_any.then(|| self.troubles.standing.clone())
+    }
+
+    /// Whether earlier leaders have waited for long enough. The suspect still gets as long from this one as a silent worker would.
+    pub(super) fn is_overdue_by_tally(&self, now: Time, suspicion: &Suspicion) -> bool {
+        let Troubles { counted, briefed_at, .. } = &self.troubles;
+        let is_overdue = |trouble: &Trouble| {
+            counted.get(trouble).copied().flatten().is_some_and(|at| now < at + self.policy.silence)
+                && self.has_stood_since(*briefed_at, *trouble)
+        };
+        now >= suspicion.due.max(*briefed_at) + self.policy.return_wait
+            && suspicion.troubles.iter().any(is_overdue)
+            && !self.heartbeats.is_in_minority(now, &self.assignment)
+    }
+
+    fn has_stood_since(&self, at: Time, trouble: Trouble) -> bool {
+        let since = match trouble {
+            Trouble::Deaf(worker) => {
+                self.assignment.member(worker).and_then(|_| self.heartbeats.get(worker)?.deaf_since)
+            }
+            Trouble::Link { accuser, accused } => self.complaints.since(accuser, accused),
+        };
+        since.is_some_and(|since| since <= at)
+    }
+}

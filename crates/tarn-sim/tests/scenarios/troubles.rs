@@ -1,0 +1,171 @@
+//! The wait for a last copy that has lost its peers or the ticks outlasts the leaders, but no outage, and no end of the fault.
+
+use super::last_resort::{replace_leader, rolls_back};
+use super::*;
+
+type Strike = fn(&mut Sim, Node) -> BarrierId;
+type Upset = fn(&mut Sim);
+
+const CUT: Strike = |sim, victim| {
+    sim.lose(move |&Packet { from, to, .. }| from.is_worker() && to.is_worker() && [from, to].contains(&victim))
+};
+const DEAFEN: Strike = |sim, victim| sim.lose(move |it| it.to == victim && it.from.is_coordinator());
+const STRIKES: [(&str, Strike); 2] = [("cut off", CUT), ("deaf", DEAFEN)];
+
+fn coordinators(sim: &Sim) -> Vec<Node> {
+    sim.living().into_iter().filter(|node| node.is_coordinator()).collect()
+}
+
+fn restart_coordinators_after(sim: &mut Sim, millis: u64) {
+    let all = coordinators(sim);
+    all.iter().for_each(|node| sim.crash(*node));
+    sim.run_for_millis(millis);
+    all.iter().for_each(|node| sim.restart(*node));
+}
+
+fn run_under_leaders(sim: &mut Sim, count: usize, millis_each: u64) {
+    for _ in 0..count {
+        sim.run_for_millis(millis_each);
+        replace_leader(sim);
+    }
+}
+
+#[test]
+fn a_last_copy_that_has_lost_its_peers_or_the_ticks_is_given_up_though_no_coordinator_lives_for_long() {
+    let upsets: [Upset; 2] = [replace_leader, |sim| restart_coordinators_after(sim, 0)];
+    for (fault, strike) in STRIKES {
+        for (index, upset) in upsets.into_iter().enumerate() {
+            for interval_millis in [20_000, 10_000, 6000] {
+                let mut sim = Sim::protected(chain(0));
+                let victim = sim.primary(SINK);
+                strike(&mut sim, victim);
+                let is_given_up = rolls_back(&mut sim, interval_millis, upset);
+                assert!(is_given_up, "{fault}, with upset {index} after every {interval_millis} ms");
+                sim.finish();
+            }
+        }
+    }
+}
+
+#[test]
+fn so_is_one_that_hangs_while_its_peers_wait_for_it() {
+    let mut sim = settled(chain(0));
+    let victim = sim.primary(MIDDLE);
+    sim.set_hung(victim, true);
+    assert!(rolls_back(&mut sim, 10_000, replace_leader));
+    sim.set_hung(victim, false);
+    sim.finish();
+}
+
+/// Each lasts a minute, and a new leader follows it.
+const OUTAGES: [(&str, Upset); 6] = [
+    ("dead coordinators", |sim| restart_coordinators_after(sim, 60_000)),
+    ("paused coordinators", |sim| {
+        let all = coordinators(sim);
+        all.iter().for_each(|node| sim.pause(*node));
+        sim.run_for_millis(60_000);
+        all.iter().for_each(|node| sim.resume(*node));
+        sim.run_for_millis(300);
+        replace_leader(sim);
+    }),
+    ("no control store", |sim| {
+        let outage = sim.lose(|packet| is_for(packet, Store::Control));
+        restart_coordinators_after(sim, 0);
+        sim.run_for_millis(60_000);
+        sim.lift(outage);
+    }),
+    ("lost packets", |sim| lift_after_a_minute(sim, |sim| sim.lose(|_| true))),
+    ("late packets", |sim| lift_after_a_minute(sim, |sim| sim.hold(|_| true))),
+    ("late orders", |sim| lift_after_a_minute(sim, |sim| sim.hold(|packet| packet.from.is_coordinator()))),
+];
+
+fn lift_after_a_minute(sim: &mut Sim, raise: fn(&mut Sim) -> BarrierId) {
+    let outage = raise(sim);
+    sim.run_for_millis(60_000);
+    sim.lift(outage);
+    sim.run_for_millis(300);
+    replace_leader(sim);
+}
+
+#[test]
+fn the_last_to_recover_from_an_outage_has_its_half_minute_whatever_the_tallies_were() {
+    for (fault, strike) in STRIKES {
+        for (outage, pass_outage) in OUTAGES {
+            for earlier_leaders in [0, 4] {
+                let mut sim = settled(chain(0));
+                let victim = sim.primary(SINK);
+                let barrier = strike(&mut sim, victim);
+                run_under_leaders(&mut sim, earlier_leaders, 10_000);
+                sim.run_for_millis(3000 * earlier_leaders.min(1) as u64);
+                pass_outage(&mut sim);
+                sim.run_for_millis(27_000);
+                sim.lift(barrier);
+                sim.finish();
+                assert_eq!(sim.count(Moment::Rollback), 0, "{fault} under {earlier_leaders} leaders, then {outage}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_fault_that_ends_takes_its_tally_with_it() {
+    for (fault, strike) in STRIKES {
+        // It ends for a moment under one leader, or as the next takes over.
+        for is_leader_new in [false, true] {
+            let mut sim = settled(chain(0));
+            let victim = sim.primary(SINK);
+            for _ in 0..4 {
+                let barrier = strike(&mut sim, victim);
+                run_under_leaders(&mut sim, 3, 7000);
+                sim.run_for_millis(if is_leader_new { 0 } else { 7000 });
+                sim.lift(barrier);
+                sim.run_for_millis(if is_leader_new { 1000 } else { 400 });
+            }
+            sim.finish();
+            assert_eq!(sim.count(Moment::Rollback), 0, "{fault}, {is_leader_new}");
+        }
+    }
+}
+
+#[test]
+fn a_worker_that_is_slow_to_hear_each_new_leader_keeps_its_last_copy() {
+    let mut sim = settled(chain(0));
+    let victim = sim.primary(SINK);
+    for _ in 0..30 {
+        let barrier = DEAFEN(&mut sim, victim);
+        replace_leader(&mut sim);
+        sim.run_for_millis(6000);
+        sim.lift(barrier);
+        sim.run_for_millis(200);
+    }
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
+
+#[test]
+fn no_tally_is_kept_while_most_workers_are_deaf() {
+    let mut sim = settled(Setup { coordinators: 1, ..chain(0) });
+    let victim = sim.primary(SINK);
+    let (barrier, spared) = (DEAFEN(&mut sim, victim), sim.primary(SOURCE));
+    let outage = sim.lose(move |it| it.from.is_coordinator() && it.to.is_worker() && it.to != spared);
+    run_under_leaders(&mut sim, 6, 20_000);
+    sim.lift(outage);
+    sim.run_for_millis(27_000);
+    sim.lift(barrier);
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
+
+#[test]
+fn whatever_the_tallies_a_new_leader_waits_as_long_as_for_a_silent_worker() {
+    for (fault, strike) in STRIKES {
+        let mut sim = settled(chain(0));
+        let victim = sim.primary(SINK);
+        let barrier = strike(&mut sim, victim);
+        run_under_leaders(&mut sim, 40, 3000);
+        sim.run_for_millis(2500);
+        sim.lift(barrier);
+        sim.finish();
+        assert_eq!(sim.count(Moment::Rollback), 0, "{fault}");
+    }
+}
