@@ -41,5 +41,16 @@ that were also compiling, had takeovers in both: `slow-disk` did not catch up an
 `overload` had one takeover that it had not asked for. Its logs were not kept, so whether this rule caused it is not known. A second run, ended after 200 s, had none. `slow-disk` was not run.
 
 **The argument was checked** by reading. It holds for a worker that has already stalled for seconds, so the issue cannot be closed. It does not show that it cannot be narrowed: the worker in the
-open test has stalled only for 0.3 s, and those in the other for 0.4, 1.2 and 2.5 s in turn. An allowance that grew with a worker's longest recent stall might pass both. That was not tried, and it
-would evict a worker whose first long stall came with little warning.
+open test has stalled only for 0.3 s, and those in the other for 0.4, 1.2 and 2.5 s in turn. An allowance that grew with a worker's longest recent stall might pass both.
+
+**That was tried, and taken out.** In place of the eight silences, a suspect got a multiple of the longest gap between its accounts in the last ten seconds, from half a silence up to eight. In the simulator:
+
+| allowance | the open test's hang costs | stalls that grow from 0.4 to 3.8 s | a stall of 0.3 s, and then a longer one |
+| --- | --- | --- | --- |
+| 1.5 times the gap | 1,740 ms | no eviction | evicted in one of 2 s |
+| twice | 1,980 ms | no eviction | evicted in one of 2 s |
+| three times | 2,420 ms | no eviction | evicted in one of 2.5 s |
+| eight silences, as shipped | about five seconds | no eviction | kept through one of 3.8 s |
+
+The last column is `so_does_one_whose_first_long_stall_comes_with_little_warning`, which is the open test with a stall that ends. Each multiple also failed
+`a_worker_that_a_backlog_holds_up_just_as_it_misses_the_ticks_keeps_its_place`. So it only trades the two seconds against evicting sound workers.

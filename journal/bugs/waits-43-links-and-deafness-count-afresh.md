@@ -1,12 +1,26 @@
 # waits-43: new leaders put off the last resort for a broken link or a deaf worker
 
-**Open.** It is what is left of [waits-25](waits-25-last-resort-counts-afresh.md). It misses P3, by which a job rolls back when its standbys cannot help. Nothing is lost, and no output is wrong.
+It was what was left of [waits-25](waits-25-last-resort-counts-afresh.md), and missed P3, by which a job rolls back when its standbys cannot help. Nothing was lost, and no output was wrong.
 
-**Showed.** In the simulator. A worker with a task's only copy loses its peers, or hears no coordinator, and the leader is restarted every ten seconds. After 100 s the job has not rolled back.
+**Showed.** In the simulator. A worker with a task's only copy loses its peers, or hears no coordinator, and the leader is restarted every ten seconds. After 100 s the job had not rolled back.
 
-**Cause.** The worker keeps a tally only for brokers and stores. The 60 silences of a broken link are counted by each coordinator from its own start, and those of deafness by each leader from its election.
-By reading, the same holds for a store while the worker and the leader differ under `--same-logic-as`, since no tally passes between those.
+**Cause.** A worker kept a tally only for brokers and stores. The 60 silences of a broken link were counted by each coordinator from its own start, and those of deafness by each leader from its election.
 
-**A fix** has not been tried. The worker could keep a tally of both. But a deaf one cannot be told that it is alone, and so would count an outage of all the coordinators against itself.
+**Fix.** A deaf worker can be told nothing, and by itself would count an outage of all the coordinators against itself. So the others keep the tally. While such a suspicion waits for the last resort,
+the leader tells every worker that this *trouble* still stands. Each adds up the time, a silence at most for each word, and repeats the sum to whoever leads. A leader gives the last copy up once a tally has
+reached 88 silences. Its own count stays, and under a steady leader ends first. Five rules protect a sound worker:
 
-**Test.** `a_last_copy_that_has_lost_its_peers_or_the_ticks_is_given_up_though_no_coordinator_lives_for_long`, in the simulator's `known_issues.rs`, which is expected to fail.
+- A tally is no evidence. The leader must have had the same trouble itself, since two silences after its election at the latest.
+- It still waits four silences more, as it would for a silent worker.
+- The trouble's end ends the tallies, and is told at once. In a first form it waited for the next word, and a worker that was slow to hear each new leader was given up.
+- A leader that is in touch with fewer than half of the members says nothing, and acts on no tally.
+- A worker that is told nothing for 20 silences forgets its tallies. So after an outage of the coordinators or the network, the half minute starts again.
+
+**Test.** The simulator's `troubles.rs`. Two scenarios fail without the fix: a broken link or deafness under leaders that last 6 to 20 s, and a hung worker that its peers wait for. The other five forbid a rollback,
+one of them after six kinds of outage. Each of the last four rules was switched off in turn, and some scenario failed. The first has no scenario of its own.
+
+**Cost.** Two messages have a new variant at their end, `Order::Troubles` and `FromWorker::Tallies`. Nothing that is stored has changed, so `wire::VERSION` stays. As for waits-25, neither is sent unless both ends have the same
+binary and arguments, which has a unit test at each end. They pass twice in a silence between the leader and each worker, and only about a last copy that is under suspicion.
+
+**Limits.** Some leader must last for about four seconds, or longer if a suspicion has an allowance. While most members hear no leader, the fault is taken for the network's. And by reading, in a rollout with
+`--same-logic-as` a leader has the tallies only of workers of its own build, for a store too.
