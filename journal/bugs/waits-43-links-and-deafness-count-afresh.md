@@ -18,6 +18,7 @@ reached 88 silences. Its own count stays, and under a steady leader ends first. 
 
 **Test.** The simulator's `troubles.rs`. Two scenarios fail without the fix: a broken link or deafness under leaders that last 6 to 20 s, and a hung worker that its peers wait for. The other five forbid a rollback,
 one of them after six kinds of outage. Each of the last four rules was switched off in turn, and some scenario failed. The first has no scenario of its own.
+With real processes, once each: a stage held a last copy's event loop up, and the leader was killed every 12 s. The job rolled back after 53 s. Without the fix it had not after 58 s. 8,000 fresh seeds passed.
 
 **Cost.** Two messages have a new variant at their end, `Order::Troubles` and `FromWorker::Tallies`. Nothing that is stored has changed, so `wire::VERSION` stays. As for waits-25, neither is sent unless both ends have the same
 binary and arguments, which has a unit test at each end. They pass twice in a silence between the leader and each worker, and only about a last copy that is under suspicion.
