@@ -32,6 +32,21 @@ fn a_paused_worker_whose_task_has_moved_again_is_sent_no_snapshot_of_it() {
     assert!(copies == 0, "{copies} of its copies were too stale");
 }
 
+/// waits-43. Coordinators take the lead from each other for as long as most members hear none of them, and each counts
+/// afresh. No tally is kept meanwhile, since the fault may be the network's. The control store could keep the count.
+#[test]
+#[should_panic(expected = "held up")]
+fn last_copies_are_given_up_though_most_workers_hear_no_coordinator() {
+    let is_given_up = |coordinators| {
+        let mut sim = Sim::protected(Setup { coordinators, ..packed(&[1, 1, 1], 0, 3) });
+        let victims = [MIDDLE, SINK].map(|task| sim.primary(task));
+        sim.lose(move |it| victims.contains(&it.to) && it.from.is_coordinator());
+        last_resort::rolls_back(&mut sim, 10_000, |_| ())
+    };
+    assert!(is_given_up(1), "not even a lone coordinator gives them up");
+    assert!(is_given_up(2), "the job was held up for 100 s");
+}
+
 /// audit-58. A takeover must be stored before it begins, and etcd stores nothing while it elects a leader. With its defaults
 /// that takes up to two seconds, and longer if the vote is split. Only a takeover that needs no etcd would not wait.
 #[test]

@@ -169,3 +169,100 @@ fn whatever_the_tallies_a_new_leader_waits_as_long_as_for_a_silent_worker() {
         assert_eq!(sim.count(Moment::Rollback), 0, "{fault}");
     }
 }
+
+/// A fault outlasts leaders that are too brief to act on its tallies. It ends, unknown to some workers, and begins again.
+fn relapsed(strike: Strike, is_left_out: fn(Node, Node) -> bool) -> (Sim, BarrierId) {
+    let mut sim = settled(chain(0));
+    let (victim, witness) = (sim.primary(SINK), sim.primary(SOURCE));
+    let barrier = strike(&mut sim, victim);
+    run_under_leaders(&mut sim, 40, 3000);
+    sim.run_for_millis(2000);
+    let gap = sim.lose(move |it| matches!(it.order(), Some(Order::Troubles(..))) && is_left_out(it.to, witness));
+    sim.lift(barrier);
+    sim.run_for_millis(3000);
+    let barrier = strike(&mut sim, victim);
+    sim.run_for_millis(3000);
+    sim.lift(gap);
+    assert_eq!(sim.count(Moment::Rollback), 0);
+    (sim, barrier)
+}
+
+#[test]
+fn a_leader_that_saw_a_fault_begin_heeds_no_older_tally() {
+    for (fault, strike) in STRIKES {
+        let (mut sim, barrier) = relapsed(strike, |_, _| true);
+        sim.run_for_millis(20_000);
+        sim.lift(barrier);
+        sim.finish();
+        assert_eq!(sim.count(Moment::Rollback), 0, "{fault}");
+    }
+}
+
+#[test]
+fn nor_does_the_next_leader_heed_one_worker_that_missed_the_end_of_an_earlier_fault() {
+    for (fault, strike) in STRIKES {
+        let (mut sim, barrier) = relapsed(strike, |worker, witness| worker == witness);
+        replace_leader(&mut sim);
+        sim.run_for_millis(20_000);
+        sim.lift(barrier);
+        sim.finish();
+        assert_eq!(sim.count(Moment::Rollback), 0, "{fault}");
+    }
+}
+
+/// Without the control store, the leader cannot replace the silent worker. Its last complaint says nothing of that time.
+#[test]
+fn the_time_for_which_a_worker_is_not_heard_does_not_count_against_it() {
+    for (fault, strike) in STRIKES {
+        let mut sim = settled(Setup { coordinators: 1, ..chain(0) });
+        let victim = sim.primary(SINK);
+        let barrier = strike(&mut sim, victim);
+        run_under_leaders(&mut sim, 1, 3000);
+        sim.run_for_millis(5000);
+        let outage = sim.hold(|packet| is_for(packet, Store::Control));
+        sim.run_for_millis(1000);
+        let muted = sim.lose(move |it| it.from == victim && it.to.is_coordinator());
+        sim.run_for_millis(60_000);
+        sim.lift(muted);
+        sim.run_for_millis(1000);
+        sim.lift(outage);
+        sim.run_for_millis(20_000);
+        sim.lift(barrier);
+        sim.finish();
+        assert_eq!(sim.count(Moment::Rollback), 0, "{fault}");
+    }
+}
+
+#[test]
+fn a_job_of_two_workers_gives_up_a_last_copy_only_for_a_fault_that_lasts() {
+    for (fault, strike) in STRIKES {
+        let mut sim = settled(packed(&[1, 1, 1], 0, 2));
+        let victim = sim.primary(SINK);
+        for _ in 0..3 {
+            let barrier = strike(&mut sim, victim);
+            run_under_leaders(&mut sim, 4, 7000);
+            sim.lift(barrier);
+            sim.run_for_millis(2000);
+        }
+        assert_eq!(sim.count(Moment::Rollback), 0, "{fault}");
+        strike(&mut sim, victim);
+        assert!(rolls_back(&mut sim, 10_000, replace_leader), "{fault}");
+        sim.finish();
+    }
+}
+
+#[test]
+fn workers_keep_only_a_few_tallies_however_many_last_copies_are_deaf() {
+    let mut sim = settled(packed(&[12, 12], 0, 24));
+    let victims = Vec::from_iter((0..11).map(|task| sim.primary(TaskId(task))));
+    victims.iter().for_each(|victim| _ = DEAFEN(&mut sim, *victim));
+    sim.lose(|packet| {
+        let Some(Order::Troubles(_, standing)) = packet.order() else { return false };
+        assert!(standing.len() <= 4, "every worker is told of {} troubles", standing.len());
+        false
+    });
+    assert!(rolls_back(&mut sim, 10_000, replace_leader));
+    run_under_leaders(&mut sim, 2, 10_000);
+    assert!((0..24).all(|task| !victims.contains(&sim.primary(TaskId(task)))));
+    sim.finish();
+}

@@ -4,14 +4,18 @@
 //! leads. A tally is no evidence. It only shortens the wait of a leader that has had the same trouble since its election.
 
 use super::{Health, Suspicion};
-use crate::Time;
 use crate::message::{Tallies, Trouble};
+use crate::{Time, WorkerId};
 use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A leader begins no count while it has this many. One is enough for a rollback, and each is told to every worker.
+const COUNTED_MAX: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Troubles {
-    /// Those that are being counted, and when a worker last said of each that it has lasted for too long.
-    counted: BTreeMap<Trouble, Option<Time>>,
+    /// Those that are being counted, with each worker's last tally and when it came.
+    counted: BTreeMap<Trouble, BTreeMap<WorkerId, (Duration, Time)>>,
     /// When this leader will have heard of those that it took over.
     briefed_at: Time,
     /// When it last looked which still stand, and what it found.
@@ -22,8 +26,8 @@ pub(super) struct Troubles {
 impl Troubles {
     /// Has the workers count the oldest trouble of a suspicion that waits for the last resort.
     pub fn count(&mut self, suspicion: &Suspicion) {
-        if !suspicion.troubles.iter().any(|trouble| self.counted.contains_key(trouble)) {
-            self.counted.extend(suspicion.troubles.first().map(|trouble| (*trouble, None)));
+        if self.counted.len() < COUNTED_MAX && !suspicion.troubles.iter().any(|it| self.counted.contains_key(it)) {
+            self.counted.extend(suspicion.troubles.first().map(|trouble| (*trouble, BTreeMap::new())));
         }
     }
 }
@@ -35,12 +39,9 @@ impl Health {
         self.troubles = Troubles { briefed_at, reviewed_at: briefed_at, ..Troubles::default() };
     }
 
-    pub(super) fn on_tallies(&mut self, now: Time, Tallies(tallies): Tallies) {
+    pub(super) fn on_tallies(&mut self, now: Time, worker: WorkerId, Tallies(tallies): Tallies) {
         for (trouble, total) in tallies {
-            let overdue_at = self.troubles.counted.entry(trouble).or_default();
-            if total >= self.policy.last_resort_by_tally {
-                *overdue_at = Some(now);
-            }
+            self.troubles.counted.entry(trouble).or_default().insert(worker, (total, now));
         }
     }
 
@@ -49,14 +50,15 @@ impl Health {
     pub fn review_troubles(&mut self, now: Time) -> Option<Vec<Trouble>> {
         let last_at = self.troubles.reviewed_at;
         // An end is told at once, or the next leader might not learn of it.
-        let has_ended = |trouble: &Trouble| !self.has_stood_since(last_at, *trouble);
+        let has_ended = |trouble: &Trouble| !self.has_stood_since(now, last_at, *trouble);
         let is_due = now >= last_at + self.policy.witness_wait || self.troubles.standing.iter().any(has_ended);
         if !is_due || self.heartbeats.is_in_minority(now, &self.assignment) {
             return None;
         }
         let mut counted = std::mem::take(&mut self.troubles.counted);
         let had_any = !counted.is_empty();
-        counted.retain(|trouble, _| self.has_stood_since(last_at, *trouble));
+        counted.retain(|trouble, _| self.has_stood_since(now, last_at, *trouble));
+        counted.values_mut().for_each(|tallies| tallies.retain(|_, (_, at)| now < *at + self.policy.silence));
         let standing = counted.keys().copied().collect();
         self.troubles = Troubles { counted, reviewed_at: now, standing, ..self.troubles };
         had_any.then(|| self.troubles.standing.clone())
@@ -66,21 +68,26 @@ impl Health {
     pub(super) fn is_overdue_by_tally(&self, now: Time, suspicion: &Suspicion) -> bool {
         let Troubles { counted, briefed_at, .. } = &self.troubles;
         let is_overdue = |trouble: &Trouble| {
-            counted.get(trouble).copied().flatten().is_some_and(|at| now < at + self.policy.silence)
-                && self.has_stood_since(*briefed_at, *trouble)
+            let tallies = counted.get(trouble).into_iter().flat_map(BTreeMap::values);
+            let fresh = tallies.filter(|(_, at)| now < *at + self.policy.silence);
+            // One worker may have missed the end of an earlier trouble, so most must agree.
+            let overdue = fresh.clone().filter(|(total, _)| *total >= self.policy.last_resort_by_tally);
+            overdue.count() * 2 > fresh.count() && self.has_stood_since(now, *briefed_at, *trouble)
         };
         now >= suspicion.due.max(*briefed_at) + self.policy.return_wait
             && suspicion.troubles.iter().any(is_overdue)
             && !self.heartbeats.is_in_minority(now, &self.assignment)
     }
 
-    fn has_stood_since(&self, at: Time, trouble: Trouble) -> bool {
-        let since = match trouble {
+    /// An outage of either end ends a trouble, as it restarts the leader's own count.
+    fn has_stood_since(&self, now: Time, at: Time, trouble: Trouble) -> bool {
+        let (since, ends) = match trouble {
             Trouble::Deaf(worker) => {
-                self.assignment.member(worker).and_then(|_| self.heartbeats.get(worker)?.deaf_since)
+                (self.assignment.member(worker).and_then(|_| self.heartbeats.get(worker)?.deaf_since), [worker; 2])
             }
-            Trouble::Link { accuser, accused } => self.complaints.since(accuser, accused),
+            Trouble::Link { accuser, accused } => (self.complaints.since(accuser, accused), [accuser, accused]),
         };
-        since.is_some_and(|since| since <= at)
+        let is_away = |end| self.heartbeats.has_been_silent(now, end, self.policy.aftermath);
+        since.is_some_and(|since| since <= at) && !ends.into_iter().any(is_away)
     }
 }
