@@ -266,3 +266,16 @@ fn workers_keep_only_a_few_tallies_however_many_last_copies_are_deaf() {
     assert!((0..24).all(|task| !victims.contains(&sim.primary(TaskId(task)))));
     sim.finish();
 }
+
+#[test]
+fn last_copies_that_lose_their_peers_and_then_the_ticks_are_given_up_however_many_links_are_counted() {
+    for count in [4, 5] {
+        let mut sim = settled(packed(&[12, 12], 0, 24));
+        let victims = Vec::from_iter((12..12 + count).map(|task| sim.primary(TaskId(task))));
+        victims.iter().for_each(|victim| _ = CUT(&mut sim, *victim));
+        sim.run_for_millis(9000);
+        victims.iter().for_each(|victim| _ = DEAFEN(&mut sim, *victim));
+        assert!(rolls_back(&mut sim, 10_000, replace_leader), "{count} of them");
+        sim.finish();
+    }
+}

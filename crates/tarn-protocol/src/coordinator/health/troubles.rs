@@ -7,9 +7,11 @@ use super::{Health, Suspicion};
 use crate::message::{Tallies, Trouble};
 use crate::{Time, WorkerId};
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::time::Duration;
 
-/// A leader begins no count while it has this many. One is enough for a rollback, and each is told to every worker.
+/// A leader begins no count while it has this many of the same kind. One is enough for a rollback, and each is told to every
+/// worker. But a deaf worker's broken links lead to none, so they must leave room for its deafness.
 const COUNTED_MAX: usize = 4;
 
 #[derive(Default)]
@@ -26,8 +28,10 @@ pub(super) struct Troubles {
 impl Troubles {
     /// Has the workers count the oldest trouble of a suspicion that waits for the last resort.
     pub fn count(&mut self, suspicion: &Suspicion) {
-        if self.counted.len() < COUNTED_MAX && !suspicion.troubles.iter().any(|it| self.counted.contains_key(it)) {
-            self.counted.extend(suspicion.troubles.first().map(|trouble| (*trouble, BTreeMap::new())));
+        let Some(oldest) = suspicion.troubles.first() else { return };
+        let alike = self.counted.keys().filter(|it| discriminant(*it) == discriminant(oldest)).count();
+        if alike < COUNTED_MAX && !suspicion.troubles.iter().any(|it| self.counted.contains_key(it)) {
+            self.counted.insert(*oldest, BTreeMap::new());
         }
     }
 }
