@@ -140,6 +140,7 @@ A limit on time then binds in full on a quiet machine, and hardly at all on one 
 | `floods.rs`, six hundred processes | A round is void only if every peer that failed had had its 5 s, and the test's own thread and stalls took half of that time. A store that began to answer 7 s late, and so only in the first round, failed it | Stricter than the form above, since it repeats fewer rounds, in the same 120 s. **Still looser than a single round.** At a load of 250 to 550 it failed 2 runs of 14, both by those 120 s, and none by a new assertion |
 | The fault suite's `await_settled`, again | It also waits for the status to say `settled` ([wide-30](bugs/wide-30-settled-too-soon.md)) | Stricter: every old condition stays, and so do the 120 s. The page says what was run |
 | `a_last_copy_that_has_lost_its_peers_or_the_ticks_is_given_up_though_no_coordinator_lives_for_long` | It passes, and has moved to the simulator's `troubles.rs` ([waits-43](bugs/waits-43-links-and-deafness-count-afresh.md)). Its faults and its 100 s are the same, with two more intervals, and restarts of all coordinators too | Stricter. Both old cases are among the twelve, with the same job, faults, interval and limit, and each now also checks the output. What is left of the bug has a new test that is expected to fail |
+| The drill `cold_backlog` | It hangs its worker only after a round at which the backlog was a second old. Before, the stall could begin up to 167 ms sooner than the rule excuses ([wide-45](bugs/wide-45-drill-stalls-too-soon.md)). The draws and the verdict are the same, and a new scenario holds both sides of the rule | |
 
 ## Seen to fail without the fix
 

@@ -122,9 +122,12 @@ fn slow_start(sim: &mut Sim, rng: &mut Rng) -> Outcome {
 fn cold_backlog(sim: &mut Sim, rng: &mut Rng) -> Outcome {
     sim.settle(rng, 0..500);
     sim.overload();
-    let late = sim.primary(TaskId(1));
+    let (late, excused_from) = (sim.primary(TaskId(1)), sim.world.now + Duration::from_secs(1));
+    let Node::Worker(index) = late else { unreachable!("it is a worker") };
     sim.process_mut(late).is_starved = true;
     sim.run_for_millis(rng.u64(1000..3000));
+    // The stall begins with its last round, which may be a while ago. A younger backlog excuses none.
+    sim.run_until(|sim| sim.workers[index].round_at >= excused_from);
     sim.process_mut(late).is_starved = false;
     sim.set_hung(late, true);
     sim.run_for_millis(rng.u64(2000..4000));

@@ -42,6 +42,12 @@ fn the_leader_evicts_nobody_who_is_only_late_and_soon_replaces_whoever_has_faile
     assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED --drilled`");
 }
 
+/// This drill once began its stall before the backlog was old enough to excuse it.
+#[test]
+fn a_cold_backlog_is_a_second_old_before_the_drill_stalls_its_worker() {
+    assert_eq!(Trial { drilled: true, ..Trial::default() }.run(917_002_891).failure, None);
+}
+
 /// The one seed in a million that once gave wrong output: a sink committed from a replay that nobody had checked yet.
 #[test]
 fn a_ledger_that_forgets_between_two_rollbacks_gives_no_wrong_output() {

@@ -29,6 +29,8 @@ pub(crate) struct WorkerNode {
     uploads: BTreeMap<TaskId, Upload>,
     /// Since when its event loop has stood still, while its heartbeats go on.
     pub hung_at: Option<Time>,
+    /// When its event loop last ran.
+    pub round_at: Time,
     /// Whether it has hung since it last accounted for its time.
     has_lost_time: bool,
     index: usize,
@@ -60,6 +62,7 @@ impl WorkerNode {
             local: LocalCheckpoints::new(),
             uploads: BTreeMap::new(),
             hung_at: None,
+            round_at: Time::ZERO,
             has_lost_time: false,
             index,
             has_turn_coming: false,
@@ -129,6 +132,7 @@ impl WorkerNode {
             self.has_lost_time = true;
             return self.repeat_report(world, hung_at, coordinators);
         }
+        self.round_at = world.now;
         let (me, now, machine) = (Node::Worker(self.index), self.process.clock(world), &mut self.machine);
         let mut hands = Hands {
             me,

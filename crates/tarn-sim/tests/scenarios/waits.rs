@@ -155,6 +155,37 @@ fn so_does_one_whose_first_long_stall_comes_with_little_warning() {
     }
 }
 
+/// A cold job whose backlog is so old, and a worker that it has starved, and that now hangs.
+fn hung_in_a_cold_backlog(phase_millis: u64, backlog_millis: u64) -> (Sim, Node) {
+    let mut sim = Sim::protected(chain(1));
+    sim.run_for_millis(phase_millis);
+    sim.overload();
+    let victim = sim.primary(MIDDLE);
+    sim.set_starved(victim, true);
+    sim.run_for_millis(backlog_millis - 200);
+    // Its rounds are short again, so the stall begins with the hang and no sooner.
+    sim.set_starved(victim, false);
+    sim.run_for_millis(200);
+    sim.set_hung(victim, true);
+    (sim, victim)
+}
+
+/// The leader hears of a backlog with the next accounts, so it may begin at any point between two.
+#[test]
+fn a_cold_backlog_excuses_a_stall_once_it_is_a_second_old_but_a_young_one_does_not() {
+    for phase_millis in (0..250).step_by(10) {
+        let (mut sim, victim) = hung_in_a_cold_backlog(phase_millis, 1000);
+        sim.run_for_millis(3800);
+        sim.set_hung(victim, false);
+        sim.finish();
+        assert_eq!(sim.count(Moment::Alarm), 0, "at phase {phase_millis}");
+
+        let (mut sim, _) = hung_in_a_cold_backlog(phase_millis, 450);
+        let stall = longest_stall_millis(&mut sim, 3000, Sim::committed);
+        assert!(stall <= 2000, "at phase {phase_millis}, output stood still for {stall} ms");
+    }
+}
+
 /// A worker that has died is replaced by one that cannot reach `is_closed` peers. Gives the longest stall of event time.
 fn stall_by_newcomer_millis(relays_from: usize, is_closed: impl Fn(Node) -> bool + 'static) -> u64 {
     let mut setup = Setup { event_time: true, ..packed(&[8, 8], 1, 9) };
