@@ -39,4 +39,4 @@ The first rule has a scenario too, which fails without it. In 600 random runs of
 By their times, two of those were a coordinator's own count, and one a fault that had twice ended and returned unseen. With real processes, a job that the previous build had stopped, or cancelled, resumed with exact output.
 That an older process is sent neither message was checked by reading. Of 3,000 fresh seeds of each of the four kinds, only drill 917002891 failed, by a false alarm. Its trace is the same without this fix, and the drill was at fault: [wide-45](wide-45-drill-stalls-too-soon.md).
 
-**Those mends were checked** in turn. One stale tally at a relapse just before an election cost no rollback, but four last copies that lost their peers and then the ticks filled the four counts with links, and were not given up in 100 s. Now each kind has four, and `last_copies_that_lose_their_peers_and_then_the_ticks_are_given_up_however_many_links_are_counted` passes. That last change has had no second reader.
+**Those mends were checked** in turn. One stale tally at a relapse just before an election cost no rollback, but four last copies that lost their peers and then the ticks filled the four counts with links, and were not given up in 100 s. Now each kind has four, and `last_copies_that_lose_their_peers_and_then_the_ticks_are_given_up_however_many_links_are_counted` passes. A second reader found that the counts are still bounded, at eight, and that no rule for a rollback has changed.
