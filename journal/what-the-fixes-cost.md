@@ -60,5 +60,6 @@ Times are for the default `silence`. What was measured was measured on a crowded
 | [waits-48](bugs/waits-48-late-stop-behind-a-proxy.md) | Behind a proxy, a command whose server has gone for good gives up after 15 s, and not at once |
 | [waits-31](bugs/waits-31-failed-job-restarts-itself.md) | A service that spins keeps its core until the failed job's workers are restarted |
 | [kafka-36](bugs/kafka-36-clearances-swamp-a-slow-broker.md), [kafka-38](bugs/kafka-38-clearances-late-by-their-own-queue.md) | A worker clears at most 32 quiet partitions of one broker at a time, and as few as four after a slow spell |
+| [kafka-39](bugs/kafka-39-wasted-clearances.md) | One late answer lowers that number for all of a broker's partitions, until its answers take under a second |
 | [wide-34](bugs/wide-34-stopped-disk-under-spilling-state.md) | A sync every second, not every two. A disk that alone takes over two seconds for one, while a task waits, can cost a takeover |
 | [wide-37](bugs/wide-37-second-worker-of-a-slow-host.md), [wide-38](bugs/wide-38-slow-worker-ends-other-copies.md) | A slow host's workers may all be evicted before the job is protected. One that was slow twice is not given the seats of standbys that are still copying |

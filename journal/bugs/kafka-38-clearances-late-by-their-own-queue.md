@@ -15,7 +15,5 @@ Before kafka-36's fix the sink gave up after 30 s, which at least emptied the qu
 
 **Checked.** An independent review, by reading, found no deadlock and no starvation. Only an answer that comes late doubles the turns. If fetches time out instead, the sink is opened again after 30 s, as before.
 
-**Ran later,** with real processes: three workers, four outputs of 48 partitions, 40 inputs a second, and a broker that served a fetch in 40 ms, one at a time. That is only 0.5 s for four fetches from each worker.
-Yet after a takeover almost nothing came out until the broker was prompt again, 55 to 125 s later, three times of three. All then came within about 3 s, exactly once. In the run that was traced,
-the queue stayed at 3 to 7 s for a minute, and few fetches were repeats. By reading, each new batch begins again with one turn, and checks of receipts take none. So output is very late at a quicker broker than **Left** says.
-With `sink=transactional` the same fault made an input wait 48 s, once.
+**Ran later,** with real processes, at a broker that served a fetch in 40 ms, one at a time. After a takeover almost nothing came out until the broker was prompt again, so **Left** said too little.
+That is [kafka-39](kafka-39-wasted-clearances.md), whose fix keeps the back-off for each broker and not for each batch. With `sink=transactional` the same fault made an input wait 48 s, once.

@@ -41,6 +41,8 @@ struct Proxy {
     busy_until: Mutex<Instant>,
     /// How many connections are waiting for an answer that will not come.
     held: watch::Sender<usize>,
+    /// When each fetch came since the proxy slowed down, and what it asked for.
+    fetches: watch::Sender<Vec<(Instant, Vec<u8>)>>,
 }
 
 impl Proxy {
@@ -52,7 +54,8 @@ impl Proxy {
         let listener = TcpListener::bind((broker.ip(), 0)).await.unwrap();
         let address = listener.local_addr().unwrap();
         let (pace, busy_until) = (Pace::Prompt.into(), Instant::now().into());
-        let proxy = Arc::new(Proxy { broker, address, pace, busy_until, held: watch::Sender::new(0) });
+        let (held, fetches) = Default::default();
+        let proxy = Arc::new(Proxy { broker, address, pace, busy_until, held, fetches });
         let serving = proxy.clone();
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
@@ -73,6 +76,10 @@ impl Proxy {
                 let closed = client.read_u8().await;
                 self.held.send_modify(|count| *count -= 1);
                 return closed.map(drop);
+            }
+            if request[5] == FETCH {
+                // What follows the request's size, kind, version and number.
+                self.fetches.send_modify(|fetches| fetches.push((Instant::now(), request[12..].to_vec())));
             }
             broker.write_all(&request).await?;
             let mut response = read_frame(&mut broker).await?;
@@ -102,6 +109,12 @@ impl Proxy {
     async fn slow_down(&self, pace: Pace) {
         *self.pace.lock() = pace;
         sleep(CLEARED_FOR).await;
+        self.fetches.send_modify(Vec::clear);
+    }
+
+    async fn await_fetches(&self, count: usize) -> Vec<(Instant, Vec<u8>)> {
+        let mut fetches = self.fetches.subscribe();
+        timeout(PATIENCE, fetches.wait_for(|fetches| fetches.len() >= count)).await.unwrap().unwrap().clone()
     }
 }
 
@@ -161,6 +174,47 @@ async fn sinks_with_many_quiet_partitions_do_not_ask_a_busy_broker_more_than_it_
 async fn fewer_fetches_go_at_once_if_their_own_queue_makes_them_late() {
     // As many fetches as have turns take five seconds in all.
     assert_quiet_partitions_are_written(1, 64, Duration::from_millis(150)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_late_answer_to_one_batch_makes_fewer_fetches_go_at_once_for_all() {
+    const PARTITIONS: u32 = 64;
+    let (proxy, job) = Proxy::start(PARTITIONS).await;
+    let kafka = job.claim().await;
+    let (mut writer, _) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
+    let key_in = |index| (0u32..).map(u32::to_be_bytes).find(|key| partition_of(key, PARTITIONS) == index).unwrap();
+    let spread = |value| Vec::from_iter((0..PARTITIONS).map(|index| frame(0, &key_in(index), [value]))).concat().into();
+    commit(&mut writer, spread("before"), 1).await.unwrap();
+    timeout(PATIENCE, writer.recorded().unwrap().wait_for(|count| *count == 1)).await.unwrap().unwrap();
+
+    proxy.slow_down(Pace::Late(CLEARED_FOR + Duration::from_millis(100))).await;
+    writer.commit(&[spread("after")], position(2)).await.unwrap();
+    // The first 32 go at once, and a patrol may add four. Of the next 25, some must wait for the answers to the others.
+    // A slow machine only spreads them further.
+    let fetches = proxy.await_fetches(61).await;
+    assert!(fetches[60].0 - fetches[36].0 >= CLEARED_FOR, "as many fetches went at once after late answers as before");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_that_has_waited_long_for_its_clearance_still_clears_the_next() {
+    let (proxy, job) = Proxy::start(1).await;
+    let kafka = job.claim().await;
+    let (mut writer, _) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
+    commit(&mut writer, frame(0, b"key", ["before"]), 1).await.unwrap();
+
+    proxy.slow_down(Pace::Late(CLEARED_FOR + Duration::from_millis(100))).await;
+    writer.commit(&[frame(0, b"key", ["waited"])], position(2)).await.unwrap();
+    let (_, for_before) = proxy.await_fetches(1).await.pop().unwrap();
+    sleep(CLEARED_FOR - Duration::from_millis(500)).await;
+    let hastened_at = Instant::now();
+    *proxy.pace.lock() = Pace::Prompt;
+    timeout(PATIENCE, commit(&mut writer, frame(0, b"key", ["next"]), 3)).await.unwrap().unwrap();
+
+    // The batch that waited has left since then. Only on a slow machine may the next have had to look for it.
+    let fetches = proxy.await_fetches(1).await;
+    let is_needless = |(at, asked): &(Instant, Vec<u8>)| *asked != for_before && *at < hastened_at + CLEARED_FOR;
+    assert!(!fetches.iter().any(is_needless), "a batch that had just been accepted was fetched");
+    assert_eq!(job.outsider.consume(job.output(0), "%s"), ["before", "waited", "next"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -24,6 +24,8 @@ use tokio::time::{Instant, timeout};
 
 /// Less than a takeover, a deletion and a broker's restart take together.
 const CLEARED_FOR: Duration = Duration::from_secs(3);
+/// An answer this quick would be in time behind twice as many fetches.
+const PROMPT_WITHIN: Duration = Duration::from_secs(1);
 /// As long as a batch is tried, so that Kafka has time to replace a failed broker.
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -58,7 +60,6 @@ impl Clearance {
     /// Late answers are no reason to give up, since opening the sink again would ask far more of the same brokers.
     async fn ask(&self) -> Result<Deadline> {
         let (mut unanswered, mut by_bookmark, mut receipt) = (Duration::ZERO, self.by_bookmark.clone(), self.receipt);
-        let mut late_answers = 0;
         loop {
             self.lease.timestamp_ms()?;
             let cleared_until = *self.until.lock();
@@ -67,12 +68,17 @@ impl Clearance {
             }
             // The receipt goes first, since a new batch's would hide that the last one has been lost.
             if let Some(last) = receipt {
-                let _turn = self.client.await_clearing_turn(&self.partition, late_answers).await;
+                let turn = self.client.await_clearing_turn(&self.partition).await;
                 let (asked_at, deadline) = (Instant::now(), deadline());
                 let found = last.find(&self.client, &self.partition).await;
                 unanswered = if found.is_ok() { Duration::ZERO } else { unanswered + asked_at.elapsed() };
+                match (turn, &found) {
+                    (Some(turn), Ok(Some(_))) if deadline.has_passed() => turn.note_late_answer(),
+                    (Some(turn), Ok(_)) if asked_at.elapsed() < PROMPT_WITHIN => turn.note_prompt_answer(),
+                    _ => {}
+                }
                 match found {
-                    Ok(Some(_)) if deadline.has_passed() => late_answers += 1,
+                    Ok(Some(_)) if deadline.has_passed() => {}
                     Ok(Some(_)) => *self.until.lock() = deadline,
                     Ok(None) => receipt = None,
                     Err(Error::Unavailable(_)) if unanswered < PATIENCE => {}

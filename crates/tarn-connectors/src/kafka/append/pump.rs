@@ -241,8 +241,7 @@ impl Pump {
 
     fn send(&mut self, id: LaneId) -> Result<()> {
         let Some((batch, sequence)) = self.lane(id).take_batch() else { return Ok(()) };
-        let (lane, producer, count, earned) =
-            (&self.lanes[&id], self.to.producer, batch.count(), clearance::deadline());
+        let (lane, producer, count) = (&self.lanes[&id], self.to.producer, batch.count());
         let partition = lane.partition.clone().with_topic_id(lane.topic_id);
         let clearance = Arc::new(Clearance {
             client: self.to.client.clone(),
@@ -260,8 +259,10 @@ impl Pump {
         let appending = self.append(partition, batch.compressed(self.to.client.compression()), sequence, may_send)?;
         let place = move |offset| (Receipt { offset, producer }, offset + count as u64);
         self.requests.push(Box::pin(async move {
-            // However long this takes, it uses up none of the time for which the batch is tried.
+            // However long this takes, it uses up none of the time for which the batch is tried, nor of what it earns.
             clearing.await?;
+            // Nothing is sent until `appending` is awaited.
+            let earned = clearance::deadline();
             Ok(Done::Written(id, appending.await?.map(place), earned))
         }));
         Ok(())

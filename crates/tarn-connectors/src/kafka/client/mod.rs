@@ -53,7 +53,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
-use turns::Turns;
+use turns::{ClearingTurns, Turns};
 
 /// How long a broker may be silent before the others are asked whether it is still one of them.
 const SILENCE: Duration = Duration::from_secs(1);
@@ -80,7 +80,7 @@ pub struct Client {
     latency: Mutex<Latency>,
     shared_fetches: SharedFetches,
     fetch_turns: Turns,
-    clearing_turns: Turns,
+    clearing_turns: ClearingTurns,
     group_coordinator: Mutex<Option<Broker>>,
     warming: Mutex<Option<tokio::task::JoinHandle<()>>>,
 }
@@ -100,7 +100,7 @@ impl Client {
             latency: Mutex::default(),
             shared_fetches: SharedFetches::default(),
             fetch_turns: Turns::default(),
-            clearing_turns: Turns::default(),
+            clearing_turns: ClearingTurns::default(),
             group_coordinator: Mutex::default(),
             warming: Mutex::default(),
         }

@@ -4,7 +4,8 @@
 //! bounds what arrives at once. Each broker has its own turns, so that one which is away holds up no other's readers.
 //!
 //! The fetches that clear sinks' batches have turns of their own. A late answer to one is of no use, so they must wait
-//! here, before their time begins to count, and not in the broker's queue.
+//! here, before their time begins to count, and not in the broker's queue. Even so few may be what makes their answers
+//! late. So after a late answer each fetch at that broker takes twice the turns, and after a prompt one half.
 
 use super::failure::{Attempt, Failure};
 use super::metadata::Route;
@@ -13,13 +14,15 @@ use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 const TURNS_PER_BROKER: usize = 8;
 const CLEARING_TURNS_PER_BROKER: usize = 32;
-const CLEARING_DOUBLINGS_MAX: u32 = 3;
+/// A fetch never takes all, in case only its own partition is slow.
+const CLEARING_SHARE_MAX: usize = 8;
 const CLEARING_POLL: Duration = Duration::from_secs(5);
 
 /// It lasts until it is dropped.
@@ -34,6 +37,29 @@ impl Turns {
     }
 }
 
+/// Each broker's turns for the fetches that clear batches, and how many of them a fetch takes at present.
+#[derive(Default)]
+pub struct ClearingTurns {
+    turns: Turns,
+    shares: Mutex<HashMap<Arc<str>, Arc<AtomicUsize>>>,
+}
+
+/// One fetch's share of those turns. Only its own size is doubled or halved, so many answers at once count as one.
+pub struct ClearingTurn {
+    taken: Turn,
+    share: Arc<AtomicUsize>,
+}
+
+impl ClearingTurn {
+    pub fn note_late_answer(&self) {
+        self.share.fetch_max((self.taken.num_permits() * 2).min(CLEARING_SHARE_MAX), Ordering::Relaxed);
+    }
+
+    pub fn note_prompt_answer(&self) {
+        self.share.fetch_min(self.taken.num_permits().div_ceil(2), Ordering::Relaxed);
+    }
+}
+
 impl Client {
     /// Waits for a turn at a partition's leader.
     pub async fn await_turn(&self, partition: &Partition) -> crate::Result<Turn> {
@@ -41,17 +67,20 @@ impl Client {
     }
 
     /// Waits for a turn to fetch what clears a batch. A partition that has no leader has no turns, and needs none.
-    ///
-    /// Even so few fetches may be what makes their answers late, so each of the batch's `late_answers` doubles the turns that
-    /// it takes. It never takes all, in case only its own partition is slow.
-    pub async fn await_clearing_turn(&self, partition: &Partition, late_answers: u32) -> Option<Turn> {
-        let count = 1 << late_answers.min(CLEARING_DOUBLINGS_MAX);
+    pub async fn await_clearing_turn(&self, partition: &Partition) -> Option<ClearingTurn> {
+        let ClearingTurns { turns, shares } = &self.clearing_turns;
         loop {
             let route = self.route(partition).await.ok()?;
-            let turns = self.clearing_turns.at(&route, CLEARING_TURNS_PER_BROKER);
+            // The share may change during a long wait, so a fetch waits for the largest and gives back the rest. The
+            // spare turns let it do that for the last one too.
+            let turns = turns.at(&route, CLEARING_TURNS_PER_BROKER + CLEARING_SHARE_MAX - 1);
             // Every partition of every sink may be waiting, so each looks seldom.
-            if let Ok(turn) = self.await_some_of(turns, count, partition, &route, CLEARING_POLL).await {
-                return Some(turn);
+            let waiting = self.await_some_of(turns, CLEARING_SHARE_MAX as u32, partition, &route, CLEARING_POLL);
+            if let Ok(mut largest) = waiting.await {
+                let address = route.broker.address.clone();
+                let share = shares.lock().entry(address).or_insert_with(|| Arc::new(1.into())).clone();
+                let taken = largest.split(share.load(Ordering::Relaxed)).expect("no share is larger");
+                return Some(ClearingTurn { taken, share });
             }
         }
     }
