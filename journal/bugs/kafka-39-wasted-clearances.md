@@ -9,7 +9,7 @@ After a takeover almost nothing came out until the broker was prompt again, 55 t
   and in one run's trace most fetches of receipts were repeats.
 - The three seconds that an accepted batch earns were counted from before its own wait for a clearance. After a long wait it earned nothing, and what had piled up behind it queued for another fetch.
 
-**Fix.** The back-off is kept for each broker (`client/turns.rs`). A late answer doubles the turns that every fetch there takes, including those that already wait, and an answer within a second halves them.
+**Fix, in part.** The back-off is kept for each broker (`client/turns.rs`). A late answer doubles the turns that every fetch there takes, including those that already wait, and an answer within a second halves them.
 And what a batch earns is counted from just before it is first sent. The same signs clear a batch, each for three seconds from before its request left, and a quiet partition's receipt is still fetched first.
 
 A fresh bookmark could have cleared a batch whose receipt was found late. That was not done: the partition might have lost its last batch while the answer was on its way, and the new one would hide that.
@@ -27,5 +27,8 @@ With real processes, a worker was killed while the broker was that slow. These a
 
 **Cost.** After one late answer a worker clears 16 of that broker's quiet partitions at a time, and as few as four after three. It stays so until answers take under a second. Not measured.
 
-**Left.** At such a broker a takeover is still slow: output resumed after about 45 s, and the worst wait was 71 s. It then kept pace, about 20 s behind. An open takes about three fetches for each partition that it
-has listed, and a quiet partition takes one for each batch. The fetches of opens and of patrols take no turns. Only asking for many partitions in one fetch would make them much fewer.
+**Still open.** At such a broker a takeover is still slow: output resumed after about 45 s, and the worst wait was 71 s. It then kept pace, about 20 s behind.
+The fault that first showed the bug, 40300's pause of a worker, gives output 40 s to flow again, and **still counts as a stall**: an input waited 53 s, until the healing.
+An open takes two or three fetches for each partition that it
+has listed, and a quiet partition takes one for each batch. The fetches of opens and of patrols take no turns. Only asking for many partitions in one fetch would make them much fewer, which was not tried.
+`a_takeover_does_not_take_a_fetch_for_each_partition`, in `slow::known_issues`, is expected to fail. It counted 66 fetches for 32 partitions, 20 times of 20.

@@ -41,7 +41,7 @@ struct Proxy {
     busy_until: Mutex<Instant>,
     /// How many connections are waiting for an answer that will not come.
     held: watch::Sender<usize>,
-    /// When each fetch came since the proxy slowed down, and what it asked for.
+    /// When each fetch came, and what it asked for.
     fetches: watch::Sender<Vec<(Instant, Vec<u8>)>>,
 }
 
@@ -246,6 +246,26 @@ async fn a_sink_whose_answers_all_come_too_late_writes_nothing_and_says_so_and_g
 
 mod known_issues {
     use super::*;
+
+    /// kafka-39: an open fetches each partition alone, several times, so a takeover is as slow as the broker's fetches are
+    /// few. One fetch could ask for many partitions.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    #[should_panic(expected = "fetches to take over")]
+    async fn a_takeover_does_not_take_a_fetch_for_each_partition() {
+        const PARTITIONS: u32 = 32;
+        let (proxy, job) = Proxy::start(PARTITIONS).await;
+        let kafka = job.claim().await;
+        let (mut writer, _) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
+        let key_in = |index| (0u32..).map(u32::to_be_bytes).find(|key| partition_of(key, PARTITIONS) == index).unwrap();
+        let frames = Vec::from_iter((0..PARTITIONS).map(|index| frame(0, &key_in(index), ["value"])));
+        commit(&mut writer, frames.concat().into(), 1).await.unwrap();
+        drop(writer);
+
+        proxy.fetches.send_modify(Vec::clear);
+        settled(async || kafka.open(role(0, 2)).await).await.unwrap();
+        let count = proxy.fetches.borrow().len();
+        assert!(count < PARTITIONS as usize, "it took {count} fetches to take over {PARTITIONS} partitions");
+    }
 
     /// kafka-37: when a shared request fails, each of its batches goes again alone, and nothing bounds how many a process
     /// has at one broker. They should take turns there, or go again together.
