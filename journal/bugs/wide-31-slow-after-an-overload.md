@@ -1,4 +1,4 @@
-# wide-31: `overload` worked off its backlog too slowly on a crowded machine (no fault found)
+# wide-31: `overload` works off its backlog too slowly, once its state has outgrown memory (open)
 
 **Showed.** With the idempotent sink, `overload` failed twice of two: "waited 120 s in vain for the engine to catch up with the load". With the transactional sink it passed once.
 Every answer was right, and no worker had more than 198 MiB.
@@ -27,4 +27,16 @@ and merge 9.2 to 9.7 kB.
 **On cores of its own,** at `a04dc4b` and with files in memory, it passed in its one run, with no takeover. The margin was 17 s of the 120. From a best five seconds of 14,955 a second, it worked off the backlog at 9,800.
 Merging took 30% of the engine's core, spilling 17% and reading rows 12%, and the event loops had 30%. The machine's other cores were busy. So the case is still close to its limit.
 
-**Test.** `make faults SINKS=idempotent ARGS=overload`, which is unchanged, and not part of `make test`. Run it on a machine that is otherwise idle.
+**It failed again** at `a9ad27a`, with the transactional sink and files in memory. A compiler shared its cores in the first two of these runs. The third repeated the second, with the same seed, only to measure its threads.
+
+| sink | best five seconds | the backlog's first four minutes | time allowed, and taken | the case |
+| --- | --- | --- | --- | --- |
+| Idempotent | 14,013 a second | 9,025 | 275 s, 278 s | Passed, since time is not looked at during the last wait for answers |
+| Transactional | 13,300 | 8,592 | 272 s, over 281 s | **Failed** |
+| Transactional | 12,693 | 8,959 | 280 s, 262 s | Passed |
+
+No run had a takeover, a stall or a wrong answer, and no worker had more than 160 MiB. In the third, as the state grew, merging went from 19 to 28 microseconds for each payment, and reading rows from 5 to 13. Merges wrote 9.1 kB for each, much as before.
+So the job loses a third of its speed to its own state, and a few percent from outside decide the case. Merging less would take more disk and make reads dearer, and has not been tried.
+
+**Test.** `rows_that_are_overwritten_take_no_more_merging_than_spilling` is expected to fail: in it, merges write twice what is spilled. It counts bytes and not time, so it shows the largest cause, and to make it pass might not close this bug.
+To see the wait: `make faults SINKS=idempotent ARGS=overload`, which is unchanged, and not part of `make test`. Run it on a machine that is otherwise idle.

@@ -26,5 +26,8 @@ and payments waited up to 3.96 s. It was even handed primaries meanwhile. Two ot
 none is evicted unless two thirds of the workers lose little. Both keep an overload from feeding itself, and neither was changed.
 `a_worker_that_is_far_too_slow_during_a_backlog_is_evicted_within_two_seconds` shows the first, and is expected to fail.
 
+At `a9ad27a`, in [seven runs](../../bench/results/faults.md) on full cores, payments waited 2.5 to 14.5 s under the slow disk in the six that evicted its worker. In the worst it was let in again and stayed for 16 s, and the cores
+could hardly carry the load without it. The seventh is [wide-39](wide-39-slow-disk-never-blamed.md).
+
 The first run's worst wait, 3.27 s, was at the first eviction, and is not this bug. That disk turned slow 1.5 s into the load, and lost time is not counted in a worker's first four seconds, as
 [the guarantees](../../docs/guarantees.md#while-failures-are-within-tolerate) say.

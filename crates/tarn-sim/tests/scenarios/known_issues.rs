@@ -76,6 +76,22 @@ fn a_disk_that_stops_under_a_state_that_must_spill_costs_under_two_seconds() {
     assert!(stall <= 2000, "output stood still for {stall} ms");
 }
 
+/// wide-39. A worker owns up to its disk only once no write has ended for seconds, and a task's wait for the disk is not
+/// lost time. So a disk that finishes a few writes now and then is never blamed, however far behind it keeps a task.
+#[test]
+#[should_panic(expected = "still has its tasks")]
+fn a_worker_whose_slow_disk_holds_a_task_up_most_of_the_time_is_replaced() {
+    let (mut sim, workers) = with_sound_disks(4);
+    for (is_stopped, millis) in [(true, 400), (false, 100)].repeat(60) {
+        sim.set_disk_stopped(workers[0], is_stopped);
+        sim.set_congested(workers[0], is_stopped);
+        sim.run_for_millis(millis);
+    }
+    let takeovers = sim.record().assignment.takeovers;
+    sim.finish();
+    assert!(takeovers > 0, "it still has its tasks after 30 s");
+}
+
 /// wide-33. While input is piling up, a starved worker gets eight more silences, in case the backlog is what starves it.
 /// Every tick waits for its rounds meanwhile. The excuse could be kept for workers whose tasks use much of a core.
 #[test]
