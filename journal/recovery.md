@@ -32,7 +32,7 @@ The gap of 1,420 ms came seven seconds after its kill, during the copying, and i
 The first `neighbours` was stopped at its ninth fault, because it was outgrowing the memory that it could have. Its waits are read from its progress lines, in `bench/results/neighbours-stopped.log`.
 The later ones had five faults for that reason, and so less state to copy, which is easier. The table leaves out the warm-up of 30 s, in which a broker that had just started made payments wait up to 4.9 s.
 
-**`calm` did not run at full length**, since its files outgrew the memory that they could have. It had two cores, for which a search with trials of 20 s found 105,886 a second.
+**`calm` did not run at full length at that commit**, since its files outgrew the memory that they could have. It had two cores, for which a search with trials of 20 s found 105,886 a second.
 That was too low, as the third run shows, and so the other peaks may be too. No run had a takeover or a change of leader. The stopped ones are in `bench/results/calm-stopped.log`.
 
 | rate | calm, and overload | worst wait before the overload | outcome |
@@ -41,7 +41,14 @@ That was too low, as the third run shows, and so the other peaks may be too. No 
 | 74,120 | 240 s, and 24 s | 1.5 s | Passed, with 25,673,606 right verdicts. The overload was mild: the job did about 190,000 of 222,000 a second |
 | 115,695, at which it once failed | 150 s, and 15 s | **3.2 s**, as checkpoints began | It worked off a backlog with waits of 41 s, and was stopped during its check |
 
-`wide` ran once at its default of 200 payments a second for each task, on ten cores, at parallelism 512 with bounded carry alone. At `tolerate` 1 it held, with a p99 wait of 569 ms.
+**At `a9ad27a` it passed at full length**, in one run, with no takeover or change of leader, and all 84,851,311 verdicts right. The engine had two cores, the broker and the clients four, and files were in memory.
+A search with trials of 30 s had found a peak of 123,055 a second (164,504 when saturated), so the rate was 86,138. The overload left waits of up to 99 s, and its backlog cleared in 174 s. Output never stood still for more than 0.6 s.
+
+But **payments waited up to 13.4 s before the overload**, and over 2 s in a third of those 600 seconds, though none did in the first two minutes. When they were looked at, both cores were full and no state had spilled.
+The state was growing, and so was the load on the machine's other cores, which was at most 118 during the search and reached 197. How much each took is not known. So this run shows that no worker is blamed, and not that 70% of a short search's peak is comfortable.
+The reports are in `bench/results/calm-full-length.log`.
+
+`wide` ran once at `a04dc4b`, at its default of 200 payments a second for each task, on ten cores, at parallelism 512 with bounded carry alone. At `tolerate` 1 it held, with a p99 wait of 569 ms.
 At `tolerate` 2 it **did not hold**: the p99 was 1,475 ms and the worst wait 2.5 s, with 9.93 cores busy. It had held there at `066328d`, on 8.97. That build was not run beside it, so whether the code or the machine is slower is not known.
 Every verdict was right.
 

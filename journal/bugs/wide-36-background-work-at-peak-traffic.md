@@ -12,6 +12,8 @@ In a profile of three such stretches, the threads that copy, read, write and upl
 The three misses in `silence` each came within seven seconds of a checkpoint's start. A checkpoint with no fault at all cost up to 1.9 s there. The third miss, of 2.06 s, came 9 s after protection had returned.
 `silence` also ran at 70% of the peak that was found without network namespaces and loop devices. Its own peak was not searched for, and was a fifth lower in earlier runs.
 
+With no fault at all, a full-length `calm` on two cores had [waits of up to 13.4 s](../recovery.md#the-latest-runs), while the machine around it grew busier. How much of that is this bug is not known.
+
 **Tried.** `--rebuild-rate 20MiB/s`, a tenth of the default, in one run. Protection took up to 31 s, and four of five faults still cost over 2 s, up to 5.0. So the rate of snapshots is not the whole of it.
 
 **Fix.** None. Copies that had only idle time once left a job unprotected for 15 to 32 s, and still missed on full cores. Not tried: giving each task one new standby before any gets its second, and putting off a checkpoint while input waits.
