@@ -15,7 +15,7 @@ And what a batch earns is counted from just before it is first sent. The same si
 A fresh bookmark could have cleared a batch whose receipt was found late. That was not done: the partition might have lost its last batch while the answer was on its way, and the new one would hide that.
 
 **Test.** In the Kafka suite's `slow.rs`: `a_late_answer_to_one_batch_makes_fewer_fetches_go_at_once_for_all` and `a_batch_that_has_waited_long_for_its_clearance_still_clears_the_next`.
-Both look at the fetches that reach a proxy, and a slow machine can only make them more lenient. Both failed without the fix, and passed 20 times of 20 with it, on crowded cores.
+Both look at the fetches that reach a proxy, and judge them only if the broker itself has not stalled. Both failed without the fix, and passed 20 times of 20 with it, on crowded cores.
 
 With real processes, a worker was killed while the broker was that slow. These are the inputs that were done, of about 4,200:
 
@@ -32,3 +32,6 @@ The fault that first showed the bug, 40300's pause of a worker, gives output 40 
 An open takes two or three fetches for each partition that it
 has listed, and a quiet partition takes one for each batch. The fetches of opens and of patrols take no turns. Only asking for many partitions in one fetch would make them much fewer, which was not tried.
 `a_takeover_does_not_take_a_fetch_for_each_partition`, in `slow::known_issues`, is expected to fail. It counted 66 fetches for 32 partitions, 20 times of 20.
+
+**Checked.** A review read the clearance and the turns, and found no batch that a replaced writer could newly send, and no turn that could be lost. It did make the first test fail, by pausing the broker for 9.5 s.
+The tests now allow for that: the first passed six such runs of six, all three passed 20 times of 20 on crowded cores, and the two still fail without the fix.
