@@ -18,9 +18,13 @@ Each page in [`bugs`](bugs) names its own costs, and most say that they were not
 | | `51f471f`, with all but the last few | 933,000 (774,000 to 1,020,000) | 95,000 (85,000 to 103,000) |
 | four runs of 20 s | `a04dc4b` | 1,318,000 (1,224,000 to 1,387,000) | 124,000 (119,000 to 136,000) |
 | | `a9ad27a`, which has all of `51f471f` | 1,357,000 (1,333,000 to 1,396,000) | 134,000 (131,000 to 137,000) |
+| five runs of 20 s | `83b3822` | 1,497,000 (1,333,000 to 1,664,000) | 148,000 (120,000 to 165,000) |
+| | `a576c00`, **with all the fixes** | 1,340,000 (1,004,000 to 1,492,000) | 132,000 (106,000 to 147,000) |
 
 Those are medians, and ranges, though the fourth series' were not kept. In the first four the rate's median was 17% lower, 3% higher, 2% lower and 1% lower, which is within the noise.
 **In the fifth it was 17% lower, and below the earlier commit's whole range**, with 7% less done in a core-second. The sixth was run to look for that cost, and did not find it.
+**In the last, the final code's median was 10% lower, and it was the slower in each of the five turns**, though that median lies within the earlier commit's range.
+So the fixes together may well cost up to a tenth of the saturated rate. These runs are too noisy to say more, and no cause has been looked for.
 Every answer was right. In the third series a payment logged 12.2 bytes of decisions instead of 11.5, which is beyond the noise.
 The README's first table is from `a04dc4b`, and its other figures name their commits.
 
