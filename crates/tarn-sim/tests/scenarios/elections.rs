@@ -56,7 +56,7 @@ fn coordinators_that_each_take_the_other_sides_members_for_dead_leave_one_in_the
 }
 
 /// A job with a coordinator and a worker on each host, the leader's host, and the other workers.
-fn sharing_hosts(tolerate: usize, hosts: usize) -> (Sim, [Node; 2], Vec<Node>) {
+pub fn sharing_hosts(tolerate: usize, hosts: usize) -> (Sim, [Node; 2], Vec<Node>) {
     let sim =
         settled(Setup { coordinators: hosts, coordinators_share_hosts: true, ..packed(&[3, 3], tolerate, hosts) });
     let leader @ Node::Coordinator(own) = sim.leader() else { unreachable!("a coordinator leads") };

@@ -64,6 +64,34 @@ fn a_host_that_fails_together_with_etcds_leader_costs_under_two_seconds() {
     assert!(has_resumed, "output stood still for the whole election");
 }
 
+/// audit-65. A deaf leader's ticks go on until its connections run out of room, and a spare bids at once only if every other
+/// worker has missed them. So the one connection that lasts longest sets the time of the election.
+#[test]
+#[should_panic(expected = "output stood still")]
+fn a_leaders_host_that_goes_deaf_costs_under_two_seconds_though_its_ticks_still_reach_a_worker() {
+    let stall_millis = |reaches_for_millis| {
+        let (mut sim, host @ [_, leader], others) = elections::sharing_hosts(1, 3);
+        let listener = others[0];
+        sim.lose(move |Packet { from, to, .. }| {
+            host.contains(from) != host.contains(to) && (*from, *to) != (leader, listener)
+        });
+        sim.run_for_millis(100);
+        let (stopped_at, mut stall) = (sim.committed(), 100);
+        while sim.committed() == stopped_at && stall < 10_000 {
+            if stall == reaches_for_millis {
+                sim.lose(move |packet| (packet.from, packet.to) == (leader, listener));
+            }
+            sim.run_for_millis(20);
+            stall += 20;
+        }
+        stall
+    };
+    assert!(stall_millis(100) <= 2000, "even a host that falls silent at once costs too much");
+    // Real ones have lasted 1.5 s, but a real takeover then takes half a second more than this one.
+    let stall = stall_millis(2000);
+    assert!(stall <= 2000, "output stood still for {stall} ms");
+}
+
 /// wide-34. A stopped disk is believed only once other workers have had time to find theirs stopped too, and they try a
 /// write only once a second. The leader could ask them to try at once, as it does for a store.
 #[test]
