@@ -115,7 +115,7 @@ Seeds 0 to 999,999 at `ba47ec5` gave no wrong output, but ten got stuck. 50,000 
 At `da650b3` all million pass.
 
 **After the bug fixes,** at `05c4ca5`, seeds 9,000,000 to 9,999,999 all passed, with overflow checks: 600,000 plain, 200,000 with `--operated`, 100,000 with `--event-time`
-and 100,000 with both. Neither the protocol nor the simulator has changed since. Drills were not among them: of some 60,000 around that commit one failed, [by its own fault](bugs/wide-45-drill-stalls-too-soon.md).
+and 100,000 with both. Neither the protocol nor the simulator has changed since. Drills were not among them: of some 60,000 at that commit and just before, one failed, [by its own fault](bugs/wide-45-drill-stalls-too-soon.md).
 
 ## A sink without transactions
 

@@ -26,3 +26,6 @@ The spare took the lead about 0.3 s after the last tick arrived.
 **Fix.** None was tried. A leader that is in touch with fewer than half of the members could say so in its ticks, or stop them. Either changes when spares bid, and would need the simulator's partitions run against it.
 
 **To avoid it,** keep coordinators off the workers' hosts. Then the deaf host has no worker that must be replaced. This was not timed with the same fault.
+
+**Test.** `a_leaders_host_that_goes_deaf_costs_under_two_seconds_though_its_ticks_still_reach_a_worker`, in the simulator, is expected to fail. There output stands still for 0.24 s longer than the ticks go on,
+and for three seconds at most, when the leader's lease lapses. Its takeover is quicker than a real one, so its ticks go on for two seconds, and not 1.5.
