@@ -142,7 +142,7 @@ A limit on time then binds in full on a quiet machine, and hardly at all on one 
 | `limits.rs`, eight million messages | The minute is back, less stalls. The output still may not stand still for one. Three planted slowdowns failed it, but each by that rule, so the new bound was not seen to catch one alone. It stays so for the same reason. All that the original asked more was that stalls count against the job | The same verdict. At a load of about 500 it failed three times of three, each by the older rule that output may not stand still for a minute. As that load fell it passed twice |
 | `floods.rs`, six hundred processes | A round is void only if every peer that failed had had its 5 s, and the test's own thread and stalls took half of that time. A store that began to answer 7 s late, and so only in the first round, failed it. It stays so, since the original's single round failed whenever the test's own thread was kept from its handshakes for 5 s, and the server is right to hang up then | Stricter than the form above, since it repeats fewer rounds, in the same 120 s. **Still looser than a single round.** At a load of 250 to 550 it failed 2 runs of 14, both by those 120 s, and none by a new assertion |
 | The fault suite's `await_settled`, again | It also waits for the status to say `settled` ([wide-30](bugs/wide-30-settled-too-soon.md)) | Stricter: every old condition stays, and so do the 120 s. The page says what was run |
-| `limits.rs`, every coordinator restarts | It is no longer expected to fail ([waits-42](bugs/waits-42-deaths-that-coordinators-forget.md)). Like its sibling it now allows eight deaths, not two, since a busy machine can cost a worker its last words. Unit tests assert that it is the second | **It was looser**, since a count that failed the job at the third death passed. Mended, for its sibling too: the second death must fail the job if both coordinators logged both, with no rollback or other change of leader. Only otherwise are eight allowed. The old runtime fails that new assertion. The reviewer wrote it, and nobody else has checked it |
+| `limits.rs`, every coordinator restarts | It is no longer expected to fail ([waits-42](bugs/waits-42-deaths-that-coordinators-forget.md)). Like its sibling it now allows eight deaths, not two, since a busy machine can cost a worker its last words. Unit tests assert that it is the second | **It was looser**, since a count that failed the job at the third death passed. Mended, for its sibling too: the second death must fail the job if both coordinators logged both, with no rollback or other change of leader. Only otherwise are eight allowed. The old runtime fails that new assertion. The reviewer wrote it. By a second reading, it only adds an assertion |
 | `a_last_copy_that_has_lost_its_peers_or_the_ticks_is_given_up_though_no_coordinator_lives_for_long` | It passes, and has moved to the simulator's `troubles.rs` ([waits-43](bugs/waits-43-links-and-deafness-count-afresh.md)). Its faults and its 100 s are the same, with two more intervals, and restarts of all coordinators too | Stricter. Both old cases are among the twelve, with the same job, faults, interval and limit, and each now also checks the output. What is left of the bug has a new test that is expected to fail |
 | The drill `cold_backlog` | It hangs its worker only after a round at which the backlog was a second old. Before, the stall could begin up to 167 ms sooner than the rule excuses ([wide-45](bugs/wide-45-drill-stalls-too-soon.md)). The draws and the verdict are the same, and a new scenario holds both sides of the rule | By reading: the old drill was wrong, since the rule has excused a stall only after a second of backlog since before the fixes. The new one is the same in 97% of runs. In the rest it **asks less**, by just what the rule never gave, and the scenario asks more at that edge. Without the safeguard as many seeds fail |
 
