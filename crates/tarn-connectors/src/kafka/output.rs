@@ -29,7 +29,11 @@ const QUIET_AFTER: Duration = Duration::from_secs(1);
 impl Output for Kafka {
     async fn claim(&self, new: bool) -> Result<()> {
         if new { self.claim_new().await } else { self.claim_again().await }?;
-        if self.is_transactional { Ok(()) } else { self.lease_length().await.map(drop) }
+        if !self.is_transactional {
+            let wires = self.wires(self.job.instance);
+            tokio::try_join!(self.lease_length(), wires.vet())?;
+        }
+        Ok(())
     }
 
     async fn vet_new(&self) -> Result<()> {

@@ -54,8 +54,6 @@ static VALUES: [AtomicU64; TOTALS.len()] = [const { AtomicU64::new(0) }; TOTALS.
 /// Until when each kind of request has been throttled.
 static THROTTLED: Mutex<BTreeMap<Traffic, Instant>> = Mutex::new(BTreeMap::new());
 static LACK_OF_TOKEN: Mutex<Weak<String>> = Mutex::new(Weak::new());
-/// By topic, what each batch holds that has long been waiting for its clearance.
-static LATE_ANSWERS: Mutex<BTreeMap<String, Weak<()>>> = Mutex::new(BTreeMap::new());
 
 impl Total {
     pub fn add(self, amount: u64) {
@@ -101,30 +99,10 @@ pub(super) fn note_lack_of_token(why: String) -> Arc<String> {
     why
 }
 
-/// Shows that output to a topic is waiting for slow brokers, for as long as the result is kept.
-pub(super) fn note_late_answers(topic: &str) -> Arc<()> {
-    let mut late = LATE_ANSWERS.lock();
-    late.get(topic).and_then(Weak::upgrade).unwrap_or_else(|| {
-        tracing::warn!("{}", describe_late_answers(topic));
-        let token = Arc::new(());
-        late.insert(topic.to_owned(), Arc::downgrade(&token));
-        token
-    })
-}
-
-fn describe_late_answers(topic: &str) -> String {
-    format!(
-        "cannot go at full speed: Kafka is slow to confirm that its sinks may write to topic {topic:?}; check the brokers' load"
-    )
-}
-
-/// The quotas, the slow brokers or the lack of a token that are holding this process back, in words that follow its name.
+/// The quotas or the lack of a token that are holding this process back, in words that follow its name.
 pub fn warnings() -> Vec<String> {
     let mut throttled = THROTTLED.lock();
     throttled.retain(|_, until| until.elapsed() < WARNING_LINGER);
     let quotas = throttled.keys().map(|traffic| format!("cannot go at full speed: {}", traffic.describe_throttle()));
-    let mut late = LATE_ANSWERS.lock();
-    late.retain(|_, token| token.strong_count() > 0);
-    let late = late.keys().map(|topic| describe_late_answers(topic));
-    quotas.chain(late).chain(LACK_OF_TOKEN.lock().upgrade().map(|why| why.to_string())).collect()
+    quotas.chain(LACK_OF_TOKEN.lock().upgrade().map(|why| why.to_string())).collect()
 }

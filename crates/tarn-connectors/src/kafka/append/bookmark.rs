@@ -1,5 +1,6 @@
-//! What a sink stores about its progress: a header in each batch of output, and now and then a bookmark.
+//! What a sink stores now and then about its progress.
 
+use super::wires::Wire;
 use crate::kafka::receipts::Receipts;
 use serde::{Deserialize, Serialize};
 use tarn_protocol::{Epoch, Tick};
@@ -18,15 +19,6 @@ impl Cursor {
     }
 }
 
-/// The value of a batch's header.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Header {
-    /// The partition has all its messages before this.
-    pub end: Cursor,
-    /// The frontier that allowed the batch (rule 9).
-    pub frontier: Tick,
-}
-
 /// A sink's entry in a compacted topic. Only its latest counts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Bookmark {
@@ -41,6 +33,8 @@ pub(super) struct Bookmark {
     pub listed: Vec<Listing>,
     /// Of every partition that the sink has written, listed or not, and in whichever generation.
     pub receipts: Receipts,
+    /// In order. No batch that may still arrive bears any other, or will until another bookmark names it.
+    pub wires: Vec<Wire>,
 }
 
 /// One partition that the sink may be writing.
@@ -55,6 +49,15 @@ pub(super) struct Listing {
 }
 
 impl Bookmark {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a bookmark is plain data")
+    }
+
+    pub fn decode(value: &[u8]) -> Option<Bookmark> {
+        // A bookmark of format 19 ends a field early.
+        postcard::from_bytes(&[value, &[0]].concat()).ok()
+    }
+
     /// How many frames any partition has a part of.
     pub fn frames_begun(&self) -> u64 {
         self.listed.iter().map(|listing| listing.end.frames_begun()).fold(self.count, u64::max)

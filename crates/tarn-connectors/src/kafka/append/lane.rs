@@ -1,17 +1,19 @@
 //! One sink's way into one partition. It has one batch in flight at most, and the rest wait in order.
 
+use super::HEADER_BYTES_MAX;
 use super::POSITION_HEADER;
-use super::bookmark::{Cursor, Header, Listing};
+use super::bookmark::{Cursor, Listing};
+use super::delivery::Delivery;
+use super::header::Header;
+use super::wires::Wire;
 use crate::Message;
 use crate::kafka::client::{Deadline, Partition};
 use crate::kafka::receipts::Receipt;
 use crate::kafka::records::BatchBuilder;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use tarn_protocol::Tick;
 use tokio::time::Instant;
-
-/// Room that a batch keeps for its header.
-const HEADER_BYTES_MAX: usize = 64;
 
 /// How far a partition is on its way into the bookmark. Only a listed one may be written.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,15 +34,18 @@ pub(super) struct Lane {
     pub topic_id: u128,
     /// The partition has all its messages before `end`, and has no later ones below the offset `floor`.
     end: Cursor,
-    floor: u64,
+    pub floor: u64,
     pub floor_at: Instant,
     pub written_at: Instant,
-    /// Its last batch, when that was last seen to be there, and until when that [clears](super::clearance) the next.
+    /// Its last batch, when that was last seen to be there, and until when the next batch need not look for it.
     pub receipt: Option<Receipt>,
     pub seen_at: Instant,
-    pub cleared_until: Deadline,
+    pub receipt_trusted_until: Deadline,
     /// The first frame of the batch in flight, and where that batch ends.
     in_flight: Option<(u64, Cursor)>,
+    /// The batch in flight, and the wire that it bears. It has none while it waits for a bookmark to name the next.
+    pub delivery: Option<Arc<Delivery>>,
+    pub wire: Option<Wire>,
     waiting: VecDeque<Waiting>,
     next_sequence: i32,
 }
@@ -52,7 +57,7 @@ struct Waiting {
 }
 
 impl Lane {
-    pub fn new(partition: Partition, cleared_until: Deadline) -> Lane {
+    pub fn new(partition: Partition, receipt_trusted_until: Deadline) -> Lane {
         let (floor_at, written_at, waiting) = (Instant::now(), Instant::now(), VecDeque::new());
         let (status, end) = (Status::Unlisted, Cursor::default());
         Lane {
@@ -65,8 +70,10 @@ impl Lane {
             written_at,
             receipt: None,
             seen_at: Instant::now(),
-            cleared_until,
+            receipt_trusted_until,
             in_flight: None,
+            delivery: None,
+            wire: None,
             waiting,
             next_sequence: 0,
         }
@@ -96,7 +103,7 @@ impl Lane {
     pub fn take_batch(&mut self) -> Option<(BatchBuilder, i32)> {
         let may_send = self.status == Status::Listed && self.in_flight.is_none();
         let Waiting { mut batch, first_frame, header } = self.waiting.pop_front_if(|_| may_send)?;
-        batch.add_header_to_last(POSITION_HEADER, &postcard::to_stdvec(&header).expect("a header is plain data"));
+        batch.add_header_to_last(POSITION_HEADER, header.encode().as_bytes());
         self.in_flight = Some((first_frame, header.end));
         let sequence = self.next_sequence;
         self.next_sequence = sequence.wrapping_add(batch.count()) & i32::MAX;
@@ -104,10 +111,10 @@ impl Lane {
     }
 
     /// Notes that Kafka has the batch in flight, and if it said so, where it is and the offset after it.
-    pub fn on_acknowledged(&mut self, placed: Option<(Receipt, u64)>, cleared_until: Deadline) {
+    pub fn on_acknowledged(&mut self, placed: Option<(Receipt, u64)>, trusted_until: Deadline) {
         (_, self.end) = self.in_flight.take().expect("a batch was in flight");
         (self.written_at, self.floor_at, self.seen_at) = (Instant::now(), Instant::now(), Instant::now());
-        self.cleared_until = cleared_until;
+        (self.receipt_trusted_until, self.delivery, self.wire) = (trusted_until, None, None);
         if let Some((receipt, offset_after)) = placed {
             (self.receipt, self.floor) = (Some(receipt), offset_after);
         }

@@ -7,9 +7,9 @@
 //! broker closes once it has been idle for some minutes. If the brokers could forget sooner than that, the topic must
 //! refuse old timestamps: a batch's comes from that same look at the clock.
 
-use crate::kafka::client::{Client, Topic};
+use crate::kafka::client::{Client, Deadline, Topic};
 use crate::{Error, Result};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 const LEASE_MAX: Duration = Duration::from_secs(3600);
 /// Kafka's default for `connections.max.idle.ms`.
@@ -51,6 +51,11 @@ impl Expiries {
         LEASE_MAX.min(self.shortest / 4)
     }
 
+    /// How long after its writer's lease began a batch may still reach a broker, with some slack.
+    pub fn batch_lifetime(self) -> Duration {
+        2 * LEASE_MAX + 2 * self.idle_limit.unwrap_or(USUAL_EXPIRY).min(USUAL_EXPIRY)
+    }
+
     /// How long a writer of these topics may take new frames. It refuses topics that cannot be written safely.
     pub async fn lease_for(self, client: &Client, topics: &[Topic]) -> Result<Duration> {
         let mut lease = self.age_limit();
@@ -89,7 +94,9 @@ fn duration(milliseconds: &str) -> Option<Duration> {
 pub(super) struct Lease {
     pub length: Duration,
     began_at: Instant,
-    began_on_wall: SystemTime,
+    /// When it may take no more frames, and when it may send no more batches.
+    expires: Deadline,
+    ends: Deadline,
     /// The brokers' time at `began_at`, or a little later.
     began_ms: i64,
 }
@@ -100,7 +107,8 @@ impl Lease {
         // Sinks that were opened together need not all open again together.
         let spread = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ()) % 256;
         let length = length - length / 1024 * spread as u32;
-        Lease { length, began_at: Instant::now(), began_on_wall: SystemTime::now(), began_ms: 0 }
+        let (expires, ends) = (Deadline::after(length), Deadline::after(2 * length));
+        Lease { length, began_at: Instant::now(), expires, ends, began_ms: 0 }
     }
 
     /// Takes the brokers' time from a marker that has just been written.
@@ -110,20 +118,25 @@ impl Lease {
 
     /// Whether the writer may take no new frames.
     pub fn has_expired(&self) -> bool {
-        self.age() >= self.length
+        self.expires.has_passed()
     }
 
-    /// The timestamp for a batch that is sent now. A writer has as long again as its lease to finish what it has taken.
+    /// The brokers' time.
+    pub fn now_ms(&self) -> i64 {
+        self.began_ms + self.began_at.elapsed().as_millis() as i64
+    }
+
+    /// The timestamp for a batch that is sent now.
     pub fn timestamp_ms(&self) -> Result<i64> {
-        let timestamp_ms = self.began_ms + self.began_at.elapsed().as_millis() as i64;
-        match self.age() < 2 * self.length {
-            true => Ok(timestamp_ms),
-            false => Err(Error::Unavailable("the sink has been open for too long, and must be opened again".into())),
-        }
+        let timestamp_ms = self.now_ms();
+        self.deadline().map(|_| timestamp_ms)
     }
 
-    /// The monotonic clock stands still while a machine is suspended, and the wall clock may be set back.
-    fn age(&self) -> Duration {
-        self.began_at.elapsed().max(self.began_on_wall.elapsed().unwrap_or_default())
+    /// By when a batch must have its connection. A writer has as long again as its lease to finish what it has taken.
+    pub fn deadline(&self) -> Result<Deadline> {
+        match self.ends.has_passed() {
+            false => Ok(self.ends),
+            true => Err(Error::Unavailable("the sink has been open for too long, and must be opened again".into())),
+        }
     }
 }

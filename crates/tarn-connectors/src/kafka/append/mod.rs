@@ -11,21 +11,24 @@
 //!   fenced like output, so an open needs to fence and search only the listed partitions.
 //!
 //! A partition forgets a producer after a while, and with it the fence. So a writer has a *lease*, far shorter than that.
-//! One that has been emptied may forget at any time, so each batch needs a *clearance* too.
+//! One that has been emptied may forget at any time, so each batch also bears a [tripwire](wires).
 //!
 //! Kafka may lose the end of a partition. The sink keeps its frames until a bookmark counts them, and can write those
 //! again. For all earlier ones the bookmark holds [receipts](super::receipts), which show the loss.
 //! `journal/idempotent-sink.md` has the reasons.
 
 mod bookmark;
-mod clearance;
+mod delivery;
+mod header;
 mod lane;
 mod lease;
 mod open;
 mod pump;
 mod search;
+mod wires;
 mod writer;
 
+pub(super) use header::HEADER_BYTES_MAX;
 pub(super) use lease::Expiries;
 pub(super) use open::read_bookmark;
 

@@ -1,10 +1,12 @@
 //! Opening a sink: fencing its earlier writers, and then finding how far they came.
 
 use super::POSITION_HEADER;
-use super::bookmark::{Bookmark, Header, Listing};
-use super::clearance;
+use super::bookmark::{Bookmark, Listing};
+use super::delivery;
+use super::header::Header;
 use super::lease::{Expiries, Lease};
 use super::search::{Marker, await_marker, find_last};
+use super::wires::{Wire, Wires};
 use super::writer::{AppendWriter, Destination};
 use crate::kafka::Kafka;
 use crate::kafka::client::{Client, Partition, Producer, Topic};
@@ -13,6 +15,7 @@ use crate::kafka::pins::Pin;
 use crate::kafka::receipts::Receipt;
 use crate::kafka::records::{Kind, RecordBatch};
 use crate::{Error, Position, Result, Writer};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::HashMap;
 use std::ops::Range;
@@ -31,11 +34,17 @@ impl Kafka {
     pub(in crate::kafka) async fn open_appending(&self, task: TaskId) -> Result<(Box<dyn Writer>, Position)> {
         let (outputs, bookmarks) =
             (self.output_pins().await?, self.pins.get(&self.bookmarks_name(self.job.instance)).await?);
-        let (lease, cleared_until) = (Lease::begin(self.lease_length().await?), clearance::deadline());
-        let opening =
-            Opening { client: &self.client, task, bookmarks: bookmarks.partition_for(task), markers: HashMap::new() };
+        let (lease, receipts_trusted_until) = (Lease::begin(self.lease_length().await?), delivery::trust_from_now());
+        let wires = self.wires(self.job.instance);
+        let opening = Opening {
+            client: &self.client,
+            task,
+            wires: &wires,
+            bookmarks: bookmarks.partition_for(task),
+            markers: HashMap::new(),
+        };
         let transactional_id = self.own_name(self.job.instance, task);
-        let (producer, found, now_ms) = Box::pin(opening.run(&transactional_id, self)).await?;
+        let (producer, found, wire, now_ms) = Box::pin(opening.run(&transactional_id, self)).await?;
         let position = Position { count: found.count, frontier: found.frontier };
         let destination = Destination {
             client: self.client.clone(),
@@ -43,7 +52,9 @@ impl Kafka {
             generation: self.pins.generation,
             producer: producer.identity(),
             lease: lease.with_broker_time(now_ms),
-            cleared_until,
+            wires,
+            wire,
+            receipts_trusted_until,
             bookmarks: bookmarks.partition_for(task),
             outputs: outputs.iter().map(|Pin { name, partitions, .. }| (Topic::named(name), *partitions)).collect(),
         };
@@ -67,16 +78,17 @@ impl Kafka {
 struct Opening<'a> {
     client: &'a Client,
     task: TaskId,
+    wires: &'a Wires,
     bookmarks: Partition,
     /// The partitions that have been fenced.
     markers: HashMap<Partition, Marker>,
 }
 
 impl Opening<'_> {
-    /// Gives the producer to write as, the bookmark brought up to date, and the brokers' time.
-    async fn run(mut self, transactional_id: &str, kafka: &Kafka) -> Result<(Producer, Bookmark, i64)> {
+    /// Gives the producer to write as, the bookmark brought up to date, the wire to begin with, and the brokers' time.
+    async fn run(mut self, transactional_id: &str, kafka: &Kafka) -> Result<(Producer, Bookmark, Wire, i64)> {
         let init = || Producer::init(kafka.client.clone(), transactional_id.to_owned());
-        // The last writer may list more partitions until it is fenced, but seldom does, so one fence usually serves.
+        // The last writer may name more partitions or wires until it is fenced, but seldom does, so one fence usually serves.
         let peek = async {
             let offsets =
                 self.client.first_offset(&self.bookmarks).await?..self.client.end_offset(&self.bookmarks).await?;
@@ -86,14 +98,22 @@ impl Opening<'_> {
             Ok((bookmark, offsets.end, ends))
         };
         let (producer, (peeked, peeked_until, ends)) = tokio::try_join!(init(), peek)?;
-        self.fence(&producer, ends).await?;
+        let tripped = peeked.as_ref().map(|it| it.wires.clone()).unwrap_or_default();
+        self.fence(&producer, ends, &tripped).await?;
         let marker = self.markers[&self.bookmarks];
         let mut bookmark = last_bookmark(self.client, &self.bookmarks, self.task, peeked_until..marker.offset)
             .await?
             .or(peeked)
             .unwrap_or_default();
-        let ends = self.ends_of_unfenced(Some(&bookmark)).await?;
-        self.fence(&producer, ends).await?;
+        let mut ends = Vec::new();
+        if !bookmark.wires.iter().all(|wire| tripped.contains(wire)) {
+            // Those markers were read before this trip, and so say nothing of the time until then.
+            self.markers.clear();
+            ends.push((self.bookmarks.clone(), marker.offset + 1));
+        }
+        ends.extend(self.ends_of_unfenced(Some(&bookmark)).await?);
+        self.fence(&producer, ends, &bookmark.wires).await?;
+        let lowest = bookmark.wires.iter().map(|wire| wire.next()).fold(Wire::first_at(marker.timestamp_ms), Wire::max);
 
         let (producer_id, epoch) = producer.identity();
         if epoch > WRITING_EPOCH_MAX {
@@ -110,8 +130,12 @@ impl Opening<'_> {
         if bookmark.generation != kafka.pins.generation {
             bookmark.listed.clear();
         }
-        tokio::try_join!(receipts.check(self.client, None), self.catch_up(&mut bookmark))?;
-        Ok((producer, bookmark, marker.timestamp_ms))
+        let (wire, (), ()) = tokio::try_join!(
+            self.wires.lowest_from(lowest),
+            receipts.check(self.client, None),
+            self.catch_up(&mut bookmark)
+        )?;
+        Ok((producer, bookmark, wire, marker.timestamp_ms))
     }
 
     /// Where each listed partition that has not been fenced ends now. One whose topic has been deleted needs no fence.
@@ -131,12 +155,15 @@ impl Opening<'_> {
     }
 
     /// Aborts an empty transaction in these partitions, until each has its marker after the offset beside it.
-    async fn fence(&mut self, producer: &Producer, mut unfenced: Vec<(Partition, u64)>) -> Result<()> {
+    /// The markers are read back only once the wires are tripped.
+    async fn fence(&mut self, producer: &Producer, mut unfenced: Vec<(Partition, u64)>, wires: &[Wire]) -> Result<()> {
         for _ in 0..FENCE_TRIES {
             if unfenced.is_empty() {
                 break;
             }
-            producer.abort_in(&Vec::from_iter(unfenced.iter().map(|(partition, _)| partition.clone()))).await?;
+            let partitions = Vec::from_iter(unfenced.iter().map(|(partition, _)| partition.clone()));
+            let trips = try_join_all(wires.iter().map(|wire| self.wires.trip(*wire, &partitions)));
+            tokio::try_join!(producer.abort_in(&partitions), trips)?;
             let waits =
                 unfenced.iter().map(|(partition, end)| await_marker(self.client, partition, *end, producer.identity()));
             let waits = stream::iter(Vec::from_iter(waits)).buffered(PARTITIONS_AT_ONCE_MAX);
@@ -182,7 +209,7 @@ impl Opening<'_> {
             }
             let unreadable = |why| Error::Fatal(partition.unreadable(batch.offsets.start, why));
             let value = batch.last_header(buffer, POSITION_HEADER).map_err(unreadable)?;
-            Ok(Some(value.and_then(|value| Some((postcard::from_bytes::<Header>(&value).ok()?, Receipt::of(batch))))))
+            Ok(Some(value.and_then(|value| Some((Header::decode(&value)?, Receipt::of(batch))))))
         };
         let last = find_last(self.client, &partition, listing.floor..marker.offset, pick).await?;
         if last.has_gap || matches!(last.found, Some(None)) {
@@ -221,7 +248,7 @@ async fn last_bookmark(
         let mut records = batch.records(buffer, batch.body.clone()).filter(|_| batch.kind == Kind::Plain);
         let Some(record) = records.next().transpose().map_err(|_| damaged())? else { return Ok(None) };
         let is_own = record.key.is_some_and(|key| buffer[key] == task.0.to_be_bytes());
-        is_own.then(|| postcard::from_bytes(&buffer[record.value]).map_err(|_| damaged())).transpose()
+        is_own.then(|| Bookmark::decode(&buffer[record.value]).ok_or_else(damaged)).transpose()
     };
     // Compaction removes only a bookmark that has a successor.
     Ok(find_last(client, bookmarks, offsets, pick).await?.found)

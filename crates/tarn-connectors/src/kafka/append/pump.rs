@@ -3,10 +3,11 @@
 //! Each lane advances alone, so a partition that waits for a failed broker holds up no other.
 
 use super::bookmark::{Bookmark, Cursor};
-use super::clearance::{self, Clearance};
+use super::delivery::{self, Delivered, Delivery, History};
 use super::lane::{Lane, Status};
+use super::wires::Wire;
 use super::writer::{Destination, Order, Report};
-use crate::kafka::client::{Deadline, Partition};
+use crate::kafka::client::Deadline;
 use crate::kafka::receipts::{PATROL_BATCHES_MAX, PATROL_INTERVAL, Receipt, Receipts};
 use crate::kafka::records::{BatchBuilder, Stamp};
 use crate::{Error, Message, Result, Written, partition_of};
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_protocol::Tick;
@@ -37,12 +38,16 @@ type LaneId = (u16, u32);
 
 /// The end of a request to Kafka.
 enum Done {
-    /// With the batch's receipt and the offset after it, if Kafka said, and the clearance that it has earned.
+    /// With the batch's receipt and the offset after it, if Kafka said, and until when that receipt is trusted.
     Written(LaneId, Option<(Receipt, u64)>, Deadline),
+    /// The wire that the lane's batch bore has been tripped.
+    Tripped(LaneId, Wire),
+    /// The lowest wire that has not.
+    Rewired(Wire),
     /// Each lane's topic id and end, for lanes that are to be listed.
     Located(Vec<(LaneId, u128, u64)>),
     Refloored(Vec<(LaneId, u128, u64)>),
-    Bookmarked(Deadline),
+    Bookmarked,
     Patrolled,
 }
 
@@ -61,9 +66,11 @@ pub(super) struct Pump {
     bookmark: Bookmark,
     is_bookmarking: bool,
     bookmark_sequence: i32,
-    /// The count and the clearance of the last bookmark that it has acknowledged.
+    /// The count and the highest wire of the last bookmark that it has acknowledged.
     recorded: watch::Sender<u64>,
-    cleared_until: watch::Sender<Deadline>,
+    recorded_wire: Option<Wire>,
+    /// Whether the wire for the next batches has been tripped, and Kafka is being asked for another.
+    is_rewiring: bool,
     /// The count and the size of each order that the last bookmark does not cover.
     unrecorded: VecDeque<(u64, usize)>,
     is_reflooring: bool,
@@ -83,7 +90,7 @@ impl Pump {
         let status = if found.producer_id == to.producer.0 { Status::Listed } else { Status::Located };
         let place = |topic: &str, index: u32| {
             let stream = to.outputs.iter().position(|(output, _)| output.name.as_str() == topic)?;
-            Some(((stream as u16, index), Lane::new(to.outputs[stream].0.partition(index), to.cleared_until)))
+            Some(((stream as u16, index), Lane::new(to.outputs[stream].0.partition(index), to.receipts_trusted_until)))
         };
         let mut lanes = BTreeMap::new();
         for (partition, topic_id, receipt) in found.receipts.iter() {
@@ -106,7 +113,8 @@ impl Pump {
             awaited: Vec::new(),
             is_closing: false,
             recorded: watch::Sender::new(found.count),
-            cleared_until: watch::Sender::new(to.cleared_until),
+            recorded_wire: None,
+            is_rewiring: false,
             unrecorded: VecDeque::new(),
             bookmark: Bookmark { producer_id: to.producer.0, ..found },
             is_bookmarking: false,
@@ -151,6 +159,7 @@ impl Pump {
 
     async fn take(&mut self, Order { frames, count, frontier, closes, lease }: Order) -> Result<()> {
         self.to.lease = lease;
+        self.to.wire = self.to.wire.max(Wire::first_at(lease.now_ms()));
         let slow = self.lanes_with(|lane| lane.first_unwritten().is_some());
         self.frontier = self.frontier.max(frontier);
         for (number, frame) in (count.saturating_sub(frames.len() as u64)..).zip(&frames) {
@@ -189,7 +198,7 @@ impl Pump {
             }
             let (topic, count) = self.to.outputs.get(usize::from(stream)).ok_or_else(malformed)?;
             let index = message.key.map_or(self.to.task.0 % count, |key| partition_of(key, *count));
-            let new = || Lane::new(topic.partition(index), self.to.cleared_until);
+            let new = || Lane::new(topic.partition(index), self.to.receipts_trusted_until);
             let lane = self.lanes.entry((stream, index)).or_insert_with(new);
             lane.push(at, self.frontier, message, batch_bytes_max);
             at.message += 1;
@@ -203,10 +212,20 @@ impl Pump {
 
     fn on_done(&mut self, done: Done) -> Result<()> {
         match done {
-            Done::Written(id, placed, cleared_until) => {
-                self.lane(id).on_acknowledged(placed, cleared_until);
+            Done::Written(id, placed, trusted_until) => {
+                self.lane(id).on_acknowledged(placed, trusted_until);
                 self.send(id)?;
             }
+            Done::Tripped(id, wire) => {
+                self.lane(id).wire = None;
+                if wire == self.to.wire && !std::mem::replace(&mut self.is_rewiring, true) {
+                    let wires = self.to.wires.clone();
+                    self.requests
+                        .push(Box::pin(async move { wires.lowest_from(wire.next()).await.map(Done::Rewired) }));
+                }
+                self.send(id)?;
+            }
+            Done::Rewired(wire) => (self.to.wire, self.is_rewiring) = (self.to.wire.max(wire), false),
             Done::Located(ends) => ends.into_iter().for_each(|(id, topic_id, end)| self.lane(id).locate(topic_id, end)),
             Done::Refloored(ends) => {
                 self.is_reflooring = false;
@@ -222,14 +241,13 @@ impl Pump {
                 }
             }
             Done::Patrolled => self.is_patrolling = false,
-            Done::Bookmarked(cleared_until) => {
-                self.is_bookmarking = false;
+            Done::Bookmarked => {
+                (self.is_bookmarking, self.recorded_wire) = (false, self.bookmark.wires.last().copied());
                 self.recorded.send_replace(self.bookmark.count);
-                self.cleared_until.send_replace(cleared_until);
                 for id in self.lanes_with(|lane| lane.status == Status::Listing) {
                     self.lane(id).status = Status::Listed;
-                    self.send(id)?;
                 }
+                self.send_all()?;
             }
         }
         self.write_bookmark_if_awaited()
@@ -239,47 +257,46 @@ impl Pump {
         self.lanes.iter().filter(|(_, lane)| is_wanted(lane)).map(|(id, _)| *id).collect()
     }
 
+    fn send_all(&mut self) -> Result<()> {
+        self.lanes_with(|lane| lane.first_unwritten().is_some()).into_iter().try_for_each(|id| self.send(id))
+    }
+
+    /// Sends the lane's next batch, or the one in flight again if that has been waiting for a wire.
     fn send(&mut self, id: LaneId) -> Result<()> {
-        let Some((batch, sequence)) = self.lane(id).take_batch() else { return Ok(()) };
-        let (lane, producer, count) = (&self.lanes[&id], self.to.producer, batch.count());
-        let partition = lane.partition.clone().with_topic_id(lane.topic_id);
-        let clearance = Arc::new(Clearance {
-            client: self.to.client.clone(),
-            lease: self.to.lease,
-            partition: partition.clone(),
-            receipt: lane.receipt,
-            until: lane.cleared_until.into(),
-            by_bookmark: self.cleared_until.subscribe(),
-        });
-        let may_send = move || {
-            let clearance = clearance.clone();
-            async move { clearance.obtain().await }
-        };
-        let clearing = may_send();
-        let appending = self.append(partition, batch.compressed(self.to.client.compression()), sequence, may_send)?;
-        let place = move |offset| (Receipt { offset, producer }, offset + count as u64);
+        let (wire, lease, producer) = (self.to.wire, self.to.lease, self.to.producer);
+        if self.is_rewiring || self.recorded_wire != Some(wire) || self.lanes[&id].wire.is_some() {
+            return Ok(());
+        }
+        if let Some((batch, sequence)) = self.lane(id).take_batch() {
+            let lane = &self.lanes[&id];
+            let delivery = Delivery {
+                client: self.to.client.clone(),
+                partition: lane.partition.clone().with_topic_id(lane.topic_id),
+                count: batch.count(),
+                batch: self.finish(batch.compressed(self.to.client.compression()), sequence)?,
+                floor: lane.floor,
+                receipt: lane.receipt,
+                history: History::new(lane.receipt_trusted_until),
+            };
+            self.lane(id).delivery = Some(Arc::new(delivery));
+        }
+        let Some(delivery) = self.lane(id).delivery.clone() else { return Ok(()) };
+        self.lane(id).wire = Some(wire);
+        let wires = self.to.wires.clone();
         self.requests.push(Box::pin(async move {
-            // However long this takes, it uses up none of the time for which the batch is tried, nor of what it earns.
-            clearing.await?;
-            // Nothing is sent until `appending` is awaited.
-            let earned = clearance::deadline();
-            Ok(Done::Written(id, appending.await?.map(place), earned))
+            let place = |offset| (Receipt { offset, producer }, offset + delivery.count as u64);
+            Ok(match delivery.send(&wires, wire, lease).await? {
+                Delivered::Appended(offset, trusted_until) => Done::Written(id, offset.map(place), trusted_until),
+                Delivered::NeedsWire => Done::Tripped(id, wire),
+            })
         }));
         Ok(())
     }
 
-    fn append<F: Future<Output = Result<Option<Deadline>>>, M: Fn() -> F>(
-        &self,
-        partition: Partition,
-        batch: BatchBuilder,
-        first_sequence: i32,
-        may_send: M,
-    ) -> Result<impl Future<Output = Result<Option<u64>>> + use<F, M>> {
-        let (client, (producer_id, producer_epoch)) = (self.to.client.clone(), self.to.producer);
+    fn finish(&self, batch: BatchBuilder, first_sequence: i32) -> Result<Bytes> {
+        let (producer_id, producer_epoch) = self.to.producer;
         let stamp = Stamp { producer_id, producer_epoch, first_sequence, is_transactional: false };
-        let count = batch.count();
-        let bytes: Bytes = batch.finish(Some(stamp), self.to.lease.timestamp_ms()?);
-        Ok(async move { client.append_once(&partition, bytes, count, may_send).await })
+        Ok(batch.finish(Some(stamp), self.to.lease.timestamp_ms()?))
     }
 
     /// Asks for these lanes' topic ids and ends.
@@ -326,7 +343,7 @@ impl Pump {
         let (receipts, client) = (self.receipts(due), self.to.client.clone());
         (self.is_patrolling, self.next_patrol_at) = (true, Instant::now() + PATROL_INTERVAL);
         self.requests.push(Box::pin(async move {
-            clearance::doubt_if_lost(receipts.check(&client, None).await).map(|()| Done::Patrolled)
+            delivery::doubt_if_lost(receipts.check(&client, None).await).map(|()| Done::Patrolled)
         }));
     }
 
@@ -335,9 +352,10 @@ impl Pump {
         lanes.filter_map(|lane| Some((lane.partition.clone(), lane.topic_id, lane.receipt?))).collect()
     }
 
-    /// Whether a batch may be waiting for a bookmark to clear it.
-    fn lacks_clearance(&self) -> bool {
-        self.cleared_until.borrow().has_passed() && self.lanes.values().any(|lane| lane.first_unwritten().is_some())
+    /// Whether a batch is waiting for a bookmark to name its wire.
+    fn lacks_wire(&self) -> bool {
+        let is_waiting = |lane: &Lane| lane.status == Status::Listed && lane.first_unwritten().is_some();
+        self.recorded_wire != Some(self.to.wire) && self.lanes.values().any(is_waiting)
     }
 
     fn write_bookmark_if_awaited(&mut self) -> Result<()> {
@@ -345,7 +363,7 @@ impl Pump {
         let confirmed = self.confirmed();
         let written = self.unrecorded.iter().take_while(|(count, _)| *count <= confirmed);
         let is_due =
-            written.map(|(_, size_bytes)| size_bytes).sum::<usize>() >= UNRECORDED_BYTES_MAX || self.lacks_clearance();
+            written.map(|(_, size_bytes)| size_bytes).sum::<usize>() >= UNRECORDED_BYTES_MAX || self.lacks_wire();
         if is_awaited || is_due { self.write_bookmark() } else { Ok(()) }
     }
 
@@ -368,29 +386,31 @@ impl Pump {
             listed.push(lane.listing());
         }
         let receipts = self.receipts(self.lanes_with(|_| true));
-        let bookmark = Bookmark { count, frontier: self.frontier, listed, receipts, ..self.bookmark };
-        if bookmark == self.bookmark && !lists_more && !self.lacks_clearance() {
+        // A sink that lists nothing has nothing in flight, so its successor has nothing to trip.
+        let borne = self.lanes.values().filter_map(|lane| lane.wire);
+        let wires = Vec::from_iter(BTreeSet::from_iter(borne.chain((!listed.is_empty()).then_some(self.to.wire))));
+        let bookmark = Bookmark { count, frontier: self.frontier, listed, receipts, wires, ..self.bookmark };
+        if bookmark == self.bookmark && !lists_more {
             return Ok(());
         }
-        let (mut batch, value) =
-            (BatchBuilder::new(), postcard::to_stdvec(&bookmark).expect("a bookmark is plain data"));
-        batch.push(Message::new(Some(&self.to.task.0.to_be_bytes()), &value));
-        let (lease, earned) = (self.to.lease, clearance::deadline());
+        let mut batch = BatchBuilder::new();
+        batch.push(Message::new(Some(&self.to.task.0.to_be_bytes()), &bookmark.encode()));
+        let batch = self.finish(batch, self.bookmark_sequence)?;
         let is_new = |id: &LaneId| self.bookmark.receipts.get(&self.lanes[id].partition) != self.lanes[id].receipt;
-        let news = Arc::new(self.receipts(self.lanes.keys().copied().filter(is_new).collect()));
-        let client = self.to.client.clone();
-        let may_send = move || {
-            let (news, client) = (news.clone(), client.clone());
-            async move {
+        let news = self.receipts(self.lanes.keys().copied().filter(is_new).collect());
+        let (client, partition, lease) = (self.to.client.clone(), self.to.bookmarks.clone(), self.to.lease);
+        let trusted_until = delivery::trust_from_now();
+        self.requests.push(Box::pin(async move {
+            let may_send = |_| async {
                 // Kafka has been away, and may have come back with less. The sink can mend that until this is recorded.
-                if earned.has_passed() {
-                    clearance::doubt_if_lost(news.check(&client, None).await)?;
+                if trusted_until.has_passed() {
+                    delivery::doubt_if_lost(news.check(&client, None).await)?;
                 }
-                lease.timestamp_ms().map(|_| None)
-            }
-        };
-        let appending = self.append(self.to.bookmarks.clone(), batch, self.bookmark_sequence, may_send)?;
-        self.requests.push(Box::pin(async move { appending.await.map(|_| Done::Bookmarked(earned)) }));
+                lease.deadline()
+            };
+            // Bookmarks are never emptied, so their fence needs no wire.
+            client.append_once(&partition, &batch, 1, None, may_send).await.map(|_| Done::Bookmarked)
+        }));
         self.unrecorded.retain(|(end, _)| *end > count);
         (self.bookmark, self.is_bookmarking, self.bookmark_sequence) = (bookmark, true, self.bookmark_sequence + 1);
         Ok(())

@@ -4,6 +4,7 @@ use super::bookmark::Bookmark;
 use super::lease::{Expiries, Lease};
 use super::pump::Pump;
 use super::search::await_marker;
+use super::wires::{Wire, Wires};
 use crate::kafka::client::{Client, Deadline, Partition, Producer, Topic};
 use crate::{Error, Position, Result, Writer};
 use async_trait::async_trait;
@@ -27,8 +28,11 @@ pub(super) struct Destination {
     /// Its producer id and epoch.
     pub producer: (i64, i16),
     pub lease: Lease,
-    /// The [clearance](super::clearance) that its open has earned.
-    pub cleared_until: Deadline,
+    pub wires: Wires,
+    /// The wire for its next batches.
+    pub wire: Wire,
+    /// Until when the receipts that its open has checked need no other check.
+    pub receipts_trusted_until: Deadline,
     pub bookmarks: Partition,
     /// The output streams by number, each with how many partitions it had when the job began.
     pub outputs: Vec<(Topic, u32)>,

@@ -1,7 +1,7 @@
 //! One connection to one broker, which carries one request at a time.
 
 use super::failure::{Attempt, Failure, check};
-use super::releases::{flaw_in_transactions, has_transaction_protocol_2, may_hang_transactions};
+use super::releases::{digest_of_release, flaw_in_transactions, has_transaction_protocol_2, may_hang_transactions};
 use crate::Error;
 use crate::kafka::Options;
 use crate::kafka::usage::{Total, Traffic};
@@ -58,6 +58,7 @@ macro_rules! spoken {
 spoken! {
     AddPartitionsToTxnRequest: 3..=3,
     ApiVersionsRequest: 3..=3,
+    CreatePartitionsRequest: 2..=3,
     CreateTopicsRequest: 5..=7,
     DeleteRecordsRequest: 2..=2,
     DeleteTopicsRequest: 6..=6,
@@ -83,7 +84,7 @@ impl Api for SaslHandshakeRequest {
 impl Api for ProduceRequest {
     const SPOKEN: RangeInclusive<i16> = 9..=13;
 
-    /// Version 13 has topics' ids instead of their names. No transaction gives ids.
+    /// Version 13 has topics' ids instead of their names. No transaction gives ids, and a tripwire has none to give.
     fn version_max(&self, has_protocol_2: bool) -> i16 {
         match self.topic_data.iter().all(|topic| !topic.topic_id.is_nil()) {
             true => 13,
@@ -126,6 +127,8 @@ pub struct Connection {
     /// The broker's versions of each request, by its key.
     versions: HashMap<i16, RangeInclusive<i16>>,
     has_protocol_2: bool,
+    /// A digest of what the broker supports, which changes when it is given another release.
+    pub release: u64,
     /// When the broker will want a new login.
     expires_at: Option<Instant>,
     muted_until: Option<Instant>,
@@ -150,6 +153,7 @@ impl Connection {
             correlation_id: 0,
             versions: HashMap::from([(ApiVersionsRequest::KEY, ApiVersionsRequest::SPOKEN)]),
             has_protocol_2: false,
+            release: 0,
             expires_at: None,
             muted_until: None,
             is_transactional: options.is_transactional,
@@ -173,6 +177,7 @@ impl Connection {
         // Any broker may become a transaction's coordinator, also one that is upgraded while the job runs.
         self.vet_release(&response)?;
         self.has_protocol_2 = has_transaction_protocol_2(&response);
+        self.release = digest_of_release(&response);
         self.versions.extend(response.api_keys.iter().map(|api| (api.api_key, api.min_version..=api.max_version)));
         Ok(())
     }

@@ -30,6 +30,7 @@ fn responses() {
     let all = [
         targets::<AddPartitionsToTxnRequest>(),
         targets::<ApiVersionsRequest>(),
+        targets::<CreatePartitionsRequest>(),
         targets::<CreateTopicsRequest>(),
         targets::<DeleteRecordsRequest>(),
         targets::<DeleteTopicsRequest>(),

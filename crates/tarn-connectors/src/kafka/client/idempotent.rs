@@ -2,7 +2,9 @@
 
 use super::failure::{Attempt, Attempts, Failure, check, only};
 use super::metadata::Broker;
-use super::{Client, Deadline, Partition, Topic};
+use super::pool::Terms;
+use super::tripwire::REFUSAL;
+use super::{Client, Deadline, Partition, Topic, Tripwire};
 use crate::{Error, Result};
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
@@ -24,7 +26,20 @@ const REQUEST_SPACING: Duration = Duration::from_millis(2);
 const SHARED_TIMEOUT: Duration = Duration::from_millis(500);
 const REQUEST_BYTES_FULL: usize = 8 << 20;
 /// Long enough for Kafka to replace a failed broker, since giving up makes all of the sink's partitions wait.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub const APPEND_PATIENCE: Duration = Duration::from_secs(30);
+
+/// How the attempts to send a batch have ended.
+pub enum Sent {
+    /// With its offset, if Kafka told it.
+    Appended(Option<u64>),
+    /// The last attempt was refused for its wire.
+    Tripped,
+    /// The last attempt, which bore a wire, may still arrive. This says why it was given up.
+    Unanswered(String),
+}
+
+/// A broker's response, or why there is none to a request with a wire that has left.
+type Answer = std::result::Result<Arc<ProduceResponse>, String>;
 
 /// By broker, the batches that wait for the next shared request.
 #[derive(Default)]
@@ -39,36 +54,41 @@ struct NextRequest {
 struct Waiting {
     partition: Partition,
     batch: Bytes,
-    deadline: Option<Deadline>,
-    reply: oneshot::Sender<Attempt<Arc<ProduceResponse>>>,
+    wire: Option<Tripwire>,
+    deadline: Deadline,
+    reply: oneshot::Sender<Attempt<Answer>>,
 }
 
 impl Client {
-    /// Sends a batch of `count` messages, unchanged, until Kafka has it, and tells its offset if Kafka did. Kafka takes it
-    /// once only. `may_send` is awaited before each attempt, and may say by when that must have been made.
-    pub async fn append_once<F: Future<Output = Result<Option<Deadline>>>>(
+    /// Sends a batch of `count` messages, unchanged, until Kafka has it or its wire is spent. Kafka takes it once only.
+    /// `may_send` is awaited before each attempt. It is told whether that is a repeat, and says by when it must be made.
+    pub async fn append_once<F: Future<Output = Result<Deadline>>>(
         self: &Arc<Client>,
         partition: &Partition,
-        batch: Bytes,
+        batch: &Bytes,
         count: i32,
-        may_send: impl Fn() -> F,
-    ) -> Result<Option<u64>> {
-        let (began, mut attempts, mut is_first) = (Instant::now(), Attempts::new(), true);
+        wire: Option<&Tripwire>,
+        may_send: impl Fn(bool) -> F,
+    ) -> Result<Sent> {
+        let (began, mut attempts, mut is_repeat) = (Instant::now(), Attempts::new(), false);
         loop {
             let attempt = async {
-                let deadline = may_send().await.map_err(Failure::Final)?;
+                let deadline = may_send(is_repeat).await.map_err(Failure::Final)?;
                 let broker = self.route(partition).await?.broker;
-                let response = match std::mem::take(&mut is_first) {
-                    true => self.share_request(broker, partition, batch.clone(), deadline).await?,
-                    false => self.send_batches(&broker, &[(partition, &batch)], deadline).await?,
+                let answer = match std::mem::replace(&mut is_repeat, true) {
+                    false => self.share_request(broker, partition, batch, wire, deadline).await?,
+                    true => self.send_batches(&broker, &[(partition, batch)], wire, deadline).await?,
                 };
-                self.outcome(&response, partition, &batch, count)
+                match answer {
+                    Ok(response) => self.outcome(&response, partition, batch, count, wire),
+                    Err(why) => Ok(Sent::Unanswered(why)),
+                }
             };
             let failure = match attempt.await {
-                Ok(offset) => return Ok(offset),
+                Ok(sent) => return Ok(sent),
                 Err(failure) => failure,
             };
-            let may_pass = matches!(failure, Failure::Stale(_)) && began.elapsed() < PATIENCE;
+            let may_pass = matches!(failure, Failure::Stale(_)) && began.elapsed() < APPEND_PATIENCE;
             match attempts.after(failure, self).await {
                 Err(Error::Unavailable(_)) if may_pass => attempts = Attempts::new(),
                 outcome => outcome?,
@@ -80,14 +100,16 @@ impl Client {
         self: &Arc<Client>,
         broker: Broker,
         partition: &Partition,
-        batch: Bytes,
-        deadline: Option<Deadline>,
-    ) -> Attempt<Arc<ProduceResponse>> {
+        batch: &Bytes,
+        wire: Option<&Tripwire>,
+        deadline: Deadline,
+    ) -> Attempt<Answer> {
         let (reply, response) = oneshot::channel();
         {
             let mut next_requests = self.shared_requests.0.lock();
             let next = next_requests.entry(broker.id).or_default();
-            next.waiting.push(Waiting { partition: partition.clone(), batch, deadline, reply });
+            let (partition, batch, wire) = (partition.clone(), batch.clone(), wire.cloned());
+            next.waiting.push(Waiting { partition, batch, wire, deadline, reply });
             if next.waiting.len() == 1 {
                 let at = next.last_at.map(|last| last + REQUEST_SPACING).filter(|at| *at > Instant::now());
                 tokio::spawn(self.clone().send_next(broker, at));
@@ -106,14 +128,15 @@ impl Client {
         waiting.sort_by(|a, b| {
             (&a.partition.topic.name, a.partition.index).cmp(&(&b.partition.topic.name, b.partition.index))
         });
-        // A request has one batch at most for each partition, and two sinks may write to the same.
+        // A request has one batch at most for each partition, and two sinks may write to the same. It has one wire.
         let mut requests: Vec<(Vec<Waiting>, usize)> = Vec::new();
         for next in waiting {
             let is_twin = |last: &Waiting| {
                 (&last.partition.topic.name, last.partition.index) == (&next.partition.topic.name, next.partition.index)
             };
             let has_room = |(batches, size_bytes): &(Vec<Waiting>, usize)| {
-                *size_bytes < REQUEST_BYTES_FULL && !batches.last().is_some_and(is_twin)
+                *size_bytes < REQUEST_BYTES_FULL
+                    && batches.last().is_some_and(|last| last.wire == next.wire && !is_twin(last))
             };
             let (batches, size_bytes) = match requests.iter().position(has_room) {
                 Some(place) => &mut requests[place],
@@ -124,7 +147,8 @@ impl Client {
         }
         let send = async |(batches, _): (Vec<Waiting>, usize)| {
             let sent = Vec::from_iter(batches.iter().map(|it| (&it.partition, &it.batch)));
-            let response = self.send_batches(&broker, &sent, batches.iter().filter_map(|it| it.deadline).min()).await;
+            let deadline = batches.iter().map(|it| it.deadline).min().expect("a request has a batch");
+            let response = self.send_batches(&broker, &sent, batches[0].wire.as_ref(), deadline).await;
             batches.into_iter().for_each(|waiting| drop(waiting.reply.send(response.clone())));
         };
         futures::future::join_all(requests.into_iter().map(send)).await;
@@ -135,8 +159,9 @@ impl Client {
         &self,
         broker: &Broker,
         batches: &[(&Partition, &Bytes)],
-        deadline: Option<Deadline>,
-    ) -> Attempt<Arc<ProduceResponse>> {
+        wire: Option<&Tripwire>,
+        deadline: Deadline,
+    ) -> Attempt<Answer> {
         let data = |(partition, batch): &(&Partition, &Bytes)| {
             PartitionProduceData::default().with_index(partition.index).with_records(Some((*batch).clone()))
         };
@@ -146,13 +171,20 @@ impl Client {
             let topic = TopicProduceData::default().with_name(name).with_topic_id(id.unwrap_or_default());
             topic.with_partition_data(same.iter().map(data).collect())
         };
-        let timeout = if batches.len() > 1 { SHARED_TIMEOUT } else { self.options.request_timeout };
+        // The broker must give up before the client does, or a wait for a replica would cost a trip.
+        let alone = self.options.request_timeout * 3 / 4;
+        let timeout = if batches.len() > 1 { SHARED_TIMEOUT.min(alone) } else { alone };
+        let topics = batches.chunk_by(|a, b| a.0.topic == b.0.topic).map(topic);
         let request = ProduceRequest::default()
-            .with_transactional_id(None)
+            .with_transactional_id(wire.map(|wire| wire.wiring.transactional_id()))
             .with_acks(-1)
             .with_timeout_ms(timeout.as_millis() as i32)
-            .with_topic_data(batches.chunk_by(|a, b| a.0.topic == b.0.topic).map(topic).collect());
-        self.send_by(broker, &request, deadline).await.map(Arc::new)
+            .with_topic_data(topics.chain(wire.map(Tripwire::entry)).collect());
+        let terms = Terms { deadline, wiring: wire.map(|wire| &*wire.wiring), was_sent: false.into() };
+        match self.send_by(broker, &request, Some(&terms)).await {
+            Err(Failure::Stale(why)) if wire.is_some() && terms.was_sent.into_inner() => Ok(Err(why)),
+            response => Ok(Ok(Arc::new(response?))),
+        }
     }
 
     fn outcome(
@@ -161,7 +193,8 @@ impl Client {
         partition: &Partition,
         batch: &Bytes,
         count: i32,
-    ) -> Attempt<Option<u64>> {
+        wire: Option<&Tripwire>,
+    ) -> Attempt<Sent> {
         let is_meant = |topic: &&TopicProduceResponse| match topic.topic_id.is_nil() {
             true => topic.name == partition.topic.name,
             false => Some(topic.topic_id) == partition.topic.id,
@@ -169,7 +202,8 @@ impl Client {
         let topic = only(response.responses.iter().filter(is_meant))?;
         let result = only(topic.partition_responses.iter().filter(|result| result.index == partition.index))?;
         match ResponseError::try_from_code(result.error_code) {
-            Some(ResponseError::DuplicateSequenceNumber) => return Ok(None),
+            Some(REFUSAL) if wire.is_some() => return Ok(Sent::Tripped),
+            Some(ResponseError::DuplicateSequenceNumber) => return Ok(Sent::Appended(None)),
             Some(ResponseError::MessageTooLarge | ResponseError::RecordListTooLarge) => {
                 return Err(Failure::Final(self.too_large(partition, batch.len(), count)));
             }
@@ -186,6 +220,7 @@ impl Client {
             Some(detail) => check(result.error_code, format_args!("write to {partition} ({detail})"))?,
             None => check(result.error_code, format_args!("write to {partition}"))?,
         }
-        Ok(u64::try_from(result.base_offset).ok())
+        wire.map_or(Ok(()), |wire| wire.vet_acceptance(response, partition))?;
+        Ok(Sent::Appended(u64::try_from(result.base_offset).ok()))
     }
 }

@@ -288,7 +288,7 @@ impl Client {
         Ok(Broker::new(found.node_id.0, &found.host, found.port))
     }
 
-    async fn existing_layout(&self, topic: &Topic) -> Attempt<Arc<Layout>> {
+    pub(super) async fn existing_layout(&self, topic: &Topic) -> Attempt<Arc<Layout>> {
         let layout = self.layout(topic).await?;
         layout.filter(|layout| topic.id.is_none_or(|id| id == layout.id)).ok_or_else(|| topic.missing())
     }

@@ -23,18 +23,21 @@ mod settings;
 mod shared_fetch;
 mod tls;
 mod transaction;
+mod tripwire;
 mod turns;
 mod watch;
 
 pub use admin::TopicSettings;
 pub use deadline::Deadline;
 pub use fetch::{FOLLOW_BYTES_MAX, Fetched, Place, ScanEnd, Scanned, Search};
+pub use idempotent::{APPEND_PATIENCE, Sent};
 pub use metadata::{Partition, Topic};
 pub use oauth::{OidcClient, TokenSource, Tokens};
 pub use produce::{Appended, Outbox};
 pub use sasl::{Credentials, Login, Mechanism};
 pub use tls::Tls;
 pub use transaction::Producer;
+pub use tripwire::{Tripwire, Wiring};
 
 use super::Options;
 use connection::Api;
@@ -45,7 +48,7 @@ use futures::stream::FuturesUnordered;
 use latency::Latency;
 use metadata::{Broker, Metadata};
 use parking_lot::{Mutex, RwLock};
-use pool::Pool;
+use pool::{Pool, Terms};
 use produce::BrokerClock;
 use shared_fetch::SharedFetches;
 use std::hash::{BuildHasher, RandomState};
@@ -53,7 +56,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
-use turns::{ClearingTurns, Turns};
+use turns::Turns;
 
 /// How long a broker may be silent before the others are asked whether it is still one of them.
 const SILENCE: Duration = Duration::from_secs(1);
@@ -80,7 +83,7 @@ pub struct Client {
     latency: Mutex<Latency>,
     shared_fetches: SharedFetches,
     fetch_turns: Turns,
-    clearing_turns: ClearingTurns,
+    trips: tripwire::Trips,
     group_coordinator: Mutex<Option<Broker>>,
     warming: Mutex<Option<tokio::task::JoinHandle<()>>>,
 }
@@ -100,7 +103,7 @@ impl Client {
             latency: Mutex::default(),
             shared_fetches: SharedFetches::default(),
             fetch_turns: Turns::default(),
-            clearing_turns: ClearingTurns::default(),
+            trips: Default::default(),
             group_coordinator: Mutex::default(),
             warming: Mutex::default(),
         }
@@ -137,12 +140,12 @@ impl Client {
         self.send_by(broker, request, None).await
     }
 
-    /// The same, but only over a connection that was open before the deadline.
-    async fn send_by<R: Api>(&self, broker: &Broker, request: &R, deadline: Option<Deadline>) -> Attempt<R::Response> {
+    /// The same, but only over a connection that meets these terms.
+    async fn send_by<R: Api>(&self, broker: &Broker, request: &R, terms: Option<&Terms<'_>>) -> Attempt<R::Response> {
         self.pool.await_quota::<R>(&broker.address).await?;
         tokio::select! {
             biased;
-            response = self.pool.send(&broker.address, request, deadline) => response,
+            response = self.pool.send(&broker.address, request, terms) => response,
             why = self.await_departure(broker, self.departures()) => {
                 Err(Failure::Stale(format!("the Kafka broker {} {why}", broker.address)))
             }

@@ -3,15 +3,16 @@
 //! A broker takes one request at a time from a connection, so on a shared one a long poll or a wait for replicas would
 //! hold up everything behind it. Each request has a connection to itself, and the callers bound how many there are.
 
-use super::Deadline;
 use super::connection::{Api, Connection, lost};
 use super::failure::{Attempt, Failure};
+use super::{Deadline, Wiring};
 use crate::kafka::Options;
 use crate::kafka::usage::Traffic;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -19,6 +20,16 @@ const IDLE_PER_BROKER_MAX: usize = 256;
 /// About what the readers and writers of one takeover need at once.
 const WARM_PER_BROKER: usize = 4;
 const DOUBT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What a write of the default sink demands of its connection.
+pub struct Terms<'a> {
+    /// It must be open by then.
+    pub deadline: Deadline,
+    /// Its broker must heed these tripwires.
+    pub wiring: Option<&'a Wiring>,
+    /// Set as the request leaves. A request that fails before that cannot arrive late.
+    pub was_sent: AtomicBool,
+}
 
 pub struct Pool {
     options: Arc<Options>,
@@ -31,12 +42,14 @@ pub struct Pool {
     /// Those that have failed to answer in time, and have not answered since.
     silent: Mutex<HashSet<Arc<str>>>,
     throttled_until: Mutex<HashMap<(Arc<str>, Traffic), Instant>>,
+    /// The brokers that have shown that they heed tripwires, each with the release that did.
+    vetted: Mutex<HashSet<(Arc<str>, u64)>>,
 }
 
 impl Pool {
     pub fn new(options: Arc<Options>) -> Pool {
-        let (idle, asked, answered, returned_at, silent, throttled_until) = Default::default();
-        Pool { options, idle, asked, answered, returned_at, silent, throttled_until }
+        let (idle, asked, answered, returned_at, silent, throttled_until, vetted) = Default::default();
+        Pool { options, idle, asked, answered, returned_at, silent, throttled_until, vetted }
     }
 
     /// Waits for as long as the broker has asked. It enforces a quota only on the connection that broke it, so without
@@ -61,16 +74,17 @@ impl Pool {
         &self,
         address: &Arc<str>,
         request: &R,
-        deadline: Option<Deadline>,
+        terms: Option<&Terms<'_>>,
     ) -> Attempt<R::Response> {
         let _under_way = self.asked.lock().entry(address.clone()).or_default().clone();
         let exchange = async {
             let mut connection = self.borrow(address).await?;
-            if deadline.is_some_and(Deadline::has_passed) {
-                self.give_back(address, connection);
-                return Ok(Err(Failure::Stale(format!(
-                    "a request to the Kafka broker {address} was held up for too long"
-                ))));
+            if let Some(terms) = terms {
+                if let Err(failure) = self.check_terms(address, &mut connection, terms).await? {
+                    self.give_back(address, connection);
+                    return Ok(Err(failure));
+                }
+                terms.was_sent.store(true, Ordering::Relaxed);
             }
             let response = connection.send(request).await?;
             if let Some(until) = connection.muted_until() {
@@ -91,6 +105,27 @@ impl Pool {
             self.idle.lock().remove(address);
         }
         outcome?
+    }
+
+    /// The outer failure is the connection's, and the inner is that of the terms.
+    async fn check_terms(
+        &self,
+        address: &Arc<str>,
+        connection: &mut Connection,
+        terms: &Terms<'_>,
+    ) -> Attempt<Attempt<()>> {
+        let broker = (address.clone(), connection.release);
+        if let Some(wiring) = terms.wiring.filter(|_| !self.vetted.lock().contains(&broker)) {
+            let response = Box::pin(connection.send(&wiring.probe())).await?;
+            if let Err(failure) = wiring.vet(&response, &format!("the Kafka broker {address}")) {
+                return Ok(Err(failure));
+            }
+            self.vetted.lock().insert(broker);
+        }
+        Ok(match terms.deadline.has_passed() {
+            true => Err(Failure::Stale(format!("a request to the Kafka broker {address} was held up for too long"))),
+            false => Ok(()),
+        })
     }
 
     /// Waits until a request that is being sent now has had its time, or its broker has been away and come back.

@@ -2,6 +2,7 @@
 //! each supports a higher level of the feature `metadata.version` than the last.
 
 use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 /// The first that is sure to have the fix for KAFKA-16352.
 const LEVEL_OF_3_8: i16 = 20;
@@ -16,6 +17,12 @@ pub fn has_transaction_protocol_2(broker: &ApiVersionsResponse) -> bool {
 
 fn level(broker: &ApiVersionsResponse) -> Option<i16> {
     broker.supported_features.iter().find(|it| it.name == *"metadata.version").map(|it| it.max_version)
+}
+
+/// The same for all the connections to one broker, until it is replaced by another release or another maker's.
+pub fn digest_of_release(broker: &ApiVersionsResponse) -> u64 {
+    let versions = Vec::from_iter(broker.api_keys.iter().map(|it| (it.api_key, it.min_version, it.max_version)));
+    BuildHasherDefault::<DefaultHasher>::default().hash_one((level(broker), versions))
 }
 
 /// Whether its coordinator may never finish a transaction, after another broker has failed. Every sink fences with one.
