@@ -4,7 +4,7 @@ use crate::Result;
 use async_trait::async_trait;
 use std::time::Duration;
 use tarn_protocol::Epoch;
-use tarn_protocol::message::Hearing;
+use tarn_protocol::message::StoreReach;
 
 /// The cluster that holds a job's streams and ledger.
 #[async_trait]
@@ -16,7 +16,7 @@ pub trait Brokers: Send + Sync {
     async fn has_job(&self) -> Result<bool>;
 
     /// Tells which brokers answer, until it is dropped. Those that were lost at the `last` hearing must answer first.
-    async fn watch_brokers(&self, silence: Duration, last: Hearing, tell: Box<dyn FnMut(Hearing) + Send>);
+    async fn watch_brokers(&self, silence: Duration, last: StoreReach, tell: Box<dyn FnMut(StoreReach) + Send>);
 
     /// Sets the least time between small fetches.
     fn set_fetch_interval(&self, interval: Duration);

@@ -1,6 +1,6 @@
 //! The record in the control store: who runs what, and how far the job has come.
 
-use crate::{Claim, CoordinatorId, Course, Epoch, Grid, Role, STORE_LOSS, TaskId, Tick, Waiver, WorkerId};
+use crate::{Claim, CoordinatorId, Epoch, Grid, JobPhase, Role, STORE_LOSS, TaskId, Tick, Waiver, WorkerId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -84,14 +84,14 @@ pub struct Placement {
     /// The latest few incarnations before that one under which a tick may have become final. A rollback looks for their seals.
     pub predecessors: Vec<Epoch>,
     /// Its standbys, joining ones included.
-    pub standbys: Vec<Seat>,
+    pub standbys: Vec<StandbySlot>,
     /// A move that is under way.
     pub moving: Option<Move>,
 }
 
 /// A standby's appointment (rule 11).
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct StandbySlot {
     /// The worker that holds it.
     pub worker: WorkerId,
     /// When it began to copy state.
@@ -140,7 +140,7 @@ pub struct Progress {
     /// Why the job has stopped, if it has (rule 12).
     pub halt: Option<String>,
     /// Whether it runs, or is on its way to a stopping point or from one.
-    pub course: Course,
+    pub phase: JobPhase,
     /// Whether its last stop was begun for successors that go on at once.
     pub stops_to_upgrade: bool,
     /// Whether it was ended on request, with no stopping point.
@@ -153,7 +153,7 @@ pub struct Progress {
 impl Progress {
     /// Whether the job has failed, and has a checkpoint that it could go on from by giving something up.
     pub fn allows_waiver(&self) -> bool {
-        let can_help = |reason: &String| self.course != Course::Reshaping || reason.starts_with(STORE_LOSS);
+        let can_help = |reason: &String| self.phase != JobPhase::Reshaping || reason.starts_with(STORE_LOSS);
         self.started && self.halt.as_ref().is_some_and(can_help)
     }
 
@@ -164,32 +164,32 @@ impl Progress {
 
     /// Moves the course on, if the last checkpoint is what it waited for.
     pub(crate) fn follow_checkpoint(&mut self, assignment: &Assignment) {
-        self.course = match self.course {
-            Course::AtRest(cut) if self.checkpoint >= cut => Course::Stopped,
-            Course::Reshaping if self.checkpoint.epoch >= assignment.reshaped => Course::Running,
-            Course::Resuming { replays } if self.checkpoint.epoch >= assignment.rollback => {
+        self.phase = match self.phase {
+            JobPhase::AtRest(cut) if self.checkpoint >= cut => JobPhase::Stopped,
+            JobPhase::Reshaping if self.checkpoint.epoch >= assignment.reshaped => JobPhase::Running,
+            JobPhase::Resuming { replays } if self.checkpoint.epoch >= assignment.rollback => {
                 if !replays {
                     self.recounted = assignment.rollback;
                 }
-                Course::Running
+                JobPhase::Running
             }
-            course => course,
+            phase => phase,
         };
     }
 
     /// Whether the job has stopped, or has failed to go on from a stopping point, so that another may.
     pub fn awaits_successor(&self) -> bool {
-        self.course.is_at_stopping_point() && self.has_ended()
+        self.phase.is_at_stopping_point() && self.has_ended()
     }
 
     /// Whether the job is on its way to a stopping point that it may not go on from for a long time.
     pub fn is_shutting_down(&self) -> bool {
-        matches!(self.course, Course::Stopping | Course::AtRest(_)) && !self.stops_to_upgrade
+        matches!(self.phase, JobPhase::Stopping | JobPhase::AtRest(_)) && !self.stops_to_upgrade
     }
 
     /// Whether the job has failed, stopped or been cancelled. It starts again once all its workers have been replaced.
     pub fn has_ended(&self) -> bool {
-        self.halt.is_some() || self.cancelled || self.course == Course::Stopped
+        self.halt.is_some() || self.cancelled || self.phase == JobPhase::Stopped
     }
 }
 
@@ -237,7 +237,7 @@ impl Assignment {
 
 impl Placement {
     /// The standby on `worker`.
-    pub fn seat(&self, worker: WorkerId) -> Option<&Seat> {
+    pub fn seat(&self, worker: WorkerId) -> Option<&StandbySlot> {
         self.standbys.iter().find(|seat| seat.worker == worker)
     }
 
@@ -247,7 +247,7 @@ impl Placement {
     }
 
     /// The standbys that could take over, given the last complete cut.
-    pub fn promotable(&self, cut: Tick) -> impl Iterator<Item = &Seat> {
+    pub fn promotable(&self, cut: Tick) -> impl Iterator<Item = &StandbySlot> {
         self.standbys.iter().filter(move |seat| seat.is_promotable(cut))
     }
 
@@ -271,14 +271,14 @@ impl Placement {
     }
 }
 
-impl Seat {
-    pub(crate) fn joining(worker: WorkerId, since: Epoch) -> Seat {
-        Seat { worker, since, listed: None }
+impl StandbySlot {
+    pub(crate) fn joining(worker: WorkerId, since: Epoch) -> StandbySlot {
+        StandbySlot { worker, since, listed: None }
     }
 
     /// For a primary that has stood still since a cut of `epoch`. It counts as having been listed in time for that cut.
-    pub(crate) fn by_trade(worker: WorkerId, epoch: Epoch) -> Seat {
-        Seat { worker, since: epoch, listed: Some(epoch) }
+    pub(crate) fn by_trade(worker: WorkerId, epoch: Epoch) -> StandbySlot {
+        StandbySlot { worker, since: epoch, listed: Some(epoch) }
     }
 
     /// Any other is listed only after it has begun.
@@ -302,8 +302,8 @@ impl Record {
 
     /// The description of the job that made the last checkpoint.
     pub fn job_of_checkpoint(&self) -> &str {
-        match self.progress.course {
-            Course::Reshaping | Course::Resuming { .. } => &self.assignment.former_job,
+        match self.progress.phase {
+            JobPhase::Reshaping | JobPhase::Resuming { .. } => &self.assignment.former_job,
             _ => &self.assignment.job,
         }
     }
@@ -311,7 +311,7 @@ impl Record {
     /// Whether the job is taking on another's stopping point. The job that made it is reshaping too when it comes back,
     /// but has nothing to change, and so can go on from it as from any checkpoint.
     pub fn reshapes_another(&self) -> bool {
-        self.progress.course == Course::Reshaping && self.assignment.former_job != self.assignment.job
+        self.progress.phase == JobPhase::Reshaping && self.assignment.former_job != self.assignment.job
     }
 
     /// As [`Progress::allows_waiver`], or else the job that made the stopping point has come back, and failed too.
@@ -322,13 +322,13 @@ impl Record {
 
     /// The waiver that is being carried out, if one is.
     pub fn pending_waiver(&self) -> Option<&Waiver> {
-        self.assignment.waivers.last().filter(|_| self.progress.course == Course::Resuming { replays: false })
+        self.assignment.waivers.last().filter(|_| self.progress.phase == JobPhase::Resuming { replays: false })
     }
 
     /// The waiver whose repairs the last checkpoint needs: the pending one, or one that was given while reshaping.
     pub fn waiver_of_checkpoint(&self) -> Option<&Waiver> {
-        let Progress { course, checkpoint, .. } = self.progress;
-        let of_stopping_point = |waiver: &&Waiver| course == Course::Reshaping && waiver.checkpoint == checkpoint;
+        let Progress { phase, checkpoint, .. } = self.progress;
+        let of_stopping_point = |waiver: &&Waiver| phase == JobPhase::Reshaping && waiver.checkpoint == checkpoint;
         self.pending_waiver().or(self.assignment.waivers.last().filter(of_stopping_point))
     }
 

@@ -1,8 +1,8 @@
 //! Any bytes at all, as each thing that the protocol sends or stores.
 
 use crate::cut::{Cut, Revision, Tail};
+use crate::link_codec::{LinkCodec, Sign};
 use crate::message::{Message, Order, Report, Steps};
-use crate::shorthand::{Shorthand, Sign};
 use crate::{Record, wire};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -38,11 +38,11 @@ fn messages() {
 fn any_messages_are_read_back_from_their_shorthand() {
     Fuzz::new("messages in shorthand").run_as::<Vec<Sign>>(|input| {
         let read = |signs: Vec<Sign>| -> Vec<Message> {
-            let mut reader = Shorthand::default();
+            let mut reader = LinkCodec::default();
             signs.into_iter().filter_map(|sign| reader.read(sign)).collect()
         };
         let Ok(messages) = postcard::from_bytes(input).map(read) else { return false };
-        let (mut writer, mut signs) = (Shorthand::default(), Vec::new());
+        let (mut writer, mut signs) = (LinkCodec::default(), Vec::new());
         messages.iter().for_each(|message| writer.write(message, |sign| signs.push(sign.clone())));
         assert_eq!(read(signs), messages);
         true

@@ -7,7 +7,7 @@
 //! A copy is always led by a new coordinator, whose id is random. So histories part only where the leader changes, and
 //! a record's ancestry is just the list of where each earlier leader stopped.
 
-use crate::{Assignment, CoordinatorId, Course, Epoch, Progress, Record, Tick};
+use crate::{Assignment, CoordinatorId, Epoch, JobPhase, Progress, Record, Tick};
 use serde::{Deserialize, Serialize};
 
 /// How many epochs a history may begin beyond its last claim, and so how many a rollback skips. A history that has been
@@ -34,7 +34,7 @@ impl Record {
     /// The claim that names this record.
     pub fn claim(&self) -> Claim {
         let (Assignment { leader, epoch, reshaped, .. }, progress) = (&*self.assignment, &self.progress);
-        let reshaped = if progress.course == Course::Reshaping { Epoch::default() } else { *reshaped };
+        let reshaped = if progress.phase == JobPhase::Reshaping { Epoch::default() } else { *reshaped };
         Claim { leader: *leader, version: self.version, epoch: *epoch, counts_from: reshaped.max(progress.recounted) }
     }
 
@@ -74,10 +74,10 @@ impl Record {
         let (members, assignment) = (Vec::new(), Assignment::clone(&self.assignment));
         let assignment = Assignment { epoch, leader, former_leaders, members, ..assignment }.into();
         // A job that has been resumed since has left its stopping point, and no other code may go on from there.
-        let is_resumed = self.progress.course == Course::Stopped && latest > own.epoch;
-        let course = if is_resumed { Course::Running } else { self.progress.course };
+        let is_resumed = self.progress.phase == JobPhase::Stopped && latest > own.epoch;
+        let phase = if is_resumed { JobPhase::Running } else { self.progress.phase };
         let (cut, uploading, least_target) = (self.progress.checkpoint, Tick::ZERO, Tick::ZERO);
-        let progress = Progress { cut, uploading, least_target, course, cancelled: true, ..self.progress.clone() };
+        let progress = Progress { cut, uploading, least_target, phase, cancelled: true, ..self.progress.clone() };
         Some(Record { version: stored.version + 1, assignment, progress })
     }
 
@@ -183,12 +183,11 @@ mod tests {
     #[test]
     fn a_backup_is_no_stopping_point_once_the_job_has_run_on_and_of_no_use_once_sinks_count_afresh() {
         let mut backup = led_by(1, &Record::default());
-        backup.progress.course = Course::Stopped;
-        let course =
-            |lost: &Record| Some(backup.succeeding(&[lost.claim()], &backup, CoordinatorId(3))?.progress.course);
+        backup.progress.phase = JobPhase::Stopped;
+        let phase = |lost: &Record| Some(backup.succeeding(&[lost.claim()], &backup, CoordinatorId(3))?.progress.phase);
         let mut lost = led_by(2, &backup);
-        assert_eq!((course(&later(&backup)), course(&lost)), (Some(Course::Stopped), Some(Course::Running)));
+        assert_eq!((phase(&later(&backup)), phase(&lost)), (Some(JobPhase::Stopped), Some(JobPhase::Running)));
         lost.progress.recounted = lost.assignment.epoch;
-        assert_eq!(course(&lost), None);
+        assert_eq!(phase(&lost), None);
     }
 }

@@ -17,7 +17,7 @@ pub struct Step {
     pub tick: Tick,
     /// For each frame that it read, in order, the input that it came from.
     pub inputs: Vec<u32>,
-    /// See [`Made::leaves_frame`](crate::worker::Made::leaves_frame).
+    /// See [`StepResult::leaves_frame`](crate::worker::StepResult::leaves_frame).
     pub leaves_frame: bool,
     /// The driver's own decisions: the clock, the seed, source offsets and lookup answers. Empty only in a seal.
     pub choices: Bytes,
@@ -26,7 +26,7 @@ pub struct Step {
     pub checksum: u32,
     /// The driver's hints as to which stage is to blame if the checksum differs.
     pub witnesses: Vec<u8>,
-    /// See [`Made::kept`](crate::worker::Made::kept).
+    /// See [`StepResult::kept`](crate::worker::StepResult::kept).
     pub kept: Vec<u8>,
 }
 

@@ -8,13 +8,13 @@ use std::time::Duration;
 pub use crate::cut::Piece;
 pub use crate::flow::Receipt;
 pub use crate::log::{Fragments, Inventory, Step, Steps};
-pub use crate::stale::StaleCopy;
+pub use crate::replica::stale::StaleCopy;
 
 /// From one worker to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
     /// Between two roles.
-    Letter(Letter),
+    Task(TaskMessage),
     /// Something has gone unacknowledged: is this path alive?
     Ping(Path),
     /// It is.
@@ -22,7 +22,7 @@ pub enum Message {
     /// From the head of a row: a tick or a frontier from the coordinator.
     Beat(Box<Beat>),
     /// To the head of a row: the sender's standing in this epoch.
-    Standing(Epoch, Standing),
+    ProgressReport(Epoch, ProgressReport),
     /// The sender has been asked to leave, and no leader has recorded that.
     Leaving,
 }
@@ -43,7 +43,7 @@ pub struct Path {
 /// The epoch names the incarnations at both ends: they are those of that epoch's assignment. So a letter between
 /// primaries says all that a relay needs to know.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Letter {
+pub struct TaskMessage {
     /// The sender's epoch.
     pub epoch: Epoch,
     /// The sender's task.
@@ -184,9 +184,9 @@ pub struct Report {
     /// The leader in that assignment. A control store that has been restored uses epochs again, under other leaders.
     pub leader: CoordinatorId,
     /// How far its primaries have come.
-    pub standing: Standing,
+    pub standing: ProgressReport,
     /// If it is the head of a row, how far those of the rest of the row have.
-    pub row: Option<Standing>,
+    pub row: Option<ProgressReport>,
     /// One of its primaries has taken a step since the last complete cut, or needs a cut for a new standby.
     pub has_changes: bool,
     /// A primary takes no step for lack of room that a cut would free: in the logs, the archive or a standby's disk.
@@ -327,7 +327,7 @@ pub enum Reach {
 
 /// From a worker to the leader, a few times in each silence: which brokers answer it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Hearing(pub Vec<(Broker, Reach)>);
+pub struct StoreReach(pub Vec<(Broker, Reach)>);
 
 /// What holds the job up, and can be ended only by giving up a task's last copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -343,13 +343,13 @@ pub enum Trouble {
     },
 }
 
-/// From a worker to the leader, beside each [`Effort`]: for how long leaders have told it of each trouble that stands.
+/// From a worker to the leader, beside each [`LoadReport`]: for how long leaders have told it of each trouble that stands.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tallies(pub Vec<(Trouble, Duration)>);
 
 /// What holds for every one of some primaries. The default vouches for nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct ProgressReport {
     /// The highest tick that they report (rule 3), or [`Tick::ZERO`].
     pub tick: Tick,
     /// The latest cut that their standbys hold.
@@ -362,20 +362,20 @@ pub struct Standing {
     pub watermarks: Watermarks,
 }
 
-impl Standing {
+impl ProgressReport {
     /// What holds for two sets of primaries together.
-    pub(crate) fn lower(mut self, other: Standing) -> Standing {
+    pub(crate) fn lower(mut self, other: ProgressReport) -> ProgressReport {
         self.watermarks.merge(&other.watermarks);
         self.combine(other, Tick::min)
     }
 
     /// The better of two accounts of the same primaries in the same epoch. Neither ever becomes untrue.
-    pub(crate) fn higher(self, other: Standing) -> Standing {
+    pub(crate) fn higher(self, other: ProgressReport) -> ProgressReport {
         if other.tick > self.tick { other.combine(self, Tick::max) } else { self.combine(other, Tick::max) }
     }
 
-    fn combine(self, other: Standing, pick: fn(Tick, Tick) -> Tick) -> Standing {
-        Standing {
+    fn combine(self, other: ProgressReport, pick: fn(Tick, Tick) -> Tick) -> ProgressReport {
+        ProgressReport {
             tick: pick(self.tick, other.tick),
             cut_held: pick(self.cut_held, other.cut_held),
             uploaded: pick(self.uploaded, other.uploaded),
@@ -387,7 +387,7 @@ impl Standing {
 
 /// From a worker to the leader, about twice in a silence: how it has spent its time since it last said.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Effort {
+pub struct LoadReport {
     /// The share in which it had work to do, but was held up by the processor, a disk or a pause.
     pub lost_percent: u8,
     /// Input is waiting for one of its sources.
@@ -400,7 +400,7 @@ pub struct Effort {
     pub disk: Option<Disk>,
 }
 
-impl Effort {
+impl LoadReport {
     /// The `lost_percent` of a worker whose disk finishes no write, and keeps one of its tasks from doing anything.
     pub const HELD_BY_DISK: u8 = 100;
 }

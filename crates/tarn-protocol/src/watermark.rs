@@ -1,6 +1,6 @@
 //! Event time. Watermarks go up with reports and come down with ticks, so that no channel carries anything periodic.
 //!
-//! That way is shorter than the records', so `primary/promises.rs` lets a watermark take it only once they have arrived.
+//! That way is shorter than the records', so `replica/primary/watermarks.rs` lets a watermark take it only once they have arrived.
 
 use crate::{TaskId, Tick, Topology, VertexId};
 use serde::{Deserialize, Serialize};

@@ -67,7 +67,7 @@ impl Backups {
         let Err(error) = self.write(job, record).await else { return Ok(()) };
         let last = self.read_record().await?;
         let is_ahead = last.is_some_and(|last| last.progress.checkpoint > record.progress.checkpoint);
-        if is_ahead || !record.progress.course.has_own_state() { Err(error) } else { Ok(()) }
+        if is_ahead || !record.progress.phase.has_own_state() { Err(error) } else { Ok(()) }
     }
 
     pub async fn write_subrecord(&self, subrecord: &Subrecord) -> Result<()> {

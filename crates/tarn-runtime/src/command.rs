@@ -4,6 +4,7 @@ use crate::admission::upgrade;
 use crate::job::Job;
 use crate::program::Program;
 use crate::record_recovery::Recovery;
+use crate::refusal::{Refusal, exit_code};
 use crate::settings::{Given, Settings};
 use crate::{Arguments, coordinator, logs, record_recovery, threads, worker};
 use anyhow::{Context, Result};
@@ -14,16 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tarn_state::SpreadCheckpoints;
 
-/// The exit code of a process that would fail again in the same way, so that restarting it is no use.
-pub const REFUSED_EXIT_CODE: u8 = 78;
-/// The exit code, under `tarn run` only, of a process that has made way for the next version of the job.
-pub const DISMISSED_EXIT_CODE: u8 = 79;
 const CHECK_PATIENCE: Duration = Duration::from_secs(3);
-
-/// Why this job may not use the stores that it was given.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub(crate) struct Refusal(pub String);
 
 /// What a job's binary is asked to be.
 #[derive(Clone, Debug, clap::Subcommand)]
@@ -49,22 +41,6 @@ pub fn run(command: Command, program: Arc<dyn Program>, arguments: Arguments) ->
         Command::Check(given) => given.resolve().map(with_arguments).and_then(|settings| check(settings, program)),
     };
     exit_code(outcome)
-}
-
-/// Explains a failure on standard error, with its causes and without a stack trace.
-pub fn exit_code(outcome: Result<()>) -> ExitCode {
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
-    // If standard error is closed, there is nobody left to tell.
-    let _ = writeln!(io::stderr(), "error: {error:#}");
-    if error.is::<Refusal>() { ExitCode::from(REFUSED_EXIT_CODE) } else { ExitCode::FAILURE }
-}
-
-/// Ends the process from any thread as [`exit_code`] would, but at once and without running any destructor.
-pub(crate) fn exit_refused(refusal: Refusal) -> ! {
-    // The lock is kept, so that these are the process's last words.
-    let mut stderr = io::stderr().lock();
-    let _ = writeln!(stderr, "error: {refusal}");
-    signal_hook::low_level::exit(REFUSED_EXIT_CODE.into())
 }
 
 /// Sends logs to standard error, as filtered by `TARN_LOG`, lets the process open as many files as it may, and keeps

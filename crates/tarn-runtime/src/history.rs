@@ -1,7 +1,7 @@
 //! Rule 13 against real stores: checking that the output's claim is this history's, and moving it forward.
 
-use crate::command::Refusal;
 use crate::job::{Instance, Job};
+use crate::refusal::Refusal;
 use std::time::Duration;
 use tarn_connectors::{ClaimStore, Error, Result, StoredClaim};
 use tarn_protocol::{Claim, Record, wire};

@@ -20,6 +20,7 @@ mod net;
 pub mod program;
 pub mod query;
 mod record_recovery;
+mod refusal;
 mod retry;
 pub mod settings;
 pub mod shape;
@@ -30,8 +31,9 @@ mod threads;
 mod worker;
 
 pub use admission::Arguments;
-pub use command::{Command, DISMISSED_EXIT_CODE, REFUSED_EXIT_CODE, exit_code, run, set_up_process};
+pub use command::{Command, run, set_up_process};
 pub use net::{listen, listen_on_reserved};
+pub use refusal::{DISMISSED_EXIT_CODE, REFUSED_EXIT_CODE, exit_code};
 pub use retry::Backoff;
 pub use settings::Settings;
 pub use stored_record::{FORMAT, check_format};

@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 use tarn_connectors::transport::Socket;
-use tarn_protocol::message::{Effort, Hearing, Order, Report, Tallies};
+use tarn_protocol::message::{LoadReport, Order, Report, StoreReach, Tallies};
 use tarn_protocol::{CoordinatorId, Epoch, Member, TaskId, Tick, WorkerId, wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -115,8 +115,8 @@ pub(crate) enum Offence {
 #[expect(clippy::large_enum_variant, reason = "nearly all of them are reports")]
 pub(crate) enum FromWorker {
     Report(Report),
-    Effort(Box<Effort>),
-    Hearing(Hearing),
+    LoadReport(Box<LoadReport>),
+    StoreReach(StoreReach),
     Counters(BTreeMap<String, u64>),
     Readings(Box<Readings>),
     /// All that it has been retrying for a while.

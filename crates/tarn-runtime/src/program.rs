@@ -65,7 +65,7 @@ pub trait Program: Send + Sync {
     fn instantiate(&self, setting: TaskSetting) -> Box<dyn Stages>;
 
     /// An empty mirror for a standby, if the vertex has stages that keep rows decoded.
-    fn mirror(&self, vertex: VertexId) -> Option<Box<dyn Mirror>>;
+    fn mirror(&self, vertex: VertexId) -> Option<Box<dyn BroadcastCache>>;
 }
 
 /// A job's shape, with the names that people know it by. Every process of a job must have the same.
@@ -246,7 +246,7 @@ pub struct TaskSetting {
 /// The rows that a task's stages keep decoded, as a standby holds them so that a takeover need not wait for the decoding.
 ///
 /// It is only a cache: stages behave the same whether they are given one or load their rows themselves.
-pub trait Mirror: Any {
+pub trait BroadcastCache: Any {
     /// Must be shown every chunk that is applied to the state.
     fn note_changes(&mut self, chunk: &[u8]);
 
@@ -274,10 +274,10 @@ pub trait Stages {
     fn load_slice(&mut self, state: &mut State) -> Result<bool, Failure>;
 
     /// Straight after `restore`: takes over a mirror that has followed to the same cut, and then has nothing to load.
-    fn use_mirror(&mut self, mirror: Box<dyn Mirror>);
+    fn use_mirror(&mut self, mirror: Box<dyn BroadcastCache>);
 
     /// Gives up what it keeps decoded, if anything. It is the last call.
-    fn take_mirror(&mut self) -> Option<Box<dyn Mirror>>;
+    fn take_mirror(&mut self) -> Option<Box<dyn BroadcastCache>>;
 
     /// Whether it can [`adopt`](Stages::adopt) the state of a stopped job's task that left this memo.
     fn can_adopt(&self, former: &Plan, memo: &[u8]) -> bool;

@@ -1,7 +1,7 @@
 //! Queryable state: `POST /state` asks what a stage keeps for a key, as `docs/monitoring.md` describes it.
 //!
-//! The leader finds the key's task and asks one of its standbys (`coordinator/query.rs`), whose worker reads the rows
-//! beside its event loop (`worker/queries.rs`). What the rows mean only the [`Program`](crate::program::Program) knows.
+//! The leader finds the key's task and asks one of its standbys (`coordinator/operations/query.rs`), whose worker reads the rows
+//! beside its event loop (`worker/replica/queries.rs`). What the rows mean only the [`Program`](crate::program::Program) knows.
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;

@@ -7,8 +7,8 @@
 //! and not at all while another copy is running.
 
 use crate::backup::{self, Backups, Subrecord};
-use crate::command::Refusal;
 use crate::job::{Instance, Job};
+use crate::refusal::Refusal;
 use crate::retry::persist;
 use crate::{history, stored_record, stores};
 use std::time::Duration;

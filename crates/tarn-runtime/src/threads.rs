@@ -44,18 +44,20 @@ fn start(name: &str, builder: &mut Builder) -> Result<Handle> {
 /// Awaits `work` on another runtime. A connection stays with the runtime that opens it, and so with that one's priority.
 pub(crate) async fn run_on<T: Send + 'static>(runtime: &Handle, work: impl Future<Output = T> + Send + 'static) -> T {
     let (reply, outcome) = tokio::sync::oneshot::channel();
-    let _errand = Errand::start(runtime, async { drop(reply.send(work.await)) });
-    outcome.await.expect("an errand that fails ends the process")
+    let _errand = BackgroundTask::start(runtime, async { drop(reply.send(work.await)) });
+    outcome.await.expect("a background task that fails ends the process")
 }
 
 /// Background work that ends when its owner is dropped.
-pub(crate) struct Errand(AbortHandle);
+pub(crate) struct BackgroundTask(AbortHandle);
 
-impl Errand {
-    pub fn start(runtime: &Handle, work: impl Future<Output = ()> + Send + 'static) -> Errand {
+impl BackgroundTask {
+    pub fn start(runtime: &Handle, work: impl Future<Output = ()> + Send + 'static) -> BackgroundTask {
         let work = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(work));
         // Whoever waits for this work would otherwise wait for ever, in a process that looks healthy.
-        Errand(runtime.spawn(async { work.await.unwrap_or_else(|_| die("a background task panicked")) }).abort_handle())
+        BackgroundTask(
+            runtime.spawn(async { work.await.unwrap_or_else(|_| die("a background task panicked")) }).abort_handle(),
+        )
     }
 
     pub fn is_finished(&self) -> bool {
@@ -63,7 +65,7 @@ impl Errand {
     }
 }
 
-impl Drop for Errand {
+impl Drop for BackgroundTask {
     fn drop(&mut self) {
         self.0.abort();
     }

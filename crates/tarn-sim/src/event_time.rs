@@ -6,7 +6,7 @@
 use crate::job::{decode, encode};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tarn_protocol::worker::{Made, Offer};
+use tarn_protocol::worker::{Offer, StepResult};
 use tarn_protocol::{Reliance, TaskId};
 
 const RISE_MAX_US: u64 = 1000;
@@ -43,8 +43,8 @@ impl EventTime {
         choices: &[u8],
         frames: &[(TaskId, Bytes)],
         is_source: bool,
-        run: impl FnOnce(&[u8]) -> Made,
-    ) -> Result<Made, String> {
+        run: impl FnOnce(&[u8]) -> StepResult,
+    ) -> Result<StepResult, String> {
         for (producer, frame) in frames {
             let time_us = u64::from_le_bytes(*frame.last_chunk().expect("a frame ends with its time"));
             if time_us < self.watermark_us {

@@ -5,7 +5,9 @@ use crate::{Setup, Sim};
 use bytes::Bytes;
 use std::time::Duration;
 use tarn_fuzz::Fuzz;
-use tarn_protocol::message::{Body, Broker, Effort, Hearing, Letter, Message, Piece, Reach, Report, ToStandby};
+use tarn_protocol::message::{
+    Body, Broker, LoadReport, Message, Piece, Reach, Report, StoreReach, TaskMessage, ToStandby,
+};
 
 const INPUTS_PER_SIM: u32 = 200;
 const NO_RECORDS: Bytes = Bytes::from_static(&[0]);
@@ -33,8 +35,8 @@ fn attack(fuzz: Fuzz, forge: impl Fn(&mut Sim, &[u8]) -> Option<()>) {
 /// Leaves every number, but no bytes that only their author could have got right: those have targets of their own.
 fn without_contents(sim: &Sim, mut message: Message) -> Message {
     match &mut message {
-        Message::Letter(Letter { body: Body::Frames(frames), .. }) => frames.payloads.fill(NO_RECORDS),
-        Message::Letter(Letter { body: Body::ToStandby(ToStandby::Pieces { pieces, .. }), .. }) => {
+        Message::Task(TaskMessage { body: Body::Frames(frames), .. }) => frames.payloads.fill(NO_RECORDS),
+        Message::Task(TaskMessage { body: Body::ToStandby(ToStandby::Pieces { pieces, .. }), .. }) => {
             pieces.retain(|piece| !matches!(piece, Piece::Changes(_)));
         }
         // The simulated network, unlike the real one, has no way to lose a message for a worker that never was.
@@ -68,12 +70,17 @@ fn messages() {
 #[test]
 fn reports() {
     let sim = start();
-    let example =
-        (0, sim.workers[0].machine.report(sim.world.now), Effort::default(), Hearing(vec![(Broker::Any, Reach::Lost)]));
+    let example = (
+        0,
+        sim.workers[0].machine.report(sim.world.now),
+        LoadReport::default(),
+        StoreReach(vec![(Broker::Any, Reach::Lost)]),
+    );
     attack(Fuzz::new("reports, as the leader handles them").value(&example), |sim, input| {
-        let (from, report, effort, hearing): (usize, Report, Effort, Hearing) = postcard::from_bytes(input).ok()?;
+        let (from, report, effort, hearing): (usize, Report, LoadReport, StoreReach) =
+            postcard::from_bytes(input).ok()?;
         let Node::Coordinator(leader) = sim.leader() else { return None };
-        for cargo in [Cargo::Report(Box::new(report)), Cargo::Effort(effort), Cargo::Hearing(hearing)] {
+        for cargo in [Cargo::Report(Box::new(report)), Cargo::LoadReport(effort), Cargo::StoreReach(hearing)] {
             sim.coordinators[leader].receive(&mut sim.world, &sim.workers, Node::Worker(from % 3), cargo);
         }
         Some(())

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, BTreeSet};
-use tarn_protocol::worker::{Changed, Made, Offer};
+use tarn_protocol::worker::{Changed, Offer, StepResult};
 use tarn_protocol::{TaskId, Time, Topology};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -62,7 +62,7 @@ pub(crate) struct Row {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Choices {
+struct Decisions {
     clock_millis: u32,
     seed: u32,
     inputs: u32,
@@ -121,12 +121,12 @@ impl Stages {
             decode::<Vec<Trail>>(frame).len() > self.begun.get(&producer).unwrap_or(&0) + 1
         };
         let leaves_frame = seed.is_multiple_of(2) && offer.lone_frame.is_some_and(has_several);
-        Some(encode(&Choices { clock_millis, seed, inputs, leaves_frame }))
+        Some(encode(&Decisions { clock_millis, seed, inputs, leaves_frame }))
     }
 
     /// Runs a step. `noise` stands for whatever the code reads behind Tarn's back, and is 0 if it reads nothing.
-    pub fn run(&mut self, choices: &[u8], frames: &[(TaskId, Bytes)], noise: u64) -> Made {
-        let Choices { clock_millis, seed, inputs, leaves_frame } = decode(choices);
+    pub fn run(&mut self, choices: &[u8], frames: &[(TaskId, Bytes)], noise: u64) -> StepResult {
+        let Decisions { clock_millis, seed, inputs, leaves_frame } = decode(choices);
         let mut work: Vec<(u32, Cause, Trail)> = Vec::new();
         for (&key, row) in &mut self.rows {
             let due = row.timers.extract_if(.., |(due, _)| *due <= clock_millis);
@@ -150,7 +150,7 @@ impl Stages {
             let draw = draws.u64(..) ^ trail.last().map_or(0, |last| u64::from(last.hash));
             trail.push(self.stamp(*key, *cause, draw, clock_millis));
         }
-        Made { leaves_frame, ..self.route(work.iter().map(|(_, _, trail)| trail).collect()) }
+        StepResult { leaves_frame, ..self.route(work.iter().map(|(_, _, trail)| trail).collect()) }
     }
 
     fn stamp(&mut self, key: u32, cause: Cause, draw: u64, clock_millis: u32) -> Stamp {
@@ -175,7 +175,7 @@ impl Stages {
         self.changed.insert(key);
     }
 
-    fn route(&self, trails: Vec<&Trail>) -> Made {
+    fn route(&self, trails: Vec<&Trail>) -> StepResult {
         let mut channels: BTreeMap<usize, Vec<&Trail>> = BTreeMap::new();
         for trail in &trails {
             let (hash, mut first_channel) = (trail[trail.len() - 1].hash, 0);
@@ -184,10 +184,10 @@ impl Stages {
                 first_channel += parallelism;
             }
         }
-        Made {
+        StepResult {
             frames: channels.into_iter().map(|(channel, trails)| (channel, encode(&trails))).collect(),
             sink: if self.is_sink { encode(&trails) } else { Bytes::new() },
-            ..Made::default()
+            ..StepResult::default()
         }
     }
 

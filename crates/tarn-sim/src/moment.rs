@@ -2,14 +2,14 @@
 
 use std::fmt;
 use strum::{IntoEnumIterator, VariantArray};
-use tarn_protocol::{Course, Mark, Record, TaskId};
+use tarn_protocol::{JobPhase, Record, TaskId, TraceEvent};
 
 /// Something that has just happened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumIter)]
 pub enum Moment {
     /// A worker marked it.
     #[strum(disabled)]
-    Worker(Mark),
+    Worker(TraceEvent),
     /// It came of an operator's request.
     #[strum(disabled)]
     Operator(Operation),
@@ -111,17 +111,17 @@ impl Operation {
     }
 
     fn is_in_swap(self, old: &Record, new: &Record) -> bool {
-        let (before, after, courses) = (&old.assignment, &new.assignment, (old.progress.course, new.progress.course));
+        let (before, after, courses) = (&old.assignment, &new.assignment, (old.progress.phase, new.progress.phase));
         let is_idle = |id| !before.tasks.iter().any(|task| task.primary == id);
         match self {
             Operation::Drained => before.leaving.iter().any(|id| after.member(*id).is_none() && is_idle(*id)),
-            Operation::Stopping => courses == (Course::Running, Course::Stopping),
-            Operation::AtRest => matches!(courses, (Course::Stopping, Course::AtRest(_))),
-            Operation::RestUndone => matches!(courses, (Course::AtRest(_), Course::Stopping)),
-            Operation::Stopped => matches!(courses, (Course::AtRest(_), Course::Stopped)),
+            Operation::Stopping => courses == (JobPhase::Running, JobPhase::Stopping),
+            Operation::AtRest => matches!(courses, (JobPhase::Stopping, JobPhase::AtRest(_))),
+            Operation::RestUndone => matches!(courses, (JobPhase::AtRest(_), JobPhase::Stopping)),
+            Operation::Stopped => matches!(courses, (JobPhase::AtRest(_), JobPhase::Stopped)),
             Operation::Reshaping => after.reshaped != before.reshaped,
-            Operation::ReshapingAgain => after.reshaped != before.reshaped && courses.0 == Course::Reshaping,
-            Operation::Reshaped => courses == (Course::Reshaping, Course::Running),
+            Operation::ReshapingAgain => after.reshaped != before.reshaped && courses.0 == JobPhase::Reshaping,
+            Operation::Reshaped => courses == (JobPhase::Reshaping, JobPhase::Running),
             Operation::Cancelled => new.progress.cancelled && !old.progress.cancelled,
         }
     }
@@ -130,7 +130,7 @@ impl Operation {
 impl Moment {
     /// Every kind of moment that needs no operator.
     pub fn all() -> impl Iterator<Item = Moment> {
-        Mark::VARIANTS.iter().copied().map(Moment::Worker).chain(Moment::iter())
+        TraceEvent::VARIANTS.iter().copied().map(Moment::Worker).chain(Moment::iter())
     }
 
     /// What a swap from `old` to `new` amounts to, with the task that each moment concerns.
@@ -173,8 +173,8 @@ impl Moment {
     }
 }
 
-impl From<Mark> for Moment {
-    fn from(mark: Mark) -> Moment {
+impl From<TraceEvent> for Moment {
+    fn from(mark: TraceEvent) -> Moment {
         Moment::Worker(mark)
     }
 }

@@ -3,7 +3,7 @@
 use crate::nodes::Life;
 use crate::{Node, Sim};
 use tarn_protocol::coordinator::Ending;
-use tarn_protocol::{Course, Tick, Waiver};
+use tarn_protocol::{JobPhase, Tick, Waiver};
 
 /// Versions that differ by a multiple of this give the same output.
 pub(crate) const FIX: u64 = 1 << 32;
@@ -59,7 +59,7 @@ impl Sim {
     pub(crate) fn tend(&mut self) {
         let record = self.record().clone();
         if let Ok(version) = record.assignment.job.parse()
-            && !record.progress.course.is_at_stopping_point()
+            && !record.progress.phase.is_at_stopping_point()
         {
             self.world.version = version;
         }
@@ -68,7 +68,7 @@ impl Sim {
             Node::Coordinator(index) => sim.coordinators[index].machine.is_shut_out(),
             Node::Worker(index) => {
                 let is_member = record.assignment.member(sim.workers[index].member.id).is_some();
-                is_member && (record.progress.cancelled || record.progress.course == Course::Stopped)
+                is_member && (record.progress.cancelled || record.progress.phase == JobPhase::Stopped)
             }
             Node::Store(_) => false,
         });

@@ -1,10 +1,10 @@
 //! The end of every run: everything is healed, and the job must finish its input and come to rest.
 
-use crate::nodes::{Holding, Life, node_of};
+use crate::nodes::{Life, Replica, node_of};
 use crate::world::{Node, Weather};
 use crate::{Failure, FailureKind, Setup, Sim};
 use tarn_protocol::worker::Backlog;
-use tarn_protocol::{Course, Placement, TaskId, Time, VertexId};
+use tarn_protocol::{JobPhase, Placement, TaskId, Time, VertexId};
 
 /// In silences. The longest that the coordinator waits on purpose is 120, before it lets a spare fence the sinks.
 const DEADLINE: u32 = 400;
@@ -74,7 +74,7 @@ impl Sim {
         }
         let standbys = setup.config.tolerate.min(setup.host_count() - 1);
         let is_still = |task: &Placement| task.moving.is_none() && task.standbys.len() == standbys;
-        require(record.progress.course == Course::Running && !record.progress.cancelled, "it never runs on")?;
+        require(record.progress.phase == JobPhase::Running && !record.progress.cancelled, "it never runs on")?;
         require(record.assignment.leaving.is_empty(), "a worker never leaves")?;
         require(self.watermarks_have_arrived(), "a watermark never arrives")?;
         require(self.members_are_sound(), "a dead worker is still a member")?;
@@ -95,9 +95,9 @@ impl Sim {
     }
 
     /// What the worker of a task's primary holds for that task.
-    fn held_for(&self, task: TaskId) -> impl Iterator<Item = &Holding> {
+    fn held_for(&self, task: TaskId) -> impl Iterator<Item = &Replica> {
         let Node::Worker(primary) = self.primary(task) else { unreachable!("only workers run tasks") };
-        self.workers[primary].holdings.iter().filter(move |(role, _)| role.task == task).map(|(_, holding)| holding)
+        self.workers[primary].replicas.iter().filter(move |(role, _)| role.task == task).map(|(_, replica)| replica)
     }
 
     /// Whether the job has started, and every member is running.
@@ -112,16 +112,16 @@ impl Sim {
         for worker in self.workers.iter().filter(|worker| worker.process.life != Life::Dead) {
             let roles =
                 record.assignment.tasks.iter().flat_map(Placement::workers).filter(|id| *id == worker.member.id);
-            require(worker.holdings.len() == roles.count(), "a role was never retired")?;
+            require(worker.replicas.len() == roles.count(), "a role was never retired")?;
             if let Some((role, backlog)) = worker.machine.backlogs().find(|(_, backlog)| *backlog != Backlog::default())
             {
                 return Err(format!("{role:?} never let go of {backlog:?}"));
             }
-            for (role, holding) in &worker.holdings {
-                require(holding.snapshots.is_empty(), "a snapshot was never released")?;
-                require(holding.archive.is_empty(), "an archive was never trimmed")?;
+            for (role, replica) in &worker.replicas {
+                require(replica.snapshots.is_empty(), "a snapshot was never released")?;
+                require(replica.archive.is_empty(), "an archive was never trimmed")?;
                 let rows = self.held_for(role.task).find_map(|it| it.stages.as_ref()).map(|stages| &stages.rows);
-                require(holding.stages.is_some() || holding.rows.as_ref() == rows, "a standby's state differs")?;
+                require(replica.stages.is_some() || replica.rows.as_ref() == rows, "a standby's state differs")?;
             }
         }
         let oldest = stores.checkpoints.keys().next().map(|(checkpoint, _)| *checkpoint);

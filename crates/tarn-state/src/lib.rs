@@ -65,7 +65,7 @@ pub use error::{Error, Result};
 pub use mask::same_bytes;
 pub use pace::Pace;
 pub use pool::Pool;
-pub use priority::{Usher, give_way};
+pub use priority::{IdleClass, give_way};
 pub use snapshot::{CheckpointId, LocalCheckpoint, PendingSnapshot, Snapshot};
 pub use spool::Spool;
 pub use state::{Peek, Resend, State, Stats};

@@ -39,19 +39,19 @@ pub(crate) fn gives_way() -> bool {
 }
 
 /// Moves the threads that [give way](give_way) into the idle class and out of it.
-pub struct Usher {
+pub struct IdleClass {
     /// For each one that has had work at every look: since when, and how much it had run by then.
     waiting: HashMap<Pid, (Instant, Duration)>,
     respite_until: Instant,
 }
 
-impl Usher {
+impl IdleClass {
     /// `None` if a thread could not leave that class again, which takes `CAP_SYS_NICE` or `ulimit -e 1`.
-    pub fn new() -> Option<Usher> {
+    pub fn new() -> Option<IdleClass> {
         let trial =
             || setpriority_process(None, NICENESS).is_ok() && set_idle_class(None, true) && set_idle_class(None, false);
         let is_allowed = std::thread::Builder::new().spawn(trial).ok()?.join().ok()?;
-        is_allowed.then(|| Usher { waiting: HashMap::new(), respite_until: Instant::now() })
+        is_allowed.then(|| IdleClass { waiting: HashMap::new(), respite_until: Instant::now() })
     }
 
     /// Call it a few times a second, from a thread that does not give way. `is_busy` is whether there is any need.
@@ -112,7 +112,7 @@ mod tests {
     #[test]
     fn only_threads_that_give_way_are_in_the_idle_class_and_only_while_there_is_need() {
         let is_told_apart = getpriority_process(None).unwrap() < NICENESS;
-        let Some(mut usher) = Usher::new().filter(|_| is_told_apart) else { return };
+        let Some(mut usher) = IdleClass::new().filter(|_| is_told_apart) else { return };
         let ((tell, told), (_keep, kept)) = (mpsc::channel(), mpsc::channel::<()>());
         std::thread::spawn(move || {
             give_way();

@@ -24,7 +24,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::{StartingOffsets, StreamId, Table, TokenProvider};
 use tarn_protocol::VertexId;
-use tarn_runtime::program::{Failure, Mirror, Plan, PlannedVertex, Program, Stages, TaskSetting};
+use tarn_runtime::program::{BroadcastCache, Failure, Plan, PlannedVertex, Program, Stages, TaskSetting};
 use tarn_runtime::query::{LocateError, Located, Query, RowReader, Shown};
 use tarn_runtime::shape::Shape;
 use tarn_runtime::status::Outline;
@@ -374,7 +374,7 @@ impl Program for Graph {
         self.warm_ups.iter().for_each(|warm_up| warm_up());
     }
 
-    fn mirror(&self, vertex: VertexId) -> Option<Box<dyn Mirror>> {
+    fn mirror(&self, vertex: VertexId) -> Option<Box<dyn BroadcastCache>> {
         let replica = |stage: &str| Some((stage.to_owned(), self.replicas.get(stage)?()));
         Replicas::mirror_of(self.vertices[vertex.0].stages().filter_map(replica))
     }

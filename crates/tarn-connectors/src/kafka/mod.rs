@@ -45,7 +45,7 @@ use pins::Pins;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_protocol::Epoch;
-use tarn_protocol::message::Hearing;
+use tarn_protocol::message::StoreReach;
 use tokio::sync::{OnceCell, Semaphore};
 
 /// Leaves room for the rest of the name of one of Tarn's topics, which Kafka limits to 249 characters.
@@ -113,7 +113,7 @@ impl Kafka {
     }
 
     /// Tells, a few times in each `silence` and for ever, which brokers have answered this process within one.
-    pub async fn watch_brokers(&self, silence: Duration, last: Hearing, tell: impl FnMut(Hearing)) {
+    pub async fn watch_brokers(&self, silence: Duration, last: StoreReach, tell: impl FnMut(StoreReach)) {
         self.client.watch(silence, self.job.workers, last, tell).await
     }
 
@@ -155,7 +155,7 @@ impl crate::Brokers for Kafka {
         Kafka::has_job(self).await
     }
 
-    async fn watch_brokers(&self, silence: Duration, last: Hearing, tell: Box<dyn FnMut(Hearing) + Send>) {
+    async fn watch_brokers(&self, silence: Duration, last: StoreReach, tell: Box<dyn FnMut(StoreReach) + Send>) {
         Kafka::watch_brokers(self, silence, last, tell).await
     }
 

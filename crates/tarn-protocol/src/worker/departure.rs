@@ -1,6 +1,6 @@
 //! A worker that has been asked to leave, and when it may exit.
 //!
-//! The leader moves its roles away one by one (`coordinator/drain.rs`). To exit any sooner is a failure like any other:
+//! The leader moves its roles away one by one (`coordinator/placement/drain.rs`). To exit any sooner is a failure like any other:
 //! safe, but it leaves tasks unprotected. So a worker does that only if there is no host to spare, and never with a
 //! task's last copy while another host stays. Its supervisor's SIGKILL is the only deadline.
 //!

@@ -4,7 +4,7 @@
 //! incarnation that the letter could be about, so fencing is one comparison: a role that was appointed after the letter
 //! was written is not the one that wrote it, nor the one that it was meant for.
 
-use crate::message::{Body, Letter};
+use crate::message::{Body, TaskMessage};
 use crate::{Assignment, Epoch, TaskId, WorkerId};
 use std::collections::VecDeque;
 
@@ -14,29 +14,39 @@ const HELD_LETTERS_MAX: usize = 1 << 14;
 /// Letters from epochs that the worker has not read.
 #[derive(Default)]
 pub(super) struct Gate {
-    held: VecDeque<(WorkerId, Letter)>,
+    held: VecDeque<(WorkerId, TaskMessage)>,
 }
 
 impl Gate {
-    pub fn hold(&mut self, sender: WorkerId, letter: Letter) {
+    pub fn hold(&mut self, sender: WorkerId, task_message: TaskMessage) {
         if self.held.len() < HELD_LETTERS_MAX {
-            self.held.push_back((sender, letter));
+            self.held.push_back((sender, task_message));
         }
     }
 
-    pub fn release(&mut self) -> VecDeque<(WorkerId, Letter)> {
+    pub fn release(&mut self) -> VecDeque<(WorkerId, TaskMessage)> {
         std::mem::take(&mut self.held)
     }
 }
 
 /// Whether the role that wrote a letter still exists. It was handed over by `sender`, who wrote it or relays it.
-pub(super) fn writer_stands(assignment: &Assignment, sender: WorkerId, letter: &Letter) -> bool {
-    stands(assignment, letter.from, matches!(letter.body, Body::FromStandby(_)).then_some(sender), letter.epoch)
+pub(super) fn writer_stands(assignment: &Assignment, sender: WorkerId, task_message: &TaskMessage) -> bool {
+    stands(
+        assignment,
+        task_message.from,
+        matches!(task_message.body, Body::FromStandby(_)).then_some(sender),
+        task_message.epoch,
+    )
 }
 
 /// Whether the role that a letter was meant for still exists.
-pub(super) fn reader_stands(assignment: &Assignment, me: WorkerId, letter: &Letter) -> bool {
-    stands(assignment, letter.to, matches!(letter.body, Body::ToStandby(_)).then_some(me), letter.epoch)
+pub(super) fn reader_stands(assignment: &Assignment, me: WorkerId, task_message: &TaskMessage) -> bool {
+    stands(
+        assignment,
+        task_message.to,
+        matches!(task_message.body, Body::ToStandby(_)).then_some(me),
+        task_message.epoch,
+    )
 }
 
 /// For a task's standby on some worker, or else for its primary.

@@ -5,42 +5,32 @@
 //! every coordinator once in each [heartbeat interval](Config::heartbeat_interval), and starts a round about that often.
 //! If its rounds have stood still for a silence, it [says so](Report::while_stuck).
 
-mod activity;
-mod backlog;
-mod cx;
 mod departure;
-mod driver;
 mod gate;
 mod ledger;
-mod links;
 mod roles;
-mod stale_copies;
 mod store_watch;
 mod tally;
 mod tree;
 mod troubles;
 mod turns;
-mod uploads;
 
-pub use activity::{Activity, Pushback};
-pub use backlog::Backlog;
-pub(crate) use cx::{Cx, Shared};
-pub use driver::{Changed, Driver, Event, Made, Offer};
-pub(crate) use stale_copies::StaleCopies;
+pub use crate::driver::{Changed, Driver, Event, Offer, StepResult};
+pub use crate::replica::{Activity, Backlog, Backpressure};
 pub use store_watch::StoreWatch;
 pub use tally::Tally;
 
-use crate::message::{Beat, Body, Letter, LocalCopies, Message, Order, Report, RollCall, Standing, Tallies};
-use crate::primary::{Primary, Survey};
+use crate::message::{Beat, Body, LocalCopies, Message, Order, ProgressReport, Report, RollCall, Tallies, TaskMessage};
+use crate::replica::primary::{Primary, Survey};
+use crate::replica::{Cx, Outgoing, Shared, StaleCopies};
 use crate::{
-    Config, CoordinatorId, Course, Mark, Placement, Record, Role, Safeguard, TaskId, Tick, Time, Topology, Watermarks,
-    WorkerId,
+    Config, CoordinatorId, JobPhase, Placement, Record, Role, Safeguard, TaskId, Tick, Time, Topology, TraceEvent,
+    Watermarks, WorkerId,
 };
-use cx::Post;
 use departure::Departure;
 use gate::Gate;
 use ledger::LedgerWriter;
-use roles::{Duty, Roles};
+use roles::{RoleState, Roles};
 use std::collections::BTreeSet;
 use tree::Tree;
 use troubles::Troubles;
@@ -49,7 +39,7 @@ use turns::Turns;
 /// One worker's share of the protocol.
 pub struct Worker {
     shared: Shared,
-    post: Post,
+    post: Outgoing,
     roles: Roles,
     stale_copies: StaleCopies,
     gate: Gate,
@@ -76,7 +66,7 @@ impl Worker {
         let (watermarks, as_of, local, has_full_logs) = Default::default();
         Worker {
             shared: Shared { me, config, topology, record, heard, frontier, watermarks, as_of, local, has_full_logs },
-            post: Post::default(),
+            post: Outgoing::default(),
             roles: Roles::default(),
             stale_copies: StaleCopies::default(),
             gate: Gate::default(),
@@ -106,37 +96,41 @@ impl Worker {
 
     /// What each running primary and each standby holds. It takes time in proportion to that.
     pub fn backlogs(&self) -> impl Iterator<Item = (Role, Backlog)> {
-        self.roles.0.values().filter_map(|duty| match duty {
-            Duty::Primary(primary) => Some((primary.role, primary.backlog())),
-            Duty::Standby(standby) => Some((standby.role, standby.backlog())),
-            Duty::Appointed(_) | Duty::Restoring(_) | Duty::Surveying(_) | Duty::Stranded(_) | Duty::Halted(..) => None,
+        self.roles.0.values().filter_map(|role_state| match role_state {
+            RoleState::Primary(primary) => Some((primary.role, primary.backlog())),
+            RoleState::Standby(standby) => Some((standby.role, standby.backlog())),
+            RoleState::Appointed(_)
+            | RoleState::Restoring(_)
+            | RoleState::Surveying(_)
+            | RoleState::Stranded(_)
+            | RoleState::Halted(..) => None,
         })
     }
 
     /// What each running primary is doing.
     pub fn activities(&self) -> impl Iterator<Item = (Role, Activity)> {
-        self.roles.0.values().filter_map(|duty| match duty {
-            Duty::Primary(primary) => Some((primary.role, primary.activity(&self.shared))),
+        self.roles.0.values().filter_map(|role_state| match role_state {
+            RoleState::Primary(primary) => Some((primary.role, primary.activity(&self.shared))),
             _ => None,
         })
     }
 
     /// The memo of the cut that this standby's state is at, once its driver has done all that it was told.
     pub fn applied_memo(&self, standby: Role) -> Option<&bytes::Bytes> {
-        let Duty::Standby(held) = self.roles.0.get(&standby.task)? else { return None };
+        let RoleState::Standby(held) = self.roles.0.get(&standby.task)? else { return None };
         held.applied().filter(|_| held.role == standby).map(|cut| &cut.memo)
     }
 
     /// If this standby has told its driver to apply the last complete cut and nothing later, that cut's memo.
     pub fn complete_memo(&self, standby: Role) -> Option<&bytes::Bytes> {
-        let Duty::Standby(held) = self.roles.0.get(&standby.task)? else { return None };
+        let RoleState::Standby(held) = self.roles.0.get(&standby.task)? else { return None };
         let cut = held.applied().filter(|cut| held.role == standby && cut.tick == self.record().progress.cut)?;
         Some(&cut.memo)
     }
 
     /// If this primary is live, the offsets of its steps since the last complete cut.
     pub fn uncut_steps(&self, primary: Role) -> Option<std::ops::Range<u64>> {
-        let Duty::Primary(held) = self.roles.0.get(&primary.task)? else { return None };
+        let RoleState::Primary(held) = self.roles.0.get(&primary.task)? else { return None };
         held.uncut_steps().filter(|_| held.role == primary)
     }
 
@@ -145,16 +139,16 @@ impl Worker {
     pub fn needs_local_copy(&self, instance: u64, checkpoint: Tick, task: TaskId) -> bool {
         let Record { version, assignment, progress } = self.record();
         let may_complete = checkpoint > progress.cut && checkpoint.epoch >= assignment.epoch;
-        let is_offered = matches!(self.roles.0.get(&task), Some(Duty::Standby(it)) if it.may_begin_at(checkpoint));
+        let is_offered = matches!(self.roles.0.get(&task), Some(RoleState::Standby(it)) if it.may_begin_at(checkpoint));
         // Rule 11: it is seated for its copies as it joins.
         let awaits_seats = checkpoint < progress.checkpoint
             && assignment.member(self.shared.me).is_none()
-            && progress.course == Course::Running;
+            && progress.phase == JobPhase::Running;
         let is_current = [progress.checkpoint, progress.uploading].contains(&checkpoint);
         let lacks_standby =
             |placement: &Placement| placement.promotable(progress.cut).count() < self.shared.config.tolerate;
         let may_offer = checkpoint == assignment.stopping_point
-            && !matches!(self.roles.0.get(&task), Some(Duty::Primary(_)))
+            && !matches!(self.roles.0.get(&task), Some(RoleState::Primary(_)))
             && assignment.tasks.get(task.index()).is_some_and(lacks_standby);
         *version == 0
             || instance == assignment.instance
@@ -163,7 +157,10 @@ impl Worker {
 
     /// Whether the last [`poll`](Worker::poll) left frames waiting for a standby's word (rule 2).
     pub fn awaits_standbys(&self) -> bool {
-        self.roles.0.values().any(|duty| matches!(duty, Duty::Primary(primary) if primary.awaits_standbys()))
+        self.roles
+            .0
+            .values()
+            .any(|role_state| matches!(role_state, RoleState::Primary(primary) if primary.awaits_standbys()))
     }
 
     /// Asks for the job to be stopped, because something that `primary` cannot do without is gone.
@@ -171,9 +168,11 @@ impl Worker {
         // It goes into the control store's record, and may quote a record of any size.
         const REASON_BYTES_MAX: usize = 8 << 10;
         reason.truncate(reason.floor_char_boundary(REASON_BYTES_MAX));
-        let duty = self.roles.0.get_mut(&primary.task).filter(|duty| duty.role() == primary);
-        if let Some(duty @ (Duty::Restoring(_) | Duty::Surveying(_) | Duty::Primary(_))) = duty {
-            *duty = Duty::Halted(primary, reason);
+        let role_state = self.roles.0.get_mut(&primary.task).filter(|role_state| role_state.role() == primary);
+        if let Some(role_state @ (RoleState::Restoring(_) | RoleState::Surveying(_) | RoleState::Primary(_))) =
+            role_state
+        {
+            *role_state = RoleState::Halted(primary, reason);
         }
     }
 
@@ -200,19 +199,18 @@ impl Worker {
     /// Takes a message from another worker.
     pub fn on_message(&mut self, now: Time, driver: &mut dyn Driver, sender: WorkerId, message: Message) {
         // A letter between primaries may only be passing through its sender, so `open` decides what that shows.
-        let is_answer =
-            matches!(&message, Message::Letter(Letter { body: body @ Body::FromStandby(_), .. }) if body.is_answer());
+        let is_answer = matches!(&message, Message::Task(TaskMessage { body: body @ Body::FromStandby(_), .. }) if body.is_answer());
         self.post.links.heard_from(now, sender, false, is_answer);
         let me = self.shared.me;
         match message {
-            Message::Letter(letter) => self.open(now, driver, sender, letter),
+            Message::Task(task_message) => self.open(now, driver, sender, task_message),
             Message::Ping(path) | Message::Pong(path) if path.to != me => {
                 self.post.links.pass_on(now, driver, path.to, message)
             }
             Message::Ping(path) => self.post.links.pong(now, driver, path),
             Message::Pong(path) => self.post.links.heard_from(now, path.from, path.relayed, true),
             Message::Beat(beat) => self.on_beat(now, driver, *beat),
-            Message::Standing(epoch, standing) => self.tree.on_standing(sender, epoch, standing),
+            Message::ProgressReport(epoch, standing) => self.tree.on_standing(sender, epoch, standing),
             Message::Leaving => self.on_leaving(sender),
         }
     }
@@ -229,29 +227,29 @@ impl Worker {
             Event::Leftovers(tasks) => self.leftovers = tasks,
             Event::LocalCopies(local) => self.shared.local = local,
             Event::CaughtUp(role) => {
-                if let Some(Duty::Standby(standby)) = roles.0.get_mut(&role.task) {
+                if let Some(RoleState::Standby(standby)) = roles.0.get_mut(&role.task) {
                     standby.caught_up |= standby.role == role;
                 }
             }
             Event::CopyUnusable(role) => {
-                if let Some(Duty::Standby(standby)) = roles.0.get_mut(&role.task) {
+                if let Some(RoleState::Standby(standby)) = roles.0.get_mut(&role.task) {
                     standby.is_stuck |= standby.role == role;
                 }
             }
             Event::Restored { primary, part, pages } => {
-                let Some(duty) = roles.restoring(primary) else { return };
+                let Some(role_state) = roles.restoring(primary) else { return };
                 let survey = Survey::new(cx, primary, part, pages);
-                *duty = Duty::after(cx, primary, survey);
+                *role_state = RoleState::after(cx, primary, survey);
             }
             Event::LedgerRead(primary, entries) => roles.take_ledger_page(cx, primary, entries),
             Event::Inherited { primary, memo, is_unchanged } => {
-                let Some(duty) = roles.restoring(primary) else { return };
-                *duty = Duty::Primary(Box::new(Primary::inherit(cx, primary, memo, is_unchanged)));
+                let Some(role_state) = roles.restoring(primary) else { return };
+                *role_state = RoleState::Primary(Box::new(Primary::inherit(cx, primary, memo, is_unchanged)));
             }
             Event::Uploaded(role, checkpoint) => {
                 cx.post.uploads.on_uploaded(role.task, checkpoint);
                 if !cx.assignment().is_primary(role) {
-                    cx.driver.mark(role.task, Mark::UploadedByFormer);
+                    cx.driver.mark(role.task, TraceEvent::UploadedByFormer);
                 }
             }
             Event::Unarchived { primary: role, .. }
@@ -275,18 +273,18 @@ impl Worker {
         self.archive_needs_cut = driver.archive_needs_cut();
         let mut busy = false;
         for task in self.turns.start_round(self.roles.0.keys().copied()) {
-            if let Some(Duty::Primary(primary)) = self.roles.0.get_mut(&task) {
+            if let Some(RoleState::Primary(primary)) = self.roles.0.get_mut(&task) {
                 let role = primary.role;
                 match self.turns.poll(primary, &mut Cx { now, shared: &self.shared, post: &mut self.post, driver }) {
                     Ok(has_more) => busy |= has_more,
                     Err(reason) => self.halt(role, reason),
                 }
             }
-            if let Some(Duty::Standby(standby)) = self.roles.0.get_mut(&task) {
+            if let Some(RoleState::Standby(standby)) = self.roles.0.get_mut(&task) {
                 standby.poll(&mut Cx { now, shared: &self.shared, post: &mut self.post, driver }, &self.stale_copies);
             }
-            while let Some(letter) = self.post.local.pop_front() {
-                self.open(now, driver, self.shared.me, letter);
+            while let Some(task_message) = self.post.local.pop_front() {
+                self.open(now, driver, self.shared.me, task_message);
             }
         }
         self.ledger.poll(self.shared.heard, self.shared.config.limits.log_window_bytes(), &mut self.roles, driver);
@@ -317,9 +315,9 @@ impl Worker {
             roll_call: self.roll_call,
             ..Report::default()
         };
-        for (task, duty) in &self.roles.0 {
-            match duty {
-                Duty::Primary(primary) => {
+        for (task, role_state) in &self.roles.0 {
+            match role_state {
+                RoleState::Primary(primary) => {
                     report.has_changes |= primary.has_changes();
                     // A slow disk may still hold frames that a cut has let go, and another cut would not hasten it.
                     report.needs_cut |= self.archive_needs_cut && primary.has_archive() || primary.standby_needs_cut();
@@ -327,7 +325,7 @@ impl Worker {
                     report.awaits_frontier |=
                         !record.assignment.grid.tree && primary.awaits_frontier(self.shared.frontier);
                 }
-                Duty::Standby(standby) => {
+                RoleState::Standby(standby) => {
                     let placement = &record.assignment.tasks[task.index()];
                     let joining = placement.seat(self.shared.me).is_some_and(|seat| seat.listed.is_none());
                     let is_ready =
@@ -335,9 +333,9 @@ impl Worker {
                     report.stuck.extend(standby.is_stuck.then_some(standby.role));
                     report.caught_up.extend((joining && is_ready()).then_some(standby.role));
                 }
-                Duty::Appointed(_) | Duty::Restoring(_) | Duty::Surveying(_) => {}
-                Duty::Stranded(_) => report.lost_decisions = true,
-                Duty::Halted(_, reason) => drop(report.halt.get_or_insert_with(|| reason.clone())),
+                RoleState::Appointed(_) | RoleState::Restoring(_) | RoleState::Surveying(_) => {}
+                RoleState::Stranded(_) => report.lost_decisions = true,
+                RoleState::Halted(_, reason) => drop(report.halt.get_or_insert_with(|| reason.clone())),
             }
         }
         report
@@ -362,21 +360,22 @@ impl Worker {
     /// standbys are spread evenly, and a worker's hold about f times what its primaries may.
     fn has_full_logs(&self) -> bool {
         let Config { tolerate, limits, .. } = &self.shared.config;
-        let of = |duty: &Duty| if let Duty::Primary(primary) = duty { primary.log_bytes() } else { 0 };
+        let of =
+            |role_state: &RoleState| if let RoleState::Primary(primary) = role_state { primary.log_bytes() } else { 0 };
         self.roles.0.values().map(of).sum::<usize>() >= limits.logs_bytes / (tolerate + 1)
     }
 
-    fn standing(&self) -> Standing {
+    fn standing(&self) -> ProgressReport {
         let Shared { config, topology, record, heard, .. } = &self.shared;
-        let of = |duty: &Duty| match duty {
-            Duty::Primary(primary) => Some(primary.standing(config, topology)),
-            Duty::Standby(_) => None,
-            _ => Some(Standing::default()),
+        let of = |role_state: &RoleState| match role_state {
+            RoleState::Primary(primary) => Some(primary.standing(config, topology)),
+            RoleState::Standby(_) => None,
+            _ => Some(ProgressReport::default()),
         };
         let (cut_held, uploaded, rested) = (Tick::MAX, self.post.uploads.finished(record), Tick::MAX);
-        let unhindered = Standing { tick: *heard, cut_held, uploaded, rested, ..Standing::default() };
-        let standing = self.roles.0.values().filter_map(of).fold(unhindered, Standing::lower);
-        if record.progress.has_ended() { Standing::default() } else { standing }
+        let unhindered = ProgressReport { tick: *heard, cut_held, uploaded, rested, ..ProgressReport::default() };
+        let standing = self.roles.0.values().filter_map(of).fold(unhindered, ProgressReport::lower);
+        if record.progress.has_ended() { ProgressReport::default() } else { standing }
     }
 
     fn on_beat(&mut self, now: Time, driver: &mut dyn Driver, beat: Beat) {
@@ -432,38 +431,41 @@ impl Worker {
         }
         self.roles.follow_progress(cx);
         if new_epoch {
-            self.gate.release().into_iter().for_each(|(sender, letter)| self.open(now, driver, sender, letter));
+            self.gate
+                .release()
+                .into_iter()
+                .for_each(|(sender, task_message)| self.open(now, driver, sender, task_message));
         }
     }
 
-    fn open(&mut self, now: Time, driver: &mut dyn Driver, sender: WorkerId, letter: Letter) {
+    fn open(&mut self, now: Time, driver: &mut dyn Driver, sender: WorkerId, task_message: TaskMessage) {
         let Shared { me, config, record: Record { assignment, .. }, .. } = &self.shared;
-        if letter.epoch > assignment.epoch {
-            driver.mark(letter.to, Mark::HeldForEpoch);
-            return self.gate.hold(sender, letter);
+        if task_message.epoch > assignment.epoch {
+            driver.mark(task_message.to, TraceEvent::HeldForEpoch);
+            return self.gate.hold(sender, task_message);
         }
-        let writer_stands = gate::writer_stands(assignment, sender, &letter) || !config.keeps(Safeguard::Fence);
-        if !writer_stands || !gate::reader_stands(assignment, *me, &letter) {
-            return driver.mark(letter.to, Mark::Fenced);
+        let writer_stands = gate::writer_stands(assignment, sender, &task_message) || !config.keeps(Safeguard::Fence);
+        if !writer_stands || !gate::reader_stands(assignment, *me, &task_message) {
+            return driver.mark(task_message.to, TraceEvent::Fenced);
         }
         let primary_of = |task: TaskId| assignment.tasks[task.index()].primary;
-        if !matches!(letter.body, Body::ToStandby(_) | Body::FromStandby(_)) {
-            if primary_of(letter.to) != *me {
-                driver.mark(letter.to, Mark::Relayed);
-                return driver.send(primary_of(letter.to), Message::Letter(letter));
+        if !matches!(task_message.body, Body::ToStandby(_) | Body::FromStandby(_)) {
+            if primary_of(task_message.to) != *me {
+                driver.mark(task_message.to, TraceEvent::Relayed);
+                return driver.send(primary_of(task_message.to), Message::Task(task_message));
             }
-            let (writer, links) = (primary_of(letter.from), &mut self.post.links);
-            links.heard_from(now, writer, links.hop(writer) != writer, letter.body.is_answer());
+            let (writer, links) = (primary_of(task_message.from), &mut self.post.links);
+            links.heard_from(now, writer, links.hop(writer) != writer, task_message.body.is_answer());
         }
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
-        match (self.roles.0.get_mut(&letter.to), letter.body) {
-            (Some(Duty::Standby(standby)), Body::ToStandby(message)) => {
+        match (self.roles.0.get_mut(&task_message.to), task_message.body) {
+            (Some(RoleState::Standby(standby)), Body::ToStandby(message)) => {
                 if let Err(reason) = standby.handle(cx, message, &mut self.stale_copies) {
                     let role = standby.role;
-                    self.roles.0.insert(role.task, Duty::Halted(role, reason));
+                    self.roles.0.insert(role.task, RoleState::Halted(role, reason));
                 }
             }
-            (Some(Duty::Primary(primary)), body) => primary.handle(cx, sender, letter.from, body),
+            (Some(RoleState::Primary(primary)), body) => primary.handle(cx, sender, task_message.from, body),
             // One that is still restoring will speak first when it is done.
             _ => {}
         }

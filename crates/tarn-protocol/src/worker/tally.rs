@@ -4,7 +4,7 @@
 //! count. The count stands still while no leader says so, as when the broker is away for all, and ends when the broker answers.
 
 use crate::Time;
-use crate::message::{Broker, Hearing, Reach};
+use crate::message::{Broker, Reach, StoreReach};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -21,11 +21,11 @@ impl Tally {
     }
 
     /// Takes each of the worker's hearings, and adds the counts.
-    pub fn complete(&mut self, Hearing(mut brokers): Hearing) -> Hearing {
+    pub fn complete(&mut self, StoreReach(mut brokers): StoreReach) -> StoreReach {
         let lost = brokers.iter().filter(|(_, reach)| *reach == Reach::Lost).map(|(broker, _)| *broker);
         self.0 = lost.map(|broker| (broker, self.0.get(&broker).copied().unwrap_or_default())).collect();
         let counted = self.0.iter().filter(|(_, (total, _))| !total.is_zero());
         brokers.extend(counted.map(|(broker, (total, _))| (*broker, Reach::LostAloneFor(*total))));
-        Hearing(brokers)
+        StoreReach(brokers)
     }
 }

@@ -4,7 +4,7 @@
 //! sent a tick directly now and then, so a head that fails slows its row down and does nothing worse.
 
 use super::Driver;
-use crate::message::{Beat, Message, Standing};
+use crate::message::{Beat, Message, ProgressReport};
 use crate::{Assignment, Epoch, Tick, WorkerId};
 use std::collections::BTreeMap;
 
@@ -12,9 +12,9 @@ use std::collections::BTreeMap;
 pub(super) struct Tree {
     epoch: Epoch,
     /// The head of this worker's row, if that is another worker, and what it was last told.
-    head: Option<(WorkerId, Standing)>,
+    head: Option<(WorkerId, ProgressReport)>,
     /// If this worker is the head: the rest of its row, with what each has said.
-    row: BTreeMap<WorkerId, Standing>,
+    row: BTreeMap<WorkerId, ProgressReport>,
     /// The last tick and frontier that the row was told.
     passed_down: (Tick, Tick),
 }
@@ -23,8 +23,10 @@ impl Tree {
     pub fn new(assignment: &Assignment, me: WorkerId) -> Tree {
         let mut tree = Tree { epoch: assignment.epoch, ..Tree::default() };
         match assignment.grid.rows().find(|row| assignment.grid.tree && row.contains(&me)).as_deref() {
-            Some([head, rest @ ..]) if *head == me => tree.row.extend(rest.iter().map(|id| (*id, Standing::default()))),
-            Some([head, ..]) => tree.head = Some((*head, Standing::default())),
+            Some([head, rest @ ..]) if *head == me => {
+                tree.row.extend(rest.iter().map(|id| (*id, ProgressReport::default())))
+            }
+            Some([head, ..]) => tree.head = Some((*head, ProgressReport::default())),
             _ => {}
         }
         tree
@@ -41,21 +43,21 @@ impl Tree {
         }
     }
 
-    pub fn pass_up(&mut self, driver: &mut dyn Driver, standing: Standing) {
+    pub fn pass_up(&mut self, driver: &mut dyn Driver, standing: ProgressReport) {
         if let Some((head, told)) = self.head.as_mut().filter(|(_, told)| *told != standing) {
             *told = standing.clone();
-            driver.send(*head, Message::Standing(self.epoch, standing));
+            driver.send(*head, Message::ProgressReport(self.epoch, standing));
         }
     }
 
-    pub fn on_standing(&mut self, worker: WorkerId, epoch: Epoch, standing: Standing) {
+    pub fn on_standing(&mut self, worker: WorkerId, epoch: Epoch, standing: ProgressReport) {
         if let Some(known) = self.row.get_mut(&worker).filter(|_| epoch == self.epoch) {
             *known = standing;
         }
     }
 
     /// What holds for all the rest of the row.
-    pub fn row_standing(&self) -> Option<Standing> {
-        self.row.values().cloned().reduce(Standing::lower)
+    pub fn row_standing(&self) -> Option<ProgressReport> {
+        self.row.values().cloned().reduce(ProgressReport::lower)
     }
 }

@@ -4,8 +4,8 @@
 //! its backlog may grow while theirs stay empty. So while one has much older input than the rest, they wait for it.
 //! And a round that has run out of time leaves its other tasks to the next, which starts with them.
 
-use super::Cx;
-use crate::primary::Primary;
+use crate::replica::Cx;
+use crate::replica::primary::Primary;
 use crate::{Config, TaskId, Tick, Time};
 use std::collections::{BTreeMap, VecDeque};
 

@@ -16,9 +16,9 @@ pub(crate) use identity::binary_id;
 pub(crate) use probe::{answer_claim_check, answer_probe};
 pub(crate) use stores::{Store, StoreCheck, answer_store_check};
 
-use crate::command::Refusal;
 use crate::job::Job;
 use crate::net::{self, DialError, Notice, Purpose};
+use crate::refusal::Refusal;
 use crate::retry::persist;
 use futures::{StreamExt, stream};
 use tarn_protocol::{Member, Record, wire};

@@ -12,9 +12,9 @@
 use super::probe::{Verdict, probe_checkpoints, probe_claim};
 use super::witnesses::Answer;
 use super::{conflict, read_notices};
-use crate::command::Refusal;
 use crate::job::{Instance, Job};
 use crate::net::{self, Notice, Purpose};
+use crate::refusal::Refusal;
 use crate::retry::Backoff;
 use crate::stores::Stores;
 use anyhow::{Result, anyhow};

@@ -1,7 +1,7 @@
 //! `GET /metrics`: the status again, in Prometheus's text format.
 
 use crate::status::{Delays, JobState, PartitionName, PartitionStatus, Status, TaskRole, TaskStatus};
-use crate::worker::counters::{GAUGES, TOTALS};
+use crate::worker::metrics::counters::{GAUGES, TOTALS};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;

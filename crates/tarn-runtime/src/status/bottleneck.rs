@@ -5,7 +5,7 @@
 
 use super::{Load, Status, TaskStatus, WorkerStatus};
 use serde::{Deserialize, Serialize};
-use tarn_protocol::worker::Pushback;
+use tarn_protocol::worker::Backpressure;
 
 /// Less than these is a burst, and no limit.
 const PUSHED_BACK_PERCENT_MIN: u8 = 30;
@@ -54,7 +54,12 @@ impl Primary<'_> {
     fn nearness_to_cause(&self) -> impl Ord + use<> {
         // A source that waits for the watermark may only be waiting for another that is pushed back.
         let is_not = |cause| self.load.pushed_back_by != Some(cause);
-        (is_not(Pushback::Alignment), is_not(Pushback::Consumers), self.task.vertex, self.load.pushed_back_percent)
+        (
+            is_not(Backpressure::Alignment),
+            is_not(Backpressure::Consumers),
+            self.task.vertex,
+            self.load.pushed_back_percent,
+        )
     }
 
     fn name(&self) -> String {
@@ -67,20 +72,22 @@ impl Primary<'_> {
 
     fn waiting(&self) -> Option<Bottleneck> {
         let (what, remedy) = match self.load.pushed_back_by? {
-            Pushback::Consumers => return None,
-            Pushback::Commits => ("its output to be committed", "Look at the output store"),
-            Pushback::Ledger => ("the ledger", "Look at the store that keeps it"),
-            Pushback::Standbys => ("its standbys", "Look at their workers and disks, and at the network"),
-            Pushback::Lookups => ("answers to its lookups", "Speed up the service, or raise the lookup's concurrency"),
-            Pushback::Loading => {
+            Backpressure::Consumers => return None,
+            Backpressure::Commits => ("its output to be committed", "Look at the output store"),
+            Backpressure::Ledger => ("the ledger", "Look at the store that keeps it"),
+            Backpressure::Standbys => ("its standbys", "Look at their workers and disks, and at the network"),
+            Backpressure::Lookups => {
+                ("answers to its lookups", "Speed up the service, or raise the lookup's concurrency")
+            }
+            Backpressure::Loading => {
                 ("the sources that are loaded first", "It starts when they have been read to their end")
             }
-            Pushback::Alignment => {
+            Backpressure::Alignment => {
                 ("the watermark", "Look at the partition that is behind, and if it is quiet set idle_after")
             }
-            Pushback::Checkpoint => ("a checkpoint", "If that lasts, look at the checkpoints' store"),
-            Pushback::Cuts => ("a cut", "Look at the control store, or shorten cut-interval"),
-            Pushback::Disk => ("the disk", "Give the worker more memory, a faster disk or a larger sent-log-quota"),
+            Backpressure::Checkpoint => ("a checkpoint", "If that lasts, look at the checkpoints' store"),
+            Backpressure::Cuts => ("a cut", "Look at the control store, or shorten cut-interval"),
+            Backpressure::Disk => ("the disk", "Give the worker more memory, a faster disk or a larger sent-log-quota"),
         };
         let (percent, worker) = (self.load.pushed_back_percent, &self.worker.name);
         Some(self.blame(format!("waits for {what} {percent}% of the time, on {worker}. {remedy}.")))
@@ -111,7 +118,7 @@ mod tests {
 
     /// A chain of three vertices. Each of two workers has one task of each, which is given its rate, its busy
     /// percentage and what it always waits for.
-    fn words(workers: [[(u64, u8, Option<Pushback>); 3]; 2]) -> Option<String> {
+    fn words(workers: [[(u64, u8, Option<Backpressure>); 3]; 2]) -> Option<String> {
         let vertex = |id: usize| VertexStatus {
             parallelism: 2,
             upstreams: id.checked_sub(1).into_iter().collect(),
@@ -142,8 +149,8 @@ mod tests {
         Bottleneck::of(&status).map(|bottleneck| bottleneck.words)
     }
 
-    const CALM: (u64, u8, Option<Pushback>) = (100, 5, None);
-    const HELD_UP: (u64, u8, Option<Pushback>) = (100, 5, Some(Pushback::Consumers));
+    const CALM: (u64, u8, Option<Backpressure>) = (100, 5, None);
+    const HELD_UP: (u64, u8, Option<Backpressure>) = (100, 5, Some(Backpressure::Consumers));
 
     #[test]
     fn a_job_that_keeps_up_has_none() {
@@ -152,7 +159,7 @@ mod tests {
 
     #[test]
     fn a_slow_service_is_blamed_and_not_the_source_that_it_holds_up() {
-        let words = words([[HELD_UP, (100, 5, Some(Pushback::Lookups)), CALM], [HELD_UP, CALM, CALM]]).unwrap();
+        let words = words([[HELD_UP, (100, 5, Some(Backpressure::Lookups)), CALM], [HELD_UP, CALM, CALM]]).unwrap();
         assert!(words.starts_with("“ask” waits for answers to its lookups 80% of the time, on worker-0"), "{words}");
     }
 

@@ -3,7 +3,7 @@
 use super::{PartitionName, PartitionStatus, StageTime};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tarn_protocol::worker::Pushback;
+use tarn_protocol::worker::Backpressure;
 
 /// A run of fused stages.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -71,7 +71,7 @@ pub struct Load {
     /// The share of the time in which it could take none.
     pub pushed_back_percent: u8,
     /// What it then mostly waited for.
-    pub pushed_back_by: Option<Pushback>,
+    pub pushed_back_by: Option<Backpressure>,
 }
 
 impl Load {

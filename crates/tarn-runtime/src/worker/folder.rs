@@ -1,19 +1,19 @@
 //! A worker's folder. A restarted worker is a new worker (rule 11), so nothing that it finds there is believed
 //! without its checksum.
 
-use super::leftovers::Leftovers;
+use super::checkpoint::leftovers::Leftovers;
 use crate::threads;
 use anyhow::{Context, Result, bail, ensure};
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 /// With less free than this, a worker would only take on roles in order to fail at them.
-pub(super) const FREE_BYTES_MIN: u64 = 8 << 20;
+pub(crate) const FREE_BYTES_MIN: u64 = 8 << 20;
 const RUN_PREFIX: &str = "run-";
 
 /// Locks `dir`, and makes a folder in it for this process. Those of earlier ones go in the background, less their
 /// leftovers, unless the disk is full.
-pub(super) fn claim(dir: &Path) -> Result<(PathBuf, Leftovers, File)> {
+pub(crate) fn claim(dir: &Path) -> Result<(PathBuf, Leftovers, File)> {
     let context = || format!("cannot use the folder {}", dir.display());
     fs::create_dir_all(dir).with_context(context)?;
     let lock = File::create(dir.join("worker.lock")).with_context(context)?;
@@ -27,7 +27,7 @@ pub(super) fn claim(dir: &Path) -> Result<(PathBuf, Leftovers, File)> {
     let remove = |old: &[PathBuf]| old.iter().for_each(|old| drop(fs::remove_dir_all(old)));
     if free_bytes(dir).with_context(context)? < FREE_BYTES_MIN {
         remove(&old);
-        remove(&[dir.join(super::local::FOLDER)]);
+        remove(&[dir.join(super::checkpoint::local_copies::FOLDER)]);
         let free = free_bytes(dir).with_context(context)?;
         ensure!(free >= FREE_BYTES_MIN, "the disk of {} is full, with {free} bytes free; make room", dir.display());
     }
@@ -39,7 +39,7 @@ pub(super) fn claim(dir: &Path) -> Result<(PathBuf, Leftovers, File)> {
     Ok((own, leftovers, lock))
 }
 
-pub(super) fn free_bytes(dir: &Path) -> Result<u64> {
+pub(crate) fn free_bytes(dir: &Path) -> Result<u64> {
     let disk = rustix::fs::statvfs(dir)?;
     Ok(disk.f_bavail * disk.f_frsize)
 }

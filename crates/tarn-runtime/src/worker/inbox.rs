@@ -1,6 +1,6 @@
 //! How other threads reach the one that runs the rounds.
 
-use super::ledger_pages::LedgerPages;
+use super::checkpoint::ledger_pages::LedgerPages;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
@@ -10,13 +10,13 @@ use tarn_protocol::worker::Event;
 use tarn_protocol::{CoordinatorId, Role, WorkerId};
 use tarn_state::State;
 
-pub(super) const WAKER: mio::Token = mio::Token(usize::MAX);
+pub(crate) const WAKER: mio::Token = mio::Token(usize::MAX);
 
 /// Far more than there can be errands, each of which posts one note and ends.
 const NOTES_MAX: usize = 1 << 14;
 
 /// Something that has happened on another thread.
-pub(super) enum Note {
+pub(crate) enum Note {
     Order(Order),
     CoordinatorReset(CoordinatorId),
     /// A link's connection has been made and greeted, by this worker or by its peer.
@@ -30,7 +30,7 @@ pub(super) enum Note {
     /// A rollback has read a primary's ledger.
     LedgerScanned(Role, Box<LedgerPages>),
     /// A query wants to read a task's state.
-    Borrow(super::queries::Borrower),
+    Borrow(super::replica::queries::Borrower),
     Done(Event),
     /// This primary cannot go on, and no other could.
     Halt(Role, String),
@@ -42,7 +42,7 @@ pub(super) enum Note {
     },
 }
 
-pub(super) struct Inbox {
+pub(crate) struct Inbox {
     notes: SyncSender<Note>,
     waker: mio::Waker,
     /// Set from a wake until the next round starts, so that a round costs at most one system call to wake.

@@ -5,13 +5,13 @@
 //! answers pings, and keeps all else for its next round. A stage that never returns does not come here.
 
 use super::inbox::Note;
-use super::links::Links;
+use super::net::links::Links;
 use std::sync::mpsc::Receiver;
 use tarn_protocol::WorkerId;
 use tarn_protocol::message::{Message, Path};
 
 /// What is kept needs no bound of its own: frames have credit, and ticks and probes come a hundred times a second.
-pub(super) struct Intake {
+pub(crate) struct Intake {
     notes: Receiver<Note>,
     kept_notes: Vec<Note>,
     kept_messages: Vec<(WorkerId, Message)>,

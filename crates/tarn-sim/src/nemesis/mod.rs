@@ -15,15 +15,15 @@ use fastrand::Rng;
 use faults::{AVOIDABLE, Fault, HOST_LOSSES, Remedy};
 use std::time::Duration;
 use strum::VariantArray;
-use tarn_protocol::{Mark, Progress, TaskId, Time};
+use tarn_protocol::{Progress, TaskId, Time, TraceEvent};
 use timing::PATIENCE;
 
 /// The middles of things, at which faults are aimed.
 const AMBUSHES: [Moment; 11] = [
     Moment::Takeover,
-    Moment::Worker(Mark::Promoted),
-    Moment::Worker(Mark::Settled),
-    Moment::Worker(Mark::WentLive),
+    Moment::Worker(TraceEvent::Promoted),
+    Moment::Worker(TraceEvent::Settled),
+    Moment::Worker(TraceEvent::WentLive),
     Moment::StandbyJoining,
     Moment::StandbyListed,
     Moment::MovePlanned,

@@ -6,7 +6,7 @@ use super::faults::{Fault, Remedy};
 use crate::setup::pick;
 use crate::{Moment, Node, Packet, Sim, Store};
 use tarn_protocol::message::{Body, Order};
-use tarn_protocol::{Mark, TaskId};
+use tarn_protocol::{TaskId, TraceEvent};
 
 impl Nemesis<'_> {
     /// Plays one plot, on a job that has started.
@@ -67,7 +67,7 @@ impl Nemesis<'_> {
         self.wait_up_to(self.silence);
         let fault = pick(&mut self.rng, &[Fault::Crash, Fault::CutOffFromCoordinators, Fault::CrashWithStandbys]);
         self.strike(fault, victim);
-        self.wait_for_any(self.silence * 8, &[Moment::OpenFoundUnevenPartitions, Mark::FirstCommit.into()]);
+        self.wait_for_any(self.silence * 8, &[Moment::OpenFoundUnevenPartitions, TraceEvent::FirstCommit.into()]);
         self.sim.lift(stall);
     }
 
@@ -89,7 +89,7 @@ impl Nemesis<'_> {
             (from == zombie) != (to == zombie) && !from.is_store() && !to.is_store()
         });
         self.sim.standbys(task).into_iter().for_each(|standby| self.strike(Fault::Crash, standby));
-        let awaited = pick(&mut self.rng, &[Moment::TargetStored, Mark::FirstCommit.into()]);
+        let awaited = pick(&mut self.rng, &[Moment::TargetStored, TraceEvent::FirstCommit.into()]);
         self.wait_for_any(self.silence * 8, &[awaited]);
         self.plan(vec![Remedy::Lift(fencing), Remedy::Lift(alone)]);
     }

@@ -51,13 +51,13 @@ impl CoordinatorNode {
                 self.machine.on_report(now, &workers[index].member, *report);
                 return self.act(world);
             }
-            (Node::Worker(index), Cargo::Effort(effort)) => {
+            (Node::Worker(index), Cargo::LoadReport(effort)) => {
                 return self.machine.on_effort(now, workers[index].member.id, effort);
             }
             (Node::Worker(index), Cargo::Tallies(tallies)) => {
                 return self.machine.on_tallies(now, workers[index].member.id, tallies);
             }
-            (Node::Worker(index), Cargo::Hearing(hearing)) => {
+            (Node::Worker(index), Cargo::StoreReach(hearing)) => {
                 self.machine.on_hearing(now, workers[index].member.id, hearing);
                 return self.act(world);
             }

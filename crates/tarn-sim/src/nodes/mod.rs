@@ -8,7 +8,7 @@ pub(crate) mod key_log;
 mod worker;
 
 pub(crate) use coordinator::CoordinatorNode;
-pub(crate) use driver::Holding;
+pub(crate) use driver::Replica;
 pub(crate) use worker::WorkerNode;
 
 use crate::world::{Cargo, Node, World};

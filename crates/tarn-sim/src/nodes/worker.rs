@@ -1,13 +1,13 @@
 //! A worker process: its rounds and its heartbeats.
 
-use super::driver::{Hands, Holdings, LocalCheckpoints, ROOM_BYTES, Upload};
+use super::driver::{Holdings, LocalCheckpoints, ROOM_BYTES, SimDriver, Upload};
 use super::greetings::Greetings;
 use super::{Life, Process};
 use crate::FailureKind;
 use crate::world::{Cargo, Due, Node, Reply, Store, World};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tarn_protocol::message::{Broker, Disk, Effort, Hearing, LocalCopies, Order, Reach, Report};
+use tarn_protocol::message::{Broker, Disk, LoadReport, LocalCopies, Order, Reach, Report, StoreReach};
 use tarn_protocol::worker::{Event, Tally};
 use tarn_protocol::{CoordinatorId, Member, TaskId, Time, Worker, WorkerId};
 
@@ -23,7 +23,7 @@ pub(crate) struct WorkerNode {
     pub process: Process,
     pub member: Member,
     pub machine: Worker,
-    pub holdings: Holdings,
+    pub replicas: Holdings,
     leftovers: BTreeSet<TaskId>,
     pub local: LocalCheckpoints,
     uploads: BTreeMap<TaskId, Upload>,
@@ -57,7 +57,7 @@ impl WorkerNode {
             process: Process::start(world, slot),
             member: Member { id, name, host, ..Member::default() },
             machine: Worker::new(id, world.setup.config.clone(), world.setup.topology.clone()),
-            holdings: Holdings::default(),
+            replicas: Holdings::default(),
             leftovers: BTreeSet::new(),
             local: LocalCheckpoints::new(),
             uploads: BTreeMap::new(),
@@ -102,9 +102,9 @@ impl WorkerNode {
             let input_limit = limits.input_bytes + inputs * step_bytes + ROOM_BYTES;
             let output_limit =
                 limits.unconsumed_bytes.max(world.former_unconsumed_bytes) + limits.kept_bytes + step_bytes;
-            let Some(holding) = self.holdings.get_mut(&role) else { continue };
-            let is_bounded = holding.is_live || !may_halt;
-            let before = std::mem::replace(&mut holding.output_bytes, is_bounded.then_some(backlog.output_bytes));
+            let Some(replica) = self.replicas.get_mut(&role) else { continue };
+            let is_bounded = replica.is_live || !may_halt;
+            let before = std::mem::replace(&mut replica.output_bytes, is_bounded.then_some(backlog.output_bytes));
             let has_grown = before.is_some_and(|before| backlog.output_bytes > before);
             if backlog.input_bytes > input_limit || has_grown && backlog.output_bytes > output_limit {
                 world.fail(FailureKind::Untidy.because(format!("{role:?} holds {backlog:?}")));
@@ -134,11 +134,11 @@ impl WorkerNode {
         }
         self.round_at = world.now;
         let (me, now, machine) = (Node::Worker(self.index), self.process.clock(world), &mut self.machine);
-        let mut hands = Hands {
+        let mut driver = SimDriver {
             me,
             version: self.process.version,
             world,
-            holdings: &mut self.holdings,
+            replicas: &mut self.replicas,
             leftovers: &mut self.leftovers,
             local: &mut self.local,
             uploads: &mut self.uploads,
@@ -149,30 +149,30 @@ impl WorkerNode {
         for (from, cargo) in self.process.inbox.drain(..) {
             match (from, cargo) {
                 (Node::Worker(sender), Cargo::Message(message)) => {
-                    machine.on_message(now, &mut hands, ids[sender], message);
+                    machine.on_message(now, &mut driver, ids[sender], message);
                 }
                 // A real worker exits when it reads the record of other code.
                 (_, Cargo::Reply(Reply::Event(Event::OwnerRead(_, record))))
-                    if record.assignment.job != hands.version.to_string() => {}
+                    if record.assignment.job != driver.version.to_string() => {}
                 (_, Cargo::Order(Order::Witness(store))) => self.greetings.on_asked(store),
                 (_, Cargo::Order(Order::Alone(broker))) => {
-                    self.tally.on_alone(now, hands.world.setup.config.silence, broker)
+                    self.tally.on_alone(now, driver.world.setup.config.silence, broker)
                 }
-                (_, Cargo::Order(order)) => machine.on_order(now, &mut hands, order),
+                (_, Cargo::Order(order)) => machine.on_order(now, &mut driver, order),
                 (Node::Coordinator(index), Cargo::Reset) => machine.on_coordinator_reset(CoordinatorId(index as u64)),
-                (from, cargo) => match hands.carry_on(from, cargo) {
-                    Ok(event) => event.into_iter().for_each(|event| machine.on_event(now, &mut hands, event)),
+                (from, cargo) => match driver.carry_on(from, cargo) {
+                    Ok(event) => event.into_iter().for_each(|event| machine.on_event(now, &mut driver, event)),
                     Err((primary, reason)) => machine.halt(primary, reason),
                 },
             }
         }
-        let leftovers = Event::Leftovers(hands.leftovers.iter().copied().collect());
-        machine.on_event(now, &mut hands, leftovers);
-        let instance = hands.world.stores.record.assignment.instance;
-        hands.local.retain(|(checkpoint, task), _| machine.needs_local_copy(instance, *checkpoint, *task));
-        let local = Event::LocalCopies(describe(hands.local, instance));
-        machine.on_event(now, &mut hands, local);
-        let busy = machine.poll(now, &mut hands);
+        let leftovers = Event::Leftovers(driver.leftovers.iter().copied().collect());
+        machine.on_event(now, &mut driver, leftovers);
+        let instance = driver.world.stores.record.assignment.instance;
+        driver.local.retain(|(checkpoint, task), _| machine.needs_local_copy(instance, *checkpoint, *task));
+        let local = Event::LocalCopies(describe(driver.local, instance));
+        machine.on_event(now, &mut driver, local);
+        let busy = machine.poll(now, &mut driver);
         let (report, leader) = (machine.report(now), Node::Coordinator(machine.record().assignment.leader.0 as usize));
         let to_all = std::mem::take(&mut self.heartbeat_is_due);
         for to in coordinators.filter(|to| to_all || *to == leader && machine.is_news(&self.last_report, &report)) {
@@ -181,11 +181,11 @@ impl WorkerNode {
         self.last_report = report;
         if to_all && self.machine.record().version > 0 {
             let hearing = self.listen(world);
-            world.send(me, leader, Cargo::Hearing(hearing));
+            world.send(me, leader, Cargo::StoreReach(hearing));
         }
         if now >= self.accounted_at + world.setup.config.silence / 2 && self.machine.record().version > 0 {
             self.accounted_at = now;
-            world.send(me, leader, Cargo::Effort(self.effort(world)));
+            world.send(me, leader, Cargo::LoadReport(self.effort(world)));
             self.machine.tallies(now).into_iter().for_each(|tallies| world.send(me, leader, Cargo::Tallies(tallies)));
             self.has_lost_time = false;
         }
@@ -209,8 +209,8 @@ impl WorkerNode {
         self.process.life == Life::Running && self.machine.may_exit(self.process.clock(world))
     }
 
-    fn listen(&mut self, world: &World) -> Hearing {
-        let mut hearing = Hearing::default();
+    fn listen(&mut self, world: &World) -> StoreReach {
+        let mut hearing = StoreReach::default();
         for (store, beats) in BROKERS.into_iter().zip(&mut self.unanswered_beats) {
             *beats = if world.can_greet(Node::Worker(self.index), Node::Store(store)) { 0 } else { *beats + 1 };
             let reach = match *beats {
@@ -225,8 +225,8 @@ impl WorkerNode {
         self.tally.complete(hearing)
     }
 
-    fn effort(&self, world: &World) -> Effort {
-        let primaries = self.holdings.iter().filter(|(_, holding)| holding.is_live).map(|(role, _)| role.task);
+    fn effort(&self, world: &World) -> LoadReport {
+        let primaries = self.replicas.iter().filter(|(_, replica)| replica.is_live).map(|(role, _)| role.task);
         let cost = |task: TaskId| Some((task, *world.setup.costs_permille.get(task.index())?));
         let size = |task: TaskId| Some((task, *world.setup.sizes_bytes.get(task.index())?));
         let stopped_for = |silences| {
@@ -237,10 +237,10 @@ impl WorkerNode {
         let is_stuck = stopped_for(40) || is_held && !is_member;
         let disk = self.process.disk.map(|disk| Disk { is_stuck: disk.is_stuck || is_stuck, ..disk });
         let lost_percent = if self.process.is_starved || self.has_lost_time { 90 } else { 0 };
-        Effort {
+        LoadReport {
             sizes: primaries.clone().filter_map(size).collect(),
             disk: disk.filter(|disk| !stopped_for(1) || disk.is_full || disk.is_stuck),
-            lost_percent: if is_held && is_member { Effort::HELD_BY_DISK } else { lost_percent },
+            lost_percent: if is_held && is_member { LoadReport::HELD_BY_DISK } else { lost_percent },
             is_behind: world.is_overloaded,
             tasks: primaries.filter_map(cost).collect(),
         }

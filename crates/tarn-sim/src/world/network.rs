@@ -57,7 +57,7 @@ impl World {
         let Weather { loss_permille, control_loss_permille, repeat_permille, .. } = self.weather;
         let loss_permille = match cargo {
             Cargo::Message(_) => loss_permille,
-            Cargo::Report(_) | Cargo::Effort(_) | Cargo::Hearing(_) | Cargo::Tallies(_) | Cargo::Order(_) => {
+            Cargo::Report(_) | Cargo::LoadReport(_) | Cargo::StoreReach(_) | Cargo::Tallies(_) | Cargo::Order(_) => {
                 control_loss_permille
             }
             _ => 0,
@@ -146,8 +146,8 @@ fn copy_by_wire(cargo: &Cargo) -> Option<Cargo> {
         Cargo::Message(message) => Some(Cargo::Message(copy(message))),
         Cargo::Report(report) => Some(Cargo::Report(Box::new(copy(&**report)))),
         Cargo::Tallies(tallies) => Some(Cargo::Tallies(copy(tallies))),
-        Cargo::Effort(effort) => Some(Cargo::Effort(copy(effort))),
-        Cargo::Hearing(hearing) => Some(Cargo::Hearing(copy(hearing))),
+        Cargo::LoadReport(effort) => Some(Cargo::LoadReport(copy(effort))),
+        Cargo::StoreReach(hearing) => Some(Cargo::StoreReach(copy(hearing))),
         Cargo::Order(order) => Some(Cargo::Order(copy(order))),
         _ => None,
     }

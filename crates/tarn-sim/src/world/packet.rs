@@ -4,7 +4,7 @@ use super::partitions::{Bookmark, Opening, Write};
 use crate::job::Rows;
 use crate::nodes::key_log::KeyLog;
 use bytes::Bytes;
-use tarn_protocol::message::{Body, Effort, Hearing, Letter, Message, Order, Report, Tallies};
+use tarn_protocol::message::{Body, LoadReport, Message, Order, Report, StoreReach, Tallies, TaskMessage};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Epoch, Record, Role, TaskId, Tick, Time};
 
@@ -46,9 +46,9 @@ pub struct Packet {
 pub(crate) enum Cargo {
     Message(Message),
     Report(Box<Report>),
-    Effort(Effort),
+    LoadReport(LoadReport),
     Tallies(Tallies),
-    Hearing(Hearing),
+    StoreReach(StoreReach),
     /// A question to a store, or its answer, that only shows the way to be open.
     Greeting,
     Order(Order),
@@ -188,13 +188,13 @@ impl Packet {
     }
 
     /// The letter that it holds, if it holds one.
-    pub fn letter(&self) -> Option<&Letter> {
-        if let Cargo::Message(Message::Letter(letter)) = &self.cargo { Some(letter) } else { None }
+    pub fn task_message(&self) -> Option<&TaskMessage> {
+        if let Cargo::Message(Message::Task(task_message)) = &self.cargo { Some(task_message) } else { None }
     }
 
     /// The body of that letter.
     pub fn body(&self) -> Option<&Body> {
-        self.letter().map(|letter| &letter.body)
+        self.task_message().map(|task_message| &task_message.body)
     }
 
     /// Whether it asks the output store to fence a sink's earlier writers, on behalf of that sink.

@@ -190,7 +190,7 @@ impl World {
 fn describe(Record { assignment, progress, .. }: &Record, with_assignment: bool) -> String {
     let target = progress.target.map_or("none".to_owned(), |target| target.to_string());
     let mut line = format!("cut {}, checkpoint {}, target {target}", progress.cut, progress.checkpoint);
-    _ = write!(line, ", {:?}{}", progress.course, if progress.cancelled { ", cancelled" } else { "" });
+    _ = write!(line, ", {:?}{}", progress.phase, if progress.cancelled { ", cancelled" } else { "" });
     if with_assignment {
         let members: Vec<u32> = assignment.members.iter().map(|member| member.id.0 as u32).collect();
         let (epoch, rollback, leader) = (assignment.epoch, assignment.rollback, assignment.leader.0);

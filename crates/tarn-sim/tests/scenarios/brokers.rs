@@ -1,7 +1,7 @@
 //! Workers that lose a broker, for which the output store stands.
 
 use super::*;
-use tarn_protocol::Mark;
+use tarn_protocol::TraceEvent;
 use tarn_sim::Moment;
 
 fn cut_from_broker(sim: &mut Sim, is_victim: impl Fn(Node) -> bool + 'static) -> BarrierId {
@@ -34,7 +34,7 @@ fn with_no_standby_the_job_rolls_back_to_get_round_a_worker_that_has_lost_a_brok
     let victim = sim.primary(SINK);
     cut_from_broker(&mut sim, move |node| node == victim);
     sim.run_until_next(Moment::Rollback);
-    sim.run_until_task(SINK, Mark::FirstCommit);
+    sim.run_until_task(SINK, TraceEvent::FirstCommit);
     assert_commits(&mut sim);
     sim.finish();
     assert_eq!(sim.count(Moment::Rollback), 1);

@@ -1,7 +1,7 @@
 //! Rule 6: a checkpoint outlives takeovers and leaders.
 
 use super::*;
-use tarn_protocol::{Mark, Tick};
+use tarn_protocol::{Tick, TraceEvent};
 use tarn_sim::Moment;
 
 /// Runs until a checkpoint waits for nothing but the middle task's part.
@@ -28,7 +28,7 @@ fn a_primary_that_was_paused_and_replaced_finishes_its_part_under_another_leader
     sim.resume(sleeper);
     sim.lift(upload);
     sim.run_until_next(Moment::Checkpoint);
-    assert_eq!((sim.record().progress.checkpoint, sim.count(Mark::UploadedByFormer)), (checkpoint, 1));
+    assert_eq!((sim.record().progress.checkpoint, sim.count(TraceEvent::UploadedByFormer)), (checkpoint, 1));
     sim.run_until_protected();
     sim.crash_every_copy(MIDDLE);
     sim.finish();

@@ -4,7 +4,7 @@
 use super::*;
 use std::time::Duration;
 use tarn_protocol::message::FromStandby;
-use tarn_protocol::{Carry, Mark};
+use tarn_protocol::{Carry, TraceEvent};
 use tarn_sim::Moment;
 
 #[test]
@@ -20,7 +20,7 @@ fn a_recovering_consumer_answers_only_once_it_knows_its_own_log() {
     sim.run_for_millis(100);
     sim.lift(slow_sink);
     sim.finish();
-    assert_eq!(sim.count(Mark::CheckFailed), 1);
+    assert_eq!(sim.count(TraceEvent::CheckFailed), 1);
 }
 
 #[test]
@@ -31,10 +31,10 @@ fn a_consumer_that_is_replaced_before_it_answers_is_asked_again() {
     let middle = sim.primary(MIDDLE);
     sim.lose(move |packet| packet.from == middle && is_answer(packet));
     sim.crash(sim.primary(SOURCE));
-    sim.run_until_task(SOURCE, Mark::Promoted);
+    sim.run_until_task(SOURCE, TraceEvent::Promoted);
     sim.crash(middle);
     sim.finish();
-    assert_eq!((sim.count(Mark::AskedAgain), sim.count(Mark::CheckFailed)), (1, 1));
+    assert_eq!((sim.count(TraceEvent::AskedAgain), sim.count(TraceEvent::CheckFailed)), (1, 1));
 }
 
 #[test]
@@ -67,12 +67,12 @@ fn a_rollback_forgets_a_frontier_that_no_reader_saw() {
     // Only the source's seal reaches the ledger, so no task reports a tick, and the replay is not yet to be trusted.
     let sinks = [sim.primary(ahead), sim.primary(behind)];
     sim.lift(behind_is_stuck);
-    sim.run_until_task(behind, Mark::Settled);
+    sim.run_until_task(behind, TraceEvent::Settled);
     sim.hold(move |packet| sinks.contains(&packet.from) && packet.appends_to_ledger());
-    let commits = sim.count(Mark::FirstCommit);
-    sim.run_until_task(behind, Mark::WentLive);
+    let commits = sim.count(TraceEvent::FirstCommit);
+    sim.run_until_task(behind, TraceEvent::WentLive);
     sim.run_for_millis(50);
-    assert_eq!(sim.count(Mark::FirstCommit), commits);
+    assert_eq!(sim.count(TraceEvent::FirstCommit), commits);
     let target = sim.record().progress.target;
     // With no commit, a frontier that was kept could not move the next target, so look at the frontier itself.
     assert!(target < Some(unseen));
@@ -100,7 +100,7 @@ fn a_checkpoint_hides_a_zombies_steps_once_the_seal_is_trimmed() {
     sim.run_until_next(Moment::TargetStored);
     sim.run_for_millis(50);
     sim.finish();
-    assert_eq!(sim.count(Mark::StoppedAtZombieStep), 1);
+    assert_eq!(sim.count(TraceEvent::StoppedAtZombieStep), 1);
 }
 
 #[test]
@@ -175,7 +175,7 @@ fn a_worker_that_missed_a_rollback_takes_no_tick_from_its_frames() {
     sim.crash_every_copy(SINK);
     sim.run_until_next(Moment::TargetStored);
     let (cut, committed) = (sim.record().progress.cut, sim.committed());
-    sim.run_until_task(MIDDLE, Mark::HeldForEpoch);
+    sim.run_until_task(MIDDLE, TraceEvent::HeldForEpoch);
     sim.run_for_millis(300);
     assert_eq!((sim.record().progress.cut, sim.committed()), (cut, committed));
     sim.lift(slow_news);

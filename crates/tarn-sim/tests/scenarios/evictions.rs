@@ -2,7 +2,7 @@
 
 use super::*;
 use std::time::Duration;
-use tarn_protocol::{Carry, Mark};
+use tarn_protocol::{Carry, TraceEvent};
 use tarn_sim::Moment;
 
 #[test]
@@ -60,7 +60,7 @@ fn a_worker_that_alone_cannot_reach_the_ledger_is_replaced() {
     let mut sim = Sim::protected(Setup { roles_apart: false, hosts: vec![0, 1, 2, 3], ..Setup::chain(&[2, 2], 1) });
     let worker = sim.primary(SOURCE);
     sim.lose(move |packet| packet.from == worker && is_for(packet, Store::Ledger));
-    sim.run_until_task(SOURCE, Mark::WentLive);
+    sim.run_until_task(SOURCE, TraceEvent::WentLive);
     sim.finish();
     assert_eq!(sim.count(Moment::Rollback), 0);
 }
@@ -183,7 +183,7 @@ fn a_standby_that_talks_but_does_not_hear_its_primary_is_noticed() {
     let mut sim = Sim::protected(setup);
     let link = (sim.primary(SOURCE), sim.standbys(SOURCE)[0]);
     sim.lose(move |packet| {
-        (packet.from, packet.to) == link && packet.letter().is_none_or(|letter| letter.to == SOURCE)
+        (packet.from, packet.to) == link && packet.task_message().is_none_or(|task_message| task_message.to == SOURCE)
     });
     sim.run_until_next(Moment::Eviction);
     sim.finish();

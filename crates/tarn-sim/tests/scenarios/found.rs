@@ -1,7 +1,7 @@
 //! The bugs that seeds have found, other than those in [`evictions`].
 
 use super::*;
-use tarn_protocol::Mark;
+use tarn_protocol::TraceEvent;
 use tarn_protocol::message::FromStandby;
 use tarn_sim::Moment;
 
@@ -48,7 +48,7 @@ fn a_ledger_that_lost_a_seal_does_not_bring_back_a_zombies_history() {
     sim.run_for_millis(20);
     let first_lost = sim.ledger_entries().end;
     sim.crash(sim.primary(SOURCE));
-    sim.run_until_task(SOURCE, Mark::FirstCommit);
+    sim.run_until_task(SOURCE, TraceEvent::FirstCommit);
     sim.crash_every_copy(SOURCE);
     sim.run_until_next(Moment::Rollback);
     sim.lose_ledger_from(SOURCE, first_lost);
@@ -76,7 +76,7 @@ fn a_leader_that_ticks_but_cannot_reach_the_control_store_is_deposed() {
     let leader = sim.leader();
     sim.lose(move |packet| packet.from == leader && is_for(packet, Store::Control));
     sim.crash(sim.primary(MIDDLE));
-    sim.run_until_task(MIDDLE, Mark::WentLive);
+    sim.run_until_task(MIDDLE, TraceEvent::WentLive);
     sim.finish();
 }
 
@@ -99,7 +99,7 @@ fn a_leader_that_cannot_reach_the_output_store_lets_a_spare_finish_its_rollback(
     sim.lose(move |packet| packet.from == leader && is_for(packet, Store::Output));
     sim.crash_every_copy(MIDDLE);
     sim.run_until_next(Moment::Rollback);
-    sim.run_until_task(SINK, Mark::FirstCommit);
+    sim.run_until_task(SINK, TraceEvent::FirstCommit);
     assert_ne!(sim.leader(), leader);
     sim.finish();
 }

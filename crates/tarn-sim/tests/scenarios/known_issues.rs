@@ -28,7 +28,7 @@ fn a_paused_worker_whose_task_has_moved_again_is_sent_no_snapshot_of_it() {
     sim.run_for_millis(5000);
     sim.resume(sleeper);
     sim.run_for_millis(20_000);
-    let copies = sim.count(tarn_protocol::Mark::TooStale);
+    let copies = sim.count(tarn_protocol::TraceEvent::TooStale);
     assert!(copies == 0, "{copies} of its copies were too stale");
 }
 

@@ -1,7 +1,7 @@
 //! Rule 9: a rollback restores from workers' own disks what they have.
 
 use super::*;
-use tarn_protocol::Mark;
+use tarn_protocol::TraceEvent;
 use tarn_sim::Moment;
 
 const TASKS: [TaskId; 3] = [SOURCE, MIDDLE, SINK];
@@ -34,7 +34,7 @@ fn after_every_worker_has_restarted_each_copy_is_where_it_was_and_needs_no_snaps
     sim.run_until(|sim| sim.count(Moment::Rollback) > 0);
     sim.run_until_protected();
     assert_eq!(TASKS.map(|task| names_of_copies(&sim, task)), before);
-    assert_eq!((sim.count(Moment::RestoredLocally), sim.count(Mark::BeganAtCheckpoint)), (3, 3));
+    assert_eq!((sim.count(Moment::RestoredLocally), sim.count(TraceEvent::BeganAtCheckpoint)), (3, 3));
     sim.lift(copies);
     sim.crash(sim.primary(MIDDLE));
     sim.finish();
@@ -48,7 +48,7 @@ fn only_a_task_that_has_lost_every_disk_is_downloaded() {
     sim.crash_every_copy(MIDDLE);
     sim.run_until_next(Moment::Rollback);
     assert_eq!(sim.primary(SINK), heir);
-    sim.run_until_task(MIDDLE, Mark::WentLive);
+    sim.run_until_task(MIDDLE, TraceEvent::WentLive);
     assert_eq!(sim.count(Moment::RestoredLocally), 2);
     sim.finish();
 }
@@ -78,7 +78,7 @@ fn a_standby_that_has_restarted_returns_from_its_checkpoint() {
     let copies = sim.hold(Packet::fetches_snapshot);
     sim.crash(standby);
     sim.restart(standby);
-    sim.run_until_task(MIDDLE, Mark::BeganAtCheckpoint);
+    sim.run_until_task(MIDDLE, TraceEvent::BeganAtCheckpoint);
     sim.run_until_protected();
     sim.lift(copies);
     sim.crash(sim.primary(MIDDLE));

@@ -3,7 +3,7 @@
 use super::*;
 use std::time::Duration;
 use tarn_protocol::message::FromStandby;
-use tarn_protocol::{Mark, wire};
+use tarn_protocol::{TraceEvent, wire};
 
 /// Between cuts and between checkpoints. None comes before a scenario has its failure.
 const LONG: Duration = Duration::from_secs(60);
@@ -15,13 +15,13 @@ fn a_rollback_holds_little_of_a_long_ledger_at_a_time() {
     let mut sim = Sim::protected(setup);
     sim.run_for_millis(20_000);
     go_idle(&mut sim);
-    let (whole_bytes, lives) = (sim.log_bytes_at(MIDDLE), sim.count(Mark::WentLive));
+    let (whole_bytes, lives) = (sim.log_bytes_at(MIDDLE), sim.count(TraceEvent::WentLive));
     sim.crash_every_copy(SOURCE);
-    sim.run_until_task(MIDDLE, Mark::ReplaysLedger);
+    sim.run_until_task(MIDDLE, TraceEvent::ReplaysLedger);
     let mut most_bytes = 0;
     sim.run_until(|sim| {
         most_bytes = most_bytes.max(sim.log_bytes_at(MIDDLE));
-        sim.count(Mark::WentLive) == lives + 3
+        sim.count(TraceEvent::WentLive) == lives + 3
     });
     assert!(most_bytes < whole_bytes / 10, "the replay held {most_bytes} bytes of a log of {whole_bytes}");
     sim.finish();
@@ -43,10 +43,10 @@ fn with_long_logs(tolerate: usize) -> Sim {
 /// Checks that a takeover of the sink lets the job catch up, with no other change of primary.
 fn assert_takes_over(mut sim: Sim) {
     sim.crash(sim.primary(SINK));
-    sim.run_until_task(SINK, Mark::WentLive);
+    sim.run_until_task(SINK, TraceEvent::WentLive);
     go_idle(&mut sim);
     sim.run_until(Sim::has_committed_all_input);
-    assert_eq!((sim.count(Mark::Promoted), sim.count(Mark::ReplaysLedger)), (1, 0));
+    assert_eq!((sim.count(TraceEvent::Promoted), sim.count(TraceEvent::ReplaysLedger)), (1, 0));
     sim.finish();
 }
 
@@ -69,7 +69,7 @@ fn a_fellow_standby_hands_over_a_long_log_in_pieces() {
     sim.run_for_millis(200);
     sim.crash(sim.primary(SINK));
     sim.lift(starvation);
-    sim.run_until_task(SINK, Mark::Settled);
-    assert!(sim.count(Mark::ExtendedByFellow) > 1);
+    sim.run_until_task(SINK, TraceEvent::Settled);
+    assert!(sim.count(TraceEvent::ExtendedByFellow) > 1);
     sim.finish();
 }

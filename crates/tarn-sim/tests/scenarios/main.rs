@@ -141,7 +141,9 @@ fn has_pieces(packet: &Packet) -> bool {
 }
 
 fn has_frames_for(packet: &Packet, consumer: TaskId) -> bool {
-    packet.letter().is_some_and(|letter| letter.to == consumer && matches!(letter.body, Body::Frames(_)))
+    packet
+        .task_message()
+        .is_some_and(|task_message| task_message.to == consumer && matches!(task_message.body, Body::Frames(_)))
 }
 
 fn is_answer(packet: &Packet) -> bool {

@@ -2,7 +2,7 @@
 
 use super::*;
 use std::time::Duration;
-use tarn_protocol::Mark;
+use tarn_protocol::TraceEvent;
 
 const UNCONSUMED_BYTES: usize = 3000;
 
@@ -17,7 +17,7 @@ fn far_from_checkpoint(mut setup: Setup) -> Sim {
 
 /// Lets a replay go as far as it will, and checks that it has filled its queue and no more.
 fn assert_replay_waits(sim: &mut Sim, task: TaskId) {
-    sim.run_until_task(task, Mark::ReplaysLedger);
+    sim.run_until_task(task, TraceEvent::ReplaysLedger);
     sim.run_for_millis(200);
     let output_bytes: usize = sim.backlogs(sim.primary(task)).map(|backlog| backlog.output_bytes).sum();
     assert!((UNCONSUMED_BYTES..2 * UNCONSUMED_BYTES).contains(&output_bytes), "it holds {output_bytes} bytes");
@@ -101,11 +101,11 @@ fn a_replay_that_waits_between_two_pages_of_its_ledger_may_be_replaced() {
             sim.crash_every_copy(SOURCE);
             let barrier = sim.hold(|packet| has_frames_for(packet, MIDDLE));
             assert_replay_waits(&mut sim, SOURCE);
-            let replays = sim.count(Mark::ReplaysLedger);
+            let replays = sim.count(TraceEvent::ReplaysLedger);
             let worker = sim.primary(victim);
             strike(&mut sim, worker);
             sim.lift(barrier);
-            sim.run_until(|sim| sim.count(Mark::ReplaysLedger) > replays);
+            sim.run_until(|sim| sim.count(TraceEvent::ReplaysLedger) > replays);
             sim.finish();
         }
     }

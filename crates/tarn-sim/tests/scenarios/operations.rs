@@ -1,7 +1,7 @@
 //! Stopping a job, and going on with other code.
 
 use crate::*;
-use tarn_protocol::Course;
+use tarn_protocol::JobPhase;
 use tarn_protocol::coordinator::Ending;
 use tarn_sim::{Moment, Operation};
 
@@ -17,7 +17,7 @@ fn a_job_does_not_stop_while_any_output_is_uncommitted() {
     sim.run_for_millis(50);
     sim.end(Ending::Stop);
     sim.run_for_millis(3000);
-    assert_eq!(sim.record().progress.course, Course::Stopping);
+    assert_eq!(sim.record().progress.phase, JobPhase::Stopping);
     sim.lift(outage);
     sim.run_until_next(Moment::Operator(Operation::Stopped));
     sim.deploy(1);
@@ -88,7 +88,7 @@ fn a_new_version_restores_from_workers_own_disks_and_its_standbys_begin_there_to
     sim.run_until_next(Moment::Operator(Operation::Reshaping));
     sim.run_until_protected();
     assert_eq!(sim.count(Moment::RestoredLocally), 3);
-    assert!(sim.count(tarn_protocol::Mark::BeganAtCheckpoint) > 0);
+    assert!(sim.count(tarn_protocol::TraceEvent::BeganAtCheckpoint) > 0);
     sim.crash(sim.primary(MIDDLE));
     sim.finish();
 }

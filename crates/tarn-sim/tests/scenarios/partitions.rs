@@ -2,7 +2,7 @@
 
 use super::*;
 use tarn_protocol::coordinator::Ending;
-use tarn_protocol::{Course, Mark};
+use tarn_protocol::{JobPhase, TraceEvent};
 use tarn_sim::{Fencing, Moment};
 
 /// The sink has two keys, and so writes two partitions.
@@ -50,7 +50,7 @@ fn a_rollback_replays_through_a_commit_that_only_one_partition_has() {
     leave_a_partition_behind(&mut sim);
     sim.crash_every_copy(SINK);
     sim.run_until_next(Moment::Rollback);
-    sim.run_until_task(SINK, Mark::FirstCommit);
+    sim.run_until_task(SINK, TraceEvent::FirstCommit);
     sim.finish();
 }
 
@@ -60,9 +60,9 @@ fn a_job_does_not_stop_while_a_partition_lacks_its_messages() {
     let stall = leave_a_partition_behind(&mut sim);
     sim.end(Ending::Stop);
     sim.run_for_millis(400);
-    assert_eq!(sim.record().progress.course, Course::Stopping);
+    assert_eq!(sim.record().progress.phase, JobPhase::Stopping);
     sim.lift(stall);
-    sim.run_until(|sim| sim.record().progress.course == Course::Stopped);
+    sim.run_until(|sim| sim.record().progress.phase == JobPhase::Stopped);
     sim.deploy(1);
     sim.finish();
 }

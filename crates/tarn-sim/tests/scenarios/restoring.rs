@@ -2,7 +2,7 @@
 
 use super::*;
 use std::time::Duration;
-use tarn_protocol::Mark;
+use tarn_protocol::TraceEvent;
 
 /// The lost history has committed in later epochs. In one of those the restored one has appointed a primary, which never ran.
 fn restored_and_taken_over() -> Sim {
@@ -11,7 +11,7 @@ fn restored_and_taken_over() -> Sim {
     let mut sim = Sim::protected(setup);
     let (backup, victim, leader) = (sim.record().clone(), sim.primary(MIDDLE), sim.leader());
     sim.crash(victim);
-    sim.run_until_task(MIDDLE, Mark::WentLive);
+    sim.run_until_task(MIDDLE, TraceEvent::WentLive);
     sim.restart(victim);
     sim.run_until_protected();
     sim.run_for_millis(100);

@@ -3,7 +3,7 @@
 use crate::*;
 use std::time::Duration;
 use tarn_protocol::coordinator::Ending;
-use tarn_protocol::{Course, Mark};
+use tarn_protocol::{JobPhase, TraceEvent};
 
 fn run_until_checkpoint(sim: &mut Sim) {
     let after = sim.want_checkpoint();
@@ -16,7 +16,7 @@ fn run_until_failed(sim: &mut Sim) {
 }
 
 fn run_until_resumed(sim: &mut Sim) {
-    sim.run_until(|sim| sim.record().progress.course == Course::Running && !sim.record().progress.has_ended());
+    sim.run_until(|sim| sim.record().progress.phase == JobPhase::Running && !sim.record().progress.has_ended());
     sim.run_until_protected();
 }
 
@@ -74,8 +74,8 @@ fn a_waiver_outlasts_a_takeover_or_a_rollback_before_its_first_checkpoint() {
     for loses_every_copy in [false, true] {
         let mut sim = failed_by_a_replay_that_differs();
         recover(&mut sim);
-        let restored = sim.count(Mark::Settled) + 3;
-        sim.run_until(|sim| sim.count(Mark::Settled) == restored);
+        let restored = sim.count(TraceEvent::Settled) + 3;
+        sim.run_until(|sim| sim.count(TraceEvent::Settled) == restored);
         sim.lose(|packet| is_for(packet, Store::Checkpoints));
         sim.run_until_protected();
         assert!(sim.record().pending_waiver().is_some());

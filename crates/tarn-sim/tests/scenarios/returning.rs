@@ -3,7 +3,7 @@
 use super::*;
 use std::cell::Cell;
 use std::rc::Rc;
-use tarn_protocol::{Mark, Member};
+use tarn_protocol::{Member, TraceEvent};
 use tarn_sim::Moment;
 
 /// Pauses a worker until it has been replaced. No snapshot gets through from then on.
@@ -23,7 +23,7 @@ fn a_former_primary_or_standby_returns_with_no_snapshot_and_can_take_over() {
         evict_by_pause(&mut sim, sleeper);
         sim.resume(sleeper);
         sim.run_until_protected();
-        assert_eq!((sim.standbys(MIDDLE), sim.count(Mark::Returned)), (vec![sleeper], 1));
+        assert_eq!((sim.standbys(MIDDLE), sim.count(TraceEvent::Returned)), (vec![sleeper], 1));
         sim.crash(sim.primary(MIDDLE));
         sim.finish();
         assert_eq!(sim.count(Moment::Rollback), 0);
@@ -49,10 +49,10 @@ fn a_copy_that_was_away_for_longer_than_its_primary_remembers_gets_a_snapshot() 
     let sleeper = sim.primary(MIDDLE);
     let copies = evict_by_pause(&mut sim, sleeper);
     sim.resume(sleeper);
-    sim.run_until_task(MIDDLE, Mark::TooStale);
+    sim.run_until_task(MIDDLE, TraceEvent::TooStale);
     sim.lift(copies);
     sim.finish();
-    assert_eq!(sim.count(Mark::Returned), 0);
+    assert_eq!(sim.count(TraceEvent::Returned), 0);
 }
 
 #[test]
@@ -67,7 +67,7 @@ fn a_ledger_write_that_was_stuck_when_a_worker_was_evicted_holds_up_none_of_its_
     sim.resume(sleeper);
     sim.run_until_protected();
     sim.crash(sim.primary(MIDDLE));
-    sim.run_until_task(MIDDLE, Mark::WentLive);
+    sim.run_until_task(MIDDLE, TraceEvent::WentLive);
     sim.run_until_cut();
     sim.finish();
 }
@@ -106,7 +106,7 @@ fn rows_that_are_sent_again_get_cuts_for_as_long_as_they_wait_on_a_standby_that_
     assert_eq!(sim.record().progress.cut, cut);
     (0..3).for_each(|worker| sim.set_disk(Node::Worker(worker), 100 << 30, false));
     sim.finish();
-    assert_eq!(sim.count(Mark::Returned), 1);
+    assert_eq!(sim.count(TraceEvent::Returned), 1);
 }
 
 #[test]
@@ -120,7 +120,7 @@ fn no_more_of_them_are_sent_while_no_cut_can_complete() {
     sim.lift(outage);
     (0..3).for_each(|worker| sim.set_disk(Node::Worker(worker), 100 << 30, false));
     sim.finish();
-    assert_eq!(sim.count(Mark::Returned), 1);
+    assert_eq!(sim.count(TraceEvent::Returned), 1);
 }
 
 /// It needs one cut to start from, and another once it has been sent its rows.
@@ -153,7 +153,7 @@ fn a_copy_that_returns_or_is_new_does_not_wait_out_the_cut_interval() {
         sim.run_for_millis(5000);
         assert_eq!(sim.record().progress.cut, cut, "cuts go on, though nobody needs them");
         sim.finish();
-        assert_eq!(sim.count(Mark::Returned), usize::from(returns));
+        assert_eq!(sim.count(TraceEvent::Returned), usize::from(returns));
     }
     assert!(waits.iter().all(|wait| *wait <= 3000), "protection returned after {waits:?} ms");
 }
@@ -234,7 +234,7 @@ fn restart_after(millis: u64) -> (Sim, Vec<TaskId>, usize) {
 fn a_restarted_worker_begins_its_former_standbys_from_its_disk_though_they_were_rebuilt_elsewhere() {
     let (mut sim, covered, _) = restart_after(5000);
     assert!(!covered.is_empty());
-    assert_eq!(sim.count(Mark::BeganAtCheckpoint), covered.len() + 3, "it had three primaries too");
+    assert_eq!(sim.count(TraceEvent::BeganAtCheckpoint), covered.len() + 3, "it had three primaries too");
     sim.finish();
 }
 
@@ -251,7 +251,7 @@ fn a_worker_that_restarts_within_a_minute_is_sent_no_snapshot() {
 #[test]
 fn a_worker_that_restarts_much_later_is_sent_snapshots_and_not_seated_for_its_old_copies() {
     let (mut sim, _, fetches) = restart_after(200_000);
-    assert!(fetches > 0 && sim.count(Mark::BeganAtCheckpoint) == 0);
+    assert!(fetches > 0 && sim.count(TraceEvent::BeganAtCheckpoint) == 0);
     sim.finish();
 }
 

@@ -2,7 +2,7 @@
 
 use super::*;
 use std::time::Duration;
-use tarn_protocol::{Carry, Mark};
+use tarn_protocol::{Carry, TraceEvent};
 use tarn_sim::{Fencing, Moment};
 
 #[test]
@@ -10,13 +10,13 @@ fn rule_1_a_letter_waits_until_its_epoch_has_been_read() {
     let mut sim = Sim::protected(chain(1));
     let sink = sim.primary(SINK);
     let slow_news = sim.hold(move |packet| packet.to == sink && is_assignment(packet));
-    let settled = sim.count(Mark::Settled);
+    let settled = sim.count(TraceEvent::Settled);
     sim.crash(sim.primary(MIDDLE));
-    sim.run_until_task(SINK, Mark::HeldForEpoch);
+    sim.run_until_task(SINK, TraceEvent::HeldForEpoch);
     sim.run_for_millis(100);
-    assert_eq!(sim.count(Mark::Settled), settled, "the sink answered without having fenced");
+    assert_eq!(sim.count(TraceEvent::Settled), settled, "the sink answered without having fenced");
     sim.lift(slow_news);
-    sim.run_until_task(MIDDLE, Mark::WentLive);
+    sim.run_until_task(MIDDLE, TraceEvent::WentLive);
     sim.finish();
 }
 
@@ -26,9 +26,9 @@ fn rule_1_a_primary_that_wakes_after_a_takeover_is_fenced() {
     let zombie = sim.primary(SOURCE);
     sim.pause(zombie);
     sim.lose(move |packet| packet.to == zombie && packet.from.is_coordinator());
-    sim.run_until_task(SOURCE, Mark::WentLive);
+    sim.run_until_task(SOURCE, TraceEvent::WentLive);
     sim.resume(zombie);
-    sim.run_until_task(MIDDLE, Mark::Fenced);
+    sim.run_until_task(MIDDLE, TraceEvent::Fenced);
     sim.run_for_millis(200);
     sim.finish();
     assert_eq!(sim.count(Moment::Rollback), 0);
@@ -40,7 +40,7 @@ fn rule_2_a_consumer_hands_back_the_decisions_that_it_was_carried() {
     starve_standby(&mut sim, MIDDLE);
     sim.run_for_millis(100);
     sim.crash(sim.primary(MIDDLE));
-    sim.run_until_task(MIDDLE, Mark::ExtendedByCarried);
+    sim.run_until_task(MIDDLE, TraceEvent::ExtendedByCarried);
     sim.finish();
     assert_eq!(sim.count(Moment::Rollback), 0);
 }
@@ -55,7 +55,7 @@ fn rule_2_with_no_budget_frames_wait_for_the_standby() {
     sim.crash(sim.primary(MIDDLE));
     sim.crash(sim.primary(SINK));
     sim.finish();
-    assert_eq!((sim.count(Mark::Carried), sim.count(Moment::Rollback)), (0, 0));
+    assert_eq!((sim.count(TraceEvent::Carried), sim.count(Moment::Rollback)), (0, 0));
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn rule_4_a_transaction_whose_answer_was_lost_is_not_repeated() {
         sim.hold(move |packet| (packet.from, packet.to) == (Node::Store(Store::Output), sink));
         sim.run_for_millis(50);
         sim.crash(sink);
-        sim.run_until_task(SINK, Mark::FirstCommit);
+        sim.run_until_task(SINK, TraceEvent::FirstCommit);
         sim.finish();
     }
 }
@@ -114,10 +114,10 @@ fn rule_4_a_zombie_sink_that_fences_last_writes_nothing() {
     sim.lose(move |packet| [packet.from, packet.to].contains(&zombie) && packet.to.is_coordinator());
     sim.lose(move |packet| packet.to == zombie && !packet.from.is_store());
     sim.crash(sim.standbys(SINK)[0]);
-    sim.run_until_task(SINK, Mark::FirstCommit);
+    sim.run_until_task(SINK, TraceEvent::FirstCommit);
     sim.lift(late_fence);
     sim.run_until_next(Moment::ZombieFenced);
-    sim.run_until_task(SINK, Mark::SinkReopened);
+    sim.run_until_task(SINK, TraceEvent::SinkReopened);
     sim.finish();
 }
 
@@ -153,7 +153,7 @@ fn rule_6_a_cut_waits_for_every_standby_and_if_abandoned_goes_into_the_next() {
     go_idle(&mut sim);
     assert_eq!(sim.record().progress.cut, cut);
     sim.crash(sim.standbys(SOURCE)[0]);
-    sim.run_until_task(MIDDLE, Mark::CutAbandoned);
+    sim.run_until_task(MIDDLE, TraceEvent::CutAbandoned);
     sim.lift(slow_standby);
     sim.run_until_protected();
     sim.crash(sim.primary(MIDDLE));
@@ -178,10 +178,10 @@ fn rule_6_the_ledger_is_trimmed_only_once_every_part_is_uploaded() {
 fn rule_7_a_takeover_disturbs_no_other_task() {
     for task in [SOURCE, MIDDLE, SINK] {
         let mut sim = Sim::protected(chain(1));
-        let (standby, started) = (sim.standbys(task)[0], sim.count(Mark::WentLive));
+        let (standby, started) = (sim.standbys(task)[0], sim.count(TraceEvent::WentLive));
         sim.crash(sim.primary(task));
         sim.finish();
-        assert_eq!((sim.primary(task), sim.count(Mark::WentLive)), (standby, started + 1));
+        assert_eq!((sim.primary(task), sim.count(TraceEvent::WentLive)), (standby, started + 1));
     }
 }
 
@@ -191,7 +191,7 @@ fn rule_7_a_new_primary_takes_the_longer_log_of_a_fellow() {
     starve_standby(&mut sim, SINK);
     sim.run_for_millis(100);
     sim.crash(sim.primary(SINK));
-    sim.run_until_task(SINK, Mark::ExtendedByFellow);
+    sim.run_until_task(SINK, TraceEvent::ExtendedByFellow);
     sim.finish();
 }
 
@@ -203,7 +203,7 @@ fn rule_7_with_the_classic_settings_a_replay_reads_the_archive() {
     let mut sim = Sim::protected(setup);
     sim.run_for_millis(1000);
     sim.crash(sim.primary(MIDDLE));
-    sim.run_until_task(SOURCE, Mark::ReadArchive);
+    sim.run_until_task(SOURCE, TraceEvent::ReadArchive);
     sim.finish();
     assert_eq!(sim.count(Moment::Rollback), 0);
 }
@@ -224,7 +224,7 @@ fn rule_8_a_takeover_that_would_orphan_a_consumer_becomes_a_rollback() {
     sim.run_for_millis(100);
     sim.crash(sim.primary(SOURCE));
     sim.crash(sim.primary(MIDDLE));
-    sim.run_until_task(SOURCE, Mark::CheckFailed);
+    sim.run_until_task(SOURCE, TraceEvent::CheckFailed);
     sim.run_until_next(Moment::Rollback);
     sim.finish();
 }
@@ -236,7 +236,7 @@ fn rule_9_output_that_readers_saw_stands_when_every_process_dies() {
     sim.run_for_millis(500);
     sim.living().into_iter().for_each(|process| sim.vanish(process));
     sim.finish();
-    assert_eq!((sim.count(Moment::Rollback), sim.count(Mark::ReplaysLedger)), (1, 3));
+    assert_eq!((sim.count(Moment::Rollback), sim.count(TraceEvent::ReplaysLedger)), (1, 3));
 }
 
 #[test]
@@ -261,7 +261,7 @@ fn rule_9_a_spare_finishes_the_rollback_that_its_leader_began() {
     sim.run_until_next(Moment::Rollback);
     sim.crash(sim.leader());
     sim.run_until_next(Moment::NewLeaderMidRollback);
-    sim.run_until_task(SINK, Mark::FirstCommit);
+    sim.run_until_task(SINK, TraceEvent::FirstCommit);
     sim.finish();
     assert_eq!(sim.count(Moment::Rollback), 1);
 }
@@ -273,10 +273,10 @@ fn rule_10_a_rollback_stops_where_a_zombie_wrote_beyond_its_successor() {
     mute(&mut sim, SOURCE);
     feed_one_by_one(&mut sim, 20);
     sim.crash(sim.primary(SOURCE));
-    sim.run_until_task(SOURCE, Mark::WentLive);
+    sim.run_until_task(SOURCE, TraceEvent::WentLive);
     sim.run_for_millis(200);
     sim.crash_every_copy(SINK);
-    sim.run_until_task(SOURCE, Mark::StoppedAtZombieStep);
+    sim.run_until_task(SOURCE, TraceEvent::StoppedAtZombieStep);
     sim.finish();
 }
 

@@ -5,7 +5,7 @@ use crate::fault::blame;
 use crate::operators::broadcast::AnyReplica;
 use std::any::Any;
 use std::collections::BTreeMap;
-use tarn_runtime::program::{Failure, Mirror};
+use tarn_runtime::program::{BroadcastCache, Failure};
 use tarn_state::{State, changed_keys};
 
 /// The most entries that a standby reads ahead, or takes out between two looks at the clock.
@@ -16,17 +16,17 @@ pub(crate) struct Replicas(BTreeMap<String, Box<dyn AnyReplica>>);
 
 impl Replicas {
     /// `None` if there are none.
-    pub fn mirror_of(replicas: impl Iterator<Item = (String, Box<dyn AnyReplica>)>) -> Option<Box<dyn Mirror>> {
+    pub fn mirror_of(replicas: impl Iterator<Item = (String, Box<dyn AnyReplica>)>) -> Option<Box<dyn BroadcastCache>> {
         let replicas = BTreeMap::from_iter(replicas);
         if replicas.is_empty() { None } else { Some(Box::new(Replicas(replicas))) }
     }
 
-    pub fn of(mirror: Box<dyn Mirror>) -> BTreeMap<String, Box<dyn AnyReplica>> {
+    pub fn of(mirror: Box<dyn BroadcastCache>) -> BTreeMap<String, Box<dyn AnyReplica>> {
         (mirror as Box<dyn Any>).downcast::<Replicas>().expect("a job is given back only its own mirrors").0
     }
 }
 
-impl Mirror for Replicas {
+impl BroadcastCache for Replicas {
     fn note_changes(&mut self, chunk: &[u8]) {
         for replica in self.0.values_mut().filter(|replica| replica.rows() > 0) {
             changed_keys(chunk).for_each(|key| replica.note_changed(key));

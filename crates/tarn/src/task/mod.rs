@@ -34,7 +34,8 @@ use std::sync::Arc;
 use tarn_connectors::StreamId;
 use tarn_protocol::{VertexId, Watermark, Watermarks};
 use tarn_runtime::program::{
-    EventProgress, EventTime, Failure, Legacy, Mirror, Pace, Plan, Program, StageMarker, Stages, StepInput, StepOutput,
+    BroadcastCache, EventProgress, EventTime, Failure, Legacy, Pace, Plan, Program, StageMarker, Stages, StepInput,
+    StepOutput,
 };
 use tarn_state::State;
 
@@ -242,14 +243,14 @@ impl Stages for Task {
         Ok(true)
     }
 
-    fn use_mirror(&mut self, mirror: Box<dyn Mirror>) {
+    fn use_mirror(&mut self, mirror: Box<dyn BroadcastCache>) {
         let mut replicas = Replicas::of(mirror);
         for (stage, operator) in Member::stages(&mut self.members) {
             replicas.remove(stage).into_iter().for_each(|replica| operator.use_replica(replica));
         }
     }
 
-    fn take_mirror(&mut self) -> Option<Box<dyn Mirror>> {
+    fn take_mirror(&mut self) -> Option<Box<dyn BroadcastCache>> {
         let stages = Member::stages(&mut self.members);
         Replicas::mirror_of(stages.filter_map(|(stage, operator)| Some((stage.to_owned(), operator.take_replica()?))))
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 use tarn_protocol::{VertexId, Watermark};
-use tarn_runtime::program::{Fetched, Legacy, Mirror, Stages, StepInput, StepOutput};
+use tarn_runtime::program::{BroadcastCache, Fetched, Legacy, Stages, StepInput, StepOutput};
 use tarn_state::State;
 
 const SPAN: Duration = Duration::from_micros(100);
@@ -233,7 +233,7 @@ impl<'de> Deserialize<'de> for Counted {
 struct Pair {
     bench: Bench,
     primary: (Box<dyn Stages>, State),
-    standby: (Box<dyn Mirror>, State),
+    standby: (Box<dyn BroadcastCache>, State),
     memo: Vec<u8>,
 }
 

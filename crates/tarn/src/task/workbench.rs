@@ -3,7 +3,7 @@
 use crate::Job;
 use std::sync::Arc;
 use tarn_protocol::VertexId;
-use tarn_runtime::program::{Failure, Fetched, Mirror, Program, Stages, StepInput, StepOutput, TaskSetting};
+use tarn_runtime::program::{BroadcastCache, Failure, Fetched, Program, Stages, StepInput, StepOutput, TaskSetting};
 use tarn_state::{Pool, State};
 
 /// Makes the tasks of a job.
@@ -42,7 +42,7 @@ impl Bench {
         stages.restore(memo, state).map(|()| stages)
     }
 
-    pub fn mirror(&self, vertex: usize) -> Option<Box<dyn Mirror>> {
+    pub fn mirror(&self, vertex: usize) -> Option<Box<dyn BroadcastCache>> {
         self.program.mirror(VertexId(vertex))
     }
 

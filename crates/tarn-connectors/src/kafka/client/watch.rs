@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_protocol::message::{Broker, Hearing, Reach};
+use tarn_protocol::message::{Broker, Reach, StoreReach};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -84,8 +84,8 @@ impl Client {
         self: &Arc<Client>,
         silence: Duration,
         workers: u32,
-        last: Hearing,
-        mut tell: impl FnMut(Hearing),
+        last: StoreReach,
+        mut tell: impl FnMut(StoreReach),
     ) {
         let lost = last.0.into_iter().filter(|(_, reach)| *reach == Reach::Lost);
         let (mut quiets, mut questions) = (BTreeMap::from_iter(lost.map(|(it, _)| (it, Quiet::LOST))), JoinSet::new());
@@ -120,7 +120,7 @@ impl Client {
                     questions.spawn(timeout(silence * QUESTION_SILENCES, question));
                 }
             }
-            tell(Hearing(quiets.iter().filter_map(|(broker, quiet)| Some((*broker, quiet.reach()?))).collect()));
+            tell(StoreReach(quiets.iter().filter_map(|(broker, quiet)| Some((*broker, quiet.reach()?))).collect()));
         }
     }
 

@@ -11,7 +11,7 @@
 //! a [tally](crate::worker::Tally) too.
 
 use super::{Fault, Health, Policy, Suspicion};
-use crate::message::{Broker, Hearing, Reach, Store};
+use crate::message::{Broker, Reach, Store, StoreReach};
 use crate::{Assignment, Member, Safeguard, Time, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,7 +32,7 @@ struct Inquiry {
 #[derive(Default)]
 pub(super) struct Brokers {
     /// Each worker's latest hearing, and when it came.
-    hearings: BTreeMap<WorkerId, (Time, Hearing)>,
+    hearings: BTreeMap<WorkerId, (Time, StoreReach)>,
     /// The brokers that each worker has ever said that it hears.
     met: BTreeMap<WorkerId, BTreeSet<Broker>>,
     /// The brokers that have been away of late.
@@ -49,7 +49,7 @@ pub(super) struct Brokers {
 
 impl Brokers {
     /// If the worker was cut off and has found that broker again, returns since when it was.
-    pub fn on_hearing(&mut self, now: Time, worker: WorkerId, hearing: Hearing) -> Option<Time> {
+    pub fn on_hearing(&mut self, now: Time, worker: WorkerId, hearing: StoreReach) -> Option<Time> {
         let heard = || hearing.0.iter().filter(|(_, reach)| *reach == Reach::Good).map(|(broker, _)| *broker);
         self.met.entry(worker).or_default().extend(heard());
         let found = self.cut_off.get(&worker).filter(|(lost, _)| heard().any(|broker| broker == *lost)).copied();
@@ -83,7 +83,7 @@ impl Brokers {
     /// What a worker has said within a silence.
     fn said_by(&self, now: Time, policy: &Policy, worker: WorkerId) -> impl Iterator<Item = (Broker, Reach)> {
         let hearing = self.hearings.get(&worker).filter(|(at, _)| now < *at + policy.silence);
-        hearing.into_iter().flat_map(|(_, Hearing(brokers))| brokers.iter().copied())
+        hearing.into_iter().flat_map(|(_, StoreReach(brokers))| brokers.iter().copied())
     }
 
     pub fn forget_unless(&mut self, is_known: impl Fn(WorkerId) -> bool) {
@@ -142,7 +142,7 @@ impl Brokers {
     }
 
     fn with_reach(&self, reach: Reach) -> impl Iterator<Item = (WorkerId, Broker)> {
-        self.hearings.iter().flat_map(move |(worker, (_, Hearing(brokers)))| {
+        self.hearings.iter().flat_map(move |(worker, (_, StoreReach(brokers)))| {
             brokers.iter().filter(move |(_, said)| *said == reach).map(|(broker, _)| (*worker, *broker))
         })
     }

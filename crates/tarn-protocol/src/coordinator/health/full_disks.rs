@@ -1,7 +1,7 @@
 //! Which workers hold the job up with a disk that is full or stuck, while the others have room to do without them.
 
 use super::{Fault, Health, Suspicion};
-use crate::message::{Disk, Effort};
+use crate::message::{Disk, LoadReport};
 use crate::{Assignment, Time, WorkerId};
 use std::collections::BTreeMap;
 
@@ -19,7 +19,7 @@ struct Account {
 }
 
 impl Disks {
-    pub fn on_effort(&mut self, now: Time, worker: WorkerId, effort: &Effort) {
+    pub fn on_effort(&mut self, now: Time, worker: WorkerId, effort: &LoadReport) {
         let Some(disk) = effort.disk else { return };
         let last = self.0.get(&worker);
         let unusable_since = (!disk.is_usable()).then(|| last.and_then(|it| it.unusable_since).unwrap_or(now));

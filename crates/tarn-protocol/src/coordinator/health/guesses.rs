@@ -4,7 +4,7 @@
 //! late. It is rationed. And it takes no task's last copy until the job has been held up for a long time.
 
 use super::{Fault, Finding, Health, Verdict};
-use crate::coordinator::roles::survives;
+use crate::coordinator::failover::takeover::survives;
 use crate::message::Trouble;
 use crate::{Assignment, Member, Record, Safeguard, Time, WorkerId};
 use std::collections::BTreeSet;

@@ -4,7 +4,7 @@
 //! event loop stands still complains of itself, which counts as one more broken link with both ends on its host.
 
 use super::{Fault, Health, Suspicion};
-use crate::coordinator::roles;
+use crate::coordinator::failover::takeover;
 use crate::message::Trouble;
 use crate::{Assignment, Member, Record, Safeguard, Time, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -127,7 +127,7 @@ impl Health {
     /// Whether to act on a worker's word that it is stuck. One that is starting has long rounds. And one slow record is
     /// not worth a rollback: if the stage never returns, the worker's watchdog ends the process.
     fn heeds_own_word(&self, now: Time, record: &Record, worker: WorkerId) -> bool {
-        now >= self.started_by(worker) && roles::survives(record, &[worker])
+        now >= self.started_by(worker) && takeover::survives(record, &[worker])
     }
 
     /// `links` are the oldest first.
@@ -184,9 +184,9 @@ impl Health {
     /// by now the likelier. Its host's record would not show that if those that went in its place all shared a host.
     /// Several workers are only as likely as the least suspected of them.
     fn rank_eviction(&self, record: &Record, workers: &[WorkerId]) -> impl Ord + use<> {
-        let costs_nothing = !workers.iter().any(|worker| roles::relies_on(record, *worker));
+        let costs_nothing = !workers.iter().any(|worker| takeover::relies_on(record, *worker));
         let members = workers.iter().filter_map(|worker| record.assignment.member(*worker));
-        (roles::survives(record, workers), costs_nothing, members.map(|it| self.hosts.past_of_worker(it)).min())
+        (takeover::survives(record, workers), costs_nothing, members.map(|it| self.hosts.past_of_worker(it)).min())
     }
 }
 

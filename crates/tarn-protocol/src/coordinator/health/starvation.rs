@@ -1,7 +1,7 @@
 //! Which workers are not being given the time to work, and whether the job has too much of it.
 
 use super::{Fault, Health, Policy, Suspicion};
-use crate::message::Effort;
+use crate::message::LoadReport;
 use crate::{Assignment, Time, WorkerId};
 use std::collections::BTreeMap;
 
@@ -34,14 +34,14 @@ impl Account {
 }
 
 impl Accounts {
-    pub fn on_effort(&mut self, now: Time, policy: &Policy, worker: WorkerId, effort: &Effort, is_starting: bool) {
+    pub fn on_effort(&mut self, now: Time, policy: &Policy, worker: WorkerId, effort: &LoadReport, is_starting: bool) {
         let account = self.0.entry(worker).or_default();
         account.was_late = now > account.given_at + policy.silence;
         if effort.lost_percent >= policy.lost_percent.start {
             account.short_of_time_at = Some(now);
         }
         // A wait for the disk and other lost time have different witnesses, so neither counts towards the other.
-        if (account.lost_percent == Effort::HELD_BY_DISK) != (effort.lost_percent == Effort::HELD_BY_DISK) {
+        if (account.lost_percent == LoadReport::HELD_BY_DISK) != (effort.lost_percent == LoadReport::HELD_BY_DISK) {
             account.starved_since = None;
         }
         (account.given_at, account.lost_percent) = (now, effort.lost_percent);
@@ -83,7 +83,7 @@ impl Health {
         accounts.iter().filter_map(move |(worker, account)| {
             // A single pause is one account, so the time counts only as far as the last one.
             let since = account.starved_since.filter(|since| account.given_at >= *since + policy.silence)?;
-            let is_held = account.lost_percent == Effort::HELD_BY_DISK;
+            let is_held = account.lost_percent == LoadReport::HELD_BY_DISK;
             let witnesses = accounts.values().filter(|it| !is_held || it.vouches_for_disk(since, policy));
             let healthy = witnesses.filter(|it| it.lost_percent < policy.lost_percent.start).count();
             let average = accounts.values().map(|it| it.used_permille).sum::<u32>() / accounts.len() as u32;

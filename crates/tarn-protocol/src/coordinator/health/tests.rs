@@ -5,7 +5,7 @@
 
 use super::*;
 use crate::message::{Broker, Reach};
-use crate::{Epoch, Placement, Progress, Seat, TaskId, Tick};
+use crate::{Epoch, Placement, Progress, StandbySlot, TaskId, Tick};
 use Trouble::*;
 use std::ops::Range;
 
@@ -37,8 +37,11 @@ type Row<'a> = (&'a str, &'a [(Range<u64>, Trouble)], &'a str);
 
 fn record(epoch: u32, members: impl Iterator<Item = u64>, has_standbys: bool) -> Record {
     let member = |n: u64| Member { id: WorkerId(n), name: n.to_string(), host: n.to_string(), ..Member::default() };
-    let seat =
-        |n| Seat { worker: WorkerId((n + 1) % WORKERS), since: Epoch(0), listed: has_standbys.then_some(Epoch(0)) };
+    let seat = |n| StandbySlot {
+        worker: WorkerId((n + 1) % WORKERS),
+        since: Epoch(0),
+        listed: has_standbys.then_some(Epoch(0)),
+    };
     let task = |n| Placement { primary: WorkerId(n), standbys: vec![seat(n)], ..Placement::default() };
     let (members, tasks) = (members.map(member).collect(), (0..WORKERS).map(task).collect());
     let assignment = Assignment { epoch: Epoch(epoch), members, tasks, ..Assignment::default() }.into();
@@ -57,13 +60,17 @@ fn observe(health: &mut Health, now: Time, from: &Member, troubles: &[Trouble]) 
     let starved =
         troubles.iter().find_map(|it| if let Starved(who, got) = *it { (who == me).then_some(got) } else { None });
     let (lost_percent, permille) = starved.map_or((if has(Crowded(me)) { 50 } else { 0 }, 190), |it| (75, it));
-    let effort =
-        Effort { lost_percent, is_behind: has(Behind), tasks: vec![(TaskId(0), permille)], ..Effort::default() };
+    let effort = LoadReport {
+        lost_percent,
+        is_behind: has(Behind),
+        tasks: vec![(TaskId(0), permille)],
+        ..LoadReport::default()
+    };
     health.observe(now, from.id, Evidence::Heartbeat { from, is_deaf: has(Deaf(me)), has_work: true });
     health.observe(now, from.id, Evidence::Unreachable(&accused));
-    health.observe(now, from.id, Evidence::Hearing(Hearing(vec![reach(0), reach(1)])));
+    health.observe(now, from.id, Evidence::StoreReach(StoreReach(vec![reach(0), reach(1)])));
     if !has(Stalls(me)) {
-        health.observe(now, from.id, Evidence::Effort(&effort));
+        health.observe(now, from.id, Evidence::LoadReport(&effort));
     }
 }
 

@@ -1,0 +1,194 @@
+//! Spreads roles evenly again after a worker has come or gone, without ever leaving a task unprotected.
+//!
+//! A move first gives the task one standby more than it needs. Once all are promotable, one copy is let go: the old
+//! standby, or the primary, by a takeover that no failure caused. A primary that is to go where its standby already is
+//! trades places with it instead, which copies nothing.
+
+use super::load::Load;
+use super::returning::Displaced;
+use super::task_load::TaskLoads;
+use super::{disks, hot_tasks, pairs};
+use crate::coordinator::failover::takeover::{promote, trade};
+use crate::{Assignment, Move, Placement, StandbySlot, TaskId, Tick, Topology, VertexId, WorkerId};
+use std::collections::BTreeSet;
+
+/// Each standby is a copy of state to make, so only a difference of this many is worth mending.
+pub(crate) const STANDBY_SLACK: usize = 3;
+
+/// Plans the moves that would relieve disks, or else take `displaced` tasks home, or else even out primaries and join partners,
+/// or failing that standbys, and if the job has been `steady` for long enough to be measured, its work.
+/// Returns whether it planned any.
+pub(crate) fn plan(
+    next: &mut Assignment,
+    topology: &Topology,
+    efforts: &TaskLoads,
+    displaced: &Displaced,
+    steady: bool,
+) -> bool {
+    let mut load = Load::of(next, topology, efforts);
+    let is_moving = !next.leaving.is_empty() || next.tasks.iter().any(|placement| placement.moving.is_some());
+    if is_moving {
+        return false;
+    }
+    if disks::plan(next, &mut load) {
+        return true;
+    }
+    if displaced.plan(next, &mut load) {
+        return next.tasks.iter().any(Placement::is_trading) || steady && hot_tasks::plan(next, &mut load);
+    }
+    plan_primaries(next, topology, &mut load);
+    pairs::plan_primaries(next, topology, &mut load)
+        || spread_large_standbys(next, &mut load)
+        || plan_standbys(next, &mut load, true)
+        || plan_standbys(next, &mut load, false)
+        || pairs::plan_standbys(next, topology, &mut load)
+        || steady && hot_tasks::plan(next, &mut load)
+}
+
+/// Tasks of one vertex cost about the same and those of different vertices do not, so it evens out each vertex first,
+/// and then the totals by moves that keep each vertex even.
+fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) {
+    let mut counts = vec![vec![0usize; load.len()]; topology.vertices().len()];
+    for (task, placement) in next.placements() {
+        counts[topology.locate(task).0.0][load.index(placement.primary)] += 1;
+    }
+    for totals_too in [false, true] {
+        for (vertex, counts) in counts.iter_mut().enumerate() {
+            loop {
+                let rank = |index: &usize| (counts[*index], load.primaries[*index]);
+                let trusted = (0..load.len()).filter(|index| load.is_trusted(*index));
+                let (Some(from), Some(to)) = ((0..load.len()).max_by_key(rank), trusted.min_by_key(rank)) else {
+                    return;
+                };
+                let evens_totals = counts[from] > counts[to] && load.primaries[from] >= load.primaries[to] + 2;
+                if counts[from] < counts[to] + 2 && !(totals_too && evens_totals) {
+                    break;
+                }
+                let Some(task) = choose_task(next, load, topology.tasks_of(VertexId(vertex)), from, to) else { break };
+                send_primary(&mut next.tasks[task.index()], load.worker(to));
+                (counts[from], counts[to]) = (counts[from] - 1, counts[to] + 1);
+                load.move_primary(task, from, to);
+            }
+        }
+    }
+}
+
+/// Which of `tasks` should go from one member to another, if any can.
+fn choose_task(
+    next: &Assignment,
+    load: &Load,
+    tasks: impl Iterator<Item = TaskId>,
+    from: usize,
+    to: usize,
+) -> Option<TaskId> {
+    let can_move = |task: &TaskId| {
+        let (placement, after) = (&next.tasks[task.index()], load.work[to] + load.weight(*task));
+        // Counts must not undo what was done for the sake of measured work.
+        (load.has_room(to, load.weight(*task)) || after < load.work[from])
+            && placement.primary == load.worker(from)
+            && placement.moving.is_none()
+            && load.can_take(*task, placement, to)
+    };
+    // A trade is best. Other things being equal, the task that was displaced last goes back.
+    let merit = |placement: &Placement| (placement.seat(load.worker(to)).is_some(), placement.incarnation);
+    tasks.filter(can_move).max_by_key(|task| merit(&next.tasks[task.index()]))
+}
+
+/// Plans the cheaper of the two moves that take a primary to `worker`.
+pub(crate) fn send_primary(placement: &mut Placement, worker: WorkerId) {
+    let has_copy = placement.seat(worker).is_some();
+    placement.moving = Some(if has_copy { Move::TradeWith(worker) } else { Move::PrimaryTo(worker) });
+}
+
+/// Counts of standbys may be even while some workers have twice their share of the state, as after a start on half of the
+/// workers. No worker gives up or takes on more than one copy at a time.
+fn spread_large_standbys(next: &mut Assignment, load: &mut Load) -> bool {
+    let mut busy = BTreeSet::new();
+    for task in Vec::from_iter(next.placements().map(|(task, _)| task).filter(|task| load.is_large(*task))) {
+        let placement = &next.tasks[task.index()];
+        let seats = placement.standbys.iter().map(|seat| load.index(seat.worker)).filter(|it| !busy.contains(it));
+        let Some(from) = seats.max_by_key(|from| load.siblings(task, *from)) else { continue };
+        let is_better = |to: &usize| {
+            load.siblings(task, *to) + 2 <= load.siblings(task, from)
+                && !busy.contains(to)
+                && load.is_trusted(*to)
+                && load.is_free_for(task, placement, *to)
+                && load.is_no_worse(task, placement, from, *to)
+        };
+        if let Some(to) = (0..load.len()).filter(is_better).min_by_key(|to| load.held_bytes[*to]) {
+            move_standby(next, load, task, load.worker(from), load.worker(to));
+            busy.extend([from, to]);
+        }
+    }
+    !busy.is_empty()
+}
+
+/// Moves that also spread their vertex more evenly are tried first.
+fn plan_standbys(next: &mut Assignment, load: &mut Load, must_spread_vertex: bool) -> bool {
+    let mut planned = false;
+    for task in (0..next.tasks.len() as u32).map(TaskId) {
+        let Some(placement) = next.tasks.get(task.index()).filter(|it| it.moving.is_none()) else { continue };
+        let busiest = placement.standbys.iter().map(|seat| seat.worker).max_by_key(|w| load.standbys[load.index(*w)]);
+        let fewest = load.standbys.iter().copied().min().unwrap_or(0);
+        let Some(from) = busiest.filter(|from| load.standbys[load.index(*from)] >= fewest + STANDBY_SLACK) else {
+            continue;
+        };
+        let Some(to) = load.emptiest_for_standby(task, placement) else { continue };
+        let from_index = load.index(from);
+        if must_spread_vertex && !load.keeps_spread(task, from_index, load.index(to)) {
+            continue;
+        }
+        let is_no_worse = load.is_no_worse(task, placement, from_index, load.index(to));
+        if is_no_worse && load.standbys[from_index] >= load.standbys[load.index(to)] + STANDBY_SLACK {
+            move_standby(next, load, task, from, to);
+            let follows = |partner: &TaskId| {
+                let (other, to) = (&next.tasks[partner.index()], load.index(to));
+                let is_beside = other.moving.is_none() && other.seat(from).is_some();
+                is_beside && load.is_free_for(*partner, other, to) && load.is_no_worse(*partner, other, from_index, to)
+            };
+            if let Some(partner) = load.partner_beside(task).filter(follows) {
+                move_standby(next, load, partner, from, to);
+            }
+            planned = true;
+        }
+    }
+    planned
+}
+
+/// Plans to replace the standby on `from` with one on `to`.
+pub(crate) fn move_standby(next: &mut Assignment, load: &mut Load, task: TaskId, from: WorkerId, to: WorkerId) {
+    let (placement, from_index) = (&mut next.tasks[task.index()], load.index(from));
+    placement.moving = Some(Move::StandbyFrom(from));
+    placement.standbys.push(StandbySlot::joining(to, next.epoch));
+    load.remove_standby(task, placement.primary, from_index);
+    load.add_standby(task, placement.primary, to);
+}
+
+/// Makes the trades, whose primaries have stopped at `cut`.
+pub(crate) fn finish_trades(next: &mut Assignment, cut: Tick) {
+    for placement in &mut next.tasks {
+        if let Some(Move::TradeWith(worker)) = placement.moving {
+            trade(placement, worker, next.epoch, cut);
+        }
+    }
+    next.handovers += 1;
+}
+
+/// Makes the other moves that are ready, just as `cut` completes, when there is least to replay. Returns whether it made any.
+pub(crate) fn finish(next: &mut Assignment, tolerate: usize, cut: Tick) -> bool {
+    let (mut moved, mut handed_over) = (false, false);
+    for placement in next.tasks.iter_mut().filter(|placement| placement.promotable(cut).count() > tolerate) {
+        match placement.moving.take() {
+            Some(Move::PrimaryTo(worker)) if placement.seat(worker).is_some_and(|seat| seat.is_promotable(cut)) => {
+                promote(placement, worker, next.epoch, cut);
+                handed_over = true;
+            }
+            Some(Move::StandbyFrom(worker)) => placement.standbys.retain(|seat| seat.worker != worker),
+            // A move was called off, and left a standby too many.
+            _ => placement.standbys.truncate(placement.standbys.len() - 1),
+        }
+        moved = true;
+    }
+    next.handovers += u64::from(handed_over);
+    moved
+}

@@ -1,0 +1,106 @@
+//! Rule 11: a worker that returns gets back the roles that it had, since it has copies of those tasks and of no others.
+//!
+//! As it joins it is seated for each of them, in place of the standby that was made meanwhile. Then it trades places with
+//! the primaries that replaced its own. That is the spread from before the failure, so nothing else has to move.
+//!
+//! A primary knows the changed keys only from the checkpoint before it took over. If a task moved on again, the copy
+//! could be of no use. So for as long as the worker may return, the others are not evened out among themselves.
+
+use super::balance::{move_standby, send_primary};
+use super::load::Load;
+use crate::coordinator::Coordinator;
+use crate::message::LocalCopies;
+use crate::{Assignment, Member, Placement, TaskId, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// In silences: for how long a worker is expected back. By default that is a minute, and time to rejoin.
+const EXPECTED_FOR: u32 = 140;
+
+/// The tasks that were taken over lately. It is learned from the stored assignments, so a spare knows of them too.
+#[derive(Default)]
+pub(crate) struct Displaced(BTreeMap<TaskId, Home>);
+
+struct Home {
+    /// The worker's name, which outlasts a restart.
+    name: String,
+    /// How many members there were with it.
+    members: usize,
+    until: Time,
+}
+
+impl Displaced {
+    pub fn follow(&mut self, now: Time, silence: Duration, old: &Assignment, new: &Assignment) {
+        if old.rollback != new.rollback || new.tasks.is_empty() {
+            return self.0.clear();
+        }
+        let is_home = |task: TaskId, home: &Home| {
+            new.member(new.tasks[task.index()].primary).is_some_and(|it| it.name == home.name)
+        };
+        self.0.retain(|task, home| now < home.until && !is_home(*task, home));
+        let has_failed = |worker| new.member(worker).is_none() && !old.leaving.contains(&worker);
+        for (task, placement) in old.placements().filter(|(_, placement)| has_failed(placement.primary)) {
+            let Some(member) = old.member(placement.primary) else { continue };
+            let home =
+                Home { name: member.name.clone(), members: old.members.len(), until: now + silence * EXPECTED_FOR };
+            self.0.entry(task).or_insert(home);
+        }
+    }
+
+    pub fn forget_expired(&mut self, now: Time) {
+        self.0.retain(|_, home| now < home.until);
+    }
+
+    /// Plans the trades that take tasks home. Returns whether any task is going home, or may yet.
+    pub fn plan(&self, next: &mut Assignment, load: &mut Load) -> bool {
+        let by_name = BTreeMap::from_iter(next.members.iter().map(|member| (&member.name, member.id)));
+        // Copies are not worth a worker that cannot keep up.
+        let can_wait = load.work.iter().all(|work| *work <= load.heavy);
+        let mut is_pending = false;
+        for (task, home) in &self.0 {
+            let placement = &mut next.tasks[task.index()];
+            match by_name.get(&home.name) {
+                // Another worker may have come in its stead.
+                None => is_pending |= can_wait && next.members.len() < home.members,
+                Some(worker) if placement.seat(*worker).is_none() => {}
+                Some(worker) if !load.is_trusted(load.index(*worker)) => is_pending |= can_wait,
+                Some(worker) => {
+                    send_primary(placement, *worker);
+                    is_pending = true;
+                }
+            }
+        }
+        is_pending
+    }
+}
+
+impl Coordinator {
+    /// Seats each new member of `next` for the tasks that it has copies of and that have all their standbys, in place of
+    /// the latest. Only new members are, since any move leaves a copy behind.
+    pub(crate) fn reseat_newcomers(&self, next: &mut Assignment) {
+        let trusted = next.members.iter().filter(|it| !self.health.is_slow_again(&it.host));
+        let newcomers = trusted.filter(|it| self.record.assignment.member(it.id).is_none());
+        let offers = newcomers.flat_map(|it| self.useful_copies(it).into_iter().map(|task| (it.id, task)));
+        let mut load = None;
+        for (worker, task) in Vec::from_iter(offers) {
+            let is_still = |it: &&Placement| it.moving.is_none() && it.standbys.len() == self.config.tolerate;
+            let Some(placement) = next.tasks.get(task.index()).filter(is_still) else { continue };
+            let Some(latest) = placement.standbys.iter().max_by_key(|seat| seat.since).copied() else { continue };
+            let load = load.get_or_insert_with(|| Load::of(next, &self.topology, &self.efforts));
+            if load.is_free_for(task, placement, load.index(worker)) {
+                move_standby(next, load, task, latest.worker, worker);
+            }
+        }
+    }
+
+    /// The tasks that a worker has copies of. Those of earlier checkpoints count only if it is expected back, since no
+    /// primary remembers changed keys for much longer.
+    fn useful_copies(&self, worker: &Member) -> Vec<TaskId> {
+        let Some(report) = self.contacts.report(worker.id, self.record.assignment.epoch) else { return Vec::new() };
+        let mut copies = report.leftovers.clone();
+        if self.displaced.0.values().any(|home| home.name == worker.name) {
+            copies.extend(LocalCopies::outdated(&report.local, &self.record).into_iter().map(|(task, _)| task));
+        }
+        copies
+    }
+}

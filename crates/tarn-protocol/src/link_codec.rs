@@ -1,0 +1,144 @@
+//! How messages are written on a link.
+//!
+//! In a wide job most frames hold one record, and a letter's heading and acknowledgement would cost half as much again.
+//! But the letters of one packet mostly share their epoch and tick, so these are written only when they change. Their
+//! senders come in order, so each is written as a short step from the last. And the commonest letters have forms that
+//! leave out what is usual.
+
+use crate::message::{Ack, Body, Frames, FromStandby, Message, Receipt, Steps, TaskMessage, ToStandby};
+use crate::{Epoch, Reliance, TaskId, Tick};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// One value of a link's packet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sign(Form);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Form {
+    Whole(Message),
+    /// These two hold for the rest of the packet.
+    Epoch(Epoch),
+    Tick(Tick),
+    /// In these, `from` is how far the sender's number is from the last one's.
+    Frame {
+        from: i32,
+        to: TaskId,
+        first: u64,
+        payload: Bytes,
+    },
+    /// All that has arrived has been consumed by final steps.
+    Consumed {
+        from: i32,
+        to: TaskId,
+        count: u64,
+    },
+    /// All that has arrived has been taken.
+    Taken {
+        from: i32,
+        to: TaskId,
+        count: u64,
+        consumed: u64,
+    },
+    Steps {
+        from: i32,
+        /// How far the floor is below the first of them.
+        unacked: u64,
+        steps: Steps,
+    },
+    StepsReceived {
+        from: i32,
+        count: u64,
+    },
+}
+
+/// What has been said so far in one packet. Writer and reader each start every packet with a new one.
+#[derive(Debug, Default)]
+pub struct LinkCodec {
+    epoch: Epoch,
+    from: TaskId,
+    tick: Tick,
+}
+
+impl LinkCodec {
+    /// Gives `put` the signs that stand for a message.
+    pub fn write(&mut self, message: &Message, mut put: impl FnMut(&Sign)) {
+        let mut put = |form| put(&Sign(form));
+        let Message::Task(task_message) = message else { return put(Form::Whole(message.clone())) };
+        let from = task_message.from.0.wrapping_sub(self.from.0).cast_signed();
+        let Some(form) = short_form(from, task_message) else { return put(Form::Whole(message.clone())) };
+        if std::mem::replace(&mut self.epoch, task_message.epoch) != task_message.epoch {
+            put(Form::Epoch(task_message.epoch));
+        }
+        self.from = task_message.from;
+        if let Body::Frames(Frames { tick, .. }) = task_message.body
+            && std::mem::replace(&mut self.tick, tick) != tick
+        {
+            put(Form::Tick(tick));
+        }
+        put(form);
+    }
+
+    /// Takes the next sign, and gives the message that it completes, if any.
+    pub fn read(&mut self, Sign(form): Sign) -> Option<Message> {
+        let ack = |count, consumed| {
+            let receipt = Receipt { received: count, resend: false };
+            Body::Ack(Ack { receipt, credited: count, consumed, relied: Reliance::default(), replaying_at: None })
+        };
+        match form {
+            Form::Epoch(epoch) => self.epoch = epoch,
+            Form::Tick(tick) => self.tick = tick,
+            Form::Frame { from, .. }
+            | Form::Consumed { from, .. }
+            | Form::Taken { from, .. }
+            | Form::Steps { from, .. }
+            | Form::StepsReceived { from, .. } => self.from = TaskId(self.from.0.wrapping_add_signed(from)),
+            Form::Whole(_) => {}
+        }
+        let (to, body) = match form {
+            Form::Whole(message) => return Some(message),
+            Form::Epoch(_) | Form::Tick(_) => return None,
+            Form::Frame { to, first, payload, .. } => {
+                (to, Body::Frames(Frames { first, payloads: vec![payload], tick: self.tick, carried: None }))
+            }
+            Form::Consumed { to, count, .. } => (to, ack(count, count)),
+            Form::Taken { to, count, consumed, .. } => (to, ack(count, consumed)),
+            Form::Steps { unacked, steps, .. } => {
+                (self.from, Body::ToStandby(ToStandby::Steps { floor: steps.first.wrapping_sub(unacked), steps }))
+            }
+            Form::StepsReceived { count, .. } => {
+                (self.from, Body::FromStandby(FromStandby::Steps(Receipt { received: count, resend: false })))
+            }
+        };
+        Some(Message::Task(TaskMessage { epoch: self.epoch, from: self.from, to, body }))
+    }
+}
+
+fn short_form(from: i32, task_message: &TaskMessage) -> Option<Form> {
+    let (to, is_within_task) = (task_message.to, task_message.from == task_message.to);
+    Some(match task_message.body {
+        Body::Frames(Frames { first, ref payloads, carried: None, .. }) if payloads.len() == 1 => {
+            Form::Frame { from, to, first, payload: payloads[0].clone() }
+        }
+        Body::Ack(Ack {
+            receipt: Receipt { received: count, resend: false },
+            credited,
+            consumed,
+            relied: Reliance { time_us: 0, as_of: None },
+            replaying_at: None,
+        }) if credited == count => {
+            if consumed == count {
+                Form::Consumed { from, to, count }
+            } else {
+                Form::Taken { from, to, count, consumed }
+            }
+        }
+        Body::ToStandby(ToStandby::Steps { floor, ref steps }) if is_within_task => {
+            Form::Steps { from, unacked: steps.first.wrapping_sub(floor), steps: steps.clone() }
+        }
+        Body::FromStandby(FromStandby::Steps(Receipt { received: count, resend: false })) if is_within_task => {
+            Form::StepsReceived { from, count }
+        }
+        _ => return None,
+    })
+}

@@ -1,0 +1,208 @@
+//! Rule 5: a task records a cut as its clock passes the cut's tick, with no barrier and no word from its neighbours.
+
+use super::standbys::Standbys;
+use super::{Phase, Primary};
+use crate::cut::{Cut, Piece, Revision, Tail};
+use crate::message::StaleCopy;
+use crate::replica::Cx;
+use crate::{JobPhase, Safeguard, Tick, TraceEvent, wire};
+use bytes::Bytes;
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub(super) struct Cuts {
+    /// Those that may yet complete, oldest first.
+    recorded: VecDeque<Recorded>,
+    /// Where each tail ended in the last cut. It is empty if the next must be described in full.
+    sent_ends: Vec<u64>,
+    /// Those whose snapshots the driver keeps.
+    snapshots: Vec<Tick>,
+    /// The clock when it last sent changes ahead of their cut, until a later cut is complete.
+    fed_early_at: Option<Tick>,
+    /// Whether the next would let a standby get on with joining, and is too far off to be waited for.
+    pub is_wanted: bool,
+    /// Whether the next is the first since it took over from another primary.
+    pub follow_takeover: bool,
+    /// The latest cut at which the job was stopping, and the task had nothing in flight.
+    pub rested: Tick,
+}
+
+/// What can go once a cut is complete, and how to tell that the standbys hold it.
+struct Recorded {
+    tick: Tick,
+    offset: u64,
+    /// For each channel whose tail it has moved.
+    tail_firsts: Vec<(usize, u64)>,
+    pieces_end: u64,
+}
+
+impl Cuts {
+    pub fn none_recorded(&self) -> bool {
+        self.recorded.is_empty()
+    }
+
+    /// Whether the standbys keep changes that were sent ahead of a cut, and that only a complete one frees.
+    pub fn has_fed_early(&self) -> bool {
+        self.fed_early_at.is_some()
+    }
+
+    /// The latest cut that is not known to be complete and that every listed standby holds.
+    pub fn held_by(&self, standbys: &Standbys) -> Tick {
+        self.recorded.iter().rfind(|cut| standbys.hold(cut.pieces_end)).map_or(Tick::ZERO, |cut| cut.tick)
+    }
+}
+
+impl Primary {
+    /// Moves the clock on to `tick`, first recording the cut that lies between, if one does.
+    pub(super) fn advance(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), String> {
+        assert!(matches!(self.phase, Phase::Live), "a task takes no cut while it replays");
+        // A cut of an earlier epoch that this task has not recorded can never complete.
+        if let Some(cut) = tick.cut().filter(|cut| *cut > self.clock && cut.epoch == cx.assignment().epoch) {
+            self.record_cut(cx, cut)?;
+        }
+        self.clock = self.clock.max(tick);
+        Ok(())
+    }
+
+    /// Sends changes ahead of their cut, so that they do not pile up here when cuts are far apart. A standby that is
+    /// not being fed yet will find them in its snapshot.
+    pub(super) fn feed_early_changes(&mut self, cx: &mut Cx) {
+        // A returning standby's rows may be most of the state. They get half of the queue, so that steps do not wait for them.
+        let room_bytes = (cx.config().limits.unheld_bytes / 2).saturating_sub(self.standbys.unheld_bytes);
+        // The other standbys keep those rows too. While one lacks room, a cut must free them before more are sent.
+        let awaits_cut = self.standbys.lack_room() && self.cuts.has_fed_early();
+        let chunks = cx.driver.early_changes(self.role, if awaits_cut { 0 } else { room_bytes });
+        if self.standbys.any_fed() && !chunks.is_empty() {
+            self.cuts.fed_early_at = Some(self.clock);
+            chunks.into_iter().for_each(|chunk| self.standbys.push(Piece::Changes(chunk)));
+        }
+    }
+
+    /// Where cuts are frequent anyway, standbys that join one after another share them.
+    pub(super) fn review_joining(&mut self, cx: &mut Cx) {
+        self.cuts.is_wanted = cx.config().cut_interval > cx.config().silence
+            && self.standbys.await_cut()
+            && (self.standbys.await_first_cut() || !cx.driver.is_resending_rows(self.role));
+    }
+
+    fn record_cut(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), String> {
+        let has_resent = !cx.driver.is_resending_rows(self.role) || !cx.config().keeps(Safeguard::ResendFirst);
+        let changed = cx.driver.cut(self.role, self.standbys.any_fed())?;
+        changed.chunks.into_iter().for_each(|chunk| self.standbys.push(Piece::Changes(chunk)));
+        if std::mem::take(&mut self.cuts.follow_takeover) {
+            self.inherit_keys(cx);
+        }
+        self.changed_keys.add(tick, changed.keys, cx.config().limits.changed_keys_bytes);
+        self.cuts.is_wanted = false;
+        let has_returned = has_resent && self.standbys.finish_returns(tick);
+        self.standbys.start_feeding(cx, self.role, tick, &self.changed_keys);
+        // A new standby's state has those changes in it already, but it knows no earlier tail.
+        let seeds = self.standbys.needs_snapshot(tick);
+        if seeds || has_returned {
+            self.cuts.sent_ends.clear();
+        }
+        let cut = self.describe_changes(cx, tick, changed.memo);
+        if cx.progress().phase == JobPhase::Stopping && self.is_at_rest(cx) {
+            self.cuts.rested = tick;
+        }
+        if cx.placement(self.role.task).is_trading() {
+            self.standstill.add(self.describe(cx, &cut));
+        }
+        let is_awaited = tick.is_checkpoint() && cx.post.uploads.are_awaited(cx.progress(), tick);
+        if seeds || tick.is_checkpoint() {
+            cx.driver.keep_snapshot(self.role, tick, seeds || is_awaited);
+            self.cuts.snapshots.push(tick);
+        }
+        if tick.is_checkpoint() {
+            cx.driver.upload(self.role, tick, wire::encode(&self.describe(cx, &cut)), is_awaited);
+            cx.post.uploads.add(cx.driver, &cx.shared.config, &cx.shared.record.progress, self.role.task, tick);
+            self.release_snapshots(cx);
+        }
+        let of_channels = cut.tails.iter().filter(|(place, _)| *place < self.outputs.len());
+        let tail_firsts = of_channels.map(|(channel, tail)| (*channel, tail.first)).collect();
+        if self.standbys.any_fed() {
+            cut.into_pieces(cx.config().limits.message_bytes).into_iter().for_each(|piece| self.standbys.push(piece));
+        }
+        let pieces_end = self.standbys.pieces_end();
+        self.cuts.recorded.push_back(Recorded { tick, offset: self.offset, tail_firsts, pieces_end });
+        Ok(())
+    }
+
+    /// Rule 11: learns what changed before the takeover, as far back as the checkpoints that a restarted worker may have.
+    /// The cuts of both are complete, so they lie on the way to the one that it took over at.
+    fn inherit_keys(&mut self, cx: &mut Cx) {
+        let (progress, limit_bytes) = (cx.progress(), cx.config().limits.changed_keys_bytes);
+        let Some(start) = self.changed_keys.only_cut().filter(|start| progress.checkpoint < *start) else { return };
+        let Some(keys) = cx.driver.keys_since(self.role, progress.checkpoint, limit_bytes) else { return };
+        let mut earlier = vec![progress.checkpoint, progress.uploading];
+        earlier.retain(|cut| *cut != Tick::ZERO && *cut < start);
+        let keys = if cx.config().keeps(Safeguard::InheritedKeys) { keys } else { Bytes::new() };
+        if !earlier.is_empty() {
+            self.changed_keys.reach_back(&earlier, keys);
+        }
+    }
+
+    /// If this holds for every task at one cut, no frame or answer is left to cause another step.
+    fn is_at_rest(&self, cx: &mut Cx) -> bool {
+        let mut tails = (0..self.tail_count()).map(|place| self.tail(cx, place, u64::MAX));
+        let is_passed_on = tails.all(|tail| tail.first == tail.end) && self.sink.iter().all(|sink| sink.is_closed());
+        is_passed_on && !cx.driver.awaits_answers(self.role) || !cx.config().keeps(Safeguard::RestBeforeStop)
+    }
+
+    /// The task as it is now, for a reader that has the last cut.
+    fn describe_changes(&mut self, cx: &Cx, tick: Tick, memo: Bytes) -> Revision {
+        let (in_full, tail_count) = (self.cuts.sent_ends.is_empty(), self.tail_count());
+        self.cuts.sent_ends.resize(tail_count, 0);
+        let places = self.outputs.take_uncut(in_full).into_iter().chain(self.outputs.len()..tail_count);
+        let tails: Vec<_> = places.map(|place| (place, self.tail(cx, place, self.cuts.sent_ends[place]))).collect();
+        tails.iter().for_each(|(place, tail)| self.cuts.sent_ends[*place] = tail.end);
+        let promised = self.promises.as_ref().map(|promises| promises.promised).unwrap_or_default();
+        Cut { tick, offset: self.offset, by: self.by, taken: self.inputs.take_uncut(in_full), tails, promised, memo }
+    }
+
+    /// The cut that has just been described, for a reader that has nothing.
+    fn describe(&self, cx: &Cx, &Cut { tick, offset, by, promised, ref memo, .. }: &Revision) -> Cut {
+        let tails = (0..self.tail_count()).map(|place| self.tail(cx, place, 0)).collect();
+        Cut { tick, offset, by, taken: self.inputs.taken(), tails, promised, memo: memo.clone() }
+    }
+
+    fn tail_count(&self) -> usize {
+        self.outputs.len() + usize::from(self.sink.is_some())
+    }
+
+    /// A channel's tail, or after those the sink's, for a reader that has it up to `known_end`.
+    fn tail(&self, cx: &Cx, place: usize, known_end: u64) -> Tail {
+        let of_sink = self.sink.as_ref().filter(|_| place == self.outputs.len()).map(|sink| (sink.log(), 0));
+        let (log, consumed) = of_sink.unwrap_or_else(|| self.outputs.log(place));
+        log.tail(if cx.config().keeps(Safeguard::InFlightTail) { consumed } else { log.end() }, known_end)
+    }
+
+    /// Rule 6: once a cut is complete, drops the decisions before it and the frames before its tails.
+    pub fn follow_progress(&mut self, cx: &mut Cx) {
+        let complete = cx.progress().cut;
+        self.standstill.drop_before(complete);
+        self.changed_keys.complete = complete;
+        self.cuts.fed_early_at.take_if(|at| *at < complete);
+        while let Some(cut) = self.cuts.recorded.pop_front_if(|cut| cut.tick <= complete) {
+            self.count_final(complete);
+            self.log.drop_before(cut.offset);
+            self.outputs.trim(cx, &cut.tail_firsts);
+        }
+        while let Some(cut) = self.cuts.recorded.pop_front_if(|cut| cut.tick.epoch < cx.assignment().epoch) {
+            self.outputs.cut_again(&cut.tail_firsts);
+            cx.driver.mark(self.role.task, TraceEvent::CutAbandoned);
+        }
+    }
+
+    /// Has the driver set its state aside.
+    pub fn into_stale_copy(self, cx: &mut Cx) -> Option<StaleCopy> {
+        Some(self.changed_keys.into_stale_copy(cx.driver.set_aside(self.role)?))
+    }
+
+    /// Lets go of the snapshots that no joining standby needs.
+    pub(super) fn release_snapshots(&mut self, cx: &mut Cx) {
+        for cut in self.cuts.snapshots.extract_if(.., |cut| !self.standbys.needs_snapshot(*cut)) {
+            cx.driver.release_snapshot(self.role, cut);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Rules 9 and 10: a rollback reads a task's ledger a page at a time, since the ledger may be far larger than memory.
+//!
+//! The driver keeps the entries in pages, in any order, and says at which offset each page begins. They are read in that
+//! order, so the steps before the next page's first are settled: nothing that is unread can overrule them. They are read
+//! twice. A [`Survey`] finds what must be known before the first step, and then the replay holds two pages at a time.
+
+use super::Primary;
+use crate::cut::Cut;
+use crate::log::{Fragments, Log, Steps};
+use crate::replica::Cx;
+use crate::{Epoch, LEDGER_LOSS, Reliance, Role, Safeguard, Tick, TraceEvent, wire};
+use bytes::Bytes;
+use std::cmp::Reverse;
+
+/// The offset of the first step in an entry of the ledger. A damaged one gives zero, and is reported when it is read.
+pub fn first_offset_in(entry: &[u8]) -> u64 {
+    wire::decode::<Steps>(entry).map_or(0, |steps| steps.first)
+}
+
+#[derive(Clone)]
+struct Reader {
+    primary: Role,
+    target: Tick,
+    /// The first offset and the number of each page that is left. The next comes last.
+    unread: Vec<(u64, usize)>,
+    /// What has been read and is not settled yet.
+    unsettled: Fragments,
+    /// Where the settled log ends, who chose its last step, and whether it goes no further.
+    end: u64,
+    by: Epoch,
+    has_ended: bool,
+    is_contested: bool,
+}
+
+impl Reader {
+    /// Returns false if no page is left.
+    fn ask(&self, cx: &mut Cx) -> bool {
+        self.unread.last().inspect(|(_, page)| cx.driver.read_ledger(self.primary, *page)).is_some()
+    }
+
+    /// Takes the page that was asked for, and gives the steps that it settles, and whether a zombie's follow them.
+    fn take(&mut self, entries: Vec<Bytes>) -> Result<(Log, bool), String> {
+        self.unread.pop();
+        for entry in entries {
+            let damaged = |error| format!("task {}'s ledger is damaged: {error}", self.primary.task);
+            let written = wire::decode(&entry).map_err(damaged)?;
+            self.is_contested |= self.unsettled.contradicts(&written);
+            self.unsettled.add(written);
+        }
+        let next_first = self.unread.last().map_or(u64::MAX, |(first, _)| *first);
+        let complete = self.unsettled.take_before(next_first);
+        if self.has_ended {
+            return Ok((Log::starting_at(self.end), false));
+        }
+        let (log, met_zombie) = complete.settle(self.end, self.by, self.target);
+        self.by = log.range(0, log.end()).last().map_or(self.by, |step| step.by);
+        (self.end, self.has_ended) = (log.end(), log.end() < next_first);
+        Ok((log, met_zombie))
+    }
+}
+
+/// The first reading, which keeps no step.
+pub(crate) struct Survey {
+    cut: Cut,
+    reader: Reader,
+    /// The reader as it began.
+    rereader: Reader,
+    relied: Reliance,
+}
+
+impl Survey {
+    /// Starts from a checkpoint's `part`. Each of `pages` is the first offset in the page of that number.
+    pub fn new(cx: &Cx, primary: Role, part: Option<Bytes>, pages: Vec<u64>) -> Result<Survey, String> {
+        let cut = part.map(|part| Cut::decode(&part)).transpose();
+        let cut =
+            cut.map_err(|error| format!("task {}'s checkpoint is damaged: {error}", primary.task))?.unwrap_or_default();
+        let is_waived = cx.shared.record.pending_waiver().is_some();
+        let mut unread = Vec::from_iter(pages.into_iter().zip(0..).filter(|_| !is_waived));
+        unread.sort_unstable_by_key(|page| Reverse(*page));
+        let reader = Reader {
+            primary,
+            target: cx.progress().target.expect("a restore starts only once there is a target"),
+            unread,
+            unsettled: Fragments::default(),
+            end: cut.offset,
+            by: cut.by,
+            has_ended: false,
+            is_contested: false,
+        };
+        Ok(Survey { cut, rereader: reader.clone(), reader, relied: Reliance::default() })
+    }
+
+    pub fn role(&self) -> Role {
+        self.reader.primary
+    }
+
+    /// Asks for the next page. Returns false if the survey is over.
+    pub fn ask(&self, cx: &mut Cx) -> bool {
+        self.reader.ask(cx)
+    }
+
+    pub fn take_page(&mut self, cx: &mut Cx, entries: Vec<Bytes>) -> Result<(), String> {
+        let (role, (log, met_zombie)) = (self.role(), self.reader.take(entries)?);
+        if met_zombie {
+            cx.driver.mark(role.task, TraceEvent::StoppedAtZombieStep);
+        }
+        let steps = log.range(0, log.end()).filter(|step| !step.is_seal());
+        self.relied = steps.map(|step| cx.driver.relied(role, &step.choices)).fold(self.relied, Reliance::max);
+        Ok(())
+    }
+
+    /// Rule 12: whoever ran this task at the target had its seal in the ledger. If that is gone, the steps that it hid
+    /// are back, and they could replay without a fault into a history that is not the committed one.
+    fn check_seal(&self, cx: &Cx) -> Result<(), String> {
+        let Reader { primary: Role { task, .. }, target, by, .. } = self.reader;
+        match cx.placement(task).predecessor_in(target.epoch) {
+            Some(due) if by < due && cx.config().keeps(Safeguard::Seal) => {
+                Err(format!("{LEDGER_LOSS}: task {task}'s log has nothing of incarnation {due}"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The second reading, until the log has all that the survey found.
+pub(super) struct Rereading {
+    reader: Reader,
+    inherited_end: u64,
+    /// The next page is asked for once the replay has come this far. `None` while one is on its way.
+    ask_at: Option<u64>,
+}
+
+impl Primary {
+    /// Rule 9: starts from a checkpoint, to replay the ledger through the target. Nobody has anything to be asked for.
+    pub fn roll_back(cx: &mut Cx, survey: Survey) -> Result<Primary, String> {
+        let (role, inherited_end) = (survey.role(), survey.reader.end);
+        if cx.shared.record.pending_waiver().is_some() {
+            return Ok(Primary::without_log(cx, role, survey.cut));
+        }
+        if survey.reader.is_contested {
+            cx.driver.mark(role.task, TraceEvent::OverruledInLedger);
+        }
+        survey.check_seal(cx)?;
+        let mut primary = Primary::new(cx, role, survey.cut);
+        primary.inputs.relied = survey.relied;
+        // These steps are final and came from the ledger, so writing them again would add nothing.
+        (primary.to_ledger, primary.in_ledger) = (inherited_end, inherited_end);
+        if inherited_end > primary.offset {
+            cx.driver.mark(role.task, TraceEvent::ReplaysLedger);
+            primary.rereading = Some(Rereading { reader: survey.rereader, inherited_end, ask_at: Some(0) });
+        } else {
+            primary.seal(cx);
+        }
+        primary.begin_replay(cx, inherited_end, Vec::new());
+        primary.follow_assignment(cx);
+        Ok(primary)
+    }
+
+    /// Lets go of the steps that have been replayed, and asks for more in time. Nobody needs them from this task: they
+    /// are final and in the ledger, and every standby will begin at a later cut.
+    pub(super) fn turn_ledger_page(&mut self, cx: &mut Cx) {
+        let Some(rereading) = &mut self.rereading else { return };
+        self.log.drop_before(self.final_offset);
+        if rereading.ask_at.take_if(|offset| *offset <= self.offset).is_some() {
+            assert!(rereading.reader.ask(cx), "the pages give the same log each time");
+        }
+    }
+
+    pub fn take_ledger_page(&mut self, cx: &mut Cx, entries: Vec<Bytes>) -> Result<(), String> {
+        let mut rereading = self.rereading.take().expect("a page comes only when it was asked for");
+        let (log, _) = rereading.reader.take(entries)?;
+        self.inherit_steps(cx, &log);
+        if log.end() < rereading.inherited_end {
+            self.rereading = Some(Rereading { ask_at: Some(log.first()), ..rereading });
+        } else {
+            self.seal(cx);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,272 @@
+//! A task's primary: it takes steps, logs them, and sends their output on when the rules allow.
+//!
+//! It begins from a cut and a log, which come from its standby self or from a checkpoint and the ledger. It replays
+//! that log, checks that nobody has seen more than the log explains, and only then makes decisions of its own.
+
+mod arrivals;
+mod carry;
+mod cuts;
+mod inputs;
+mod ledger_reader;
+mod outputs;
+mod report;
+mod sent_log;
+mod sink;
+mod standbys;
+mod stepping;
+mod takeover;
+mod trade;
+mod watermarks;
+
+pub(crate) use ledger_reader::Survey;
+pub use ledger_reader::first_offset_in;
+
+use crate::cut::Cut;
+use crate::driver::Event;
+use crate::log::{Fragments, Log, Steps};
+use crate::message::{Ack, Body, FromStandby};
+use crate::replica::stale::ChangedKeys;
+use crate::replica::{Backlog, Cx};
+use crate::{Epoch, LEDGER_LOSS, Role, Safeguard, TaskId, Tick, Time, WorkerId};
+use bytes::Bytes;
+use cuts::Cuts;
+use inputs::Inputs;
+use ledger_reader::Rereading;
+use outputs::Outputs;
+use sink::Sink;
+use standbys::Standbys;
+use std::ops::Range;
+use takeover::Gathering;
+use trade::Standstill;
+use watermarks::Promises;
+
+pub(crate) struct Primary {
+    pub role: Role,
+    phase: Phase,
+    log: Log,
+    /// After a rollback, while the ledger has more of the inherited log.
+    rereading: Option<Rereading>,
+    /// How many steps have been run, and who chose the last of them.
+    offset: u64,
+    by: Epoch,
+    /// How many of those steps are known to be final.
+    final_offset: u64,
+    /// How much of the log has been given to the ledger, and how much it has confirmed.
+    to_ledger: u64,
+    in_ledger: u64,
+    /// No later step has a lower tick.
+    clock: Tick,
+    inputs: Inputs,
+    outputs: Outputs,
+    sink: Option<Sink>,
+    standbys: Standbys,
+    cuts: Cuts,
+    changed_keys: ChangedKeys,
+    standstill: Standstill,
+    /// If a later task goes by event time.
+    promises: Option<Promises>,
+}
+
+enum Phase {
+    /// Asking others what they hold of the log.
+    Gathering(Gathering),
+    Replaying {
+        /// How many frames each consumer said that it needs.
+        needs: Vec<u64>,
+        /// The offsets of the steps to be replayed.
+        steps: Range<u64>,
+        stepped_at: Time,
+        /// The step whose frames the driver is to be shown next, and how many of them it has seen.
+        previewed: (u64, usize),
+    },
+    Live,
+    /// Rule 8's check failed.
+    LostDecisions,
+    /// After a rollback, this consumer's log needs frames or a watermark that this task's did not make.
+    LostLedger(TaskId),
+}
+
+impl Primary {
+    /// Rule 7: starts from a standby's cut and log, and sets about gathering the rest.
+    pub fn take_over(cx: &mut Cx, role: Role, cut: Cut, log: Fragments) -> Primary {
+        let mut primary = Primary::new(cx, role, cut);
+        primary.phase = Phase::Gathering(Gathering::new(log, primary.outputs.len()));
+        primary.cuts.follow_takeover = true;
+        primary
+    }
+
+    /// Starts from another job's stopping point, with no log and every count at zero. The ledger may still have that
+    /// job's steps under this task's number, and the seal hides them as it would a zombie's (rule 10).
+    pub fn inherit(cx: &mut Cx, role: Role, memo: Bytes, is_unchanged: bool) -> Primary {
+        let mut primary = Primary::without_log(cx, role, Cut { memo, ..Cut::default() });
+        // Rule 11: a standby can then begin with its local copy of the stopping point.
+        if is_unchanged || !cx.config().keeps(Safeguard::UnchangedHeir) {
+            primary.changed_keys = ChangedKeys::starting_at(cx.progress().checkpoint);
+        }
+        primary
+    }
+
+    fn without_log(cx: &mut Cx, role: Role, cut: Cut) -> Primary {
+        let mut primary = Primary::new(cx, role, cut);
+        primary.settle(cx, Fragments::default(), Vec::new());
+        primary.follow_assignment(cx);
+        primary
+    }
+
+    fn new(cx: &mut Cx, role: Role, cut: Cut) -> Primary {
+        let Cut { tick, offset, by, taken, tails, promised, memo } = cut;
+        cx.driver.start(role, memo);
+        // The empty cut in which a job starts lists no inputs and no channels.
+        let mut tails = tails.into_iter().chain(std::iter::repeat_with(Default::default));
+        let outputs = Outputs::new(cx, role, &mut tails);
+        let is_sink = cx.shared.topology.is_sink(role.task);
+        Primary {
+            role,
+            phase: Phase::LostDecisions,
+            log: Log::starting_at(offset),
+            rereading: None,
+            offset,
+            by,
+            final_offset: offset,
+            to_ledger: offset,
+            in_ledger: offset,
+            clock: Tick::start_of(role.since),
+            inputs: Inputs::new(cx, role.task, &taken),
+            outputs,
+            sink: tails.next().filter(|_| is_sink).map(|tail| Sink::open(cx, role, tail)),
+            standbys: Standbys::new(role.task),
+            cuts: Cuts::default(),
+            changed_keys: ChangedKeys::starting_at(tick),
+            standstill: Standstill::default(),
+            promises: cx.driver.has_watermarks(role.task).then(|| Promises::new(promised)),
+        }
+    }
+
+    pub fn follow_assignment(&mut self, cx: &mut Cx) {
+        self.inputs.follow_assignment(cx);
+        let replaced = self.outputs.follow_assignment(cx);
+        self.standbys.follow_assignment(cx, self.log.first());
+        self.release_snapshots(cx);
+        self.ask_anew(cx, &replaced);
+    }
+
+    pub fn handle(&mut self, cx: &mut Cx, sender: WorkerId, from: TaskId, body: Body) {
+        match body {
+            Body::Frames(frames) => self.inputs.on_frames(cx, from, frames),
+            Body::Ack(ack) => self.on_ack(cx, from, ack),
+            Body::Ask => self.on_ask(cx, from),
+            Body::Answer { carried, needs } => self.on_consumer_answer(cx, from, carried, needs),
+            Body::FromStandby(FromStandby::Joins(copy)) => self.standbys.on_joins(sender, copy),
+            Body::FromStandby(FromStandby::Answer { steps, is_all }) => {
+                self.on_fellow_answer(cx, sender, steps, is_all)
+            }
+            Body::FromStandby(FromStandby::Steps(receipt)) => self.standbys.on_steps_receipt(sender, receipt),
+            Body::FromStandby(FromStandby::Pieces { receipt, lacks_room }) => {
+                self.standbys.on_pieces_receipt(sender, receipt, lacks_room);
+            }
+            Body::ToStandby(_) => {}
+        }
+    }
+
+    /// Rule 12: a rollback asks nobody what they need, so a consumer's wait is the only sign of a log that is too short.
+    fn on_ack(&mut self, cx: &mut Cx, consumer: TaskId, ack: Ack) {
+        let is_overdrawn = self.outputs.made_for(consumer).is_some_and(|made| made < ack.credited);
+        if is_overdrawn && matches!(self.phase, Phase::Live) && !cx.shared.record.has_cut() {
+            self.phase = Phase::LostLedger(consumer);
+        }
+        self.outputs.on_ack(cx, consumer, ack);
+    }
+
+    pub fn on_event(&mut self, cx: &mut Cx, event: Event) {
+        match event {
+            Event::Unarchived { channel, first, frames, .. } => self.outputs.on_unarchived(cx, channel, first, frames),
+            event => {
+                if let Some(sink) = &mut self.sink {
+                    sink.on_event(cx, event);
+                }
+            }
+        }
+    }
+
+    /// Takes a step or a few if it `has_turn`, and sends what is ready. Returns whether there is more to do at once, or else why the
+    /// job must stop.
+    pub fn poll(&mut self, cx: &mut Cx, has_turn: bool) -> Result<bool, String> {
+        self.finish_gathering(cx);
+        let busy = match self.phase {
+            Phase::Replaying { .. } => has_turn && cx.driver.is_ready(self.role) && self.replay(cx)?,
+            Phase::Live => self.work(cx, has_turn)?,
+            Phase::Gathering(_) => false,
+            Phase::LostDecisions => return Ok(false),
+            Phase::LostLedger(consumer) => {
+                return Err(format!(
+                    "{LEDGER_LOSS}: task {consumer} consumed more than task {}'s \
+                     log explains",
+                    self.role.task
+                ));
+            }
+        };
+        self.pass_on(cx)?;
+        Ok(busy)
+    }
+
+    fn pass_on(&mut self, cx: &mut Cx) -> Result<(), String> {
+        self.count_final(cx.shared.frontier);
+        if let Some(promises) = &mut self.promises {
+            match cx.config().keeps(Safeguard::WatermarkWait) {
+                true => promises.settle(self.final_offset, || self.outputs.consumed_log_end()),
+                false => promises.settle(self.offset, || self.offset),
+            }
+        }
+        self.standbys.send_steps(cx, &self.log);
+        self.outputs.send(cx, &carry::Rule::new(cx, self.role.task, &self.log, &self.standbys));
+        self.inputs.send_acks(cx);
+        if cx.driver.is_step_time() {
+            self.feed_early_changes(cx);
+            self.review_joining(cx);
+        }
+        self.standbys.send_pieces(cx);
+        self.outputs.shed(cx, self.cuts.none_recorded() && !cx.shared.record.has_cut());
+        self.sink.as_mut().map_or(Ok(()), |sink| sink.commit(cx))
+    }
+
+    /// Rule 5: a consumer acknowledges only what final steps consumed, so it never takes that back.
+    fn count_final(&mut self, frontier: Tick) {
+        for step in self.log.range(self.final_offset, self.offset).take_while(|step| step.tick <= frontier) {
+            self.inputs.count_final(step.consumed());
+            self.final_offset += 1;
+        }
+    }
+
+    /// Sends what has been put off, and asks after what is overdue.
+    pub fn sweep(&mut self, cx: &mut Cx) {
+        self.inputs.sweep(cx);
+        self.outputs.sweep(cx);
+        self.standbys.sweep(cx);
+        self.ask_again_if_overdue(cx);
+    }
+
+    fn uncommitted_bytes(&self) -> usize {
+        self.sink.as_ref().map_or(0, |sink| sink.log().bytes_from(0))
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        Backlog {
+            input_bytes: self.inputs.arrivals.size_bytes(),
+            output_bytes: self.outputs.sizes.unconsumed + self.outputs.sizes.kept + self.uncommitted_bytes(),
+            steps: (self.log.end() - self.log.first()) as usize + self.inputs.carried_steps(),
+            log_bytes: self.log_bytes(),
+            cut_bytes: self.standbys.unheld_bytes,
+        }
+    }
+
+    /// The next of the steps that the ledger has not been given, about `limit_bytes` of them.
+    pub fn take_for_ledger(&mut self, limit_bytes: usize) -> Option<Steps> {
+        let run = (self.to_ledger < self.log.end()).then(|| self.log.copy_bytes(self.to_ledger, limit_bytes))?;
+        self.to_ledger = run.end();
+        Some(run)
+    }
+
+    pub fn on_in_ledger(&mut self, end: u64) {
+        self.in_ledger = self.in_ledger.max(end);
+    }
+}

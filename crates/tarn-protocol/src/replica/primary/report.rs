@@ -1,0 +1,66 @@
+//! Rule 3: report a tick only when no later step can have it, and the log through it is both in the ledger and
+//! acknowledged by every standby.
+
+use super::{Phase, Primary};
+use crate::message::ProgressReport;
+use crate::{Config, Safeguard, Tick, Topology, Watermarks};
+
+impl Primary {
+    pub fn standing(&self, config: &Config, topology: &Topology) -> ProgressReport {
+        let tick = self.reportable_tick(config).unwrap_or_default();
+        let mut watermarks = Watermarks::default();
+        self.promises.iter().for_each(|promises| watermarks.add(topology, self.role.task, promises.reported));
+        // Uploads outlive primaries, so the worker speaks for those.
+        let (cut_held, uploaded) = (self.cuts.held_by(&self.standbys), Tick::MAX);
+        ProgressReport { tick, cut_held, uploaded, rested: self.cuts.rested, watermarks }
+    }
+
+    pub fn has_lost_decisions(&self) -> bool {
+        matches!(self.phase, Phase::LostDecisions)
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.log.end() > self.log.first() || self.standbys.await_cut()
+    }
+
+    /// Changes that were sent ahead of their cut may be what takes a standby's room. If it still lacks room after that
+    /// cut, no step has been taken and no row sent again since, and another cut would free nothing.
+    pub fn standby_needs_cut(&self) -> bool {
+        let frees_room = self.standbys.lack_room() && (self.log.end() > self.log.first() || self.cuts.has_fed_early());
+        frees_room || self.cuts.is_wanted
+    }
+
+    pub fn has_archive(&self) -> bool {
+        self.outputs.has_archive()
+    }
+
+    pub fn uncut_steps(&self) -> Option<std::ops::Range<u64>> {
+        matches!(self.phase, Phase::Live).then(|| self.log.first()..self.log.end())
+    }
+
+    pub fn log_bytes(&self) -> usize {
+        self.log.memory_bytes()
+    }
+
+    pub fn awaits_standbys(&self) -> bool {
+        self.outputs.await_standbys()
+    }
+
+    pub fn awaits_frontier(&self, frontier: Tick) -> bool {
+        self.sink.as_ref().is_some_and(|sink| sink.log().last_tick() > frontier)
+    }
+
+    /// How much of the log is safe.
+    pub(super) fn confirmed(&self, config: &Config) -> u64 {
+        let in_ledger = if config.keeps(Safeguard::LedgerGate) { self.in_ledger } else { self.log.end() };
+        self.standbys.steps_acked().map(|(acked, _)| acked).fold(in_ledger, u64::min).max(self.log.first())
+    }
+
+    fn reportable_tick(&self, config: &Config) -> Option<Tick> {
+        // A new incarnation reports nothing until rule 8's check has passed.
+        if !matches!(self.phase, Phase::Live) {
+            return None;
+        }
+        self.log.get(self.confirmed(config)).map_or(self.clock, |step| step.tick).before()
+    }
+}

@@ -1,0 +1,225 @@
+//! Rule 4: a sink commits only the frames of final steps, with their count and the frontier, through a fenced writer.
+//!
+//! A store may take each commit whole, in a transaction. Or each of its partitions may advance alone: then it confirms
+//! only the frames that all of them have, is given more meanwhile, and itself skips what a predecessor has written.
+//! Such a store records its count only now and then. The sink keeps every later frame, and gives it to the next writer.
+//!
+//! Some stores let whoever fences last win, even a zombie. So a sink writes only if the control store still named it
+//! *after* it fenced, and one that finds itself fenced asks whether it is still the owner, and if so starts over.
+
+use super::sent_log::SentLog;
+use crate::cut::Tail;
+use crate::driver::Event;
+use crate::flow::take_bytes;
+use crate::replica::Cx;
+use crate::{JobPhase, LEDGER_LOSS, Role, Safeguard, Tick, Time, TraceEvent};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+pub(super) struct Sink {
+    role: Role,
+    /// The frames that the store has not recorded as committed.
+    log: SentLog,
+    /// The numbers of those that this incarnation made, and when it did.
+    made_at: VecDeque<(u64, Time)>,
+    phase: Phase,
+    /// How many frames this incarnation found any part of in the store, and how many its inherited log explains.
+    found: Option<u64>,
+    inherited: Option<u64>,
+    has_committed: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    /// Reading the control store before fencing again, so as not to fence a rightful successor.
+    Doubting,
+    Fencing,
+    /// Reading the control store, having found this.
+    Checking(Counts),
+    Idle(Counts),
+    /// The counts once the store has been given the frames.
+    Committing(Counts),
+}
+
+/// How far the store has come with a sink's frames.
+#[derive(Clone, Copy)]
+struct Counts {
+    /// It has all of so many.
+    confirmed: u64,
+    /// The writer needs no more of so many.
+    given: u64,
+    /// It has, or may soon have, a part of so many.
+    begun: u64,
+    /// Whether the writer has been told `given`, which it may not have been able to find out by itself.
+    is_told: bool,
+    /// Whether the writer has recorded that it is done, for a stopping point.
+    is_closed: bool,
+}
+
+impl Sink {
+    pub fn open(cx: &mut Cx, role: Role, tail: Tail) -> Sink {
+        cx.driver.open_sink(role);
+        let log = SentLog::from_tail(tail);
+        Sink {
+            role,
+            log,
+            made_at: VecDeque::new(),
+            phase: Phase::Fencing,
+            found: None,
+            inherited: None,
+            has_committed: false,
+        }
+    }
+
+    pub fn log(&self) -> &SentLog {
+        &self.log
+    }
+
+    pub fn push(&mut self, now: Time, payload: Bytes, tick: Tick) {
+        self.made_at.push_back((self.log.end(), now));
+        self.log.push(payload, tick, 0);
+    }
+
+    pub fn has_found_count(&self) -> bool {
+        self.found.is_some()
+    }
+
+    /// Whether it is waiting for no store, and so [drops](Sink::commit) in each round the frames that are committed.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.phase, Phase::Idle(_))
+    }
+
+    /// Whether the store would need no look at the output itself to tell what has been committed.
+    pub fn is_closed(&self) -> bool {
+        matches!(self.phase, Phase::Idle(counts) if counts.is_closed)
+    }
+
+    pub fn go_live(&mut self) {
+        self.inherited = Some(self.log.end());
+    }
+
+    pub fn on_event(&mut self, cx: &mut Cx, event: Event) {
+        self.phase = match (self.phase, event) {
+            (Phase::Fencing, Event::SinkOpened(_, found, frontier)) => {
+                let Range { start: confirmed, end: begun } = self.own_counts(cx, found, frontier);
+                let counts = Counts { confirmed, given: confirmed, begun, is_told: false, is_closed: false };
+                let is_due = self.found.is_none() || cx.config().keeps(Safeguard::OwnerRecheck);
+                if is_due && cx.config().keeps(Safeguard::OwnerCheck) {
+                    cx.driver.read_owner(self.role);
+                    Phase::Checking(counts)
+                } else {
+                    self.find(counts)
+                }
+            }
+            // The worker has followed the record that was read, so this role outlived it.
+            (Phase::Checking(counts), Event::OwnerRead(..)) => self.find(counts),
+            (Phase::Committing(counts), Event::Committed(_, confirmed)) => {
+                take_before(&mut self.made_at, confirmed).for_each(|at| cx.driver.note_commit_delay(cx.now - at));
+                if confirmed > counts.confirmed && !std::mem::replace(&mut self.has_committed, true) {
+                    cx.driver.mark(self.role.task, TraceEvent::FirstCommit);
+                }
+                Phase::Idle(Counts { confirmed, ..counts })
+            }
+            (Phase::Committing(_), Event::CommitFailed(_)) => {
+                cx.driver.mark(self.role.task, TraceEvent::SinkReopened);
+                cx.driver.read_owner(self.role);
+                Phase::Doubting
+            }
+            (Phase::Doubting, Event::OwnerRead(..)) => {
+                cx.driver.open_sink(self.role);
+                Phase::Fencing
+            }
+            (phase, _) => phase,
+        };
+    }
+
+    /// What the store has of this sink's frames, given what it `found`.
+    fn own_counts(&mut self, cx: &Cx, found: Range<u64>, frontier: Tick) -> Range<u64> {
+        // What a task of this number committed before the job was reshaped, or before a waiver, is no frame of this one's.
+        let found = if frontier.epoch < cx.assignment().reshaped.max(cx.progress().recounted) { 0..0 } else { found };
+        if cx.shared.record.pending_waiver().is_none() {
+            return found;
+        }
+        // The checkpoint's frames are repeated only if they have to be. A standby that takes over has them renumbered.
+        if self.role.since == cx.assignment().rollback {
+            self.log.drop_before(found.start);
+            self.log.renumber_from_zero();
+        }
+        0..0
+    }
+
+    fn find(&mut self, counts: Counts) -> Phase {
+        self.found.get_or_insert(counts.begun);
+        Phase::Idle(counts)
+    }
+
+    /// Commits what is final, if no commit is under way. The driver may prepare for that as soon as there is any output.
+    pub fn commit(&mut self, cx: &mut Cx) -> Result<(), String> {
+        let Phase::Idle(counts) = self.phase else { return Ok(()) };
+        // Until a waiver has a checkpoint, a rollback needs the store's count as it was.
+        if cx.shared.record.pending_waiver().is_some() {
+            return Ok(());
+        }
+        self.check_count(counts.confirmed)?;
+        self.log.drop_before(cx.driver.recorded_frames(self.role).unwrap_or(u64::MAX).min(counts.confirmed));
+        drop(take_before(&mut self.made_at, counts.confirmed));
+        // Only a frontier of the rollback's own epochs shows that every task has passed rule 8's check. Until then a
+        // ledger that has lost entries may have made this task replay a step that no reader's output came from.
+        let frontier = cx.shared.frontier;
+        if frontier.epoch < cx.assignment().rollback {
+            return Ok(());
+        }
+        let has_more = self.log.end() > counts.given;
+        if has_more && !cx.driver.prepare_commit(self.role) {
+            return Ok(());
+        }
+        let ready =
+            self.log.from(counts.given).take_while(|sent| sent.tick <= frontier).map(|sent| sent.payload.clone());
+        let frames: Vec<Bytes> = take_bytes(ready, cx.config().limits.commit_bytes, Bytes::len).collect();
+        if frames.is_empty() {
+            self.flush(cx, counts, has_more);
+        } else {
+            let given = counts.given + frames.len() as u64;
+            let begun = counts.begun.max(given);
+            self.phase = Phase::Committing(Counts { given, begun, is_told: true, is_closed: false, ..counts });
+            cx.driver.commit(self.role, frames, given, frontier);
+        }
+        Ok(())
+    }
+
+    /// Attends to a writer that has no new frames to commit.
+    fn flush(&mut self, cx: &mut Cx, counts: Counts, has_more: bool) {
+        let is_done = counts.confirmed == counts.begun && !has_more;
+        let closes = is_done && !counts.is_closed && cx.progress().phase == JobPhase::Stopping;
+        // An idle writer still keeps its position from being lost to retention, so one that has failed is opened again now.
+        if closes || !counts.is_told || counts.confirmed < counts.given || cx.driver.has_writer_failed(self.role) {
+            let counts = Counts { is_told: true, is_closed: closes, ..counts };
+            let is_asked = cx.driver.flush_sink(self.role, counts.given, closes);
+            self.phase = if is_asked { Phase::Committing(counts) } else { Phase::Idle(counts) };
+        }
+    }
+
+    /// Rule 12: a store that has forgotten something must stop the job, since going on would repeat or skip output.
+    fn check_count(&self, committed: u64) -> Result<(), String> {
+        let task = self.role.task;
+        if committed < self.log.first() {
+            return Err(format!(
+                "the output store has lost transactions that it confirmed: task {task} had committed {} batches, and \
+                 it now shows {committed}",
+                self.log.first()
+            ));
+        }
+        match self.found.zip(self.inherited) {
+            Some((found, inherited)) if found > inherited => Err(format!(
+                "{LEDGER_LOSS}: task {task} has committed {found} batches, and its \
+                 log explains only {inherited}"
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn take_before(made_at: &mut VecDeque<(u64, Time)>, count: u64) -> impl Iterator<Item = Time> {
+    made_at.drain(..made_at.partition_point(|(number, _)| *number < count)).map(|(_, at)| at)
+}

@@ -1,0 +1,230 @@
+//! Taking steps. A live step and its replay run the same code, and differ only in where the decisions come from.
+
+use super::{Phase, Primary};
+use crate::driver::{Offer, StepResult};
+use crate::log::Step;
+use crate::replica::{Activity, Backpressure, Cx, Shared};
+use crate::{JobPhase, Limits, Tick};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A replay yields to the worker's other tasks after this many steps, or this many messages' worth of output.
+const REPLAY_STEPS_MAX: usize = 64;
+const REPLAY_MESSAGES_MAX: usize = 8;
+/// How many times a live task's backlog a replay may make before it slows down. It needs the room that the steps had
+/// when they were live. With much more, tasks that are ahead take the cores from those that all output waits for.
+const REPLAY_BACKLOG_FACTOR: usize = 2;
+
+impl Primary {
+    /// Takes one live step, if there is anything to do and room for the result. Returns whether frames are left over.
+    pub(super) fn work(&mut self, cx: &mut Cx, has_turn: bool) -> Result<bool, String> {
+        // Even a task that is idle or pushed back follows the ticks, so that the frontier never waits for it.
+        self.advance(cx, cx.shared.heard)?;
+        let phase = cx.progress().phase;
+        if !phase.allows_steps() || self.backpressure(cx.shared).is_some() {
+            return Ok(false);
+        }
+        self.preview_arrivals(cx);
+        if !has_turn || !cx.driver.is_step_time() {
+            return Ok(false);
+        }
+        let room_bytes = cx.driver.room_bytes(self.role);
+        let (inputs, frames_tick) = self.inputs.arrivals.offer(room_bytes);
+        // Rule 1: a step's tick is at least that of each frame that it consumes.
+        self.advance(cx, frames_tick)?;
+        if self.standstill.holds_in(cx.assignment().epoch) {
+            return Ok(false);
+        }
+        let (watermarks, is_stopping) = (&cx.shared.watermarks, phase == JobPhase::Stopping);
+        let watermark = watermarks.before(&cx.shared.topology, self.role.task);
+        let (lone_frame, as_of) = (self.inputs.lone_frame(&inputs), cx.shared.as_of);
+        let (has_frames, tick, checkpoint) = (!inputs.is_empty(), self.clock, cx.progress().checkpoint);
+        let offer = Offer { has_frames, lone_frame, watermark, watermarks, as_of, tick, checkpoint, is_stopping };
+        let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
+        self.standstill.clear();
+        let mut made = self.run(cx, &choices, &inputs)?;
+        let (checksum, witnesses) = (checksum(&made), std::mem::take(&mut made.witnesses));
+        let (by, leaves_frame, kept) = (self.role.since, made.leaves_frame, std::mem::take(&mut made.kept));
+        let step = Step { by, tick: self.clock, inputs, leaves_frame, choices, checksum, witnesses, kept };
+        assert!(!step.is_seal(), "a live step has decisions");
+        self.finish_step(cx, &step, made);
+        self.log.push(step);
+        Ok(room_bytes > 0 && self.inputs.arrivals.are_waiting())
+    }
+
+    /// Replays a few steps of the inherited log. Returns whether it could go on at once.
+    pub(super) fn replay(&mut self, cx: &mut Cx) -> Result<bool, String> {
+        self.turn_ledger_page(cx);
+        let mut made_bytes = 0;
+        for _ in 0..REPLAY_STEPS_MAX {
+            let Some(step) = self.log.get(self.offset).cloned() else {
+                if self.rereading.is_some() {
+                    self.turn_ledger_page(cx);
+                    return Ok(false);
+                }
+                if self.awaits_sink_count(cx) || self.awaits_consumers(cx) {
+                    return Ok(false);
+                }
+                self.finish_replay(cx);
+                return Ok(true);
+            };
+            if step.is_seal() {
+                self.finish_step(cx, &step, StepResult::default());
+                continue;
+            }
+            self.inputs.replaying_at = Some(step.tick);
+            self.preview_log(cx);
+            if self.lacks_room_to_replay(cx, step.tick)
+                || self.should_pause_replay(cx)
+                || !self.inputs.has(&step.inputs)
+                || !cx.driver.can_replay(self.role, &step.choices)
+            {
+                return Ok(false);
+            }
+            let made = self.run(cx, &step.choices, &step.inputs)?;
+            // Rule 12. The output has not left yet, and now never will.
+            if checksum(&made) != step.checksum {
+                return Err(cx.driver.blame(self.role, &step.witnesses, &made.witnesses));
+            }
+            cx.driver.check_state(self.role, &step.kept, &made.kept)?;
+            made_bytes += made.sink.len() + made.frames.iter().map(|(_, frame)| frame.len()).sum::<usize>();
+            self.finish_step(cx, &step, made);
+            if let Phase::Replaying { stepped_at, .. } = &mut self.phase {
+                *stepped_at = cx.now;
+            }
+            if made_bytes >= REPLAY_MESSAGES_MAX * cx.config().limits.message_bytes {
+                break;
+            }
+        }
+        Ok(true)
+    }
+
+    /// A frame that is read only in part is not taken. So its credit is not returned, its producer's cuts keep it, and
+    /// no watermark passes it.
+    fn run(&mut self, cx: &mut Cx, choices: &[u8], inputs: &[u32]) -> Result<StepResult, String> {
+        let Some((producer, frame)) = self.inputs.lone_frame(inputs) else {
+            return cx.driver.run(self.role, choices, &self.inputs.take(inputs));
+        };
+        let made = cx.driver.run(self.role, choices, &[(producer, frame.clone())])?;
+        if !made.leaves_frame {
+            self.inputs.take(inputs);
+        }
+        Ok(made)
+    }
+
+    pub fn is_live(&self) -> bool {
+        matches!(self.phase, Phase::Live)
+    }
+
+    /// How many steps it has run.
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
+    /// The tick of its oldest frame, if it is live and has any.
+    pub fn oldest_frame(&self) -> Option<Tick> {
+        self.inputs.arrivals.first_tick()
+    }
+
+    fn preview_arrivals(&mut self, cx: &mut Cx) {
+        while self.inputs.arrivals.are_waiting()
+            && cx.driver.wants_preview(self.role)
+            && let Some((producer, frame)) = self.inputs.preview(None)
+        {
+            cx.driver.preview(self.role, producer, frame);
+        }
+    }
+
+    /// A replay takes frames in the order of its log, as far as they have come.
+    fn preview_log(&mut self, cx: &mut Cx) {
+        let Phase::Replaying { previewed, .. } = &mut self.phase else { return };
+        *previewed = (*previewed).max((self.offset, 0));
+        let (offset, place) = previewed;
+        while let Some(step) = self.log.get(*offset).filter(|_| cx.driver.wants_preview(self.role)) {
+            let Some(&input) = step.consumed().get(*place) else {
+                (*offset, *place) = (*offset + 1, 0);
+                continue;
+            };
+            let Some((producer, frame)) = self.inputs.preview(Some(input)) else { return };
+            cx.driver.preview(self.role, producer, frame);
+            *place += 1;
+        }
+    }
+
+    fn finish_step(&mut self, cx: &mut Cx, step: &Step, made: StepResult) {
+        (self.offset, self.by) = (self.offset + 1, step.by);
+        made.frames.into_iter().for_each(|(channel, frame)| self.outputs.push(channel, frame, step.tick, self.offset));
+        if let Some(promises) = &mut self.promises {
+            let watermark = cx.driver.watermark(self.role);
+            promises.push(self.offset, watermark);
+            match step.is_seal() {
+                true => promises.note_seal(watermark),
+                false => promises.note_step(step.tick, watermark),
+            }
+        }
+        if !made.sink.is_empty() {
+            let (sink, mut rest) = (self.sink.as_mut().expect("only a sink makes output to commit"), made.sink);
+            made.sink_parts.into_iter().for_each(|size_bytes| sink.push(cx.now, rest.split_to(size_bytes), step.tick));
+            sink.push(cx.now, rest, step.tick);
+        }
+    }
+
+    pub fn activity(&self, shared: &Shared) -> Activity {
+        match &self.phase {
+            Phase::Live => Activity::Live(self.backpressure(shared)),
+            Phase::Replaying { steps, .. } => {
+                Activity::Replaying { done: self.offset - steps.start, total: steps.end - steps.start }
+            }
+            _ => Activity::Waiting,
+        }
+    }
+
+    /// Why it may take no live step, if one of its queues is full.
+    fn backpressure(&self, shared: &Shared) -> Option<Backpressure> {
+        let Limits { unsent_bytes, unconsumed_bytes, unconfirmed_steps, unheld_bytes, .. } = shared.config.limits;
+        let (sizes, confirmed) = (&self.outputs.sizes, self.confirmed(&shared.config));
+        let uncommitted_bytes = self.uncommitted_bytes();
+        if self.log.end() - confirmed >= unconfirmed_steps {
+            Some(if self.in_ledger <= confirmed { Backpressure::Ledger } else { Backpressure::Standbys })
+        } else if self.standbys.unheld_bytes >= unheld_bytes || self.standbys.lack_room() {
+            Some(Backpressure::Standbys)
+        } else if sizes.unsent >= unsent_bytes && !shared.is_taking_over() {
+            Some(Backpressure::Consumers)
+        } else if sizes.unconsumed + uncommitted_bytes >= unconsumed_bytes {
+            Some(if uncommitted_bytes > sizes.unconsumed { Backpressure::Commits } else { Backpressure::Consumers })
+        } else {
+            shared.has_full_logs.then_some(Backpressure::Cuts)
+        }
+    }
+
+    /// Rule 12: only a sink's count can show that the ledger has lost the end of its log. Were it to report a tick
+    /// before it had seen that count, other sinks could commit output that contradicts its own.
+    fn awaits_sink_count(&self, cx: &Cx) -> bool {
+        self.role.since == cx.assignment().rollback && self.sink.as_ref().is_some_and(|sink| !sink.has_found_count())
+    }
+
+    /// Rule 12: in the same way, only its consumers can show that a step which merely raised the watermark is lost.
+    fn awaits_consumers(&self, cx: &Cx) -> bool {
+        self.role.since == cx.assignment().rollback && self.promises.is_some() && !self.outputs.are_located()
+    }
+
+    /// A replay keeps to the limit on output, but waits only for its sink's store and for replays of earlier ticks. Those
+    /// need no frame of this step or a later one (rule 1), so no wait comes round in a circle. Once they have caught up,
+    /// the task holds no more than it did when the step was live. If the limit was higher then, it must go on regardless.
+    fn lacks_room_to_replay(&self, cx: &Cx, tick: Tick) -> bool {
+        self.outputs.sizes.unconsumed + self.uncommitted_bytes() >= cx.config().limits.unconsumed_bytes
+            && (self.outputs.await_replay_below(tick) || self.sink.as_ref().is_some_and(|sink| !sink.is_idle()))
+    }
+
+    /// Well before it lacks room, a backlog slows a replay to a step a tick.
+    fn should_pause_replay(&self, cx: &Cx) -> bool {
+        let Phase::Replaying { stepped_at, .. } = self.phase else { return false };
+        let config = cx.config();
+        self.outputs.sizes.unsent >= config.limits.unsent_bytes * REPLAY_BACKLOG_FACTOR
+            && cx.now < stepped_at + config.tick_interval
+    }
+}
+
+fn checksum(made: &StepResult) -> u32 {
+    let frames = made.frames.iter().map(|(channel, frame)| (*channel as u64 + 1, frame)).chain([(0, &made.sink)]);
+    frames.fold(0, |sum, (channel, frame)| xxh3_64_with_seed(frame, sum ^ channel)) as u32
+}

@@ -1,0 +1,278 @@
+//! A standby. It holds its task's last complete cut, later ones that may yet complete, and the log since.
+//! It runs no stage.
+
+use crate::cut::{Cut, Piece, Revision};
+use crate::flow::{Inflow, Receipt};
+use crate::log::Fragments;
+use crate::message::{Body, FromStandby, LocalCopies, Seed, StaleCopy, ToStandby};
+use crate::replica::{Backlog, Cx, StaleCopies};
+use crate::{Epoch, Role, Safeguard, TaskId, Tick, Time, TraceEvent};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::mem::take;
+
+pub(crate) struct Standby {
+    pub role: Role,
+    /// Whether the driver has copied the state and nearly caught up.
+    pub caught_up: bool,
+    /// Whether it has found that it never can.
+    pub is_stuck: bool,
+    /// The cut that the driver's state is at, or will be once it has done all that it was told.
+    applied: Option<Cut>,
+    /// Whether the driver is bringing a stale copy up to date, which is at no cut meanwhile.
+    is_returning: bool,
+    /// The checkpoint whose local copy it has offered to begin with, for want of a stale copy, until it has a state.
+    pub offered_checkpoint: Option<Tick>,
+    /// When it last told its primary that it joins.
+    joined_at: Option<Time>,
+    log: Fragments,
+    feed: Feed,
+}
+
+/// All that comes from one incarnation and is void if another takes over.
+#[derive(Default)]
+struct Feed {
+    from: Epoch,
+    steps: Inflow,
+    pieces: Inflow,
+    /// How many pieces the primary has been told of. It is told of no more while the driver is behind.
+    confirmed: u64,
+    /// What the primary was last told of the disk.
+    lacks_room: bool,
+    /// The cut that is arriving. The driver holds its changes.
+    change_bytes: usize,
+    tails: Vec<(usize, Vec<Bytes>)>,
+    slices: Vec<u8>,
+    /// Whole cuts that are not known to be complete, each with the size of the changes that lead up to it.
+    held: VecDeque<(usize, Revision)>,
+}
+
+impl Standby {
+    pub fn new(role: Role) -> Standby {
+        let (offered_checkpoint, log, feed) = Default::default();
+        Standby {
+            role,
+            caught_up: false,
+            is_stuck: false,
+            applied: None,
+            is_returning: false,
+            offered_checkpoint,
+            joined_at: None,
+            log,
+            feed,
+        }
+    }
+
+    /// One that was the primary until a trade, and whose driver's state is still at `cut`.
+    pub fn after_trade(role: Role, cut: Cut) -> Standby {
+        Standby { caught_up: true, applied: Some(cut), ..Standby::new(role) }
+    }
+
+    /// Rule 6: applies what has become complete. If the primary has been replaced, the rest never will be.
+    pub fn follow(&mut self, cx: &mut Cx) {
+        while let Some((size_bytes, cut)) = self.feed.held.pop_front_if(|(_, cut)| cut.tick <= cx.progress().cut) {
+            let is_exact = cx.config().keeps(Safeguard::StandbyAtCut);
+            if cut.tick.is_checkpoint() && !is_exact {
+                self.reach_checkpoint(cx, cut.tick);
+            }
+            cx.driver.apply(self.role, size_bytes);
+            if cut.tick.is_checkpoint() && is_exact {
+                self.reach_checkpoint(cx, cut.tick);
+            }
+            self.log.drop_before(cut.offset);
+            self.applied.as_mut().expect("a cut is held only after the first").revise(cut);
+        }
+        let from = cx.placement(self.role.task).incarnation;
+        if from != self.feed.from {
+            self.feed = Feed { from, ..Feed::default() };
+            if self.applied.is_some() {
+                cx.driver.forget(self.role);
+            }
+        }
+    }
+
+    fn reach_checkpoint(&self, cx: &mut Cx, cut: Tick) {
+        cx.driver.reach_checkpoint(self.role, cut, cx.post.uploads.are_awaited(cx.progress(), cut));
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.caught_up && self.applied.is_some()
+    }
+
+    /// Asks to be fed until it is, and confirms the pieces that came while the driver was behind, once it no longer is.
+    /// Says when the disk runs out of room, and when it has room again.
+    pub fn poll(&mut self, cx: &mut Cx, stale_copies: &StaleCopies) {
+        if !self.has_state() && self.joined_at.is_none_or(|at| cx.now >= at + cx.config().probe_after()) {
+            let (task, record) = (self.role.task, &cx.shared.record);
+            if self.joined_at.replace(cx.now).is_some() {
+                cx.doubt_copy(cx.placement(task).primary);
+            } else if stale_copies.get(task).is_none() {
+                // It chooses once, since it cannot know which of its offers the primary hears.
+                let (local, is_own) = (&cx.shared.local, |(own, _): &(TaskId, Tick)| *own == task);
+                let copy =
+                    LocalCopies::reusable(local, record).chain(LocalCopies::outdated(local, record)).find(is_own);
+                self.offered_checkpoint = copy.map(|(_, checkpoint)| checkpoint);
+            }
+            let local = self.offered_checkpoint.map(|cut| StaleCopy { cuts: vec![cut], keys: Vec::new() });
+            self.reply(cx, FromStandby::Joins(local.or_else(|| stale_copies.get(task).cloned())));
+        }
+        let has_unconfirmed = self.feed.confirmed < self.feed.pieces.received;
+        if has_unconfirmed && !self.is_behind(cx) || self.feed.lacks_room != cx.driver.lacks_room() {
+            let reply = self.confirm_pieces(cx);
+            self.reply(cx, reply);
+        }
+    }
+
+    /// Whether it has offered its primary the local copy of this checkpoint, or has yet to choose what to offer.
+    pub fn may_begin_at(&self, checkpoint: Tick) -> bool {
+        self.offered_checkpoint == Some(checkpoint) || !self.has_state() && self.joined_at.is_none()
+    }
+
+    /// Whether the driver knows of this role.
+    fn has_state(&self) -> bool {
+        self.applied.is_some() || self.is_returning
+    }
+
+    fn is_behind(&self, cx: &mut Cx) -> bool {
+        self.has_state() && cx.driver.is_behind(self.role)
+    }
+
+    /// One that is behind still answers, so that it is not taken for dead, but says nothing new.
+    fn confirm_pieces(&mut self, cx: &mut Cx) -> FromStandby {
+        let receipt = match self.is_behind(cx) {
+            true => Receipt { received: self.feed.confirmed, resend: false },
+            false => self.feed.pieces.receipt(),
+        };
+        (self.feed.confirmed, self.feed.lacks_room) = (receipt.received, cx.driver.lacks_room());
+        FromStandby::Pieces { receipt, lacks_room: self.feed.lacks_room }
+    }
+
+    /// What a new primary starts from, if this standby is at the cut that the assignment names.
+    pub fn into_inheritance(self, named: Tick) -> Option<(Cut, Fragments)> {
+        Some((self.applied.filter(|cut| cut.tick == named)?, self.log))
+    }
+
+    /// Has the driver set its state aside, if that is at a cut.
+    pub fn into_stale_copy(self, cx: &mut Cx) -> Option<StaleCopy> {
+        let cut = self.applied?.tick;
+        Some(StaleCopy { cuts: vec![cut], keys: vec![cx.driver.set_aside(self.role)?] })
+    }
+
+    pub fn applied(&self) -> Option<&Cut> {
+        self.applied.as_ref()
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        let held_bytes: usize = self.feed.held.iter().map(|(size_bytes, _)| size_bytes).sum();
+        let cut_bytes = held_bytes + self.feed.change_bytes;
+        Backlog { steps: self.log.len(), log_bytes: self.log.memory_bytes(), cut_bytes, ..Backlog::default() }
+    }
+
+    /// An error stops the job: the packets were sound, so the primary itself is not.
+    pub fn handle(&mut self, cx: &mut Cx, message: ToStandby, stale_copies: &mut StaleCopies) -> Result<(), String> {
+        let reply = match message {
+            ToStandby::Steps { floor, steps } => {
+                let flow = &mut self.feed.steps;
+                flow.received = flow.received.max(floor);
+                if flow.accept(steps.first, steps.steps.len()).is_some() {
+                    self.log.add(steps);
+                }
+                FromStandby::Steps(flow.receipt())
+            }
+            ToStandby::Pieces { floor, first, pieces, seed } => {
+                if !self.has_state() {
+                    self.begin(cx, seed, stale_copies)?;
+                }
+                let flow = &mut self.feed.pieces;
+                flow.received = flow.received.max(floor);
+                if let Some(repeats) = flow.accept(first, pieces.len()) {
+                    pieces.into_iter().skip(repeats).try_for_each(|piece| self.take_piece(cx, piece, seed))?;
+                    // One that is joining holds up no cut, so this one may be complete already.
+                    self.follow(cx);
+                }
+                self.confirm_pieces(cx)
+            }
+            ToStandby::Ask(held) => {
+                let (steps, is_all) = self.log.beyond(&held, cx.config().limits.commit_bytes);
+                FromStandby::Answer { steps, is_all }
+            }
+        };
+        self.reply(cx, reply);
+        Ok(())
+    }
+
+    fn reply(&self, cx: &mut Cx, reply: FromStandby) {
+        let task = self.role.task;
+        cx.send(cx.placement(task).primary, task, task, Body::FromStandby(reply));
+    }
+
+    /// Reuses its stale copy or discards it, as the primary has chosen.
+    fn begin(&mut self, cx: &mut Cx, seed: Seed, stale_copies: &mut StaleCopies) -> Result<(), String> {
+        let (task, offered_checkpoint) = (self.role.task, self.offered_checkpoint.take());
+        if seed == Seed::Snapshot {
+            stale_copies.discard(cx, task);
+            return Ok(());
+        }
+        if let Some(checkpoint) = offered_checkpoint {
+            cx.driver.reuse_checkpoint(self.role, checkpoint);
+            cx.driver.mark(task, TraceEvent::BeganAtCheckpoint);
+        } else {
+            let former =
+                stale_copies.take(task).ok_or_else(|| format!("task {task} counts on a copy that nobody offered"))?;
+            cx.driver.reuse(former, self.role);
+        }
+        self.is_returning = true;
+        Ok(())
+    }
+
+    fn take_piece(&mut self, cx: &mut Cx, piece: Piece, seed: Seed) -> Result<(), String> {
+        match piece {
+            // Their cut need never complete, for the same reason as a snapshot's.
+            Piece::Changes(chunk) if self.is_returning => cx.driver.apply_to_stale(self.role, chunk),
+            Piece::Changes(chunk) => {
+                self.feed.change_bytes += chunk.len();
+                cx.driver.hold(self.role, chunk);
+            }
+            Piece::Tail { index, frames } => self.feed.tails.push((index, frames)),
+            Piece::Cut { bytes, last } => {
+                self.feed.slices.extend_from_slice(&bytes);
+                if last {
+                    let (bytes, frames) = (take(&mut self.feed.slices), take(&mut self.feed.tails));
+                    Revision::assemble(&bytes, frames).and_then(|cut| self.hold(cx, cut, seed)).map_err(|error| {
+                        let task = self.role.task;
+                        format!("task {task} sent its standby a bad cut ({error}); run one build of the job everywhere")
+                    })?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn hold(&mut self, cx: &mut Cx, cut: Revision, seed: Seed) -> Result<(), String> {
+        if let Some(applied) = &self.applied {
+            applied.check(self.feed.held.iter().map(|(_, held)| held), &cut)?;
+            self.feed.held.push_back((take(&mut self.feed.change_bytes), cut));
+            return Ok(());
+        }
+        if self.is_returning && seed != Seed::StaleCopyUntil(cut.tick) {
+            return Ok(());
+        }
+        let mut first = Cut::blank(&cx.shared.topology, self.role.task);
+        first.check(std::iter::empty(), &cut)?;
+        if !cut.replaces(&first) {
+            return Err(format!("cut {} is the first, and leaves out channels", cut.tick));
+        }
+        // A new standby's flow starts at a cut for which its primary keeps a snapshot. That cut need never complete:
+        // any later one includes it, and a standby that is not yet promotable goes when its primary does.
+        match take(&mut self.is_returning) {
+            true => cx.driver.mark(self.role.task, TraceEvent::Returned),
+            false => cx.driver.copy_snapshot(self.role, cx.placement(self.role.task).primary, cut.tick),
+        }
+        if cut.tick.is_checkpoint() {
+            self.reach_checkpoint(cx, cut.tick);
+        }
+        first.revise(cut);
+        self.applied = Some(first);
+        Ok(())
+    }
+}

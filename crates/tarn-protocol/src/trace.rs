@@ -1,0 +1,63 @@
+//! Moments worth knowing about. A real worker times recoveries by them, and the simulator counts them to show that it
+//! reaches the rare paths.
+
+/// Something that has just happened on a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray)]
+pub enum TraceEvent {
+    /// A standby became a primary.
+    Promoted,
+    /// A primary became a standby, by a trade.
+    Demoted,
+    /// A stale copy has been brought up to date, and is a standby.
+    Returned,
+    /// A new standby began with its worker's local copy of a checkpoint.
+    BeganAtCheckpoint,
+    /// A stale copy shared no cut with its primary, and was of no use.
+    TooStale,
+    /// A part of a checkpoint was uploaded after its primary had been replaced.
+    UploadedByFormer,
+    /// A new primary has settled the log that it inherits, and starts to replay it.
+    Settled,
+    /// A new primary has replayed its log and passed rule 8's check.
+    WentLive,
+    /// Rule 8's check failed.
+    CheckFailed,
+    /// A sink's first transaction was committed.
+    FirstCommit,
+    /// A consumer's carried steps made an inherited log longer.
+    ExtendedByCarried,
+    /// A fellow standby's steps made an inherited log longer.
+    ExtendedByFellow,
+    /// A log stopped where its incarnation fell.
+    StoppedAtZombieStep,
+    /// A log that was inherited held an earlier seal.
+    InheritedSeal,
+    /// A rollback found steps to replay in the ledger.
+    ReplaysLedger,
+    /// A rollback found steps in the ledger that a newer incarnation's overrule.
+    OverruledInLedger,
+    /// A consumer that was itself recovering put off its answer.
+    AnswerHeldBack,
+    /// A consumer answered with what its log needs, which was more than it had received.
+    LogNeedsMore,
+    /// A consumer was replaced before it answered.
+    AskedAgain,
+    /// Frames left with decisions on board.
+    Carried,
+    /// A receiver saw a gap, and the sender went back.
+    Resent,
+    /// Frames for a consumer's replay were asked of the archive.
+    ReadArchive,
+    /// A letter was passed on for two other workers.
+    Relayed,
+    /// Frames may have been lost with a relay, so their channel was probed at once.
+    Rerouted,
+    /// A letter from an epoch that the worker has not read was held.
+    HeldForEpoch,
+    /// A letter from or to a replaced role was refused.
+    Fenced,
+    /// A sink's transaction failed or was fenced, so it starts over.
+    SinkReopened,
+    /// A cut was dropped because the epoch changed.
+    CutAbandoned,
+}

@@ -1,0 +1,9 @@
+//! What operators ask of the leader: stops, upgrades, recovery from a failure, and queries of state.
+
+pub(crate) mod admin;
+pub(crate) mod damage;
+pub(crate) mod losses;
+pub(crate) mod query;
+pub(crate) mod recover;
+pub(crate) mod resuming;
+pub(crate) mod upgrade;

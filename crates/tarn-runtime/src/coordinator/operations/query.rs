@@ -1,0 +1,117 @@
+//! The leader's part in [queryable state](crate::query): it finds a worker that can answer, and waits out a recovery.
+
+use crate::coordinator::Process;
+use crate::net::{self, Purpose};
+use crate::query::{
+    LIMIT_DEFAULT, LIMIT_MAX, LocateError, Query, StateAnswer, StateRequest, Unanswered, WorkerAnswer, WorkerQuery,
+};
+use crate::status::TaskRole;
+use axum::http::StatusCode;
+use serde_json::value::RawValue;
+use std::time::Duration;
+use tarn_connectors::partition_of;
+use tarn_protocol::{Member, Record, TaskId, WorkerId};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+/// Long enough for a takeover, and shorter than clients wait.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A worker that is paused takes connections and says nothing.
+const GREETING_PATIENCE: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+type Refusal = (StatusCode, String);
+
+pub(crate) async fn answer(process: &Process, request: StateRequest) -> Result<StateAnswer, Refusal> {
+    let (StateRequest { stage, key, limit }, job) = (request, &process.job);
+    let limit = limit.unwrap_or(LIMIT_DEFAULT);
+    if limit > LIMIT_MAX {
+        return Err((StatusCode::BAD_REQUEST, format!("the limit is {limit}, and may be {LIMIT_MAX} at most")));
+    }
+    let located = job.program.locate(&stage, &key).map_err(|error| match error {
+        LocateError::Stage { .. } => (StatusCode::NOT_FOUND, error.to_string()),
+        LocateError::Key { .. } => (StatusCode::BAD_REQUEST, error.to_string()),
+    })?;
+    let index = partition_of(&located.key, job.plan.vertices[located.vertex.0].shape.parallelism);
+    let task = job.topology.tasks().find(|task| job.topology.locate(*task) == (located.vertex, index));
+    let (task, query) = (task.expect("each key has a task"), Query { stage: stage.clone(), key: located.key, limit });
+
+    let (deadline, mut obstacle) = (Instant::now() + PATIENCE, String::new());
+    for attempt in (0..).take_while(|_| Instant::now() < deadline) {
+        // Only the control store knows whether another leader has shown a later cut by now.
+        let record = match timeout_at(deadline, job.read_record()).await {
+            Ok(Ok(record)) => record,
+            Err(_) if attempt > 0 => break,
+            Ok(Err(_)) | Err(_) => {
+                obstacle = "the control store does not answer, so this coordinator may have been replaced".to_owned();
+                sleep(RETRY_INTERVAL).await;
+                continue;
+            }
+        };
+        if record.assignment.leader != process.me.id {
+            return Err((StatusCode::SERVICE_UNAVAILABLE, "this coordinator no longer leads; ask again".into()));
+        }
+        if record.progress.has_ended() {
+            let why = "the job has stopped or failed, so no worker holds its state; run it again first";
+            return Err((StatusCode::CONFLICT, why.into()));
+        }
+        obstacle = match holder(&record, task, attempt) {
+            None => "the job is starting or rolling back".to_owned(),
+            Some((member, role)) => {
+                let asked = WorkerQuery { task, least_cut: record.progress.cut, query: query.clone() };
+                match timeout_at(deadline, ask(process, member, asked)).await {
+                    Ok(Ok(Ok((shown, cut)))) => {
+                        return Ok(StateAnswer {
+                            stage,
+                            key: located.json,
+                            state: RawValue::from_string(shown.json).map_err(failure)?,
+                            truncated: shown.is_truncated,
+                            cut: cut.to_string(),
+                            task: index,
+                            worker: member.name.clone(),
+                            role,
+                        });
+                    }
+                    Ok(Ok(Err(Unanswered::Failed(why)))) => return Err(failure(why)),
+                    Ok(Ok(Err(why))) => format!("{} was asked, but {why}", member.name),
+                    Err(_) if attempt > 0 => obstacle,
+                    Ok(Err(_)) | Err(_) => format!("{} does not answer", member.name),
+                }
+            }
+        };
+        sleep(RETRY_INTERVAL).await;
+    }
+    Err((StatusCode::SERVICE_UNAVAILABLE, format!("the key's state was not to be had within {PATIENCE:?}: {obstacle}")))
+}
+
+fn failure(why: impl ToString) -> Refusal {
+    (StatusCode::INTERNAL_SERVER_ERROR, why.to_string())
+}
+
+/// Whom to ask: each standby that could take over, in turn, and the primary only if there is none.
+fn holder(record: &Record, task: TaskId, attempt: usize) -> Option<(&Member, TaskRole)> {
+    let is_settled = record.has_cut() && record.progress.phase.has_own_state();
+    let placement = record.assignment.tasks.get(task.index()).filter(|_| is_settled)?;
+    let standbys: Vec<WorkerId> = placement.promotable(record.progress.cut).map(|seat| seat.worker).collect();
+    let (worker, role) = match attempt.checked_rem(standbys.len()) {
+        Some(turn) => (standbys[turn], TaskRole::Standby),
+        None => (placement.primary, TaskRole::Primary),
+    };
+    Some((record.assignment.member(worker)?, role))
+}
+
+/// Gives up as soon as the worker is no longer a member, as when it has been paused.
+async fn ask(process: &Process, member: &Member, query: WorkerQuery) -> anyhow::Result<WorkerAnswer> {
+    let exchange = async {
+        let dial = net::dial(&process.job, &member.address, Purpose::Query { to: member.id });
+        let mut stream = timeout(GREETING_PATIENCE, dial).await??;
+        net::write(&mut stream, &query).await?;
+        net::read(&mut stream, net::CONTROL_BYTES_MAX).await
+    };
+    let mut led = process.led.subscribe();
+    let is_gone =
+        |led: &Option<Record>| led.as_ref().is_none_or(|record| record.assignment.member(member.id).is_none());
+    tokio::select! {
+        answer = exchange => answer,
+        () = async { _ = led.wait_for(is_gone).await } => anyhow::bail!("it has left the job"),
+    }
+}

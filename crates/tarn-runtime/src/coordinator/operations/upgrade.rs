@@ -1,0 +1,97 @@
+//! The leader's part in `tarn upgrade`: it stops the job once the next version's processes are all waiting.
+
+use super::admin::{Outcome, done};
+use super::resuming::explain_failure;
+use crate::admission::upgrade::Successor;
+use crate::coordinator::{CoordinatorLoop, Process};
+use crate::program::Plan;
+use crate::status::Answer;
+use axum::http::StatusCode;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use tarn_connectors::transport::Socket;
+use tarn_protocol::coordinator::Ending;
+use tarn_protocol::{Epoch, JobPhase, Record, Tick};
+use tokio::io::AsyncReadExt;
+
+/// The successors that are connected, by the numbers of their connections.
+#[derive(Default)]
+pub(crate) struct Successors(Mutex<BTreeMap<u64, Successor>>);
+
+impl Successors {
+    /// Who is still missing, if anyone is.
+    fn missing(&self) -> Option<String> {
+        let waiting = self.0.lock();
+        let Some(coordinator) = waiting.values().find(|successor| !successor.is_worker) else {
+            return Some("waiting for a coordinator of the new version; start it with --upgrade".into());
+        };
+        let workers = BTreeSet::from_iter(waiting.values().filter(|it| it.is_worker).map(|it| &it.name)).len();
+        let wanted = coordinator.workers as usize;
+        (workers < wanted).then(|| format!("waiting for the new version's workers: {workers} of {wanted} are ready"))
+    }
+}
+
+/// Counts a successor for as long as it stays connected. To hang up tells it that the job has stopped.
+pub(crate) async fn attend(process: &Process, number: u64, successor: Successor, mut stream: Socket) {
+    process.successors.0.lock().insert(number, successor);
+    let mut led = process.led.subscribe();
+    tokio::select! {
+        _ = stream.read_u8() => {}
+        _ = led.wait_for(|led| led.as_ref().is_some_and(|record| record.progress.awaits_successor())) => {}
+    }
+    process.successors.0.lock().remove(&number);
+}
+
+impl CoordinatorLoop {
+    /// `from` is the epoch in which the operator first asked, and `after` the tick at which the successors were ready.
+    pub(crate) fn upgrade(&mut self, from: Option<Epoch>, mut after: Option<Tick>) -> Outcome {
+        let Record { assignment, progress, .. } = self.coordinator.record().clone();
+        let from = from.unwrap_or(assignment.epoch);
+        let is_replaced = assignment.reshaped > from;
+        let message = match progress.phase {
+            _ if progress.awaits_successor() && !is_replaced => "waiting for the new version to take over".into(),
+            _ if let Some(error) = explain_failure(&progress) => {
+                return Err((StatusCode::CONFLICT, format!("the job has failed: {error}")));
+            }
+            _ if progress.cancelled => return Err((StatusCode::CONFLICT, "the job is cancelled".into())),
+            JobPhase::Reshaping | JobPhase::Resuming { .. } => "waiting for the job to take on its state".into(),
+            _ if is_replaced => return done("the new version is running"),
+            JobPhase::Running if let Some(missing) = self.process.successors.missing() => missing,
+            JobPhase::Running if self.is_saving_ahead(from, &mut after) => {
+                "the new version is ready; saving the state while the job runs on".into()
+            }
+            _ => {
+                self.coordinator.end(Ending::Upgrade);
+                "stopping the old version".into()
+            }
+        };
+        let query = after.map(|after| format!("?after={after}")).unwrap_or_default();
+        Ok(Answer { done: false, message, again: Some(format!("/admin/upgrade/{}{query}", from.0)) })
+    }
+
+    /// Takes two checkpoints in a row. The first saves up to a whole interval's changes, and the second those that came
+    /// meanwhile. The stopping point, for which output waits, is then left with a moment's.
+    fn is_saving_ahead(&mut self, from: Epoch, after: &mut Option<Tick>) -> bool {
+        let last = self.coordinator.record().progress.checkpoint;
+        if after.is_some_and(|after| last > after) {
+            if self.saved_ahead_for.replace(from) == Some(from) {
+                return false;
+            }
+            *after = None;
+        }
+        *after = Some(self.coordinator.want_checkpoint(*after));
+        true
+    }
+
+    /// Has each task of a job that is reshaping placed where the files are of the task that it replaces.
+    pub(crate) fn name_forebears(&mut self, record: &Record) {
+        let job = &self.process.job;
+        let Ok(former) = serde_json::from_str::<Plan>(&record.assignment.former_job) else { return };
+        let heirs = job.program.heirs(&former).unwrap_or_default();
+        let replaced = |task| {
+            let (vertex, index) = job.topology.locate(task);
+            job.plan.forebears(vertex, index, &former, &heirs).first().filter(|it| it.is_replaced).map(|it| it.task)
+        };
+        self.coordinator.set_forebears(job.topology.tasks().map(replaced).collect());
+    }
+}

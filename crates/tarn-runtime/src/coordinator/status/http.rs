@@ -1,0 +1,195 @@
+//! A coordinator's HTTP, on a thread of its own.
+
+use crate::coordinator::operations::admin::{Outcome, Request};
+use crate::coordinator::operations::query;
+use crate::coordinator::operations::recover::{self, Case};
+use crate::coordinator::{Note, Process, Reply};
+use crate::monitor::{self, console, metrics};
+use crate::retry;
+use crate::settings::Settings;
+use crate::status::{History, Status};
+use axum::body::Bytes;
+use axum::extract::{Path, RawQuery, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde_json::json;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_protocol::coordinator::Ending;
+use tarn_protocol::{CoordinatorId, Epoch, Tick};
+use tokio::net::TcpListener;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+const PROBE_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Where others find the HTTP that is served at `bound`.
+pub(crate) fn advertised(settings: &Settings, bound: SocketAddr) -> String {
+    match settings.advertise.as_ref().filter(|_| bound.ip().is_unspecified()) {
+        Some(advertised) => format!("{}:{}", advertised.host, bound.port()),
+        None => bound.to_string(),
+    }
+}
+
+pub(crate) async fn serve(process: Arc<Process>, listener: TcpListener) {
+    let routes = Router::new()
+        .route("/status", get(status))
+        .route("/history", get(history))
+        .route("/state", post(state))
+        .route("/metrics", get(job_metrics))
+        .route("/healthz", get(healthz))
+        .route("/readyz", get(readyz))
+        .nest("/admin", admin_routes())
+        .merge(console::routes())
+        .with_state(process.clone());
+    crate::http::serve(listener, routes, &process.job.settings.security).await;
+}
+
+/// A spare's refusal, which says where the leader is if it knows.
+struct Spare {
+    leader: Option<String>,
+    knows_job: bool,
+    is_in_doubt: bool,
+}
+
+impl IntoResponse for Spare {
+    fn into_response(self) -> Response {
+        let error = match self.is_in_doubt {
+            true => {
+                "this coordinator hears neither the control store nor most workers, and may no longer lead; ask another"
+            }
+            false => "this coordinator is a spare; ask the leader",
+        };
+        let body = json!({ "error": error, "leader": self.leader, "warnings": retry::warnings() });
+        (StatusCode::SERVICE_UNAVAILABLE, Json(body)).into_response()
+    }
+}
+
+async fn ask<T>(process: &Process, note: impl FnOnce(Reply<T>) -> Note) -> Result<T, Spare> {
+    let (reply, answer) = oneshot::channel();
+    let _ = process.notes.send(note(reply)).await;
+    answer.await.unwrap_or(Err(CoordinatorId::default())).map_err(|leader| {
+        let (notices, is_in_doubt) = (process.notices.borrow(), leader == process.me.id);
+        let notice = notices.iter().find(|notice| notice.id == leader && !is_in_doubt);
+        Spare {
+            leader: notice.and_then(|it| it.http.clone()),
+            knows_job: leader != CoordinatorId::default(),
+            is_in_doubt,
+        }
+    })
+}
+
+async fn status(State(process): State<Arc<Process>>) -> Result<Json<Status>, Spare> {
+    Ok(Json(ask(&process, Note::View).await?.status(&process)))
+}
+
+async fn history(State(process): State<Arc<Process>>) -> Result<Json<History>, Spare> {
+    Ok(Json(ask(&process, Note::History).await?))
+}
+
+/// A POST, so that it needs the admin token, and so that keys stay out of URLs and the logs of proxies.
+async fn state(State(process): State<Arc<Process>>, body: Bytes) -> Result<Response, Spare> {
+    ask(&process, Note::Leads).await?;
+    let malformed =
+        |error| (StatusCode::BAD_REQUEST, format!(r#"the body is not {{"stage": NAME, "key": KEY}}: {error}"#));
+    let answer = async { query::answer(&process, serde_json::from_slice(&body).map_err(malformed)?).await };
+    Ok(answer.await.map_or_else(|(code, error)| problem(code, error), |answer| Json(answer).into_response()))
+}
+
+async fn job_metrics(State(process): State<Arc<Process>>) -> Response {
+    ask(&process, Note::View).await.map_or_else(|_| metrics::of_spare(), |view| metrics::of_job(&view.status(&process)))
+}
+
+async fn healthz(State(process): State<Arc<Process>>) -> Response {
+    let answer = timeout(PROBE_PATIENCE, ask(&process, Note::History)).await;
+    monitor::probe(answer.is_ok(), "the thread that issues ticks does not answer")
+}
+
+/// A spare is ready too, or a rolling restart would wait for it for ever.
+async fn readyz(State(process): State<Arc<Process>>) -> Response {
+    let answer = timeout(PROBE_PATIENCE, ask(&process, Note::History)).await;
+    let is_ready = matches!(answer, Ok(Ok(_) | Err(Spare { knows_job: true, .. })));
+    monitor::probe(is_ready, "this coordinator has yet to read the job's record from the control store")
+}
+
+/// Every route that changes anything.
+fn admin_routes() -> Router<Arc<Process>> {
+    let drain = async |State(process), Path(name)| administer(process, Request::Drain(name)).await;
+    let end = |ending| post(async move |State(process)| administer(process, Request::End(ending)).await);
+    Router::new()
+        .route("/checkpoint", post(checkpoint))
+        .route("/stop", end(Ending::Stop))
+        .route("/upgrade", post(upgrade))
+        .route("/upgrade/{from}", post(upgrade))
+        .route("/cancel", end(Ending::Cancel))
+        .route("/drain/{worker}", post(drain))
+        .route("/recover", post(async |State(process)| recover(process, None).await))
+        .route("/recover/{consent}", post(consent))
+}
+
+async fn consent(State(process): State<Arc<Process>>, Path(id): Path<String>) -> Response {
+    match u64::from_str_radix(&id, 16) {
+        Ok(id) => recover(process, Some(id)).await,
+        Err(_) => problem(StatusCode::BAD_REQUEST, format!("{id:?} is not from an answer of /admin/recover")),
+    }
+}
+
+async fn recover(process: Arc<Process>, consent: Option<u64>) -> Response {
+    let (record, instance) = match ask(&process, |reply| Note::Recover(consent, reply)).await {
+        Ok(Case::Open(case)) => *case,
+        Ok(Case::Settled(outcome)) => return respond(outcome),
+        Err(spare) => return spare.into_response(),
+    };
+    match recover::assess(&process, &instance, &record).await {
+        Ok(waiver) if consent == Some(waiver.id) => {
+            tracing::warn!("an operator has consented to this: {}", recover::propose(&waiver).message);
+            let waiver = recover::abridge(waiver, process.clock.unix_us() / 1000);
+            administer(process, Request::Waive(record.assignment.rollback, waiver.into())).await
+        }
+        Ok(_) if consent.is_some() => problem(
+            StatusCode::CONFLICT,
+            "the failure or the losses are no longer those that were shown; run `tarn recover` again".into(),
+        ),
+        assessed => respond(assessed.map(|waiver| recover::propose(&waiver))),
+    }
+}
+
+async fn checkpoint(State(process): State<Arc<Process>>, query: RawQuery) -> Response {
+    administer_after(process, query, Request::Checkpoint).await
+}
+
+async fn upgrade(State(process): State<Arc<Process>>, from: Option<Path<u32>>, query: RawQuery) -> Response {
+    administer_after(process, query, |after| Request::Upgrade(from.map(|Path(from)| Epoch(from)), after)).await
+}
+
+/// For a request that waits for a checkpoint after the tick in its query.
+async fn administer_after(
+    process: Arc<Process>,
+    RawQuery(query): RawQuery,
+    request: impl FnOnce(Option<Tick>) -> Request,
+) -> Response {
+    match query.map(|query| query.strip_prefix("after=").and_then(Tick::parse).ok_or(query)).transpose() {
+        Ok(after) => administer(process, request(after)).await,
+        Err(query) => {
+            problem(StatusCode::BAD_REQUEST, format!("{query:?} is not from an earlier answer; leave it out"))
+        }
+    }
+}
+
+async fn administer(process: Arc<Process>, request: Request) -> Response {
+    ask(&process, |reply| Note::Admin(request, reply)).await.map_or_else(Spare::into_response, respond)
+}
+
+fn respond(outcome: Outcome) -> Response {
+    match outcome {
+        Ok(answer) => (if answer.done { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(answer)).into_response(),
+        Err((code, error)) => problem(code, error),
+    }
+}
+
+fn problem(code: StatusCode, error: String) -> Response {
+    (code, Json(json!({ "error": error }))).into_response()
+}

@@ -1,0 +1,6 @@
+//! What a worker counts and measures for those who watch the job.
+
+pub(crate) mod counters;
+pub(crate) mod forecasts;
+pub(crate) mod gauges;
+pub(crate) mod http;

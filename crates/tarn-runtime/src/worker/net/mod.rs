@@ -1,0 +1,7 @@
+//! A worker's connections to other workers and to the coordinators, and the sent logs behind them.
+
+pub(crate) mod connection;
+pub(crate) mod coordinator_client;
+pub(crate) mod links;
+pub(crate) mod listener;
+pub(crate) mod sent_log_files;

@@ -1,0 +1,151 @@
+//! Keeps each standby's [`BroadcastCache`] in step with its rows, between the worker's rounds.
+//!
+//! A mirror that cannot be kept is given up. That loses nothing: a new primary then decodes the rows itself.
+
+use super::Replica;
+use crate::program::BroadcastCache;
+use crate::worker::task::TaskMeta;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+use tarn_protocol::{Role, TaskId};
+
+/// The least time that a round gives to decoding, if there is any to do, and all that it gives to freeing.
+const SLICE_TIME: Duration = Duration::from_millis(1);
+/// The most that it gives to decoding. A round that was held up must not be made twice as late.
+const SLICE_TIME_MAX: Duration = Duration::from_millis(50);
+/// How many values are freed between two looks at the clock.
+const FREED_AT_ONCE: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Mirrors {
+    /// What is left of those that have ended. To free a large one in one go would hold the event loop up.
+    garbage: Vec<Box<dyn Iterator<Item = ()>>>,
+}
+
+impl Mirrors {
+    pub fn discard(&mut self, mirror: Option<Box<dyn BroadcastCache>>) {
+        self.garbage.extend(mirror.map(BroadcastCache::into_garbage));
+    }
+
+    /// For a round that has `worked` so long. Returns whether there is more to do at once.
+    pub fn tend<'a>(
+        &mut self,
+        replicas: &mut BTreeMap<Role, Replica>,
+        memo_of: impl Fn(Role) -> Option<&'a [u8]>,
+        worked: Duration,
+        lacks_memory: impl Fn() -> bool,
+    ) -> bool {
+        let (mut has_more, deadline) = (self.free_some(), Instant::now() + worked.clamp(SLICE_TIME, SLICE_TIME_MAX));
+        for (role, replica) in replicas.iter_mut().filter(|(_, it)| it.is_mirror_behind() && it.is_up_to_date()) {
+            let Some(memo) = memo_of(*role) else { continue };
+            has_more |= !self.follow_until(role.task, replica, memo, deadline);
+            if replica.mirror.as_ref().is_some_and(|mirror| mirror.rows() > 0) && lacks_memory() {
+                self.give_up(role.task, replica, "this worker has used up its memory; give it more");
+            }
+        }
+        has_more
+    }
+
+    /// The holding's state must be at the cut that gave `memo`. Returns whether nothing is left to do.
+    pub fn follow_until(&mut self, task: TaskId, replica: &mut Replica, memo: &[u8], deadline: Instant) -> bool {
+        let (Some(mirror), Some(state)) = (&mut replica.mirror, &replica.state) else { return true };
+        let memo = if memo.is_empty() { Ok(TaskMeta::default()) } else { postcard::from_bytes(memo) };
+        let followed = memo.map_err(|error| error.to_string()).and_then(|memo| {
+            mirror.follow(&memo.stages, state, &|| Instant::now() < deadline).map_err(|failure| failure.to_string())
+        });
+        match followed {
+            Ok(is_current) => replica.is_mirror_current = is_current,
+            Err(reason) => self.give_up(task, replica, &reason),
+        }
+        !replica.is_mirror_behind()
+    }
+
+    fn give_up(&mut self, task: TaskId, replica: &mut Replica, reason: &str) {
+        tracing::warn!("a takeover of task {task} will have to wait while its broadcast state is decoded: {reason}");
+        self.discard(replica.mirror.take());
+    }
+
+    /// Returns whether any is left.
+    fn free_some(&mut self) -> bool {
+        let started = Instant::now();
+        while let Some(garbage) = self.garbage.last_mut() {
+            if garbage.take(FREED_AT_ONCE).count() < FREED_AT_ONCE {
+                self.garbage.pop();
+            }
+            if started.elapsed() >= SLICE_TIME {
+                break;
+            }
+        }
+        !self.garbage.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::program::Failure;
+    use crate::worker::replica::pending_changes::PendingChanges;
+    use tarn_protocol::Epoch;
+    use tarn_state::{Pool, State};
+
+    /// Needs so many calls to catch up, and one more for each chunk. With `None` it fails.
+    struct Lagging(Option<usize>);
+
+    impl BroadcastCache for Lagging {
+        fn note_changes(&mut self, _: &[u8]) {
+            self.0 = self.0.map(|calls| calls + 1);
+        }
+
+        fn follow(&mut self, _: &[u8], _: &State, _: &dyn Fn() -> bool) -> Result<bool, Failure> {
+            let failure = || Failure::Stage { stage: "rules".into(), reason: "it panicked".into() };
+            let calls = self.0.as_mut().ok_or_else(failure)?;
+            *calls -= 1;
+            Ok(*calls == 0)
+        }
+
+        fn rows(&self) -> usize {
+            1
+        }
+
+        fn into_garbage(self: Box<Self>) -> Box<dyn Iterator<Item = ()>> {
+            Box::new(std::iter::empty())
+        }
+    }
+
+    /// Gives a new standby one chunk. Returns how many rounds of a second it takes to join, and whether it still has its mirror.
+    fn catch_up(mirror: Lagging, lacks_memory: bool) -> (u64, bool) {
+        let (dir, pool) = (tempfile::tempdir().unwrap(), Pool::new(1 << 30).unwrap());
+        let [mut primary, standby] = ["primary", "standby"].map(|name| State::create(&pool, dir.path().join(name)));
+        let mut rows = Vec::new();
+        primary.resolve(&[b"key"], &mut rows).unwrap();
+        primary.set(rows[0], 0, b"value");
+        let chunk = primary.cut(true).remove(0);
+        let mut replica = Replica::with(PendingChanges::new(dir.path().join("changes"), 1 << 20));
+        replica.mirror = Some(Box::new(mirror));
+        (replica.state, replica.is_joining, replica.is_mirror_current) = (Some(standby), true, true);
+        replica.pending_changes.push(chunk.clone()).unwrap();
+        replica.pending_changes.complete(chunk.len() as u64);
+        replica.apply_until(Instant::now() + Duration::from_secs(3600));
+
+        let role = Role { task: TaskId(0), since: Epoch::default() };
+        let (mut replicas, mut mirrors, mut rounds) = (BTreeMap::from([(role, replica)]), Mirrors::default(), 0);
+        let began = Instant::now();
+        while !replicas.get_mut(&role).unwrap().take_news_of_joining(began + Duration::from_secs(rounds)) {
+            mirrors.tend(&mut replicas, |_| Some(&[]), Duration::ZERO, || lacks_memory);
+            rounds += 1;
+        }
+        (rounds, replicas[&role].mirror.is_some())
+    }
+
+    #[test]
+    fn a_standby_joins_once_its_mirror_has_followed_or_has_failed_or_memory_has_run_out() {
+        assert_eq!(catch_up(Lagging(Some(2)), false), (3, true));
+        assert_eq!(catch_up(Lagging(Some(2)), true), (1, false));
+        assert_eq!(catch_up(Lagging(None), false), (1, false));
+    }
+
+    #[test]
+    fn a_standby_whose_mirror_cannot_keep_up_joins_all_the_same() {
+        assert_eq!(catch_up(Lagging(Some(1000)), false), (20, true));
+    }
+}

@@ -1,0 +1,382 @@
+//! All that a worker holds for one role. Dropping it frees the lot and ends its errands.
+
+pub(crate) mod broadcast_cache;
+pub(crate) mod pending_changes;
+pub(crate) mod queries;
+
+use super::Process;
+use super::checkpoint::ledger_pages::LedgerPages;
+use super::health::disk_space::DiskSpace;
+use super::sink::Sink;
+use super::task::TaskRunner;
+use crate::program::BroadcastCache;
+use crate::threads::{BackgroundTask, die};
+use bytes::Bytes;
+use pending_changes::PendingChanges;
+use queries::Loan;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tarn_protocol::worker::Backpressure;
+use tarn_protocol::{Repairs, Role, TaskId, Tick};
+use tarn_state::{Materializer, PendingSnapshot, Resend, State};
+
+/// Changes that wait to be applied go to disk beyond this, as they do while a large state is being copied.
+const UNAPPLIED_MEMORY_BYTES_MAX: u64 = 16 << 20;
+/// Or beyond this fraction of the worker's memory. Few standbys use theirs, but one with large rows gets megabytes a cut.
+const UNAPPLIED_MEMORY_DIVISOR: u64 = 24;
+/// A standby that is further behind holds its primary back, since a takeover would wait for all of it.
+const OVERDUE_BYTES_MAX: u64 = 16 << 20;
+/// One that is joining does so only to spare its disk.
+const JOINING_OVERDUE_BYTES_MAX: u64 = 4 << 30;
+/// With no room it still takes this much, so that the cuts of a job that is held up complete, and checkpoints free files.
+const OVERDRAFT_BYTES_MAX: u64 = 2 << 20;
+/// A mirror may never catch up with rows that keep changing. Until its standby has joined, a failure means a rollback.
+const DECODING_WAIT_MAX: Duration = Duration::from_secs(20);
+
+pub(crate) struct Replica {
+    /// `None` while it is being restored or copied, or is on loan to a query.
+    pub state: Option<State>,
+    pub loan: Option<Loan>,
+    /// A standby's decoded rows, and whether they have followed every change that has been applied.
+    pub mirror: Option<Box<dyn BroadcastCache>>,
+    pub is_mirror_current: bool,
+    pub pending_changes: PendingChanges,
+    /// How many of its first bytes are for a state that was stale, and may not fit its rows.
+    pub stale_bytes: u64,
+    /// The changes that a standby has been sent since its disk was full.
+    pub overdraft_bytes: u64,
+    /// The checkpoint whose cut lies among those changes.
+    pub coming_checkpoint: Option<ComingCheckpoint>,
+    /// A standby's snapshot as of the last checkpoint that it has reached, until the round takes it.
+    pub reached_checkpoint: Option<(Tick, PendingSnapshot)>,
+    pub to_resend: Resend,
+    /// What a primary will start from, once every change has been applied.
+    pub memo: Option<Bytes>,
+    /// What it replays after a rollback.
+    pub ledger_pages: Option<Arc<LedgerPages>>,
+    /// Where its source must start other than the memo says.
+    pub repairs: Repairs,
+    /// Whether this standby's rows have yet to catch up for the first time.
+    pub is_joining: bool,
+    /// When they did, if the protocol has yet to hear of it.
+    pub joined_at: Option<Instant>,
+    /// A primary's stages, until they have loaded what they keep in memory and are `running`.
+    pub loading: Option<TaskRunner>,
+    pub running: Option<TaskRunner>,
+    pub sink: Option<Sink>,
+    /// What sends a primary's files in the background, from its first checkpoint on.
+    pub materializing: Option<(Materializer, BackgroundTask)>,
+    /// Whether this primary has yet to clear what queued up while it recovered.
+    pub is_catching_up: bool,
+    /// How many reviews in a row have found it waiting for the disk, with nothing done in between.
+    pub held_reviews: u32,
+    /// A restore or a copy, which ends when this is dropped.
+    pub _errand: Option<BackgroundTask>,
+}
+
+pub(crate) struct ComingCheckpoint {
+    task: TaskId,
+    cut: Tick,
+    /// How much is left to apply before it.
+    after_bytes: u64,
+    /// What its snapshot may be spread over.
+    time: Duration,
+}
+
+pub(crate) fn state_dir(process: &Process, role: Role) -> PathBuf {
+    process.dir.join(format!("task-{}-epoch-{}", role.task, role.since))
+}
+
+impl Replica {
+    pub fn new(process: &Process, role: Role, background: BackgroundTask, is_joining: bool) -> Replica {
+        let memory_bytes =
+            (process.job.usable_memory_bytes() / UNAPPLIED_MEMORY_DIVISOR).min(UNAPPLIED_MEMORY_BYTES_MAX);
+        let pending_changes = PendingChanges::new(state_dir(process, role), memory_bytes as usize);
+        Replica { _errand: Some(background), is_joining, ..Replica::with(pending_changes) }
+    }
+
+    /// One that has nothing else.
+    pub fn with(pending_changes: PendingChanges) -> Replica {
+        Replica {
+            state: None,
+            loan: None,
+            mirror: None,
+            is_mirror_current: false,
+            pending_changes,
+            stale_bytes: 0,
+            overdraft_bytes: 0,
+            coming_checkpoint: None,
+            reached_checkpoint: None,
+            to_resend: Resend::default(),
+            memo: None,
+            ledger_pages: None,
+            repairs: Repairs::default(),
+            is_joining: false,
+            joined_at: None,
+            loading: None,
+            running: None,
+            sink: None,
+            materializing: None,
+            is_catching_up: false,
+            held_reviews: 0,
+            _errand: None,
+        }
+    }
+
+    /// The code and the state of a primary that has started.
+    pub fn at_work(&mut self) -> Option<(&mut TaskRunner, &mut State)> {
+        self.running.as_mut().zip(self.state.as_mut())
+    }
+
+    /// Lets stages that are loading go on, and makes them `running` once they are done. An error ends them.
+    pub fn load_until(&mut self, deadline: Instant) -> Result<(), String> {
+        let Some(mut stages) = self.loading.take() else { return Ok(()) };
+        let state = self.state.as_mut().expect("a primary starts once its state is here");
+        match stages.load_until(deadline, state)? {
+            true => self.running = Some(stages),
+            false => self.loading = Some(stages),
+        }
+        Ok(())
+    }
+
+    /// Takes its state back from the queries that are reading it, if any are.
+    pub fn end_loan(&mut self) {
+        if let Some(loan) = self.loan.take() {
+            self.state = loan.end();
+        }
+    }
+
+    /// The size of its rows, if it is a primary that has started.
+    pub fn primary_bytes(&self) -> Option<u64> {
+        self.running.as_ref().and(self.state.as_ref()).map(|state| state.stats().size_bytes)
+    }
+
+    pub fn is_behind(&self, disk: &DiskSpace) -> bool {
+        // One that has joined stops its primary's steps on a full disk, and then has only the rest of a cut to take.
+        let has_no_room = if self.is_joining { disk.is_full() } else { disk.is_overdrawn() };
+        (has_no_room && self.overdraft_bytes > OVERDRAFT_BYTES_MAX)
+            || self.pending_changes.overdue_bytes()
+                > if self.is_joining { JOINING_OVERDUE_BYTES_MAX } else { OVERDUE_BYTES_MAX }
+    }
+
+    /// Gives its `held_reviews`, this one included. A standby's wait counts only if it holds its primary back.
+    pub fn review_wait(&mut self, disk: &DiskSpace, is_log_behind: bool) -> u32 {
+        self.review_wait_as(self.running.is_some(), disk, is_log_behind)
+    }
+
+    fn review_wait_as(&mut self, is_running: bool, disk: &DiskSpace, is_log_behind: bool) -> u32 {
+        let is_congested = self.state.as_ref().is_some_and(State::is_congested);
+        let is_held = if is_running { is_congested || is_log_behind } else { is_congested && self.is_behind(disk) };
+        self.held_reviews = if is_held { self.held_reviews + 1 } else { 0 };
+        self.held_reviews
+    }
+
+    /// Whether its state lets a primary step. If the sent log does too, its wait for the disk is over.
+    pub fn offer_step(&mut self, is_log_behind: bool) -> bool {
+        let may_step = self.state.as_ref().is_some_and(|state| !state.is_congested());
+        if may_step && !is_log_behind {
+            self.held_reviews = 0;
+        }
+        may_step
+    }
+
+    /// Whether there are changes that could be applied now.
+    pub fn can_apply(&self) -> bool {
+        let is_ready = |state: &State| !state.is_congested() && state.ready_bytes(1) > 0;
+        self.pending_changes.complete_bytes() > 0 && self.state.as_ref().is_some_and(is_ready)
+    }
+
+    /// Whether steps, or a takeover that may come, are waiting for its upkeep.
+    pub fn is_pressing(&self) -> bool {
+        self.can_apply() && !self.is_joining || self.state.as_ref().is_some_and(State::is_congested)
+    }
+
+    pub fn is_up_to_date(&self) -> bool {
+        self.state.is_some() && self.pending_changes.complete_bytes() == 0
+    }
+
+    pub fn is_mirror_behind(&self) -> bool {
+        self.mirror.is_some() && !self.is_mirror_current
+    }
+
+    /// True once, when this standby could first take over without delay, or has waited too long for its mirror.
+    pub fn take_news_of_joining(&mut self, now: Instant) -> bool {
+        if self.is_up_to_date() && std::mem::take(&mut self.is_joining) {
+            self.joined_at = Some(now);
+        }
+        let is_decoding = self.is_mirror_behind();
+        self.joined_at.take_if(|at| !is_decoding || now >= *at + DECODING_WAIT_MAX).is_some()
+    }
+
+    pub fn apply_until(&mut self, deadline: Instant) {
+        self.snapshot_if_at_checkpoint();
+        self.read_ahead();
+        while self.can_apply() && Instant::now() < deadline {
+            self.apply_one();
+            self.snapshot_if_at_checkpoint();
+            self.read_ahead();
+        }
+    }
+
+    /// The complete changes that it has now end at `cut`. An earlier checkpoint that it has yet to reach is skipped.
+    pub fn snapshot_when_applied(&mut self, task: TaskId, cut: Tick, time: Duration) {
+        self.coming_checkpoint =
+            Some(ComingCheckpoint { task, cut, after_bytes: self.pending_changes.complete_bytes(), time });
+    }
+
+    /// Applies changes only if a checkpoint's cut is among them.
+    pub fn apply_to_checkpoint(&mut self, deadline: Instant) {
+        if self.coming_checkpoint.is_some() {
+            self.apply_until(deadline);
+        }
+    }
+
+    fn snapshot_if_at_checkpoint(&mut self) {
+        if let Some(state) = &mut self.state
+            && let Some(coming) = self.coming_checkpoint.take_if(|coming| coming.after_bytes == 0)
+        {
+            self.reached_checkpoint = Some((coming.cut, state.snapshot_of_cut(coming.task, coming.cut, coming.time)));
+        }
+    }
+
+    fn read_ahead(&mut self) {
+        while let Some(state) = self.state.as_mut().filter(|state| state.can_read_ahead())
+            && let Some(chunk) = self.pending_changes.preview().unwrap_or_else(|error| die(error))
+        {
+            state.read_ahead_for(chunk);
+        }
+    }
+
+    /// What keeps a primary from taking records, of the things that the protocol does not know.
+    pub fn backpressure(&self) -> Option<Backpressure> {
+        if self.state.as_ref()?.is_congested() {
+            return Some(Backpressure::Disk);
+        }
+        let running = self.running.as_ref()?;
+        (!running.has_room()).then_some(Backpressure::Lookups).or_else(|| running.backpressure())
+    }
+
+    /// Puts about `room_bytes` more of rows among the changes, for a standby that is returning. Returns whether time ran
+    /// out first.
+    pub fn resend_until(&mut self, deadline: Instant, room_bytes: usize) -> bool {
+        while !self.to_resend.is_done()
+            && let Some(state) = self.state.as_mut().filter(|it| !it.is_congested() && it.uncut_bytes() < room_bytes)
+        {
+            if Instant::now() >= deadline {
+                return true;
+            }
+            state.resend_some(&mut self.to_resend).unwrap_or_else(|error| die(error));
+        }
+        false
+    }
+
+    /// A slice of the state's upkeep. Returns whether there is more to do at once.
+    pub fn maintain(&mut self) -> bool {
+        self.state.as_mut().is_some_and(|state| state.maintain().unwrap_or_else(|error| die(error)))
+    }
+
+    fn apply_one(&mut self) {
+        self.held_reviews = 0;
+        let state = self.state.as_mut().expect("changes are applied only once the state is here");
+        let Some(chunk) = self.pending_changes.pop().unwrap_or_else(|error| die(error)) else { return };
+        let applied = if self.stale_bytes > 0 { state.apply_to_stale(&chunk) } else { state.apply(&chunk) };
+        self.stale_bytes = self.stale_bytes.saturating_sub(chunk.len() as u64);
+        self.coming_checkpoint.iter_mut().for_each(|coming| coming.after_bytes -= chunk.len() as u64);
+        applied.unwrap_or_else(|error| die(error));
+        self.mirror.iter_mut().for_each(|mirror| mirror.note_changes(&chunk));
+        self.is_mirror_current = false;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::path::Path;
+    use std::time::Duration;
+    use tarn_state::Pool;
+
+    #[test]
+    fn a_returning_standby_is_sent_each_row_once_and_only_as_there_is_room() {
+        const ROWS: usize = 20_000;
+        const ROW_BYTES: usize = 1000;
+        const ROOM_BYTES: usize = 1 << 20;
+        let (dir, pool) = (tempfile::tempdir().unwrap(), Pool::new(1 << 30).unwrap());
+        let (mut state, mut rows) = (State::create(&pool, dir.path().join("task")), Vec::new());
+        for key in 0..ROWS {
+            state.resolve(&[&key.to_le_bytes()], &mut rows).unwrap();
+            state.set(rows[key], 0, &[1; ROW_BYTES]);
+            state.end_step();
+        }
+        state.cut(false);
+        let keys = state.take_changed_keys().unwrap();
+        let mut replica = Replica { state: Some(state), ..Replica::with(PendingChanges::new(dir.path().into(), 0)) };
+        replica.to_resend.add(vec![keys; 3]);
+
+        let mut sent_bytes = 0;
+        while !replica.to_resend.is_done() {
+            replica.resend_until(Instant::now() + Duration::from_secs(3600), ROOM_BYTES);
+            let cut_bytes: usize = replica.state.as_mut().unwrap().cut(true).iter().map(Bytes::len).sum();
+            assert!(cut_bytes < 2 * ROOM_BYTES, "one cut has {cut_bytes} bytes");
+            sent_bytes += cut_bytes;
+        }
+        assert_eq!(sent_bytes / (ROWS * ROW_BYTES), 1);
+    }
+
+    /// One whose state is congested, or not, as the function says. Its rows fit unless the pool leaves room for others.
+    fn with_congestion(dir: &Path) -> (Replica, impl Fn(bool) + use<>) {
+        let pool = Pool::new(16 << 20).unwrap();
+        let (mut state, mut rows) = (State::create(&pool, dir.join("task")), Vec::new());
+        for key in 0..9000_usize {
+            state.resolve(&[&key.to_le_bytes()], &mut rows).unwrap();
+            state.set(rows[key], 0, &[1; 1000]);
+        }
+        state.end_step();
+        state.maintain().unwrap();
+        let replica = Replica { state: Some(state), ..Replica::with(PendingChanges::new(dir.into(), 1 << 30)) };
+        (replica, move |is_congested| pool.leave_room_for(if is_congested { usize::MAX } else { 0 }))
+    }
+
+    #[test]
+    fn a_primary_waits_for_the_disk_from_when_its_state_or_the_sent_log_stops_it_until_it_could_step() {
+        let dir = tempfile::tempdir().unwrap();
+        let (disk, (mut replica, set_congested)) = (DiskSpace::new(dir.path()).unwrap(), with_congestion(dir.path()));
+        let review = |replica: &mut Replica, is_log_behind| replica.review_wait_as(true, &disk, is_log_behind);
+        assert_eq!([false, true, true, false, true].map(|is_behind| review(&mut replica, is_behind)), [0, 1, 2, 0, 1]);
+        assert_eq!((replica.offer_step(true), review(&mut replica, true)), (true, 2));
+        set_congested(true);
+        assert_eq!((replica.offer_step(false), review(&mut replica, false)), (false, 3));
+
+        // A disk that is only slow lets it step between two reviews, each of which finds it congested.
+        set_congested(false);
+        assert!(replica.offer_step(false));
+        set_congested(true);
+        assert_eq!(review(&mut replica, false), 1);
+    }
+
+    #[test]
+    fn a_standby_waits_for_the_disk_only_while_it_holds_its_primary_back_and_applies_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        let (disk, (mut replica, set_congested)) = (DiskSpace::new(dir.path()).unwrap(), with_congestion(dir.path()));
+        // The sent log is behind throughout, which is nothing to a standby.
+        let review = |replica: &mut Replica| replica.review_wait(&disk, true);
+        let chunk = with_congestion(&dir.path().join("primary")).0.state.unwrap().cut(true).remove(0);
+        let add_cut = |replica: &mut Replica| {
+            replica.pending_changes.push(chunk.clone()).unwrap();
+            replica.pending_changes.complete(chunk.len() as u64);
+        };
+        set_congested(true);
+        while replica.pending_changes.overdue_bytes() <= OVERDUE_BYTES_MAX {
+            assert_eq!(review(&mut replica), 0);
+            add_cut(&mut replica);
+        }
+        add_cut(&mut replica);
+        assert_eq!([review(&mut replica), review(&mut replica)], [1, 2]);
+        replica.apply_one();
+        assert_eq!(review(&mut replica), 1);
+
+        // It is as far behind, but not for want of the disk.
+        set_congested(false);
+        assert_eq!(review(&mut replica), 0);
+    }
+}

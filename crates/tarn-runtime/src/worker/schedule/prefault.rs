@@ -1,0 +1,52 @@
+//! Keeps the kernel's costs away from the rounds: page faults, and competition from background work.
+//!
+//! In a virtual machine, the first touch of a megabyte can take two milliseconds. A checkpoint or a stall needs tens of
+//! megabytes at once, and paying for them then makes queues longer, which needs more. So a busy worker has some of its
+//! allocator's free memory touched in advance.
+
+use super::memory_limit::resident_bytes;
+use crate::threads;
+use crate::worker::{FRUGAL_BELOW_BYTES, Process};
+use anyhow::{Context, Result};
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_state::IdleClass;
+use tokio::task::JoinHandle;
+
+/// The allocator gives its memory to one size of object at a time, in chunks a little larger than this.
+const BLOCK_BYTES: usize = 31 << 20;
+const BLOCKS: usize = 3;
+const PAGE_BYTES: usize = 4 << 10;
+const INTERVAL: Duration = Duration::from_millis(250);
+/// A worker that takes fewer records than this in an interval has time to spare.
+const BUSY_RECORDS: u64 = 2000;
+
+pub(crate) fn start(process: Arc<Process>) -> Result<()> {
+    threads::spawn("steward", move || tend(process)).context("cannot start a thread")
+}
+
+fn tend(process: Arc<Process>) {
+    let (budget_bytes, mut idle_class) = (process.job.settings.memory_bytes, IdleClass::new());
+    let (mut records, mut touching) = (0, None);
+    loop {
+        let before = std::mem::replace(&mut records, process.counters.records.get());
+        let is_busy = records - before >= BUSY_RECORDS;
+        idle_class.iter_mut().for_each(|idle_class| idle_class.review(is_busy));
+        let is_frugal = budget_bytes < FRUGAL_BELOW_BYTES;
+        let has_room = !is_frugal && resident_bytes().is_some_and(|bytes| bytes < budget_bytes / 3 * 2);
+        process.job.program.keep_freed_memory((!has_room).then_some(if is_frugal { Duration::ZERO } else { INTERVAL }));
+        if is_busy && has_room && touching.as_ref().is_none_or(JoinHandle::is_finished) {
+            touching = Some(process.bulk.spawn_blocking(touch_blocks));
+        }
+        std::thread::sleep(INTERVAL);
+    }
+}
+
+/// Each block is freed as soon as it has been touched. The first ones are mostly warm already, so that is at once.
+fn touch_blocks() {
+    let blocks: [Vec<u8>; BLOCKS] = std::array::from_fn(|_| Vec::with_capacity(BLOCK_BYTES));
+    for mut block in blocks {
+        block.spare_capacity_mut().iter_mut().step_by(PAGE_BYTES).for_each(|byte| _ = byte.write(0));
+        std::hint::black_box(&mut block);
+    }
+}

@@ -1,0 +1,140 @@
+//! How much input, and how many timers, a task's next step may take in order to last a few milliseconds.
+//!
+//! The cost of a byte or a timer depends on the job, and a thousandfold on whether state is in memory or a stage calls
+//! something slow. So it is measured at each step. As in TCP, a budget falls at once, at most doubles, and lapses if it
+//! is not used: that a few records a second were quick says little about the next ten thousand.
+
+use std::time::{Duration, Instant};
+
+/// A step should take about this long at most, since the worker's links and other tasks wait for it.
+const STEP_TIME: Duration = Duration::from_millis(4);
+/// On a worker with more primaries than this, steps are shorter, so that its rounds are no longer.
+const PRIMARIES_AT_FULL_STEP: u32 = 8;
+/// A round that has lasted this long starts no more steps.
+pub(crate) const ROUND_TIME: Duration = STEP_TIME.saturating_mul(PRIMARIES_AT_FULL_STEP);
+/// Small enough that a step's records stay in the processor's cache, and less for a source, so that in a backlog the
+/// tasks downstream drain faster than it fills them.
+pub(crate) const STEP_BYTES_MAX: usize = 192 << 10;
+const SOURCE_STEP_BYTES_MAX: usize = 80 << 10;
+/// From this many on, the stages' own limit holds.
+const STEP_TIMERS_MAX: usize = 16_384;
+/// What a step may take after a lull.
+const FIRST_BYTES: usize = 256;
+const FIRST_TIMERS: usize = 8;
+/// A step may take this many times the most that recent ones took, a figure that halves in each half-life.
+const BURST_FACTOR: f64 = 4.0;
+const HALF_LIFE: Duration = Duration::from_millis(250);
+
+pub(crate) struct Budget {
+    bytes: Allowance,
+    timers: Allowance,
+    step_time: Duration,
+}
+
+struct Allowance {
+    first: usize,
+    most: usize,
+    /// What fits in a step's time, as far as is known.
+    affordable: usize,
+    peak: f64,
+    peak_at: Instant,
+}
+
+impl Budget {
+    pub fn new(now: Instant, is_source: bool, primaries_per_worker: u32) -> Budget {
+        let most_bytes = if is_source { SOURCE_STEP_BYTES_MAX } else { STEP_BYTES_MAX };
+        let allowance = |first, most, affordable| Allowance { first, most, affordable, peak: 0.0, peak_at: now };
+        Budget {
+            bytes: allowance(FIRST_BYTES, most_bytes, 16 << 10),
+            timers: allowance(FIRST_TIMERS, STEP_TIMERS_MAX, STEP_TIMERS_MAX),
+            step_time: ROUND_TIME / primaries_per_worker.max(PRIMARIES_AT_FULL_STEP),
+        }
+    }
+
+    pub fn bytes(&self, now: Instant) -> usize {
+        self.bytes.at(now)
+    }
+
+    /// How much of a frame a step should read, if the frame is so large that the step would be too long.
+    pub fn part_bytes(&self, now: Instant, frame_bytes: usize) -> Option<usize> {
+        let bytes = self.bytes(now);
+        (frame_bytes as f64 > 2.0 * bytes as f64 * STEP_TIME.div_duration_f64(self.step_time)).then_some(bytes)
+    }
+
+    /// A power of two, so that it is cheap to log.
+    pub fn timers(&self, now: Instant) -> Option<u32> {
+        Some(self.timers.at(now)).filter(|count| *count < STEP_TIMERS_MAX).map(|count| 1 << count.ilog2())
+    }
+
+    /// Learns from a step that began at `started`. Returns whether it took about all the input that it was allowed.
+    pub fn note(&mut self, started: Instant, took: Duration, bytes: usize, timers: usize) -> bool {
+        let was_full = bytes >= self.bytes(started).min(self.bytes.affordable * 3 / 4).max(1);
+        self.bytes.note(started, took, self.step_time, bytes);
+        self.timers.note(started, took, STEP_TIME, timers);
+        was_full
+    }
+}
+
+impl Allowance {
+    fn at(&self, now: Instant) -> usize {
+        self.affordable.min(self.first + (BURST_FACTOR * self.peak_at(now)) as usize)
+    }
+
+    fn peak_at(&self, now: Instant) -> f64 {
+        self.peak * (-now.duration_since(self.peak_at).div_duration_f64(HALF_LIFE)).exp2()
+    }
+
+    fn note(&mut self, now: Instant, took: Duration, allowed: Duration, taken: usize) {
+        if taken == 0 {
+            return;
+        }
+        (self.peak, self.peak_at) = (self.peak_at(now).max(taken as f64), now);
+        let fits_in = |time: Duration| (taken as f64 * time.div_duration_f64(took)) as usize;
+        self.affordable = if took > allowed * 2 {
+            // A shortened step's time may be mostly its fixed cost, which taking less would not lower.
+            fits_in(allowed).max(fits_in(STEP_TIME).min(self.first)).clamp(1, self.affordable)
+        } else {
+            fits_in(allowed).min(self.affordable * 2).max(self.affordable).min(self.most)
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// A budget after many full steps that were quick.
+    fn at_full_speed(now: Instant) -> Budget {
+        let mut budget = Budget::new(now, false, 1);
+        (0..20).for_each(|_| _ = budget.note(now, MS, budget.bytes(now), 0));
+        assert_eq!(budget.bytes(now), STEP_BYTES_MAX);
+        budget
+    }
+
+    #[test]
+    fn one_slow_step_is_enough_to_come_down_to_a_single_record() {
+        let now = Instant::now();
+        let mut budget = at_full_speed(now);
+        budget.note(now, 50 * MS * 1000, 20 * 1000, 0);
+        assert_eq!((budget.bytes(now), budget.part_bytes(now, 80_000)), (1, Some(1)));
+        (0..20).for_each(|_| _ = budget.note(now, MS / 10, budget.bytes(now).max(20), 0));
+        assert_eq!((budget.bytes(now), budget.part_bytes(now, 80_000)), (STEP_BYTES_MAX, None));
+    }
+
+    #[test]
+    fn a_budget_that_is_not_used_lapses() {
+        let now = Instant::now();
+        assert_eq!(at_full_speed(now).bytes(now + 10_000 * MS), FIRST_BYTES);
+    }
+
+    #[test]
+    fn quick_records_do_not_vouch_for_timers() {
+        let now = Instant::now();
+        let mut budget = at_full_speed(now);
+        assert_eq!(budget.timers(now), Some(8));
+        budget.note(now, 80 * MS, 0, 8);
+        assert_eq!(budget.timers(now), Some(1));
+    }
+}

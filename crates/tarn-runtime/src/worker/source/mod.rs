@@ -1,0 +1,632 @@
+//! A source task's partitions. A step's decision is which offsets it read; its replay fetches them again.
+
+pub(crate) mod checkpoint_wait;
+pub(crate) mod idleness;
+pub(crate) mod read_ahead;
+pub(crate) mod starting_offsets;
+
+use super::Process;
+use super::inbox::Note;
+use crate::program::{Fetched, Pace, Share};
+use crate::retry::{Backoff, persist};
+use crate::status::{PartitionPosition, QUIET_AFTER};
+use crate::threads::BackgroundTask;
+use checkpoint_wait::{CheckpointWait, LoadGuard};
+use idleness::Quiet;
+use parking_lot::Mutex;
+use read_ahead::{Account, Charge};
+use serde::{Deserialize, Serialize};
+use starting_offsets::Starting;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::{Arc, LazyLock, OnceLock};
+use std::time::Duration;
+use tarn_connectors::{Batch, Error, Input, InputPosition, Landmark, Message, UNREADABLE};
+use tarn_protocol::worker::{Backpressure, Offer};
+use tarn_protocol::{Role, Tick, Watermark};
+use tokio::sync::{SetOnce, mpsc};
+use tokio::time::{Instant, sleep_until};
+
+/// How far each partition is read ahead, beyond the batch that is being fetched, if its [`Account`] allows that much.
+const AHEAD_BYTES: usize = 1 << 20;
+/// After a batch smaller than this, the next fetch waits a little, so that it brings more.
+const SMALL_BATCH_BYTES: usize = 64 << 10;
+const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The offsets that one step took from one partition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Read {
+    partition: u32,
+    start: u64,
+    length: u64,
+}
+
+impl Read {
+    pub fn offsets(&self) -> (u32, Range<u64>) {
+        (self.partition, self.start..self.start + self.length)
+    }
+}
+
+/// How far each partition has been read.
+pub(crate) type Positions = BTreeMap<u32, InputPosition>;
+/// Each partition's next offset.
+type Offsets = BTreeMap<u32, u64>;
+
+pub(crate) struct Source {
+    origin: Origin,
+    partitions: BTreeMap<u32, Partition>,
+    /// Partitions that have been found together, each with its first offset, and whether any such list has come.
+    found: mpsc::Receiver<Vec<(u32, u64)>>,
+    has_found: bool,
+    /// Those that were found while it waited for its turn. It takes no place in them yet, which retention might pass.
+    awaited: Offsets,
+    /// Looks up again where they start.
+    refind: Box<dyn FnMut(Vec<u32>) -> BackgroundTask + Send>,
+    refinding: Option<BackgroundTask>,
+    /// Where the last step stopped, so that a backlog in one partition does not starve the rest.
+    turn: u32,
+    /// The same for the partitions that wait for a loan.
+    urging_turn: u32,
+    published: Arc<Mutex<Offsets>>,
+    _watching: BackgroundTask,
+    pace: Pace,
+    /// Only Kafka compacts.
+    load_guard: Option<LoadGuard>,
+    /// Once it has read a partition up to something unreadable: the wait before it fails the job.
+    failing: Option<CheckpointWait>,
+    /// Whether each partition is to be told where it ends.
+    finds_ends: bool,
+}
+
+#[derive(Clone)]
+struct Origin {
+    process: Arc<Process>,
+    input: Arc<dyn Input>,
+    stream: String,
+    role: Role,
+    /// Set once the task wants messages for a step.
+    is_needed: Arc<SetOnce<()>>,
+}
+
+struct Partition {
+    position: u64,
+    /// Until the first message has been read, the fetching supplies it.
+    landmark: Arc<Mutex<Landmark>>,
+    /// Fetched and not yet used up. The first `skip` messages of the first are.
+    batches: VecDeque<(Batch, Charge)>,
+    skip: usize,
+    fetched_end: u64,
+    feed: Feed,
+    /// Whether an earlier primary found it idle, and nothing has been read since. Then the count need not start again.
+    was_idle: bool,
+    /// Where it ended when this primary first looked.
+    end: Arc<OnceLock<u64>>,
+    finding_end: Option<BackgroundTask>,
+}
+
+/// The fetching of a partition from some position on.
+struct Feed {
+    fetched: mpsc::Receiver<(Batch, Charge)>,
+    account: Arc<Account>,
+    quiet: Quiet,
+    /// Nothing is fetched until this is set.
+    is_wanted: Arc<SetOnce<()>>,
+    /// Why what follows the last batch that was fetched cannot be read.
+    damage: Arc<OnceLock<String>>,
+    _fetching: BackgroundTask,
+}
+
+impl Source {
+    /// The task reads the partitions that leave the remainder `index` when divided by `parallelism`.
+    pub fn open(
+        process: &Arc<Process>,
+        input: Arc<dyn Input>,
+        stream: &str,
+        role: Role,
+        (index, parallelism): (u32, u32),
+        positions: Positions,
+        starting: Starting,
+    ) -> Source {
+        let origin =
+            Origin { process: process.clone(), input, stream: stream.to_owned(), role, is_needed: Arc::default() };
+        // The last primary may have died before it published these, and a full backlog admits no message to move them.
+        let published = Arc::new(Mutex::new(positions.iter().map(|(number, at)| (*number, at.offset)).collect()));
+        let (finder, found) = mpsc::channel(64);
+        let starting = Arc::new(starting);
+        let watching = origin.clone().watch(index, parallelism, starting.clone(), finder.clone(), published.clone());
+        let at = origin.clone();
+        let refind = move |numbers| {
+            BackgroundTask::start(&at.process.stores, at.clone().refind(starting.clone(), numbers, finder.clone()))
+        };
+        Source {
+            partitions: positions
+                .into_iter()
+                .map(|(number, at)| (number, Partition::open(&origin, number, at)))
+                .collect(),
+            _watching: BackgroundTask::start(&process.stores, watching),
+            origin,
+            found,
+            has_found: false,
+            awaited: Offsets::new(),
+            refind: Box::new(refind),
+            refinding: None,
+            turn: 0,
+            urging_turn: 0,
+            published,
+            pace: Pace::default(),
+            load_guard: process.job.settings.kafka.is_some().then(LoadGuard::default),
+            failing: None,
+            finds_ends: false,
+        }
+    }
+
+    /// Finds where each partition ends, so that its [`Share`] can say when it has been read that far.
+    pub fn find_ends(&mut self) {
+        self.finds_ends = true;
+        self.partitions.iter_mut().for_each(|(number, partition)| partition.find_end(&self.origin, *number));
+    }
+
+    /// Takes the partitions that have had no message since they were idle, as a replay has left them.
+    pub fn go_live(&mut self, dormant: &BTreeSet<u32>) {
+        self.partitions.iter_mut().for_each(|(number, partition)| partition.was_idle = dormant.contains(number));
+    }
+
+    /// Takes what its stages allow it to read. While it waits for its turn, this gives the watermark to tell them.
+    pub fn set_pace(&mut self, pace: Pace, offer: &Offer) -> Option<Watermark> {
+        self.pace = pace;
+        let Pace::Waiting(news) = self.pace else {
+            self.load_guard = None;
+            return None;
+        };
+        let news = news?;
+        let loaded = self.load_guard.as_mut().map_or(news.loaded, |guard| guard.admit(news.loaded, offer));
+        Some(Watermark { loaded, ..news })
+    }
+
+    /// Fails the job at an unreadable batch, but only once a checkpoint has all that came before. `tarn recover` can then
+    /// skip that batch and nothing else.
+    pub fn fail_at_damage(&mut self, offer: &Offer) {
+        let Some(reason) = self.partitions.values().find_map(|it| it.feed.damage.get().filter(|_| !it.has_unread()))
+        else {
+            return;
+        };
+        if self.failing.get_or_insert_with(|| CheckpointWait::begin(offer)).is_over(offer) {
+            self.origin.halt(reason.clone());
+        }
+    }
+
+    /// The tick after which it wants a checkpoint, if it is time to say so.
+    pub fn take_checkpoint_request(&mut self) -> Option<Tick> {
+        self.failing.as_mut().map_or_else(|| self.load_guard.as_mut()?.take_request(), CheckpointWait::take_request)
+    }
+
+    pub fn positions(&self) -> Positions {
+        let position = |it: &Partition| InputPosition { offset: it.position, landmark: *it.landmark.lock() };
+        self.partitions.iter().map(|(number, partition)| (*number, position(partition))).collect()
+    }
+
+    /// Its partitions for the status, once it knows them.
+    pub fn partition_positions(&self) -> Option<BTreeMap<u32, PartitionPosition>> {
+        let of = |it: &Partition| PartitionPosition { offset: it.position, is_quiet: it.has_waited(QUIET_AFTER) };
+        let awaited =
+            self.awaited.iter().map(|(number, at)| (*number, PartitionPosition { offset: *at, is_quiet: false }));
+        let all = awaited.chain(self.partitions.iter().map(|(number, partition)| (*number, of(partition))));
+        (self.has_found || !self.partitions.is_empty()).then(|| all.collect())
+    }
+
+    pub fn is_behind(&self) -> bool {
+        let allowed = || self.partitions.iter().filter(|(number, _)| self.pace.allows(**number)).map(|(_, it)| it);
+        let has_much = allowed().map(|it| it.batch_bytes(0)).sum::<usize>() >= AHEAD_BYTES;
+        let is_full = |it: &Partition| it.feed.fetched.capacity() == 0 || it.batch_bytes(0) >= AHEAD_BYTES;
+        allowed().any(|it| is_full(it) || has_much && it.feed.account.is_waiting())
+    }
+
+    /// The earliest timestamp among the next messages of the partitions that it may read.
+    pub fn oldest_unread_ms(&self) -> Option<u64> {
+        let allowed = self.partitions.iter().filter(|(number, _)| self.pace.allows(**number));
+        allowed.filter_map(|(_, partition)| partition.unread().next()?.1.timestamp_ms).min()
+    }
+
+    pub fn backpressure(&self) -> Option<Backpressure> {
+        match &self.pace {
+            _ if self.failing.is_some() => Some(Backpressure::Checkpoint),
+            _ if self.load_guard.as_ref().is_some_and(LoadGuard::is_waiting) => Some(Backpressure::Checkpoint),
+            Pace::Waiting(_) => Some(Backpressure::Loading),
+            Pace::Reading { paused } => {
+                let has_work = |(number, it): (&u32, &Partition)| !paused.contains(number) && it.has_unread();
+                (!paused.is_empty() && !self.partitions.iter().any(has_work)).then_some(Backpressure::Alignment)
+            }
+        }
+    }
+
+    /// Decides what a live step reads: about `budget_bytes`, if that much has arrived.
+    pub fn choose(&mut self, mut budget_bytes: usize) -> Vec<Read> {
+        let _ = self.origin.is_needed.set(());
+        let (mut reads, is_waiting) = (Vec::new(), matches!(self.pace, Pace::Waiting(_)));
+        while let Ok(found) = self.found.try_recv() {
+            // Where a partition starts is a decision too, so it is logged at once.
+            let new = found.into_iter().filter(|(partition, _)| !self.partitions.contains_key(partition));
+            match is_waiting {
+                true => self.awaited.extend(new),
+                false => reads.extend(new.map(|(partition, start)| Read { partition, start, length: 0 })),
+            }
+            self.has_found = true;
+        }
+        reads.iter().for_each(|read| _ = self.awaited.remove(&read.partition));
+        if !is_waiting && !self.awaited.is_empty() && self.refinding.is_none() {
+            self.refinding = Some((self.refind)(self.awaited.keys().copied().collect()));
+        }
+        let (later, earlier) = (self.partitions.range(self.turn..), self.partitions.range(..self.turn));
+        let numbers = later.chain(earlier).map(|(number, _)| *number);
+        for number in numbers.filter(|number| self.pace.allows(*number)).collect::<Vec<_>>() {
+            let partition = self.partitions.get_mut(&number).expect("it was just listed");
+            let (start, end) = (partition.position, partition.offer(&mut budget_bytes));
+            reads.extend((end > start).then(|| Read { partition: number, start, length: end - start }));
+            if budget_bytes == 0 {
+                self.turn = number + 1;
+                break;
+            }
+        }
+        self.keep_large_batches_coming();
+        reads
+    }
+
+    /// Loans may all be held by tasks that take no step, or by partitions that are paused until another has been read. So
+    /// a source may always have one large batch that it can read, in exchange for those that it cannot.
+    fn keep_large_batches_coming(&mut self) {
+        let (later, earlier) = (self.partitions.range(self.urging_turn..), self.partitions.range(..self.urging_turn));
+        let mut allowed = later.chain(earlier).filter(|(number, _)| self.pace.allows(**number));
+        if allowed.clone().any(|(_, it)| it.feed.account.holds_large_batch() || it.feed.account.is_urged()) {
+            return;
+        }
+        let Some((number, next)) = allowed.find(|(_, it)| it.feed.account.is_waiting() && !it.has_unread()) else {
+            return;
+        };
+        next.feed.account.urge();
+        self.urging_turn = number + 1;
+        let paused = BTreeSet::from_iter(self.partitions.keys().copied().filter(|number| !self.pace.allows(*number)));
+        self.give_up_large_batches(|number| paused.contains(&number));
+    }
+
+    /// Those of the partitions that `can_wait`. They are fetched again when they are wanted.
+    fn give_up_large_batches(&mut self, can_wait: impl Fn(u32) -> bool) {
+        for (number, partition) in &mut self.partitions {
+            if partition.feed.account.holds_large_batch() && can_wait(*number) {
+                partition.rewind(&self.origin, *number);
+            }
+        }
+    }
+
+    /// Ends each of `reads` before its first message that is not ready.
+    pub fn screen(&self, reads: &mut Vec<Read>, mut is_ready: impl FnMut(Message<'_>) -> bool) {
+        reads.retain_mut(|read| {
+            let messages = if read.length > 0 { self.messages(&[*read]) } else { Vec::new() };
+            let Some(unready) = messages.iter().find(|it| !it.is_truncated && !is_ready(it.message)) else {
+                return true;
+            };
+            read.length = unready.offset - read.start;
+            read.length > 0
+        });
+    }
+
+    /// Its partitions as of the step that has just chosen `reads`, once it knows them.
+    ///
+    /// One is idle only if its store says that it has nothing more, so no backlog, outage or recovery makes it seem so.
+    pub fn shares(&self, reads: &[Read], idle_after: Option<Duration>) -> Option<Vec<Share>> {
+        let known = self.partitions.iter().map(|(number, partition)| Share {
+            partition: *number,
+            is_idle: idle_after
+                .is_some_and(|time| partition.has_waited(if partition.was_idle { Duration::ZERO } else { time })),
+            is_at_end: partition.end.get().is_some_and(|end| {
+                let read = reads.iter().find(|read| read.partition == *number);
+                partition.position + read.map_or(0, |read| read.length) >= *end
+            }),
+        });
+        let new = reads.iter().filter(|read| !self.partitions.contains_key(&read.partition));
+        let new = new.map(|read| read.partition).chain(self.awaited.keys().copied());
+        let new = new.map(|partition| Share { partition, is_idle: false, is_at_end: false });
+        // It is not loaded while it may have partitions that it has not found.
+        (self.has_found || !self.partitions.is_empty() && !self.finds_ends).then(|| known.chain(new).collect())
+    }
+
+    /// Whether all that a step reads has been fetched.
+    pub fn has(&mut self, reads: &[Read]) -> bool {
+        let _ = self.origin.is_needed.set(());
+        let mut has_all = true;
+        for read in reads {
+            let open = || Partition::open(&self.origin, read.partition, InputPosition::starting_at(read.start));
+            let partition = self.partitions.entry(read.partition).or_insert_with(open);
+            if self.finds_ends {
+                partition.find_end(&self.origin, read.partition);
+            }
+            assert_eq!(partition.position, read.start, "a step starts reading where the last one stopped");
+            let (end, damage) = (read.start + read.length, partition.feed.damage.get().cloned());
+            while partition.fetched_end < end && partition.receive() {}
+            if partition.fetched_end < end {
+                // A replay can take no checkpoint first.
+                damage.into_iter().for_each(|reason| self.origin.halt(reason));
+                partition.feed.want();
+                partition.feed.account.urge();
+                has_all = false;
+            }
+        }
+        if !has_all && self.origin.process.read_ahead.is_overdrawn() {
+            self.give_up_large_batches(|number| reads.iter().all(|read| read.partition != number));
+        }
+        has_all
+    }
+
+    pub fn messages(&self, reads: &[Read]) -> Vec<Fetched<'_>> {
+        let mut messages = Vec::new();
+        for read in reads {
+            let within =
+                self.partitions[&read.partition].unread().take_while(|(at, ..)| *at < read.start + read.length);
+            let partition = read.partition;
+            messages.extend(within.map(|(offset, message, is_truncated)| Fetched {
+                partition,
+                offset,
+                message,
+                is_truncated,
+            }));
+        }
+        messages
+    }
+
+    /// Moves past what a step has read.
+    pub fn advance(&mut self, reads: &[Read]) {
+        for read in reads {
+            let end = read.start + read.length;
+            self.partitions.get_mut(&read.partition).expect("the step read it").advance(end);
+            self.published.lock().insert(read.partition, end);
+        }
+    }
+}
+
+impl Partition {
+    fn open(origin: &Origin, number: u32, position: InputPosition) -> Partition {
+        let landmark = Arc::new(Mutex::new(position.landmark));
+        let feed = Feed::open(origin, number, (position.offset, landmark.clone()));
+        feed.want();
+        Partition {
+            position: position.offset,
+            landmark,
+            batches: VecDeque::new(),
+            skip: 0,
+            fetched_end: position.offset,
+            feed,
+            was_idle: false,
+            end: Arc::default(),
+            finding_end: None,
+        }
+    }
+
+    /// Drops all that has been fetched and not read.
+    fn rewind(&mut self, origin: &Origin, number: u32) {
+        self.feed = Feed::open(origin, number, (self.position, self.landmark.clone()));
+        (self.batches, self.skip, self.fetched_end) = (VecDeque::new(), 0, self.position);
+    }
+
+    /// The size of its batches, but for the first `skipped`.
+    fn batch_bytes(&self, skipped: usize) -> usize {
+        self.batches.iter().skip(skipped).map(|(batch, _)| batch.size_bytes()).sum()
+    }
+
+    fn find_end(&mut self, origin: &Origin, number: u32) {
+        let find = || BackgroundTask::start(&origin.process.stores, origin.clone().find_end(number, self.end.clone()));
+        self.finding_end.get_or_insert_with(find);
+    }
+
+    fn has_unread(&self) -> bool {
+        !self.batches.is_empty() || !self.feed.fetched.is_empty()
+    }
+
+    fn has_waited(&self, time: Duration) -> bool {
+        self.feed.quiet.has_lasted(time) && !self.has_unread()
+    }
+
+    fn receive(&mut self) -> bool {
+        let Ok((batch, charge)) = self.feed.fetched.try_recv() else { return false };
+        self.fetched_end = self.fetched_end.max(batch.end());
+        self.batches.push_back((batch, charge));
+        true
+    }
+
+    /// Each message with its offset, and whether it is truncated.
+    fn unread(&self) -> impl Iterator<Item = (u64, Message<'_>, bool)> {
+        self.batches.iter().enumerate().flat_map(|(index, (batch, _))| {
+            (if index == 0 { self.skip } else { 0 }..batch.len())
+                .map(|at| (batch.offset(at), batch.message(at), batch.is_truncated(at)))
+        })
+    }
+
+    /// Where a step would stop if it spent what it could of `budget_bytes` here.
+    fn offer(&mut self, budget_bytes: &mut usize) -> u64 {
+        self.feed.want();
+        while self.batch_bytes(1) < AHEAD_BYTES && self.receive() {}
+        for (offset, message, _) in self.unread() {
+            if *budget_bytes == 0 {
+                return offset;
+            }
+            *budget_bytes = budget_bytes.saturating_sub(message.value.len() + 16);
+        }
+        self.fetched_end
+    }
+
+    fn advance(&mut self, end: u64) {
+        self.was_idle = false;
+        while let Some((batch, _)) = self.batches.pop_front_if(|(batch, _)| batch.end() <= end) {
+            self.landmark.lock().pass(&batch, batch.len());
+            (self.position, self.skip) = (batch.end(), 0);
+        }
+        if let Some((batch, _)) = self.batches.front().filter(|_| self.position < end) {
+            self.skip = (self.skip..batch.len()).find(|at| batch.offset(*at) >= end).unwrap_or(batch.len());
+            self.landmark.lock().pass(batch, self.skip);
+        }
+        self.position = end;
+    }
+}
+
+impl Feed {
+    fn open(origin: &Origin, number: u32, from: (u64, Arc<Mutex<Landmark>>)) -> Feed {
+        let ((sender, fetched), quiet) = (mpsc::channel(4), Quiet::default());
+        let (account, is_wanted) = (origin.process.read_ahead.open_account(), Arc::new(SetOnce::new()));
+        let (start, damage) = (is_wanted.clone(), Arc::new(OnceLock::new()));
+        let fetching = origin.clone().fetch(number, from, sender, quiet.clone(), account.clone(), damage.clone());
+        let fetching = BackgroundTask::start(&origin.process.stores, async move {
+            start.wait().await;
+            fetching.await
+        });
+        Feed { fetched, account, quiet, is_wanted, damage, _fetching: fetching }
+    }
+
+    fn want(&self) {
+        if !self.is_wanted.initialized() {
+            let _ = self.is_wanted.set(());
+        }
+    }
+}
+
+impl Origin {
+    /// For the event loop, which must not wait for its own inbox. If that is full, the next round says it again.
+    fn halt(&self, reason: String) {
+        self.process.inbox.offer(Note::Halt(self.role, reason));
+    }
+
+    async fn fetch(
+        self,
+        partition: u32,
+        (offset, landmark): (u64, Arc<Mutex<Landmark>>),
+        batches: mpsc::Sender<(Batch, Charge)>,
+        quiet: Quiet,
+        account: Arc<Account>,
+        damage: Arc<OnceLock<String>>,
+    ) {
+        if *landmark.lock() == Landmark::default() {
+            match persist("read input", || self.input.landmark_before(&self.stream, partition, offset)).await {
+                Ok(found) => *landmark.lock() = found,
+                Err(reason) => return self.process.inbox.post(Note::Halt(self.role, reason)),
+            }
+        }
+        let mut at = InputPosition { offset, landmark: *landmark.lock() };
+        let (mut reader, mut backoff) = (self.input.read_on(&self.stream, partition, at), Backoff::new("read input"));
+        let mut next_loan = None;
+        loop {
+            let next_at = Instant::now() + *self.process.fetch_interval.lock();
+            reader.limit_batches(account.fetch_bytes());
+            // Only a partition that has just had messages ever waits for room, so none seems idle for want of being asked.
+            match (quiet.poll(&mut *reader).await, next_loan.take()) {
+                (Ok(None), _) => account.end_urge(),
+                (Ok(Some(batch)), loan) => {
+                    let size_bytes = batch.size_bytes();
+                    let charge = account.admit(size_bytes, loan);
+                    // A loan that was held while a partition is quiet would keep the others waiting.
+                    let expected_bytes = if charge.is_none() || reader.is_behind() { size_bytes } else { 0 };
+                    if let Some(charge) = charge {
+                        at.offset = batch.end();
+                        at.landmark.pass(&batch, batch.len());
+                        let Ok(()) = batches.send((batch, charge)).await else { return };
+                        account.end_urge();
+                    } else {
+                        drop(batch);
+                        reader = self.input.read_on(&self.stream, partition, at);
+                    }
+                    self.process.inbox.wake();
+                    backoff.reset();
+                    if size_bytes < SMALL_BATCH_BYTES.min(account.fetch_bytes()) && Instant::now() < next_at {
+                        sleep_until(next_at).await;
+                    }
+                    next_loan = account.await_room(expected_bytes).await;
+                }
+                (Err(Error::Fatal(reason)), _) if reason.contains(UNREADABLE) => {
+                    account.end_urge();
+                    damage.get_or_init(|| reason);
+                    return self.process.inbox.wake();
+                }
+                (Err(Error::Fatal(reason)), _) => {
+                    // A job that is reshaping reads nothing, and must finish before `tarn recover` can skip lost input.
+                    self.is_needed.wait().await;
+                    return self.process.inbox.post(Note::Halt(self.role, reason));
+                }
+                (Err(error), _) => {
+                    account.end_urge();
+                    backoff.wait(error).await
+                }
+            }
+        }
+    }
+
+    async fn find_end(self, partition: u32, end: Arc<OnceLock<u64>>) {
+        let find = || async {
+            let unlisted =
+                || Error::Unavailable(format!("input {:?} does not list partition {partition}", self.stream));
+            self.input.end_offsets(&self.stream).await?.get(partition as usize).copied().ok_or_else(unlisted)
+        };
+        match persist("find where an input ends", find).await {
+            Ok(offset) => {
+                end.get_or_init(|| offset);
+                self.process.inbox.wake();
+            }
+            Err(reason) => self.process.inbox.post(Note::Halt(self.role, reason)),
+        }
+    }
+
+    async fn refind(self, starting: Arc<Starting>, partitions: Vec<u32>, found: mpsc::Sender<Vec<(u32, u64)>>) {
+        match persist("find where an input starts", || starting.offsets(&*self.input, &self.stream, &partitions)).await
+        {
+            Ok(offsets) => {
+                let _ = found.send(offsets).await;
+                self.process.inbox.wake();
+            }
+            Err(reason) => self.process.inbox.post(Note::Halt(self.role, reason)),
+        }
+    }
+
+    /// Finds this task's partitions, also those added later, and shows outside tools how far it has read.
+    async fn watch(
+        self,
+        index: u32,
+        parallelism: u32,
+        starting: Arc<Starting>,
+        found: mpsc::Sender<Vec<(u32, u64)>>,
+        read: Arc<Mutex<Offsets>>,
+    ) {
+        let (input, stream, mut next) = (&self.input, &self.stream, index);
+        // A takeover asks nothing about the partitions in which the task has a place.
+        let known = read.lock().clone();
+        let mut told = BTreeMap::new();
+        let work = async {
+            loop {
+                let count = persist("find an input's partitions", || input.partitions(stream)).await?;
+                let mut new = Vec::new();
+                while next < count {
+                    new.extend((!known.contains_key(&next)).then_some(next));
+                    next += parallelism;
+                }
+                let new = persist("find where an input starts", || starting.offsets(&**input, stream, &new)).await?;
+                // All go together, or the first could move the watermark before the rest were known.
+                let _ = found.send(new).await;
+                self.process.inbox.wake();
+                // A primary that was replaced may have published older offsets since, which would pass for a backlog.
+                told.iter().for_each(|(partition, at)| _ = read.lock().entry(*partition).or_insert(*at));
+                let discovery_at = next_multiple_of(DISCOVERY_INTERVAL);
+                while Instant::now() < discovery_at {
+                    sleep_until(next_multiple_of(PUBLISH_INTERVAL)).await;
+                    let offsets: Vec<(u32, u64)> = std::mem::take(&mut *read.lock()).into_iter().collect();
+                    told.extend(offsets.iter().copied());
+                    if !offsets.is_empty() && input.publish_offsets(stream, &offsets).await.is_err() {
+                        offsets.into_iter().for_each(|(partition, at)| _ = read.lock().entry(partition).or_insert(at));
+                    }
+                }
+            }
+        };
+        let Err(reason): Result<std::convert::Infallible, String> = work.await;
+        self.process.inbox.post(Note::Halt(self.role, reason));
+    }
+}
+
+/// The same moment for all this process's sources, so that their store can serve them with one request.
+fn next_multiple_of(interval: Duration) -> Instant {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    *ORIGIN + interval * (ORIGIN.elapsed().div_duration_f64(interval) as u32 + 1)
+}

@@ -1,0 +1,643 @@
+//! A primary's code at work: making a step's decisions, and running the stages on them.
+
+pub(crate) mod partial_frames;
+pub(crate) mod sampling;
+pub(crate) mod state_check;
+
+use super::Process;
+use super::net::connection::PACKET_BYTES_MAX;
+use super::schedule::step_budget::{Budget, STEP_BYTES_MAX};
+use super::source::starting_offsets::{Began, Starting};
+use super::source::{Positions, Read, Source};
+use crate::job::Instance;
+use crate::net::Ban;
+use crate::program::{
+    BroadcastCache, EventTime, Failure, PlannedVertex, Share, StageMarker, Stages, StepInput, StepOutput, TaskSetting,
+};
+use crate::retry::warn_while_kept;
+use crate::status::TaskPosition;
+use crate::threads::die;
+use bytes::Bytes;
+use partial_frames::{Begun, Parts};
+use sampling::Sampling;
+use serde::{Deserialize, Serialize};
+use state_check::StateCheck;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tarn_connectors::Written;
+use tarn_protocol::worker::{Backpressure, Changed, Offer, StepResult};
+use tarn_protocol::{Reliance, Repairs, Role, TaskId, Tick, VertexId, Watermark};
+use tarn_state::State;
+use xxhash_rust::xxh3::xxh3_64;
+
+const COPIED_BYTES_MAX: usize = 4 << 10;
+/// One record may give rise to millions. Its output is committed in frames of this size, which any store can take.
+const SINK_FRAME_BYTES: usize = 8 << 20;
+/// A frame for another task travels whole, and its packet needs room for the decisions that it carries.
+const FRAME_BYTES_MAX: usize = PACKET_BYTES_MAX - (64 << 20);
+/// This many rows take hardly longer to read than one, so a slow disk is no reason for a step to read fewer.
+const OVERLAPPED_READS: u64 = 48;
+/// The clock of a task that has moved may stand still this long to avoid going back.
+const CLOCK_HOLD_US: u64 = 1_000_000;
+/// A timer that is later than this is fired in a step without records. Ordinary rounds are far shorter.
+const TIMER_LATENESS_MAX_US: u64 = 100_000;
+const NO_TIMERS: u8 = u8::MAX;
+/// The status warns of a record from the far future for this long.
+const FAR_FUTURE_SHOWN: Duration = Duration::from_secs(3600);
+
+/// A step's decisions, beside the order of its frames.
+#[derive(Serialize, Deserialize)]
+struct Decisions<'a> {
+    /// How far the clock has moved since the last step.
+    elapsed_us: i64,
+    /// Only an incarnation's first step draws a seed and a secret. Later ones count on from the seed.
+    seed: Option<([u8; 8], [u8; 32])>,
+    reads: Vec<Read>,
+    answers: &'a [u8],
+    /// How much it reads of its one frame, if not all that is left.
+    part_bytes: Option<usize>,
+    /// Its [`StepInput::timers_max`], a power of two, as the number of its bits, which takes one byte. Zero stands for no
+    /// limit, and [`NO_TIMERS`] for a limit of zero.
+    timers_bits: u8,
+}
+
+/// More decisions, which follow the [`Decisions`] of a task that goes by event time.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Timing {
+    watermark: Watermark,
+    shares: Option<Vec<Share>>,
+    /// See [`Reliance::as_of`].
+    as_of: Option<Tick>,
+}
+
+/// What a task needs, beside its keyed state, to go on from a cut.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct TaskMeta {
+    pub positions: Positions,
+    pub began: Began,
+    pub clock_us: u64,
+    pub seed: u64,
+    pub secret: [u8; 32],
+    pub stages: Bytes,
+    pub begun: Begun,
+}
+
+/// What a step means for the order of timers and records in the next.
+#[derive(Clone, Copy)]
+enum LastStep {
+    /// It fired as many timers as it was allowed.
+    LeftTimers,
+    TookInput,
+    /// Then input has its turn, however slow the worker's rounds are.
+    Neither,
+}
+
+pub(crate) struct TaskRunner {
+    process: Arc<Process>,
+    vertex: VertexId,
+    stages: Box<dyn Stages>,
+    source: Option<Source>,
+    began: Began,
+    output: StepOutput,
+    budget: Budget,
+    parts: Parts,
+    /// Those of the last step.
+    clock_us: u64,
+    seed: u64,
+    secret: [u8; 32],
+    last_step: LastStep,
+    /// See [`Stages::awaited_turn`].
+    awaits_loading: bool,
+    has_drawn_seed: bool,
+    /// If it goes by event time, what its live steps were last told.
+    timing: Option<(EventTime, Timing)>,
+    pub is_live: bool,
+    /// Whether the last step took about all that it was allowed, so that more is probably waiting.
+    pub was_full: bool,
+    /// How long its steps have taken since this was last emptied.
+    pub stepping: Duration,
+    /// How much of that they waited for rows.
+    pub reading: Duration,
+    /// How many records its steps have taken in.
+    pub records: u64,
+    replaying: Duration,
+    sampling: Sampling,
+    /// When it warned of a record from the far future, and the warning.
+    far_future: Option<(Instant, Arc<str>)>,
+    state_check: StateCheck,
+}
+
+impl TaskRunner {
+    pub fn start(
+        process: &Arc<Process>,
+        instance: &Instance,
+        role: Role,
+        memo: &[u8],
+        repairs: &Repairs,
+        state: &mut State,
+    ) -> Result<TaskRunner, String> {
+        let job = &process.job;
+        let mut memo =
+            if memo.is_empty() { TaskMeta::default() } else { postcard::from_bytes(memo).map_err(foreign)? };
+        let (vertex, index) = job.topology.locate(role.task);
+        let planned = &job.plan.vertices[vertex.0];
+        check_ban(process, &planned.stages)?;
+        memo.repair(repairs, role.task, planned.source.as_ref(), instance.generation);
+        let (input, share) = (instance.stores.input.clone(), (index, planned.shape.parallelism));
+        let mut source = planned.source.as_ref().map(|name| {
+            let starting = Starting::new(job, instance, vertex, memo.began);
+            Source::open(process, input, name, role, share, memo.positions, starting)
+        });
+        let mut stages = job.program.instantiate(setting_of(process, instance, role));
+        if stages.event_time().is_some_and(|event_time| event_time.is_loaded_first) {
+            source.iter_mut().for_each(Source::find_ends);
+        }
+        stages.restore(&memo.stages, state).map_err(stop_job)?;
+        state.end_step();
+        let channels = vec![Vec::new(); job.topology.consumers(role.task).len()];
+        let primaries = job.topology.task_count() as u32 / job.settings.workers;
+        Ok(TaskRunner {
+            budget: Budget::new(Instant::now(), source.is_some(), primaries),
+            parts: Parts::new(memo.begun),
+            process: process.clone(),
+            vertex,
+            timing: stages.event_time().map(|event_time| (event_time, Timing::default())),
+            stages,
+            source,
+            began: memo.began,
+            output: StepOutput { channels, ..StepOutput::default() },
+            clock_us: memo.clock_us,
+            seed: memo.seed,
+            secret: memo.secret,
+            last_step: LastStep::TookInput,
+            awaits_loading: false,
+            has_drawn_seed: false,
+            is_live: false,
+            was_full: false,
+            stepping: Duration::ZERO,
+            reading: Duration::ZERO,
+            records: 0,
+            replaying: Duration::ZERO,
+            sampling: Sampling::new(),
+            far_future: None,
+            state_check: StateCheck::of(job),
+        })
+    }
+
+    /// See [`Stages::use_mirror`].
+    pub fn use_mirror(&mut self, mirror: Box<dyn BroadcastCache>) {
+        self.stages.use_mirror(mirror);
+    }
+
+    pub fn into_mirror(mut self) -> Option<Box<dyn BroadcastCache>> {
+        self.stages.take_mirror()
+    }
+
+    /// Goes on with what `start` left to be loaded. Returns whether it is ready for its first step.
+    pub fn load_until(&mut self, deadline: Instant, state: &mut State) -> Result<bool, String> {
+        loop {
+            let is_loaded = self.stages.load_slice(state).map_err(stop_job)?;
+            state.end_step();
+            if is_loaded || Instant::now() >= deadline {
+                return Ok(is_loaded);
+            }
+        }
+    }
+
+    pub fn go_live(&mut self) {
+        self.is_live = true;
+        self.source.iter_mut().for_each(|source| source.go_live(&self.stages.dormant_partitions()));
+        self.stages.go_live(self.process.clock.unix_us());
+    }
+
+    pub fn room_bytes(&self) -> usize {
+        if self.has_room() && !self.must_fire_first() { self.budget.bytes(Instant::now()) } else { 0 }
+    }
+
+    /// Whether its stages can take more records.
+    pub fn has_room(&self) -> bool {
+        self.stages.has_room()
+    }
+
+    /// A step fires only so many timers, so after a stall its records would pass those that fell due meanwhile.
+    fn must_fire_first(&self) -> bool {
+        let now_us = || self.process.clock.unix_us();
+        self.firable_us().is_some_and(|due_us| match self.last_step {
+            LastStep::LeftTimers => due_us <= self.clock_us.min(now_us()),
+            LastStep::TookInput => due_us.saturating_add(TIMER_LATENESS_MAX_US) <= now_us(),
+            LastStep::Neither => false,
+        })
+    }
+
+    /// When its next timer is due, unless timers wait for a table.
+    fn firable_us(&self) -> Option<u64> {
+        self.stages.next_timer_us().filter(|_| !self.awaits_loading)
+    }
+
+    pub fn read_ahead(&self, state: &mut State, producer: TaskId, frame: &[u8]) {
+        let from = self.process.job.topology.locate(producer).0;
+        state.read_ahead(&self.stages.keys_of(from, frame, &mut Vec::new()), frame.len());
+    }
+
+    pub fn timer_bytes(&self) -> usize {
+        self.stages.timer_bytes()
+    }
+
+    pub fn next_timer_us(&self) -> Option<u64> {
+        self.firable_us().filter(|_| self.is_live && self.stages.can_step())
+    }
+
+    pub fn watermark(&self) -> Option<Watermark> {
+        self.stages.watermark()
+    }
+
+    /// How far it has come in its input and in event time, if it is live and has either.
+    pub fn position(&self) -> Option<TaskPosition> {
+        let partitions =
+            self.source.as_ref().map_or(self.timing.as_ref().map(|_| [].into()), Source::partition_positions);
+        Some(TaskPosition {
+            partitions: partitions.filter(|_| self.is_live)?,
+            event_time: self.stages.event_progress(),
+        })
+    }
+
+    /// Whether it is a source that has stopped reading ahead, for want of room.
+    pub fn is_behind(&self) -> bool {
+        self.source.as_ref().is_some_and(Source::is_behind)
+    }
+
+    /// How long ago a source's next message was written, if its last step could not take all that it had.
+    pub fn unread_age(&self) -> Option<Duration> {
+        let written_ms = self.source.as_ref().filter(|_| self.was_full)?.oldest_unread_ms()?;
+        Some(Duration::from_millis((self.clock_us / 1000).saturating_sub(written_ms)))
+    }
+
+    /// What keeps a source from reading any of its partitions.
+    pub fn backpressure(&self) -> Option<Backpressure> {
+        self.source.as_ref()?.backpressure()
+    }
+
+    /// See [`Source::take_checkpoint_request`].
+    pub fn take_checkpoint_request(&mut self) -> Option<Tick> {
+        self.source.as_mut()?.take_checkpoint_request()
+    }
+
+    /// Why the job can never come to rest, if it is stopping and this task has records that it may not write.
+    pub fn obstacle_to_stopping(&self, offer: &Offer) -> Option<String> {
+        let refusal = (offer.is_stopping && offer.has_frames).then(|| self.stages.refusal())??;
+        Some(format!("the job cannot stop, since records wait for a schema that cannot be registered for {refusal}"))
+    }
+
+    pub fn awaits_answers(&self) -> bool {
+        self.stages.awaits_answers()
+    }
+
+    pub fn choose(&mut self, offer: Offer) -> Option<Bytes> {
+        let Offer { has_frames, lone_frame, mut watermark, watermarks, as_of, is_stopping, .. } = offer;
+        if is_stopping {
+            // Timers alone cause no step now, so the frames that are left must not wait for them.
+            self.last_step = LastStep::Neither;
+        }
+        self.awaits_loading = watermarks.loaded().unwrap_or(0) < self.stages.awaited_turn();
+        if !self.stages.can_step() || is_stopping && !has_frames && !self.stages.has_answers() {
+            return None;
+        }
+        self.source.iter_mut().for_each(|source| source.fail_at_damage(&offer));
+        if let Some(source) = self.source.as_mut().filter(|_| self.timing.is_some()) {
+            watermark = source.set_pace(self.stages.pace(watermarks), &offer);
+        }
+        let room_bytes = if is_stopping { 0 } else { self.room_bytes() };
+        let mut reads =
+            self.source.as_mut().filter(|_| room_bytes > 0).map_or(Vec::new(), |source| source.choose(room_bytes));
+        if let Some(source) = self.source.as_ref().filter(|_| self.stages.screens_messages()) {
+            source.screen(&mut reads, |message| self.stages.can_decode(message));
+        }
+        let now_us = self.process.clock.unix_us();
+        let clock_us =
+            if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
+        let timer_due = self.firable_us().is_some_and(|due_us| due_us <= clock_us);
+        let (timing, is_news) = self.choose_timing(watermark, as_of, &reads).unzip();
+        if !has_frames && is_news != Some(true) && reads.is_empty() && !timer_due && !self.stages.has_answers() {
+            return None;
+        }
+        let elapsed_us = clock_us.wrapping_sub(self.clock_us).cast_signed();
+        let seed = (!std::mem::replace(&mut self.has_drawn_seed, true)).then(rand::random);
+        let now = Instant::now();
+        let part_bytes = lone_frame.and_then(|(producer, frame)| {
+            let sender = (producer, self.process.job.topology.locate(producer).0);
+            self.parts.choose(&*self.stages, sender, frame, self.budget.part_bytes(now, frame.len())?)
+        });
+        // If answers fired timers, and those made calls, a stopping job would never come to rest. Frames run out.
+        let timers_bits = match self.awaits_loading || is_stopping && !has_frames {
+            true => NO_TIMERS,
+            false => self.budget.timers(now).map_or(0, |most| most.ilog2() as u8 + 1),
+        };
+        let choices =
+            Decisions { elapsed_us, seed, reads, answers: &self.stages.take_answers(), part_bytes, timers_bits };
+        let encoded =
+            timing.map_or_else(|| postcard::to_stdvec(&choices), |timing| postcard::to_stdvec(&(&choices, timing)));
+        Some(encoded.expect("choices can always be encoded").into())
+    }
+
+    /// Also says whether anything has changed, which is reason enough for a step.
+    fn choose_timing(
+        &mut self,
+        watermark: Option<Watermark>,
+        as_of: Option<Tick>,
+        reads: &[Read],
+    ) -> Option<(Timing, bool)> {
+        let (event_time, told) = self.timing.as_mut()?;
+        let shares = self.source.as_ref().and_then(|source| source.shares(reads, event_time.idle_after));
+        let now = Timing { watermark: watermark.unwrap_or(told.watermark), shares, as_of: None };
+        let before = std::mem::replace(told, now.clone());
+        let is_news = now != before;
+        let as_of = as_of.filter(|_| now.watermark.time_us != before.watermark.time_us);
+        let shares = now.shares.filter(|shares| Some(shares) != before.shares.as_ref());
+        Some((Timing { shares, as_of, ..now }, is_news))
+    }
+
+    /// Whether its steps have taken that long since it last said so.
+    pub fn has_replayed_for(&mut self, time: Duration) -> bool {
+        let has = self.replaying >= time;
+        if has {
+            self.replaying = Duration::ZERO;
+        }
+        has
+    }
+
+    pub fn relied(choices: &[u8]) -> Reliance {
+        let Timing { watermark, as_of, .. } = decode(choices).map(|(_, timing)| timing).unwrap_or_default();
+        Reliance { time_us: watermark.time_us, as_of }
+    }
+
+    pub fn can_replay(&mut self, choices: &[u8]) -> bool {
+        // Choices that cannot be decoded are not worth waiting for: running them stops the job.
+        self.source.as_mut().is_none_or(|source| decode(choices).map_or(true, |(made, _)| source.has(&made.reads)))
+    }
+
+    pub fn run(
+        &mut self,
+        state: &mut State,
+        choices: &[u8],
+        frames: &[(TaskId, Bytes)],
+        answer_pings: &dyn Fn(),
+    ) -> Result<StepResult, String> {
+        check_ban(&self.process, self.stage_names())?;
+        let (Decisions { elapsed_us, seed, reads, answers, part_bytes, timers_bits }, timing) = decode(choices)?;
+        let (started, reads_before) = (Instant::now(), state.reads());
+        self.clock_us = self.clock_us.wrapping_add_signed(elapsed_us);
+        (self.seed, self.secret) =
+            seed.map_or((self.seed.wrapping_add(1), self.secret), |(seed, secret)| (u64::from_le_bytes(seed), secret));
+        assert!(self.source.as_mut().is_none_or(|source| source.has(&reads)), "a step's messages have been fetched");
+        let topology = &self.process.job.topology;
+        let consumed_bytes = if part_bytes.is_some() { 0 } else { frames.iter().map(|(_, frame)| frame.len()).sum() };
+        let take = |(producer, frame): &(TaskId, Bytes)| {
+            let from = topology.locate(*producer).0;
+            (from, self.parts.take(&*self.stages, (*producer, from), frame, part_bytes))
+        };
+        let parts: Vec<_> = frames.iter().map(take).collect();
+        let frames: Vec<_> = parts
+            .iter()
+            .zip(frames)
+            .map(|((from, part), (_, frame))| (*from, &part.as_ref().unwrap_or(frame)[..]))
+            .collect();
+        let keep_alive = |read_time: Duration| {
+            // If it is the disk that is slow, a standby would do better.
+            if (read_time - reads_before.1) * 2 < started.elapsed() {
+                self.process.activity.note_progress();
+                answer_pings();
+            }
+        };
+        let timers_max = timers_bits.checked_sub(1).map(|bits| 1u32.checked_shl(bits.into()).unwrap_or(0));
+        let messages = self.source.as_ref().map_or(Vec::new(), |source| source.messages(&reads));
+        let input = StepInput {
+            clock_us: self.clock_us,
+            seed: xxh3_64(&self.seed.to_le_bytes()),
+            secret: self.secret,
+            answers,
+            origin: self.began.origin(),
+            messages: &messages,
+            frames: &frames,
+            shares: timing.shares.as_deref(),
+            watermark: timing.watermark,
+            is_sampled: self.is_live && self.sampling.is_due(started),
+            timers_max,
+            keep_alive: Some(&keep_alive),
+        };
+        let outcome = self.stages.run(input, state, &mut self.output);
+        StageMarker::leave();
+        outcome.map_err(stop_job)?;
+        let checking = std::mem::take(&mut self.output.checking);
+        if input.is_sampled {
+            self.sampling.finish(checking, std::mem::take(&mut self.output.unrepeatable));
+        }
+        state.end_step();
+        state.pass(consumed_bytes);
+        let sizes =
+            frames.iter().map(|(_, frame)| frame.len()).chain(messages.iter().map(|m| m.message.value.len() + 16));
+        let taken_bytes = sizes.sum();
+        self.source.iter_mut().for_each(|source| source.advance(&reads));
+        let (took, (reads, read_time)) = (started.elapsed(), state.reads());
+        (self.stepping, self.replaying) = (self.stepping + took, self.replaying + took);
+        self.reading += read_time - reads_before.1;
+        let is_few = reads - reads_before.0 <= OVERLAPPED_READS;
+        let fixed_cost = std::mem::take(&mut self.output.fixed_cost);
+        let excused = checking + fixed_cost + if is_few { read_time - reads_before.1 } else { Duration::ZERO };
+        let timers = std::mem::take(&mut self.output.timers);
+        let has_timers_left = timers_max.is_some_and(|most| most > 0 && timers >= most as usize);
+        self.last_step = match taken_bytes {
+            _ if has_timers_left => LastStep::LeftTimers,
+            0 => LastStep::Neither,
+            _ => LastStep::TookInput,
+        };
+        self.was_full = self.budget.note(started, took.saturating_sub(excused), taken_bytes, timers) || has_timers_left;
+        self.warn_of_far_future(started);
+        self.check_frame_sizes()?;
+        Ok(StepResult { leaves_frame: part_bytes.is_some(), ..self.take_output() })
+    }
+
+    fn warn_of_far_future(&mut self, now: Instant) {
+        self.far_future.take_if(|(since, _)| now - *since >= FAR_FUTURE_SHOWN);
+        if let Some((partition, offset)) = self.output.far_future.take().filter(|_| self.far_future.is_none()) {
+            let warning = format!(
+                "found that offset {offset} of partition {partition} of source \"{}\" has an event time far ahead of \
+                 the clock. Such records move no watermark, so correct their times, or allow them with \
+                 Watermarks::ahead_at_most",
+                self.stage_names()[0]
+            );
+            tracing::warn!("{warning}");
+            self.far_future = Some((now, warn_while_kept(warning)));
+        }
+    }
+
+    fn stage_names(&self) -> &[String] {
+        &self.process.job.plan.vertices[self.vertex.0].stages
+    }
+
+    fn check_frame_sizes(&self) -> Result<(), String> {
+        let mut sizes = self.output.written.iter().map(|channel| self.output.channels[*channel].len());
+        let Some(size_bytes) = sizes.find(|size_bytes| *size_bytes > FRAME_BYTES_MAX) else { return Ok(()) };
+        Err(format!(
+            "stage \"{}\" made {} MiB for one task out of one batch of records, and at most {} MiB can cross a key_by \
+             at once; have it emit less for each record, or emit in parts from timers",
+            self.stage_names().join("\" or \""),
+            size_bytes >> 20,
+            FRAME_BYTES_MAX >> 20
+        ))
+    }
+
+    fn take_output(&mut self) -> StepResult {
+        let StepOutput { channels, written, spares, sink, witnesses, kept, records, .. } = &mut self.output;
+        written.sort_unstable();
+        let take = |channel: usize| {
+            let frame = take_frame(&mut channels[channel]);
+            if (1..COPIED_BYTES_MAX).contains(&channels[channel].capacity()) {
+                spares.push(std::mem::take(&mut channels[channel]));
+            }
+            (channel, frame)
+        };
+        let mut frames: Vec<_> = written.drain(..).map(take).collect();
+        // A record that could not be encoded leaves nothing behind.
+        frames.retain(|(_, frame)| !frame.is_empty());
+        let counters = &self.process.counters;
+        counters.steps.add(1);
+        self.records += *records;
+        counters.records.add(std::mem::take(records) as usize);
+        counters.payload_bytes.add(frames.iter().map(|(_, frame)| frame.len()).sum());
+        StepResult {
+            frames,
+            sink_parts: divide(sink),
+            sink: take_frame(sink),
+            witnesses: std::mem::take(witnesses),
+            kept: self.state_check.summarize(kept),
+            leaves_frame: false,
+        }
+    }
+
+    pub fn cut(&mut self, state: &mut State, wanted: bool) -> Result<Changed, String> {
+        let memo = self.memo(state)?;
+        let chunks = state.cut(wanted);
+        Ok(Changed { chunks, keys: state.take_changed_keys(), memo })
+    }
+
+    /// Has the stages put into `state` all that belongs there, and gives the rest as an encoded [`TaskMeta`].
+    pub fn memo(&mut self, state: &mut State) -> Result<Bytes, String> {
+        let stages = self.stages.cut(state).map_err(stop_job)?.into();
+        state.end_step();
+        let positions = self.source.as_ref().map(Source::positions).unwrap_or_default();
+        let memo = postcard::to_stdvec(&TaskMeta {
+            positions,
+            began: self.began,
+            clock_us: self.clock_us,
+            seed: self.seed,
+            secret: self.secret,
+            stages,
+            begun: self.parts.begun.clone(),
+        });
+        Ok(memo.expect("a memo can always be encoded").into())
+    }
+
+    /// Rule 12.
+    pub fn blame(&self, logged: &[u8], replayed: &[u8]) -> String {
+        let PlannedVertex { stages, source, .. } = &self.process.job.plan.vertices[self.vertex.0];
+        let first_to_differ = logged.iter().zip(replayed).position(|(logged, replayed)| logged != replayed);
+        let suspects = first_to_differ.map_or(&stages[..], |index| &stages[index..=index]).join("\" or \"");
+        let upstream = match (source, &self.process.job.settings.kafka) {
+            (Some(_), Some(_)) => "its input stream changed, as it does when Kafka compacts it",
+            (Some(_), None) => "its input stream changed",
+            (None, _) => "a stage before it did",
+        };
+        format!(
+            "stage \"{suspects}\" gave different output when a step was replayed, so the job has stopped before \
+             committing any of it. Most likely it reads a clock, a random source, a hash map's order or a service \
+             directly: use cx.now(), cx.random() and lookup instead. Otherwise {upstream}, the code or its arguments \
+             changed, or the ledger lost what it had confirmed"
+        )
+    }
+
+    pub fn check_state(&self, logged: &[u8], replayed: &[u8]) -> Result<(), String> {
+        let Some(index) = state_check::first_to_differ(logged, replayed) else { return Ok(()) };
+        Err(format!(
+            "stage \"{}\" kept different state or timers when a step was replayed, so the job has stopped before any \
+             output could contradict what was committed. Most likely it, or a stage before it, reads a clock, a random \
+             source, a hash map's order or a service directly: use cx.now(), cx.random() and lookup instead. Other \
+             code, or a higher Job::version, need only give the same output",
+            self.stage_names()[index]
+        ))
+    }
+}
+
+fn check_ban(process: &Process, stages: &[String]) -> Result<(), String> {
+    let is_meant = |ban: &&Ban| ban.stage.as_ref().is_none_or(|stage| stages.contains(stage));
+    process.ban.lock().as_ref().filter(is_meant).map_or(Ok(()), |ban| Err(ban.reason.clone()))
+}
+
+/// Divides a sink's output between messages, as [`StepResult::sink_parts`] says. Only its bytes decide where, as a replay needs.
+fn divide(mut output: &[u8]) -> Vec<usize> {
+    let mut parts = Vec::new();
+    while output.len() > SINK_FRAME_BYTES {
+        let before = output.len();
+        while before - output.len() < SINK_FRAME_BYTES {
+            Written::take(&mut output).expect("a step writes whole messages");
+        }
+        parts.extend((!output.is_empty()).then_some(before - output.len()));
+    }
+    parts
+}
+
+/// A frame that nearly fills its buffer takes it along. Any other is copied, so that it holds no more than it counts for.
+fn take_frame(buffer: &mut Vec<u8>) -> Bytes {
+    let (size_bytes, next_bytes) = (buffer.len(), (buffer.len() + buffer.len() / 8).min(4 * STEP_BYTES_MAX));
+    if size_bytes < COPIED_BYTES_MAX {
+        let frame = Bytes::copy_from_slice(buffer);
+        buffer.clear();
+        return frame;
+    }
+    let filled = std::mem::replace(buffer, Vec::with_capacity(next_bytes));
+    if filled.capacity() <= size_bytes + size_bytes / 4 { filled.into() } else { Bytes::copy_from_slice(&filled) }
+}
+
+pub(crate) fn setting_of(process: &Arc<Process>, instance: &Instance, role: Role) -> TaskSetting {
+    let ((vertex, index), waker) = (process.job.topology.locate(role.task), process.clone());
+    let (plan, runtime, wake) =
+        (process.job.plan.clone(), process.lookups.clone(), Arc::new(move || waker.inbox.wake()));
+    TaskSetting { plan, instance: instance.id, vertex, index, runtime, wake }
+}
+
+/// The offsets that a source's logged step read, by partition.
+pub(crate) fn offsets_read(choices: &[u8]) -> Result<Vec<(u32, Range<u64>)>, String> {
+    Ok(decode(choices)?.0.reads.iter().map(Read::offsets).collect())
+}
+
+fn decode(choices: &[u8]) -> Result<(Decisions<'_>, Timing), String> {
+    let decoded = postcard::take_from_bytes(choices).and_then(|(choices, rest)| {
+        Ok((choices, if rest.is_empty() { Timing::default() } else { postcard::from_bytes(rest)? }))
+    });
+    decoded.map_err(foreign)
+}
+
+/// Their checksum was right, so they were written like this, and a standby would fare no better with them.
+fn foreign(error: postcard::Error) -> String {
+    format!("a task's saved decisions or cut cannot be decoded ({error}); run the build of Tarn that wrote them")
+}
+
+/// A stage's failure would happen again on a standby. A disk's would not.
+pub(crate) fn stop_job(failure: Failure) -> String {
+    match failure {
+        Failure::Stage { .. } => failure.to_string(),
+        Failure::State(error) => die(error),
+    }
+}
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn choices_and_memos() {
+        Fuzz::new("steps' choices, and tasks' memos")
+            .run(|input| postcard::from_bytes::<TaskMeta>(input).is_ok() & decode(input).is_ok());
+    }
+}
