@@ -1,22 +1,32 @@
-//! A replaced writer's batch that reaches the broker late, since the writer was paused as it sent it or the network held it.
+//! A batch that reaches the broker late, since its writer was paused as it sent it or the network held it, and the
+//! tripwires that keep it out.
 
-use crate::Job;
-use crate::conformance::streams::{frame, position};
+use crate::conformance::streams::{claim_new, frame, position, role};
 use crate::losses::write;
-use crate::servers::{Servers, eventually};
-use kafka_protocol::messages::ApiKey;
+use crate::servers::{Servers, assert_fatal, eventually, settled};
+use crate::{Job, SHARED};
+use bytes::Bytes;
+use futures::future::join_all;
+use kafka_protocol::messages::{ApiKey, ProduceRequest, RequestHeader};
+use kafka_protocol::protocol::{Decodable, Encodable};
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::spawn;
+use std::time::SystemTime;
+use tarn_connectors::{Output, Result, Writer};
 
 /// The first request that has these bytes is held back, and its repetitions are lost.
 const HELD: &str = "held back";
+/// The first request that has these is held back too, but its writer's connection is closed, and its repetitions pass.
+const REPEATED: &str = "repeated value";
 
 /// A lone broker with two folders for logs, which clients reach through a proxy.
 struct Network {
     servers: Servers,
+    address: String,
     proxy: Arc<Proxy>,
 }
 
@@ -24,7 +34,11 @@ struct Network {
 struct Proxy {
     broker: OnceLock<String>,
     /// Has the broker speak of writes as those before 4.1 do.
-    is_old: bool,
+    is_old: AtomicBool,
+    /// Has the broker take a write that has two transactional producers.
+    is_lax: AtomicBool,
+    /// Loses every request to create a topic or partitions.
+    lacks_controller: AtomicBool,
     /// The request, and the open connection on which the broker is to get it.
     held: Mutex<Option<(Vec<u8>, TcpStream)>>,
 }
@@ -33,20 +47,50 @@ impl Proxy {
     fn serve(&self, mut client: TcpStream) -> io::Result<()> {
         let mut broker = TcpStream::connect(self.broker.wait())?;
         loop {
-            let request = read_frame(&mut client)?;
-            if request.windows(HELD.len()).any(|bytes| bytes == HELD.as_bytes()) {
+            let mut request = read_frame(&mut client)?;
+            let (is, has) = (
+                |key: ApiKey| request[5] == key as u8,
+                |value: &str| request.windows(value.len()).any(|bytes| bytes == value.as_bytes()),
+            );
+            if has(HELD) {
                 self.held.lock().unwrap().get_or_insert((request, broker));
+                // Its writer would trip the wire itself, if it learned that no answer will come.
+                return read_frame(&mut client).map(drop);
+            } else if has(REPEATED) && !self.is_holding() {
+                *self.held.lock().unwrap() = Some((request, broker));
                 return Ok(());
+            } else if (is(ApiKey::CreateTopics) || is(ApiKey::CreatePartitions)) && self.lacks_controller.load(SeqCst) {
+                return Ok(());
+            } else if is(ApiKey::Produce) && self.is_lax.load(SeqCst) {
+                request = without_second_producer(request);
             }
             broker.write_all(&request)?;
             let mut response = read_frame(&mut broker)?;
             // The first of the versions that a broker lists are those of writes.
-            if self.is_old && request[4..8] == [0, ApiKey::ApiVersions as u8, 0, 3] {
+            if self.is_old.load(SeqCst) && request[4..8] == [0, ApiKey::ApiVersions as u8, 0, 3] {
                 response[16] = response[16].min(12);
             }
             client.write_all(&response)?;
         }
     }
+
+    fn is_holding(&self) -> bool {
+        self.held.lock().unwrap().is_some()
+    }
+}
+
+fn without_second_producer(frame: Vec<u8>) -> Vec<u8> {
+    let mut bytes = Bytes::from(frame).slice(4..);
+    let header = RequestHeader::decode(&mut bytes, 2).unwrap();
+    let mut request = ProduceRequest::decode(&mut bytes, header.request_api_version).unwrap();
+    let is_second = |batch: &Bytes| batch[22] & 0x10 != 0 && batch[43..51] == 1i64.to_be_bytes();
+    for topic in &mut request.topic_data {
+        topic.partition_data.retain(|data| !data.records.as_ref().is_some_and(is_second));
+    }
+    let mut body = Vec::new();
+    header.encode(&mut body, 2).unwrap();
+    request.encode(&mut body, header.request_api_version).unwrap();
+    [&(body.len() as u32).to_be_bytes(), &body[..]].concat()
 }
 
 fn read_frame(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
@@ -57,9 +101,10 @@ fn read_frame(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
 }
 
 impl Network {
-    fn start(proxy: Proxy) -> Network {
-        let (listener, proxy) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(proxy));
-        let advertised = format!("advertised.listeners=PLAINTEXT://{}", listener.local_addr().unwrap());
+    fn start() -> Network {
+        let (listener, proxy) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Proxy::default()));
+        let address = listener.local_addr().unwrap().to_string();
+        let advertised = format!("advertised.listeners=PLAINTEXT://{address}");
         let servers = Servers::start("kafka", &["--heap", "256m", "--set", "log.dirs=data,more", "--set", &advertised]);
         proxy.broker.set(servers.endpoints.clone()).unwrap();
         let serving = proxy.clone();
@@ -68,25 +113,46 @@ impl Network {
                 spawn(move || proxy.serve(client));
             }
         });
-        Network { servers, proxy }
+        Network { servers, address, proxy }
+    }
+
+    fn new_job(&self) -> Job {
+        // A writer that gave up on a request would trip its own wire, whatever its successor did.
+        let job = Job { options: vec![("request.timeout.ms", "240000")], ..Job::on(&self.servers.endpoints) };
+        job.outsider.create_topic(job.output(0), 1, &[]);
+        job
+    }
+
+    /// Has a writer write frame 0, and send a frame 1 of this value, which is held back.
+    async fn hold_a_batch(&self, job: &Job, value: &str) -> Box<dyn Writer> {
+        let kafka = job.claim().await;
+        loop {
+            let mut writer = write(&kafka, 0..1, false).await;
+            let _ = writer.commit(&[frame(0, b"key", [value])], position(2)).await;
+            tokio::select! {
+                () = writer.await_failure() => {}
+                () = eventually("the batch is sent", async || self.proxy.is_holding().then_some(())) => {}
+            }
+            if self.proxy.is_holding() {
+                return writer;
+            }
+        }
     }
 
     /// Has a writer send frame 1, which is held back, and its successor write that frame and stop.
     async fn replace_a_writer(&self) -> Job {
-        let job = Job { options: Vec::new(), ..Job::on(&self.servers.endpoints) };
-        job.outsider.create_topic(job.output(0), 1, &[]);
-        let (kafka, is_held) = (job.claim().await, || self.proxy.held.lock().unwrap().is_some());
-        while !is_held() {
-            let mut zombie = write(&kafka, 0..1, false).await;
-            let _ = zombie.commit(&[frame(0, b"key", [HELD])], position(2)).await;
-            tokio::select! {
-                () = zombie.await_failure() => {}
-                () = eventually("the batch is sent", async || is_held().then_some(())) => {}
-            }
-        }
+        let job = self.new_job();
+        drop(self.hold_a_batch(&job, HELD).await);
         write(&job.process(), 0..2, true).await;
         assert_eq!(job.outsider.consume(job.output(0), "%s"), ["0", "1"]);
         job
+    }
+
+    /// Has the first output forget its producers. A fresh replica learns of them only from what is left of the log.
+    async fn empty_and_move_output(&self, job: &Job) {
+        job.outsider.delete_before(job.output(0), -1);
+        job.outsider.produce(job.output(0), &["other:other"], &[]);
+        self.move_output(job).await;
     }
 
     /// Has a fresh replica, in the broker's other folder, take over the first output.
@@ -98,15 +164,23 @@ impl Network {
         eventually("the replica has moved", async || replica(other).exists().then_some(())).await;
     }
 
-    /// Lets the request go on, and checks that the broker has refused it.
-    fn assert_refused(&self, job: &Job, when: &str) {
+    /// Lets the request go on, and gives what the first output then holds.
+    fn release(&self, job: &Job) -> Vec<String> {
         // This waits until the partition has a leader.
         job.outsider.produce(job.output(0), &["other:other"], &[]);
-        let (request, mut broker) = self.proxy.held.lock().unwrap().take().unwrap();
-        broker.write_all(&request).unwrap();
+        let held = self.proxy.held.lock().unwrap();
+        let (request, broker) = held.as_ref().unwrap();
+        let mut broker = broker.try_clone().unwrap();
+        broker.write_all(request).unwrap();
         read_frame(&mut broker).unwrap();
-        let read = job.outsider.consume(job.output(0), "%s");
-        assert!(!read.iter().any(|value| value == HELD), "the late batch was accepted once its partition was {when}");
+        job.outsider.consume(job.output(0), "%s")
+    }
+
+    /// Lets the request go on, and checks that the broker has refused it.
+    fn assert_refused(&self, job: &Job, when: &str) {
+        let is_accepted = self.release(job).iter().any(|value| value == HELD || value == REPEATED);
+        assert!(!is_accepted, "the late batch was accepted once its partition was {when}");
+        *self.proxy.held.lock().unwrap() = None;
     }
 }
 
@@ -115,44 +189,148 @@ fn create_output_again(job: &Job) {
     job.outsider.create_topic(job.output(0), 1, &[]);
 }
 
-/// Kafka before 4.1 takes a topic only by its name, and fails this.
+/// Waits until every partition has so many frames.
+async fn await_written(writer: &mut Box<dyn Writer>, count: u64) -> Result<()> {
+    while writer.partial().unwrap().start < count {
+        writer.flush(count, false).await?;
+    }
+    Ok(())
+}
+
+/// The job's topics of wires, each with its hour and how many wires have been tripped there.
+fn trips(job: &Job) -> Vec<(u64, usize)> {
+    let (outsider, prefix) = (&job.outsider, job.own_topic("wires-"));
+    let count = |name: &str| Some((name.strip_prefix(&prefix)?.parse().unwrap(), outsider.count_partitions(name) / 2));
+    let mut trips = Vec::from_iter(outsider.tool("TopicCommand", &["--list"]).lines().filter_map(count));
+    trips.sort();
+    trips
+}
+
 #[tokio::test]
 async fn a_late_batch_is_refused_once_its_partition_is_moved_or_emptied_or_created_again() {
-    let network = Network::start(Proxy::default());
-    for change in ["moved", "emptied", "created again"] {
+    let network = Network::start();
+    for change in ["moved", "emptied", "emptied and moved", "created again", "created again before Kafka 4.1"] {
+        network.proxy.is_old.store(change.ends_with("4.1"), SeqCst);
         let job = network.replace_a_writer().await;
         match change {
             "moved" => network.move_output(&job).await,
             "emptied" => job.outsider.delete_before(job.output(0), -1),
+            "emptied and moved" => network.empty_and_move_output(&job).await,
             _ => create_output_again(&job),
         }
         network.assert_refused(&job, change);
     }
 }
 
-/// Bugs that are still open. Each test asserts the right behaviour, and is expected to fail.
-mod known_issues {
-    use super::*;
-
-    /// kafka-4: a fresh replica learns of producers only from what is left of the log, and takes any that it does not know.
-    #[tokio::test]
-    #[should_panic(expected = "the late batch was accepted")]
-    async fn a_late_batch_is_refused_by_a_fresh_replica_of_an_emptied_partition() {
-        let network = Network::start(Proxy::default());
-        let job = network.replace_a_writer().await;
-        job.outsider.delete_before(job.output(0), -1);
-        job.outsider.produce(job.output(0), &["other:other"], &[]);
-        network.move_output(&job).await;
-        network.assert_refused(&job, "emptied and moved");
+#[tokio::test]
+async fn a_late_batch_that_its_own_writer_has_repeated_is_refused_by_a_partition_that_has_forgotten_the_repeat() {
+    let network = Network::start();
+    for change in ["emptied and moved", "created again"] {
+        let job = network.new_job();
+        let mut writer = network.hold_a_batch(&job, REPEATED).await;
+        await_written(&mut writer, 2).await.unwrap();
+        writer.flush(2, true).await.unwrap();
+        assert_eq!(job.outsider.consume(job.output(0), "%s"), ["0", REPEATED]);
+        match change {
+            "emptied and moved" => network.empty_and_move_output(&job).await,
+            _ => create_output_again(&job),
+        }
+        network.assert_refused(&job, change);
     }
+}
 
-    /// kafka-32: such a broker cannot be told which of two topics of one name is meant.
-    #[tokio::test]
-    #[should_panic(expected = "the late batch was accepted")]
-    async fn a_late_batch_is_refused_by_a_topic_that_was_created_again_before_kafka_4_1() {
-        let network = Network::start(Proxy { is_old: true, ..Proxy::default() });
-        let job = network.replace_a_writer().await;
-        create_output_again(&job);
-        network.assert_refused(&job, "created again");
+#[tokio::test]
+async fn a_batch_is_not_repeated_to_a_partition_that_may_have_taken_it_and_forgotten_that() {
+    let network = Network::start();
+    let job = network.new_job();
+    job.claim().await;
+    network.proxy.lacks_controller.store(true, SeqCst);
+    let mut writer = network.hold_a_batch(&job, REPEATED).await;
+    assert_eq!(network.release(&job), ["0", "other", REPEATED]);
+    network.empty_and_move_output(&job).await;
+    network.proxy.lacks_controller.store(false, SeqCst);
+    assert!(await_written(&mut writer, 2).await.is_err(), "the batch was written twice");
+    assert_eq!(job.outsider.consume(job.output(0), "%s"), ["other"]);
+}
+
+#[tokio::test]
+async fn a_successor_does_not_rely_on_its_marker_until_the_wire_is_tripped() {
+    let network = Network::start();
+    let job = network.new_job();
+    drop(network.hold_a_batch(&job, HELD).await);
+    network.proxy.lacks_controller.store(true, SeqCst);
+    let (kafka, size_bytes) = (job.process(), network.servers.size_of_log(job.output(0)));
+    let open = move || tokio::runtime::Runtime::new().unwrap().block_on(settled(async || kafka.open(role(0, 2)).await)).map(drop);
+    let opening = spawn(open);
+    let is_marked = async || (network.servers.size_of_log(job.output(0)) > size_bytes).then_some(());
+    eventually("the marker is written", is_marked).await;
+
+    network.empty_and_move_output(&job).await;
+    assert!(network.release(&job).contains(&HELD.to_owned()), "the partition has not forgotten its fence");
+    assert!(!opening.is_finished(), "the successor would write the late batch's frame again");
+    network.proxy.lacks_controller.store(false, SeqCst);
+    opening.join().unwrap().unwrap();
+    write(&job.process(), 0..2, true).await;
+    assert_eq!(job.outsider.consume(job.output(0), "%s"), ["other", "other", HELD]);
+}
+
+#[tokio::test]
+async fn a_broker_that_does_not_heed_tripwires_is_refused_at_the_start_and_before_a_process_first_writes_to_it() {
+    const REMEDY: &str = "use --kafka-option sink=transactional";
+    let network = Network::start();
+    let job = Job { brokers: network.address.clone(), ..network.new_job() };
+    job.claim().await;
+    network.proxy.is_lax.store(true, SeqCst);
+    assert_fatal(claim_new(&job.process()).await, REMEDY);
+    let kafka = job.process();
+    let write = async || {
+        let (mut writer, _) = kafka.open(role(0, 1)).await?;
+        writer.commit(&[frame(0, b"key", ["unguarded"])], position(1)).await?;
+        await_written(&mut writer, 1).await
+    };
+    assert_fatal(settled(write).await, REMEDY);
+    assert!(job.outsider.consume(job.output(0), "%s").is_empty());
+}
+
+#[tokio::test]
+async fn one_trip_serves_all_the_sinks_of_a_lost_worker_and_the_other_sinks_go_on_without_being_opened_again() {
+    const LOST: u32 = 8;
+    let job = Job { options: Vec::new(), ..Job::on(&SHARED.endpoints) };
+    let (kafka, successor) = (job.claim().await, job.process());
+    let append = async |writer: &mut Box<dyn Writer>, task: u32, count: u64| {
+        writer.commit(&[frame(0, b"key", [format!("{task} {count}")])], position(count)).await.unwrap();
+        await_written(writer, count).await.unwrap();
+    };
+    let mut writers = join_all((0..=LOST).map(async |task| {
+        let (mut writer, _) = settled(async || kafka.open(role(task, 1)).await).await.unwrap();
+        append(&mut writer, task, 1).await;
+        writer
+    }))
+    .await;
+    assert_eq!(trips(&job), []);
+
+    let open = async |task| settled(async || successor.open(role(task, 2)).await).await.unwrap();
+    join_all((0..LOST).map(open)).await;
+    let mut survivor = writers.pop().unwrap();
+    append(&mut survivor, LOST, 2).await;
+    // A sink that has closed has nothing in flight.
+    survivor.flush(2, true).await.unwrap();
+    open(LOST).await;
+    let trips = trips(&job);
+    // There are two topics if the hour has changed meanwhile.
+    assert!(!trips.is_empty() && trips.iter().all(|(_, count)| *count == 1), "{trips:?}");
+    assert_eq!(job.outsider.consume(job.output(0), "%s").len(), LOST as usize + 2);
+}
+
+#[tokio::test]
+async fn the_first_trip_of_an_hour_deletes_the_topics_whose_wires_no_batch_can_bear_any_more() {
+    let job = Job { options: Vec::new(), ..Job::on(&SHARED.endpoints) };
+    let (kafka, now) = (job.claim().await, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600);
+    for hour in [now - 1000, now - 5, now - 2] {
+        job.outsider.create_topic(&job.own_topic(&format!("wires-{hour}")), 2, &[]);
     }
+    drop(write(&kafka, 0..1, false).await);
+    write(&kafka, 0..1, true).await;
+    let oldest = async || trips(&job).first().map(|(hour, _)| *hour).filter(|hour| *hour > now - 5);
+    assert_eq!(eventually("the old topics are deleted", oldest).await, now - 2);
 }

@@ -9,15 +9,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
-use tarn_connectors::kafka::usage;
 use tarn_connectors::{Output, Result, Writer, partition_of};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-/// How long a sign that a partition has forgotten nothing lets batches leave.
-const CLEARED_FOR: Duration = Duration::from_secs(3);
+/// For how long a partition's next batch need not look for its last.
+const TRUSTED_FOR: Duration = Duration::from_secs(3);
 /// Only a sink that is stuck takes this long.
 const PATIENCE: Duration = Duration::from_secs(240);
 const PRODUCE: u8 = 0;
@@ -45,7 +44,7 @@ struct Proxy {
     /// When each fetch came, and what it asked for.
     fetches: watch::Sender<Vec<(Instant, Vec<u8>)>>,
     /// Whether the broker itself has been slow to answer. Kafka may then drop it for a while, and what was under way goes
-    /// again without new turns, so the fetches show nothing.
+    /// again, so the fetches show nothing.
     has_stalled: AtomicBool,
 }
 
@@ -88,7 +87,7 @@ impl Proxy {
             let asked_at = Instant::now();
             broker.write_all(&request).await?;
             let mut response = read_frame(&mut broker).await?;
-            self.has_stalled.fetch_or(asked_at.elapsed() >= CLEARED_FOR, Ordering::Relaxed);
+            self.has_stalled.fetch_or(asked_at.elapsed() >= TRUSTED_FOR, Ordering::Relaxed);
             while let Some(at) = response.windows(theirs.len()).position(|bytes| bytes == theirs) {
                 response[at..][..ours.len()].copy_from_slice(&ours);
             }
@@ -111,10 +110,10 @@ impl Proxy {
         }
     }
 
-    /// Returns once whatever was answered at the old pace clears no batch any more.
+    /// Returns once every partition is quiet, so that its next batch looks for its last.
     async fn slow_down(&self, pace: Pace) {
         *self.pace.lock() = pace;
-        sleep(CLEARED_FOR).await;
+        sleep(TRUSTED_FOR).await;
         self.fetches.send_modify(Vec::clear);
     }
 
@@ -146,14 +145,22 @@ async fn commit(writer: &mut Box<dyn Writer>, frame: bytes::Bytes, count: u64) -
     Ok(())
 }
 
+/// A frame that has this value once for each partition of the first output.
+fn to_each_of(partitions: u32, value: &str) -> bytes::Bytes {
+    (0..partitions).flat_map(|index| frame(0, &key_in(index, partitions), [value])).collect()
+}
+
+fn key_in(index: u32, partitions: u32) -> [u8; 4] {
+    (0u32..).map(u32::to_be_bytes).find(|key| partition_of(key, partitions) == index).unwrap()
+}
+
 /// Has each sink write to every partition, and again once all are quiet and fetches have to queue.
 async fn assert_quiet_partitions_are_written(sinks: u32, partitions: u32, each_fetch: Duration) {
     let (proxy, job) = Proxy::start(partitions).await;
     let kafka = job.claim().await;
-    let key_in = |index| (0u32..).map(u32::to_be_bytes).find(|key| partition_of(key, partitions) == index).unwrap();
     let values = |task, count| (0..partitions).map(move |index| (index, format!("{task} {count} {index}")));
     let spread = |task, count| {
-        let frames = values(task, count).map(|(index, value)| frame(0, &key_in(index), [value]));
+        let frames = values(task, count).map(|(index, value)| frame(0, &key_in(index, partitions), [value]));
         Vec::from_iter(frames).concat().into()
     };
     let begin = async |task| {
@@ -181,103 +188,79 @@ async fn sinks_with_many_quiet_partitions_do_not_ask_a_busy_broker_more_than_it_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn fewer_fetches_go_at_once_if_their_own_queue_makes_them_late() {
-    // As many fetches as have turns take five seconds in all.
+async fn a_sink_whose_own_fetches_would_queue_for_seconds_still_writes_every_partition() {
+    // A fetch for each partition takes ten seconds in all.
     assert_quiet_partitions_are_written(1, 64, Duration::from_millis(150)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_late_answer_to_one_batch_makes_fewer_fetches_go_at_once_for_all() {
+async fn the_last_batches_of_quiet_partitions_are_looked_for_together() {
     const PARTITIONS: u32 = 64;
     let (proxy, job) = Proxy::start(PARTITIONS).await;
-    // Fetches that timed out would go again in the turns that they have, all at once.
-    let kafka = Job { options: vec![("request.timeout.ms", "240000")], ..job }.claim().await;
+    let kafka = job.claim().await;
     let (mut writer, _) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
-    let key_in = |index| (0u32..).map(u32::to_be_bytes).find(|key| partition_of(key, PARTITIONS) == index).unwrap();
-    let spread = |value| Vec::from_iter((0..PARTITIONS).map(|index| frame(0, &key_in(index), [value]))).concat().into();
-    commit(&mut writer, spread("before"), 1).await.unwrap();
-    timeout(PATIENCE, writer.recorded().unwrap().wait_for(|count| *count == 1)).await.unwrap().unwrap();
+    commit(&mut writer, to_each_of(PARTITIONS, "before"), 1).await.unwrap();
 
-    proxy.slow_down(Pace::Late(CLEARED_FOR + Duration::from_millis(100))).await;
-    writer.commit(&[spread("after")], position(2)).await.unwrap();
-    // The first 32 go at once, and a patrol may add four. Of the next 25, some must wait for the answers to the others.
-    // A slow machine only spreads them further.
-    let fetches = proxy.await_fetches(61).await;
-    let are_spread = fetches[60].0 - fetches[36].0 >= CLEARED_FOR;
-    assert!(are_spread || proxy.has_stalled(), "as many fetches went at once after late answers as before");
+    proxy.slow_down(Pace::Prompt).await;
+    commit(&mut writer, to_each_of(PARTITIONS, "after"), 2).await.unwrap();
+    let count = proxy.fetches.borrow().len();
+    assert!((1..=16).contains(&count) || proxy.has_stalled(), "it took {count} fetches for {PARTITIONS} partitions");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_batch_that_has_waited_long_for_its_clearance_still_clears_the_next() {
+async fn a_takeover_does_not_take_a_fetch_for_each_partition() {
+    const PARTITIONS: u32 = 32;
+    let (proxy, job) = Proxy::start(PARTITIONS).await;
+    let kafka = job.claim().await;
+    let (mut writer, _) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
+    commit(&mut writer, to_each_of(PARTITIONS, "value"), 1).await.unwrap();
+    drop(writer);
+
+    proxy.fetches.send_modify(Vec::clear);
+    settled(async || kafka.open(role(0, 2)).await).await.unwrap();
+    let count = proxy.fetches.borrow().len();
+    assert!(count < PARTITIONS as usize, "it took {count} fetches to take over {PARTITIONS} partitions");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_that_has_waited_long_for_the_one_before_is_not_looked_for_by_the_next() {
     let (proxy, job) = Proxy::start(1).await;
     let kafka = job.claim().await;
     let (mut writer, _) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
     commit(&mut writer, frame(0, b"key", ["before"]), 1).await.unwrap();
 
-    proxy.slow_down(Pace::Late(CLEARED_FOR + Duration::from_millis(100))).await;
+    proxy.slow_down(Pace::Late(TRUSTED_FOR + Duration::from_millis(100))).await;
     writer.commit(&[frame(0, b"key", ["waited"])], position(2)).await.unwrap();
     let (_, for_before) = proxy.await_fetches(1).await.pop().unwrap();
-    sleep(CLEARED_FOR - Duration::from_millis(500)).await;
+    sleep(TRUSTED_FOR - Duration::from_millis(500)).await;
     let hastened_at = Instant::now();
     *proxy.pace.lock() = Pace::Prompt;
     timeout(PATIENCE, commit(&mut writer, frame(0, b"key", ["next"]), 3)).await.unwrap().unwrap();
 
     // The batch that waited has left since then. Only on a slow machine may the next have had to look for it.
     let fetches = proxy.await_fetches(1).await;
-    let is_needless = |(at, asked): &(Instant, Vec<u8>)| *asked != for_before && *at < hastened_at + CLEARED_FOR;
+    let is_needless = |(at, asked): &(Instant, Vec<u8>)| *asked != for_before && *at < hastened_at + TRUSTED_FOR;
     assert!(!fetches.iter().any(is_needless) || proxy.has_stalled(), "a batch that had just been accepted was fetched");
     assert_eq!(job.outsider.consume(job.output(0), "%s"), ["before", "waited", "next"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_sink_whose_answers_all_come_too_late_writes_nothing_and_says_so_and_goes_on_without_being_opened_again() {
+async fn a_sink_whose_answers_all_take_seconds_writes_all_the_same_without_being_opened_again() {
     let (proxy, job) = Proxy::start(1).await;
     let kafka = job.claim().await;
     let (mut writer, _) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
     commit(&mut writer, frame(0, b"key", ["before"]), 1).await.unwrap();
     let written = || [0, 1].map(|stream| job.outsider.consume(job.output(stream), "%s").join(" "));
-    let is_warned_of = |stream| usage::warnings().iter().any(|warning| warning.contains(job.output(stream)));
 
     // One batch waits for a fetch of the one before it. The other is its partition's first, and waits for a bookmark.
-    proxy.slow_down(Pace::Late(CLEARED_FOR + Duration::from_millis(100))).await;
+    proxy.slow_down(Pace::Late(TRUSTED_FOR + Duration::from_millis(100))).await;
     let both = [frame(0, b"key", ["after"]), frame(1, b"key", ["first"])].concat();
-    let committing = tokio::spawn(async move { commit(&mut writer, both.into(), 2).await });
-    let warned = async {
-        while !(is_warned_of(0) && is_warned_of(1) || committing.is_finished()) {
-            sleep(Duration::from_millis(100)).await;
-        }
-    };
-    timeout(PATIENCE, warned).await.unwrap();
-    assert_eq!(written(), ["before", ""]);
-
-    *proxy.pace.lock() = Pace::Prompt;
-    timeout(PATIENCE, committing).await.unwrap().unwrap().unwrap();
+    timeout(PATIENCE, commit(&mut writer, both.into(), 2)).await.unwrap().unwrap();
     assert_eq!(written(), ["before after", "first"]);
-    assert!(!is_warned_of(0) && !is_warned_of(1));
 }
 
 mod known_issues {
     use super::*;
-
-    /// kafka-39: an open fetches each partition alone, several times, so a takeover is as slow as the broker's fetches are
-    /// few. One fetch could ask for many partitions.
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    #[should_panic(expected = "fetches to take over")]
-    async fn a_takeover_does_not_take_a_fetch_for_each_partition() {
-        const PARTITIONS: u32 = 32;
-        let (proxy, job) = Proxy::start(PARTITIONS).await;
-        let kafka = job.claim().await;
-        let (mut writer, _) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
-        let key_in = |index| (0u32..).map(u32::to_be_bytes).find(|key| partition_of(key, PARTITIONS) == index).unwrap();
-        let frames = Vec::from_iter((0..PARTITIONS).map(|index| frame(0, &key_in(index), ["value"])));
-        commit(&mut writer, frames.concat().into(), 1).await.unwrap();
-        drop(writer);
-
-        proxy.fetches.send_modify(Vec::clear);
-        settled(async || kafka.open(role(0, 2)).await).await.unwrap();
-        let count = proxy.fetches.borrow().len();
-        assert!(count < PARTITIONS as usize, "it took {count} fetches to take over {PARTITIONS} partitions");
-    }
 
     /// kafka-37: when a shared request fails, each of its batches goes again alone, and nothing bounds how many a process
     /// has at one broker. They should take turns there, or go again together.
@@ -289,15 +272,13 @@ mod known_issues {
         let (proxy, job) = Proxy::start(PARTITIONS).await;
         let kafka = job.claim().await;
         let (mut writer, _) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
-        let key_in = |index| (0u32..).map(u32::to_be_bytes).find(|key| partition_of(key, PARTITIONS) == index).unwrap();
-        let frames = Vec::from_iter((0..PARTITIONS).map(|index| frame(0, &key_in(index), [UNANSWERED])));
 
         let mut held = proxy.held.subscribe();
         tokio::select! {
             count = async { *held.wait_for(|count| *count > CONNECTIONS_MAX).await.unwrap() } => {
                 panic!("{count} connections were waiting at one broker")
             }
-            ended = timeout(PATIENCE, commit(&mut writer, frames.concat().into(), 1)) => assert!(ended.unwrap().is_err()),
+            ended = timeout(PATIENCE, commit(&mut writer, to_each_of(PARTITIONS, UNANSWERED), 1)) => assert!(ended.unwrap().is_err()),
         }
     }
 }

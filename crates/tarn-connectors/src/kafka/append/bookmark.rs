@@ -63,3 +63,25 @@ impl Bookmark {
         self.listed.iter().map(|listing| listing.end.frames_begun()).fold(self.count, u64::max)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tarn_fuzz::Fuzz;
+
+    #[test]
+    fn a_bookmark_of_format_19_names_no_wire() {
+        let frontier = Tick { epoch: Epoch(4), span: 5, beat: 6 };
+        let expected = Bookmark { generation: Epoch(1), producer_id: 1, count: 3, frontier, ..Bookmark::default() };
+        assert_eq!(Bookmark::decode(&[1, 2, 3, 4, 5, 6, 0, 0]), Some(expected));
+    }
+
+    #[test]
+    fn fuzz() {
+        let example = Bookmark { wires: vec![Wire::first_at(1 << 40)], ..Bookmark::default() };
+        Fuzz::new("bookmarks").value(&example).run(|input| {
+            let check = |bookmark: &Bookmark| assert_eq!(Bookmark::decode(&bookmark.encode()).as_ref(), Some(bookmark));
+            Bookmark::decode(input).inspect(check).is_some()
+        });
+    }
+}
