@@ -16,12 +16,12 @@ const STALLED_SILENCES: u32 = 4;
 impl Coordinator {
     pub(crate) fn lead(&mut self, now: Time) {
         self.ticker.count_reports(now, &self.config, &self.contacts);
-        if !self.store_is_busy
+        if !self.store.is_busy
             && let Some(change) = self.decide(now)
         {
             self.propose(now, change);
         }
-        if self.ticker.beat(now, &self.config, &self.record.progress, !self.store_is_busy) {
+        if self.ticker.beat(now, &self.config, &self.record.progress, !self.store.is_busy) {
             let beat = self.last_beat();
             match self.ticker.audience(now, &self.config) {
                 Some(heads) => self.actions.extend(heads.iter().map(|head| Action::Send(*head, beat.clone()))),
@@ -56,7 +56,7 @@ impl Coordinator {
         progress.none_final_from.take_if(|_| self.ticker.is_followed(&self.contacts));
         // The sinks are fenced only once the output has been claimed.
         let fenced = progress.target.map(|_| self.record.assignment.rollback);
-        progress.claimed = progress.claimed.max(self.claimed).max(fenced.unwrap_or_default());
+        progress.claimed = progress.claimed.max(self.failover.claimed).max(fenced.unwrap_or_default());
         if !progress.has_ended() {
             self.judge_uploads(now, &mut progress);
             self.ticker.note_complete_cut(&mut progress);
@@ -65,7 +65,7 @@ impl Coordinator {
         let is_healthy = is_healthy && !progress.has_ended();
         let cut_completes = progress.cut != self.record.progress.cut;
         let is_idle = self.ticker.is_settled() && progress.cut.epoch == self.record.assignment.epoch;
-        let may_plan = cut_completes || is_idle && now >= self.planned_at + self.config.sweep_interval();
+        let may_plan = cut_completes || is_idle && now >= self.placer.planned_at + self.config.sweep_interval();
         let mut assignment = self.finish_trades(&progress);
         if is_healthy && (may_plan || self.is_stalled_for_newcomers(now)) {
             assignment = self.improve(now, assignment, cut_completes, progress.cut);
@@ -80,27 +80,27 @@ impl Coordinator {
         let assignment = &self.record.assignment;
         let is_new = move |id| assignment.member(id).is_none() && self.contacts.report(id, assignment.epoch).is_some();
         // Only the leader is sent hearings, so a new one does not know at once who is cut off from a store.
-        let has_hearings = now >= self.leader_seen_at + self.health.policy.witness_wait;
+        let has_hearings = now >= self.election.leader_seen_at + self.health.policy.witness_wait;
         self.available(now).filter(move |member| has_hearings && is_new(member.id))
     }
 
     /// Plans wait for the open cut, but that may wait for a full disk, which only new members can relieve.
     fn is_stalled_for_newcomers(&self, now: Time) -> bool {
         self.ticker.has_awaited_cut(now, self.config.silence * STALLED_SILENCES)
-            && self.efforts.disks.values().any(|disk| disk.is_full)
+            && self.placer.loads.disks.values().any(|disk| disk.is_full)
             && self.newcomers(now).next().is_some()
     }
 
     /// Rule 9: the highest frontier that any sink committed, read once none of them can commit again.
     fn fence_sinks(&mut self) -> Option<Tick> {
         let rollback = self.record.assignment.rollback;
-        if self.fencing.is_none_or(|(asked, _)| asked != rollback) {
-            self.fencing = Some((rollback, None));
+        if self.failover.fencing.is_none_or(|(asked, _)| asked != rollback) {
+            self.failover.fencing = Some((rollback, None));
             let sinks = self.topology.tasks().filter(|task| self.topology.is_sink(*task));
             let sinks = sinks.map(|task| Role { task, since: rollback }).collect();
             self.actions.push_back(Action::FenceSinks { rollback, sinks, is_new: !self.record.progress.started });
         }
-        self.fencing?.1
+        self.failover.fencing?.1
     }
 
     /// Once a cut of this epoch is complete, the primaries that are to trade have stopped. They stand still until it is
@@ -115,12 +115,12 @@ impl Coordinator {
 
     /// The changes that can wait, gathered into one epoch with any that is `begun`: new members, new standbys, and moves.
     fn improve(&mut self, now: Time, begun: Option<Assignment>, cut_completes: bool, cut: Tick) -> Option<Assignment> {
-        (self.planned_at, self.efforts.on_probation) = (now, self.health.on_probation(now));
+        (self.placer.planned_at, self.placer.loads.on_probation) = (now, self.health.on_probation(now));
         // A primary's frames would wait seconds for a link that turns out to be closed.
-        self.efforts.on_probation.extend(self.unlinked());
-        self.efforts.disks.retain(|worker, _| self.health.heartbeats.knows(*worker));
+        self.placer.loads.on_probation.extend(self.unlinked());
+        self.placer.loads.disks.retain(|worker, _| self.health.heartbeats.knows(*worker));
         let Config { tolerate, workers, silence, .. } = self.config;
-        let (epoch, quiet) = (self.record.assignment.epoch, now - self.epoch_seen_at);
+        let (epoch, quiet) = (self.record.assignment.epoch, now - self.store.epoch_seen_at);
         let (mut changed, mut next) = (begun.is_some(), begun.unwrap_or_else(|| self.next_assignment()));
         let newcomers = Vec::from_iter(self.newcomers(now).cloned());
         changed |= !newcomers.is_empty();
@@ -132,29 +132,29 @@ impl Coordinator {
         changed |= standbys::reuse_leftovers(
             &mut next,
             &self.topology,
-            &self.efforts,
+            &self.placer.loads,
             &self.contacts,
             tolerate,
-            &mut self.reusing,
+            &mut self.placer.reusing,
             |member| self.health.is_slow_again(&member.host),
         );
         self.reseat_newcomers(&mut next);
         changed |= drain::note(&mut next, &self.contacts, epoch);
-        changed |= drain::advance(&mut next, &self.topology, &self.efforts, tolerate, cut);
+        changed |= drain::advance(&mut next, &self.topology, &self.placer.loads, tolerate, cut);
         let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
         let may_balance = !changed && is_protected && self.record.is_protected(tolerate) && quiet >= silence * 2;
         if may_balance {
-            self.displaced.forget_expired(now);
+            self.placer.displaced.forget_expired(now);
             let is_steady = quiet >= silence * STEADY_SILENCES;
-            changed = balance::plan(&mut next, &self.topology, &self.efforts, &self.displaced, is_steady);
+            changed = balance::plan(&mut next, &self.topology, &self.placer.loads, &self.placer.displaced, is_steady);
         }
         // A worker that is being restarted is the best home for the standbys that are missing, so it gets a moment.
         if changed || next.members.len() >= workers || quiet >= silence {
-            changed |= standbys::fill(&mut next, &self.topology, &self.efforts, tolerate);
+            changed |= standbys::fill(&mut next, &self.topology, &self.placer.loads, tolerate);
         }
         let is_moving = !next.leaving.is_empty() || next.tasks.iter().any(|task| task.moving.is_some());
-        let is_put_off = !self.efforts.on_probation.is_empty();
-        self.settled_in = (may_balance && !changed && !is_moving && !is_put_off).then_some(epoch);
+        let is_put_off = !self.placer.loads.on_probation.is_empty();
+        self.placer.settled_in = (may_balance && !changed && !is_moving && !is_put_off).then_some(epoch);
         changed.then_some(next)
     }
 

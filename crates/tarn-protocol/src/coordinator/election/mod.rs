@@ -29,19 +29,31 @@ const FENCING_SILENCES: u32 = 120;
 /// the lead, up to this often.
 pub(crate) const FENCING_DOUBLINGS_MAX: u32 = 8;
 
+/// What a coordinator knows about who leads, and about whether that leader is fit to.
+#[derive(Default)]
+pub(super) struct Election {
+    /// When the leader was last seen to change.
+    pub leader_seen_at: Time,
+    /// Whether this coordinator saw the present leader take over, and has yet to see its own workers follow.
+    pub is_leader_apart: bool,
+    calling: Option<roll_call::Calling>,
+    pub comparison: store_probe::Comparison,
+}
+
 impl Coordinator {
     /// A leader that is in no position to lead lets its record lapse.
     pub(crate) fn should_renew(&self, now: Time) -> bool {
-        now >= self.record_seen_at + self.lease_time(RENEW_SILENCES)
+        now >= self.store.record_seen_at + self.lease_time(RENEW_SILENCES)
             && self.heard(now).next().is_some()
             && !self.is_stuck_fencing(now)
     }
 
     pub(crate) fn is_stuck_fencing(&self, now: Time) -> bool {
-        let patience = self.config.silence * (FENCING_SILENCES << self.fencing_lapses.min(FENCING_DOUBLINGS_MAX));
-        matches!(self.fencing, Some((_, None)))
+        let patience =
+            self.config.silence * (FENCING_SILENCES << self.failover.fencing_lapses.min(FENCING_DOUBLINGS_MAX));
+        matches!(self.failover.fencing, Some((_, None)))
             && !self.record.progress.has_ended()
-            && now >= self.epoch_seen_at.max(self.sink_fenced_at) + patience
+            && now >= self.store.epoch_seen_at.max(self.failover.sink_fenced_at) + patience
     }
 
     /// So many silences, or a third of that during a trade, whose primaries stand still until the leader writes again.
@@ -58,15 +70,15 @@ impl Coordinator {
             assignment.member(member.id).is_some() && report.leader == self.me && !report.orphaned
         };
         self.is_leader()
-            && now >= self.store_answered_at + self.config.silence * LAPSE_SILENCES
+            && now >= self.store.answered_at + self.config.silence * LAPSE_SILENCES
             && self.heard(now).filter(follows).count() * 2 <= assignment.members.len()
     }
 
     /// The record with which this spare would take the lead, if it should.
     pub(crate) fn bid(&mut self, now: Time) -> Option<Change> {
-        self.is_leader_apart = self.is_leader_apart && !self.is_leader_followed(now);
+        self.election.is_leader_apart = self.election.is_leader_apart && !self.is_leader_followed(now);
         // Workers need a moment to hear of a new leader.
-        if self.record.version > 0 && now < self.leader_seen_at + self.config.silence {
+        if self.record.version > 0 && now < self.election.leader_seen_at + self.config.silence {
             return None;
         }
         if let Some(gone) = self.gone_with_leader(now) {
@@ -89,7 +101,7 @@ impl Coordinator {
 
     /// Whether the control store should be read ahead of time, as a witness that this coordinator can hear.
     pub(crate) fn wants_store_witness(&self, now: Time) -> bool {
-        self.store_asked_at.is_some_and(|at| now >= at + self.config.heartbeat_interval())
+        self.store.asked_at.is_some_and(|at| now >= at + self.config.heartbeat_interval())
             && (self.is_leader() || self.heard(now).any(|(_, report)| report.misses_leader))
             && self.health.heartbeats.needs_store_witness(now, &self.record.assignment)
     }
@@ -97,14 +109,14 @@ impl Coordinator {
     fn has_lost_leader(&self, now: Time) -> bool {
         // A leader that cannot write the record can still tick, so its workers are content. But it completes no cut,
         // and can answer no failure.
-        let still_since = self.record_seen_at.max(self.store_failed_at);
+        let still_since = self.store.record_seen_at.max(self.store.failed_at);
         if now >= still_since + self.lease_time(LAPSE_SILENCES) {
             return self.heard(now).next().is_some();
         }
         let orphans = || self.heard(now).filter(|(_, report)| report.orphaned).map(|(member, _)| member.id);
         let assignment = &self.record.assignment;
         let orphaned_members = orphans().filter(|id| assignment.member(*id).is_some()).count();
-        if self.is_leader_apart && now < still_since + self.config.silence * OVERDUE_SILENCES {
+        if self.election.is_leader_apart && now < still_since + self.config.silence * OVERDUE_SILENCES {
             return orphaned_members * 2 > assignment.members.len();
         }
         let connected = assignment.members.iter().filter(|it| !self.health.heartbeats.was_reset(it.id)).count();

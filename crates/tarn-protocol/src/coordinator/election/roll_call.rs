@@ -22,11 +22,11 @@ impl Coordinator {
     /// Whether these evictions must wait. It has to be asked at each judgement, so that no old answer counts.
     pub(crate) fn awaits_roll_call(&mut self, now: Time, findings: &[Finding]) -> bool {
         let epoch = self.record.assignment.epoch;
-        let earlier = self.calling.take().filter(|calling| calling.epoch == epoch);
+        let earlier = self.election.calling.take().filter(|calling| calling.epoch == epoch);
         if !self.may_be_own_fault(now, findings) {
             return false;
         }
-        let calling = self.calling.insert(earlier.unwrap_or(Calling { epoch, first_at: now, last_at: now }));
+        let calling = self.election.calling.insert(earlier.unwrap_or(Calling { epoch, first_at: now, last_at: now }));
         let is_answer = |call: RollCall| call.leader == self.me && call.at >= calling.first_at;
         let is_witness = |(member, report): (&Member, &Report)| {
             self.host.as_ref() != Some(&member.host) && report.roll_call.is_some_and(is_answer)

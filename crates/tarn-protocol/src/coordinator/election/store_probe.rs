@@ -41,21 +41,21 @@ fn awaits_fencing(Record { progress, .. }: &Record) -> bool {
 impl Coordinator {
     /// Notes that the stores have answered this spare, in the [`Action::CompareStores`] of that time.
     pub fn on_stores_answered(&mut self, now: Time, asked_at: Time) {
-        if self.comparison.asked_at == Some(asked_at) {
-            self.comparison.answered_at = Some(now);
+        if self.election.comparison.asked_at == Some(asked_at) {
+            self.election.comparison.answered_at = Some(now);
         }
     }
 
     /// Notes that the leader has answered in that one, or could not be asked.
     pub fn on_leader_answered(&mut self, asked_at: Time) {
-        if self.comparison.asked_at == Some(asked_at) {
-            self.comparison = Comparison { wins: self.comparison.wins, ..Comparison::default() };
+        if self.election.comparison.asked_at == Some(asked_at) {
+            self.election.comparison = Comparison { wins: self.election.comparison.wins, ..Comparison::default() };
         }
     }
 
     /// Whether it still wants the answers to an [`Action::CompareStores`].
     pub fn awaits_comparison(&self) -> bool {
-        self.comparison.asked_at.is_some()
+        self.election.comparison.asked_at.is_some()
     }
 
     /// Whether this spare has long had the stores that the leader of a rollback has not.
@@ -64,7 +64,7 @@ impl Coordinator {
             return false;
         }
         let (silence, Comparison { idle_since, asked_at, answered_at, wins }) =
-            (self.config.silence, &mut self.comparison);
+            (self.config.silence, &mut self.election.comparison);
         if asked_at.is_none() && now >= *idle_since.get_or_insert(now) + silence * SPARE_LOOKS_AFTER {
             *asked_at = Some(now);
             self.actions.push_back(Action::CompareStores { asked_at: now });

@@ -22,7 +22,8 @@ impl Coordinator {
         }
         // In the checkpoint of a job of another shape, the same numbers are other tasks.
         let is_reshaping = self.record.progress.phase == JobPhase::Reshaping;
-        let number = |task: TaskId| if is_reshaping { *self.forebears.get(task.index())? } else { Some(task) };
+        let number =
+            |task: TaskId| if is_reshaping { *self.lifecycle.forebears.get(task.index())? } else { Some(task) };
         let holders_of = |task| number(task).and_then(|number| holders.get(&number).cloned()).unwrap_or_default();
         Holders(self.topology.tasks().map(holders_of).collect())
     }

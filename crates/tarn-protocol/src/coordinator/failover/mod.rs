@@ -12,6 +12,20 @@ use crate::{Epoch, Member, Tick, Time, WorkerId};
 /// So that one line stays readable when a whole cluster fails.
 const FINDINGS_SHOWN_MAX: usize = 4;
 
+/// How far a rollback has come, before and while its sinks are fenced.
+#[derive(Default)]
+pub(super) struct Failover {
+    pub needs_rollback_since: Option<Time>,
+    /// The highest frontier that any sink committed, for the rollback that has been asked about.
+    pub fencing: Option<(Epoch, Option<Tick>)>,
+    /// When a sink was last fenced.
+    pub sink_fenced_at: Time,
+    /// How often the lead has been lost for being too slow since the sinks were last fenced.
+    pub fencing_lapses: u32,
+    /// The latest epoch that the output's claim has been seen to reach.
+    pub claimed: Epoch,
+}
+
 /// What is wrong with the job.
 pub(crate) enum Verdict {
     Healthy,
@@ -38,7 +52,7 @@ impl Coordinator {
                 (findings, cause)
             }
             (verdict, None) => {
-                self.needs_rollback_since = None;
+                self.failover.needs_rollback_since = None;
                 return match verdict {
                     _ if must_wait || self.record.progress.has_ended() => Verdict::Waiting,
                     health::Verdict::Replace(findings) => Verdict::Act(self.take_over(now, &findings)),
@@ -62,7 +76,7 @@ impl Coordinator {
     /// The workers that could be given roles, in order of id.
     pub(crate) fn available(&self, now: Time) -> impl Iterator<Item = &Member> {
         let staying = self.contacts.all().filter(|(_, report)| !report.leaving).map(|(member, _)| member);
-        let is_stuck = |worker| self.efforts.disks.get(&worker).is_some_and(|disk| disk.is_stuck);
+        let is_stuck = |worker| self.placer.loads.disks.get(&worker).is_some_and(|disk| disk.is_stuck);
         staying.filter(move |member| self.health.is_fit(now, member.id) && !is_stuck(member.id))
     }
 
@@ -90,8 +104,8 @@ impl Coordinator {
     fn is_time_to_roll_back(&mut self, now: Time, findings: &[Finding]) -> bool {
         let is_sound = |member: &&Member| !findings.iter().any(|finding| finding.workers.contains(&member.id));
         let available = self.available(now).filter(is_sound).count();
-        self.needs_rollback_since = self.needs_rollback_since.or(Some(now)).filter(|_| available > 0);
-        let Some(since) = self.needs_rollback_since else { return false };
+        self.failover.needs_rollback_since = self.failover.needs_rollback_since.or(Some(now)).filter(|_| available > 0);
+        let Some(since) = self.failover.needs_rollback_since else { return false };
         let (assignment, policy) = (&self.record.assignment, &self.health.policy);
         let gone = |time| self.health.heartbeats.gone(now, assignment, time).len();
         // Machines boot one after another, and the last may bring a checkpoint that would take longer to download.
@@ -103,7 +117,7 @@ impl Coordinator {
 
     /// Rule 13. Until a rollback has its target nothing is written, so any epoch will do.
     fn has_outrun_claim(&self) -> bool {
-        let claimed = self.record.progress.claimed.max(self.claimed);
+        let claimed = self.record.progress.claimed.max(self.failover.claimed);
         self.record.progress.target.is_some() && self.record.assignment.epoch.0 >= claimed.0 + UNCLAIMED_EPOCHS_MAX
     }
 
@@ -111,7 +125,7 @@ impl Coordinator {
         self.convict(now, findings);
         let failed = Vec::from_iter(findings.iter().flat_map(|finding| finding.workers.iter().copied()));
         let (mut next, cause) = (self.next_assignment(), self.describe(findings));
-        takeover::take_over(&mut next, &self.topology, &self.efforts, &failed, self.record.progress.cut);
+        takeover::take_over(&mut next, &self.topology, &self.placer.loads, &failed, self.record.progress.cut);
         let mut progress = self.record.progress.clone();
         // Until a leader has moved the frontier, its record may be a restored one that the workers will not follow.
         if !self.is_leader() || self.ticker.frontier == Tick::ZERO {
@@ -131,7 +145,7 @@ impl Coordinator {
         if !holders.is_empty() {
             holders.place(&self.record, &mut next, &self.topology);
         }
-        self.needs_rollback_since = None;
+        self.failover.needs_rollback_since = None;
         Change { assignment: Some(next.into()), progress, cause: Some(cause) }
     }
 

@@ -23,20 +23,14 @@ pub(crate) fn relies_on(record: &Record, worker: WorkerId) -> bool {
 }
 
 /// Drops the `failed` workers, which the job [`survives`], and promotes standbys in place of their primaries.
-pub(crate) fn take_over(
-    next: &mut Assignment,
-    topology: &Topology,
-    efforts: &TaskLoads,
-    failed: &[WorkerId],
-    cut: Tick,
-) {
+pub(crate) fn take_over(next: &mut Assignment, topology: &Topology, loads: &TaskLoads, failed: &[WorkerId], cut: Tick) {
     next.members.retain(|member| !failed.contains(&member.id));
     for placement in &mut next.tasks {
         placement.standbys.retain(|seat| !failed.contains(&seat.worker));
         // Plans were made for other members.
         placement.moving = None;
     }
-    let (mut load, mut promoted) = (Load::of(next, topology, efforts), false);
+    let (mut load, mut promoted) = (Load::of(next, topology, loads), false);
     for (task, placement) in
         (0..).map(TaskId).zip(&mut next.tasks).filter(|(_, placement)| failed.contains(&placement.primary))
     {

@@ -78,7 +78,7 @@ impl Coordinator {
         now >= uploaded_at + silence * SPARE_LOOKS_AFTER
             && self.inspect().is_some_and(|(_, answered_at)| now >= answered_at + silence * SPARE_BIDS_AFTER)
             // The leader may have been waiting for the control store instead.
-            && now >= self.store_failed_at + silence * LAPSE_SILENCES
+            && now >= self.store.failed_at + silence * LAPSE_SILENCES
     }
 
     fn hears_all_uploads_done(&self, now: Time) -> bool {

@@ -11,24 +11,24 @@ impl Coordinator {
     /// Says that this job could replay the other job in `record`, which nobody runs. It then takes that job over, unless
     /// the record shows signs of life first.
     pub fn allow_replay(&mut self, record: &Record) {
-        self.replayable = Some(record.clone());
+        self.lifecycle.replayable = Some(record.clone());
     }
 
     /// Asks the leader of a job that failed after this `rollback` to go on from the last checkpoint without replay.
     /// Until the record shows it, the request is lost if the leader is.
     pub fn waive(&mut self, rollback: Epoch, waiver: Waiver) {
-        self.waiver = Some((rollback, waiver));
+        self.lifecycle.waiver = Some((rollback, waiver));
     }
 
     /// The waiver that has been asked for, if it still answers the failure that the record shows.
     pub fn wanted_waiver(&self) -> Option<&Waiver> {
-        let (rollback, waiver) = self.waiver.as_ref()?;
+        let (rollback, waiver) = self.lifecycle.waiver.as_ref()?;
         (*rollback == self.record.assignment.rollback && self.record.allows_waiver()).then_some(waiver)
     }
 
     pub(crate) fn may_replay(&self) -> bool {
         let Record { version, assignment, progress } = &self.record;
-        self.replayable.as_ref().is_some_and(|seen| {
+        self.lifecycle.replayable.as_ref().is_some_and(|seen| {
             let is_same_run = seen.assignment.job == assignment.job && seen.assignment.rollback == assignment.rollback;
             is_same_run && (progress.has_ended() || seen.version == *version)
         })

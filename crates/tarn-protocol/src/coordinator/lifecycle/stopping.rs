@@ -18,19 +18,19 @@ impl Coordinator {
     /// Asks the leader to end the job. Until the record shows it, the request is lost if the leader is.
     pub fn end(&mut self, ending: Ending) {
         if self.is_leader() && !self.record.progress.has_ended() {
-            self.ending = self.ending.max(Some(ending));
+            self.lifecycle.ending = self.lifecycle.ending.max(Some(ending));
         }
     }
 
     /// Has it take over a stopped job of other logic at once, without waiting to see that job's leader gone.
     pub fn succeed(&mut self) {
-        self.is_successor = true;
+        self.lifecycle.is_successor = true;
     }
 
     /// For a job that is reshaping: says which task of the stopped job each of its own replaces, if any, so that it can be
     /// put where that one's files are. Until then it goes by their numbers.
     pub fn set_forebears(&mut self, forebears: Vec<Option<TaskId>>) {
-        self.forebears = forebears;
+        self.lifecycle.forebears = forebears;
     }
 
     /// Asks the leader for a checkpoint later than `after`, by default the present tick. Gives the tick that it took.
@@ -50,17 +50,17 @@ impl Coordinator {
     /// Whether the record is that of another job, which this one may not go on from. Such a coordinator should exit.
     pub fn is_shut_out(&self) -> bool {
         let may_go_on = self.record.progress.phase.is_at_stopping_point() || self.may_replay();
-        self.is_stranger() && (self.is_superseded || !may_go_on)
+        self.is_stranger() && (self.lifecycle.is_superseded || !may_go_on)
     }
 
     /// Moves the course on, given the cut and the checkpoint that `progress` has just had noted as complete.
     pub(crate) fn steer(&self, progress: &mut Progress) {
-        progress.cancelled = self.ending == Some(Ending::Cancel);
+        progress.cancelled = self.lifecycle.ending == Some(Ending::Cancel);
         progress.is_checkpoint_wanted = self.ticker.checkpoint_wanted_after >= Some(progress.checkpoint);
         let cut_completes = progress.cut != self.record.progress.cut;
         match progress.phase {
-            JobPhase::Running if matches!(self.ending, Some(Ending::Upgrade | Ending::Stop)) => {
-                progress.stops_to_upgrade = self.ending == Some(Ending::Upgrade);
+            JobPhase::Running if matches!(self.lifecycle.ending, Some(Ending::Upgrade | Ending::Stop)) => {
+                progress.stops_to_upgrade = self.lifecycle.ending == Some(Ending::Upgrade);
                 progress.phase = JobPhase::Stopping
             }
             JobPhase::Stopping if cut_completes && self.ticker.rested() >= progress.cut => {

@@ -21,11 +21,11 @@ pub(crate) const STANDBY_SLACK: usize = 3;
 pub(crate) fn plan(
     next: &mut Assignment,
     topology: &Topology,
-    efforts: &TaskLoads,
+    loads: &TaskLoads,
     displaced: &Displaced,
     steady: bool,
 ) -> bool {
-    let mut load = Load::of(next, topology, efforts);
+    let mut load = Load::of(next, topology, loads);
     let is_moving = !next.leaving.is_empty() || next.tasks.iter().any(|placement| placement.moving.is_some());
     if is_moving {
         return false;

@@ -61,14 +61,14 @@ pub(crate) fn plan(next: &mut Assignment, load: &mut Load) -> bool {
 impl Coordinator {
     /// The size of each task's rows, as far as it has been told.
     pub fn sizes_bytes(&self) -> &[u64] {
-        &self.efforts.sizes_bytes
+        &self.placer.loads.sizes_bytes
     }
 
     /// A task that lacks a standby only because no disk has room for one.
     pub fn task_without_room(&self) -> Option<TaskId> {
         let assignment = &self.record.assignment;
         let mut short = assignment.placements().filter(|(_, it)| it.standbys.len() < self.config.tolerate).peekable();
-        let load = short.peek().map(|_| Load::of(assignment, &self.topology, &self.efforts))?;
+        let load = short.peek().map(|_| Load::of(assignment, &self.topology, &self.placer.loads))?;
         let lacks_room = short.find(|(task, placement)| {
             let mut apart = (0..load.len()).filter(|index| load.is_apart_from(placement, *index)).peekable();
             apart.peek().is_some() && apart.all(|index| !load.has_disk_for(*task, index))

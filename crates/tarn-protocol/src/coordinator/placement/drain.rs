@@ -19,7 +19,7 @@ pub(crate) fn note(next: &mut Assignment, contacts: &Contacts, now: Epoch) -> bo
 pub(crate) fn advance(
     next: &mut Assignment,
     topology: &Topology,
-    efforts: &TaskLoads,
+    loads: &TaskLoads,
     tolerate: usize,
     cut: Tick,
 ) -> bool {
@@ -30,7 +30,7 @@ pub(crate) fn advance(
         |id: WorkerId, task: &Placement| task.workers().any(|w| w == id) || task.moving == Some(Move::PrimaryTo(id));
     let count = next.members.len();
     next.members.retain(|it| !next.leaving.contains(&it.id) || next.tasks.iter().any(|task| is_used(it.id, task)));
-    let (mut load, mut changed) = (Load::of(next, topology, efforts), next.members.len() < count);
+    let (mut load, mut changed) = (Load::of(next, topology, loads), next.members.len() < count);
     for (task, placement) in (0..).map(TaskId).zip(&mut next.tasks) {
         let is_ready = placement.standbys.len() == tolerate && placement.promotable(cut).count() == tolerate;
         if is_ready && placement.moving.is_none() {

@@ -67,10 +67,10 @@ pub struct Overload {
 impl Coordinator {
     /// The worst overload that is left once the job has been steady for long enough to move whatever can be moved.
     pub fn overload(&self, now: Time) -> Option<Overload> {
-        let is_settled = now >= self.epoch_seen_at + self.config.silence * (STEADY_SILENCES + 2);
+        let is_settled = now >= self.store.epoch_seen_at + self.config.silence * (STEADY_SILENCES + 2);
         let is_running = self.is_leader() && !self.record.progress.has_ended();
         let assignment = (is_settled && is_running).then_some(&self.record.assignment)?;
-        worst_overload(assignment, &Load::of(assignment, &self.topology, &self.efforts))
+        worst_overload(assignment, &Load::of(assignment, &self.topology, &self.placer.loads))
     }
 }
 

@@ -22,7 +22,7 @@ const LADEN_PERCENT: u64 = 125;
 /// Counts of roles, and measured work, by each member's place in the assignment.
 pub(crate) struct Load<'a> {
     topology: &'a Topology,
-    efforts: &'a TaskLoads,
+    loads: &'a TaskLoads,
     /// In cores. It is zero until the tasks have been measured.
     pub work: Vec<f32>,
     pub heavy: f32,
@@ -56,12 +56,12 @@ struct Cover {
 }
 
 impl Load<'_> {
-    pub fn of<'a>(assignment: &Assignment, topology: &'a Topology, efforts: &'a TaskLoads) -> Load<'a> {
+    pub fn of<'a>(assignment: &Assignment, topology: &'a Topology, loads: &'a TaskLoads) -> Load<'a> {
         let members = &assignment.members;
         let mut numbers = BTreeMap::new();
         let mut load = Load {
             topology,
-            efforts,
+            loads,
             work: vec![0.0; members.len()],
             heavy: HEAVY_WORK,
             workers: members.iter().map(|member| member.id).collect(),
@@ -104,15 +104,15 @@ impl Load<'_> {
     }
 
     pub fn weight(&self, task: TaskId) -> f32 {
-        self.efforts.weight(task)
+        self.loads.weight(task)
     }
 
     pub fn size_bytes(&self, task: TaskId) -> u64 {
-        self.efforts.sizes_bytes.get(task.index()).copied().unwrap_or(0)
+        self.loads.sizes_bytes.get(task.index()).copied().unwrap_or(0)
     }
 
     pub fn disk(&self, index: usize) -> Option<Disk> {
-        self.efforts.disks.get(&self.workers[index]).copied()
+        self.loads.disks.get(&self.workers[index]).copied()
     }
 
     /// Whether the member at `index` could hold a copy of `task` as well.
@@ -136,7 +136,7 @@ impl Load<'_> {
 
     /// Whether primaries may be moved to the member at `index` for the sake of balance.
     pub fn is_trusted(&self, index: usize) -> bool {
-        !self.efforts.on_probation.contains(&self.workers[index])
+        !self.loads.on_probation.contains(&self.workers[index])
     }
 
     /// Whether the member at `index` could run `task` as well and still keep up.

@@ -12,3 +12,18 @@ pub(crate) mod standbys;
 pub(crate) mod task_load;
 #[cfg(test)]
 mod tests;
+
+use crate::{Epoch, Role, Time};
+use std::collections::BTreeSet;
+
+/// What the leader remembers from one look for moves to the next.
+#[derive(Default)]
+pub(super) struct Placer {
+    pub loads: task_load::TaskLoads,
+    pub planned_at: Time,
+    /// The epoch in which the last look found no move to make, and none that was only put off.
+    pub settled_in: Option<Epoch>,
+    /// The standbys that were seated for the sake of their old files.
+    pub reusing: BTreeSet<Role>,
+    pub displaced: returning::Displaced,
+}

@@ -86,7 +86,7 @@ impl Coordinator {
             let is_still = |it: &&Placement| it.moving.is_none() && it.standbys.len() == self.config.tolerate;
             let Some(placement) = next.tasks.get(task.index()).filter(is_still) else { continue };
             let Some(latest) = placement.standbys.iter().max_by_key(|seat| seat.since).copied() else { continue };
-            let load = load.get_or_insert_with(|| Load::of(next, &self.topology, &self.efforts));
+            let load = load.get_or_insert_with(|| Load::of(next, &self.topology, &self.placer.loads));
             if load.is_free_for(task, placement, load.index(worker)) {
                 move_standby(next, load, task, latest.worker, worker);
             }
@@ -98,7 +98,7 @@ impl Coordinator {
     fn useful_copies(&self, worker: &Member) -> Vec<TaskId> {
         let Some(report) = self.contacts.report(worker.id, self.record.assignment.epoch) else { return Vec::new() };
         let mut copies = report.leftovers.clone();
-        if self.displaced.0.values().any(|home| home.name == worker.name) {
+        if self.placer.displaced.0.values().any(|home| home.name == worker.name) {
             copies.extend(LocalCopies::outdated(&report.local, &self.record).into_iter().map(|(task, _)| task));
         }
         copies

@@ -8,11 +8,11 @@ use crate::{Assignment, Epoch, Member, Move, Role, StandbySlot, TaskId, Topology
 use std::collections::BTreeSet;
 
 /// Gives every task the standbys that it lacks, as far as there are hosts for them. Returns whether it added any.
-pub(crate) fn fill(next: &mut Assignment, topology: &Topology, efforts: &TaskLoads, tolerate: usize) -> bool {
+pub(crate) fn fill(next: &mut Assignment, topology: &Topology, loads: &TaskLoads, tolerate: usize) -> bool {
     if next.tasks.iter().all(|placement| placement.standbys.len() >= placement.standbys_wanted(tolerate)) {
         return false;
     }
-    let (mut load, mut added) = (Load::of(next, topology, efforts), false);
+    let (mut load, mut added) = (Load::of(next, topology, loads), false);
     // Partners take two places at once, so they choose first, and the rest even out the counts.
     let pairs = topology.pairs().filter(|(source, _)| load.partner_beside(*source).is_some());
     let order: Vec<TaskId> = pairs.flat_map(<[TaskId; 2]>::from).chain(topology.tasks()).collect();
@@ -37,7 +37,7 @@ pub(crate) fn fill(next: &mut Assignment, topology: &Topology, efforts: &TaskLoa
 pub(crate) fn reuse_leftovers(
     next: &mut Assignment,
     topology: &Topology,
-    efforts: &TaskLoads,
+    loads: &TaskLoads,
     contacts: &Contacts,
     tolerate: usize,
     reusing: &mut BTreeSet<Role>,
@@ -76,7 +76,7 @@ pub(crate) fn reuse_leftovers(
         if was_seated || placement.workers().any(|other| next.share_host(other, worker)) {
             continue;
         }
-        let load = load.get_or_insert_with(|| Load::of(next, topology, efforts));
+        let load = load.get_or_insert_with(|| Load::of(next, topology, loads));
         if load.has_disk_for(task, load.index(worker)) {
             load.add_standby(task, placement.primary, worker);
             placement.standbys.push(StandbySlot::joining(worker, next.epoch));

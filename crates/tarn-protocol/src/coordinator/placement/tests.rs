@@ -27,15 +27,15 @@ fn chain(vertices: usize, parallelism: u32) -> Topology {
 
 /// Four hosts of two workers. Each task is given as its primary, its standby if it has one, and its percent of a core.
 fn measured(tasks: &[(u64, Option<u64>, u16)]) -> (Assignment, Topology, TaskLoads) {
-    let (mut assignment, mut efforts) =
+    let (mut assignment, mut loads) =
         (Assignment { members: members(4, 2), ..Default::default() }, TaskLoads::default());
     for (task, &(primary, standby, percent)) in (0..).map(TaskId).zip(tasks) {
         let standbys = Vec::from_iter(standby.map(|it| StandbySlot::joining(WorkerId(it), assignment.epoch)));
         assignment.tasks.push(Placement { primary: WorkerId(primary), standbys, ..Placement::default() });
         let effort = LoadReport { tasks: vec![(task, percent * 10)], ..LoadReport::default() };
-        (0..500).for_each(|_| efforts.on_effort(&assignment, WorkerId(primary), effort.clone()));
+        (0..500).for_each(|_| loads.on_effort(&assignment, WorkerId(primary), effort.clone()));
     }
-    (assignment, chain(1, tasks.len() as u32), efforts)
+    (assignment, chain(1, tasks.len() as u32), loads)
 }
 
 /// Workers 0 and 1 share a host, and have these standbys. Each other worker is this busy, and has its standby on that host.
@@ -49,8 +49,8 @@ fn a_new_standby_goes_where_all_that_its_host_would_leave_still_fits() {
     // By counts, task 1's would go to worker 2, the next in line.
     let table = [([60, 60, 60, 50, 60, 60], None, 5), ([40, 60, 60, 60, 60, 50], Some(2), 7)];
     for (percents, neighbour, expected) in table {
-        let (mut assignment, topology, efforts) = host_with([neighbour.or(Some(3)), None], percents);
-        standbys::fill(&mut assignment, &topology, &efforts, 1);
+        let (mut assignment, topology, loads) = host_with([neighbour.or(Some(3)), None], percents);
+        standbys::fill(&mut assignment, &topology, &loads, 1);
         assert_eq!(assignment.tasks[1].standbys[0].worker, WorkerId(expected));
     }
 }
@@ -61,8 +61,8 @@ fn of_two_standbys_that_fit_only_singly_one_is_moved_or_else_the_overload_is_nam
     for (own_percent, others_percent, moves, percent) in table {
         let mut tasks = vec![(0, Some(2), 30), (1, Some(2), 30), (2, None, own_percent)];
         tasks.extend((3..8).map(|worker| (worker, None, others_percent)));
-        let (mut assignment, topology, efforts) = measured(&tasks);
-        let mut load = Load::of(&assignment, &topology, &efforts);
+        let (mut assignment, topology, loads) = measured(&tasks);
+        let mut load = Load::of(&assignment, &topology, &loads);
         let worst = hot_tasks::worst_overload(&assignment, &load).map(|it| (it.host, it.worker, it.percent));
         assert_eq!(worst, percent.map(|percent| ("host-0".into(), "worker-2".into(), percent)));
         hot_tasks::plan(&mut assignment, &mut load);
@@ -74,12 +74,12 @@ fn of_two_standbys_that_fit_only_singly_one_is_moved_or_else_the_overload_is_nam
 /// The source overloads whoever has its standby, so its partner's is moved away.
 #[test]
 fn a_heavy_standby_does_not_chase_its_partners_from_worker_to_worker() {
-    let ((mut assignment, _, efforts), topology) = (measured(&[(0, Some(2), 90), (0, Some(2), 1)]), chain(2, 1));
-    let mut load = Load::of(&assignment, &topology, &efforts);
+    let ((mut assignment, _, loads), topology) = (measured(&[(0, Some(2), 90), (0, Some(2), 1)]), chain(2, 1));
+    let mut load = Load::of(&assignment, &topology, &loads);
     assert!(hot_tasks::plan(&mut assignment, &mut load));
     assert_eq!(assignment.tasks[1].moving.take(), Some(Move::StandbyFrom(WorkerId(2))));
     assignment.tasks[1].standbys.remove(0);
-    let mut load = Load::of(&assignment, &topology, &efforts);
+    let mut load = Load::of(&assignment, &topology, &loads);
     assert!(!pairs::plan_standbys(&mut assignment, &topology, &mut load));
 }
 
@@ -87,11 +87,11 @@ fn a_heavy_standby_does_not_chase_its_partners_from_worker_to_worker() {
 #[test]
 fn a_large_standby_does_not_follow_its_partners_to_a_worker_that_has_a_sibling() {
     for (size_bytes, follows) in [(1 << 10, true), (1 << 30, false)] {
-        let (mut assignment, _, mut efforts) =
+        let (mut assignment, _, mut loads) =
             measured(&[(0, Some(2), 1), (4, Some(6), 1), (0, Some(4), 1), (4, Some(6), 1)]);
-        efforts.sizes_bytes = vec![size_bytes; 4];
+        loads.sizes_bytes = vec![size_bytes; 4];
         let topology = chain(2, 2);
-        let mut load = Load::of(&assignment, &topology, &efforts);
+        let mut load = Load::of(&assignment, &topology, &loads);
         assert_eq!(pairs::plan_standbys(&mut assignment, &topology, &mut load), follows);
     }
 }
@@ -100,8 +100,8 @@ fn a_large_standby_does_not_follow_its_partners_to_a_worker_that_has_a_sibling()
 fn in_a_busy_job_a_standby_may_move_to_where_it_overloads_less() {
     // Worker 2 would need 110% of a core, which is 25 too many.
     for (percent, is_allowed) in [(45, true), (69, true), (79, false)] {
-        let (assignment, topology, efforts) = measured(&[(0, Some(2), 30), (2, None, 80), (4, None, percent)]);
-        let load = Load::of(&assignment, &topology, &efforts);
+        let (assignment, topology, loads) = measured(&[(0, Some(2), 30), (2, None, 80), (4, None, percent)]);
+        let load = Load::of(&assignment, &topology, &loads);
         assert_eq!(load.is_no_worse(TaskId(0), &assignment.tasks[0], 2, 4), is_allowed, "beside {percent}%");
     }
 }
@@ -109,14 +109,14 @@ fn in_a_busy_job_a_standby_may_move_to_where_it_overloads_less() {
 #[test]
 fn a_large_task_keeps_its_standby_away_from_a_worker_that_holds_much() {
     for (size_bytes, expected) in [(1 << 10, 2), (1 << 30, 3)] {
-        let (mut assignment, topology, mut efforts) = measured(&[(0, None, 1), (2, Some(7), 1)]);
-        efforts.sizes_bytes = vec![size_bytes; 2];
+        let (mut assignment, topology, mut loads) = measured(&[(0, None, 1), (2, Some(7), 1)]);
+        loads.sizes_bytes = vec![size_bytes; 2];
         // As many of the vertex's copies elsewhere, so that only their sizes differ.
         for worker in 3..7 {
             assignment.tasks.push(Placement { primary: WorkerId(worker), ..Placement::default() });
         }
         let topology = chain(1, topology.task_count() as u32 + 4);
-        let chosen = Load::of(&assignment, &topology, &efforts).best_for_standby(TaskId(0), &assignment.tasks[0], 1);
+        let chosen = Load::of(&assignment, &topology, &loads).best_for_standby(TaskId(0), &assignment.tasks[0], 1);
         assert_eq!(chosen, Some(WorkerId(expected)));
     }
 }
@@ -125,16 +125,16 @@ fn a_large_task_keeps_its_standby_away_from_a_worker_that_holds_much() {
 fn large_standbys_are_spread_though_the_counts_are_near_enough() {
     for (size_bytes, most) in [(1 << 10, 2), (1 << 30, 1)] {
         let tasks = Vec::from_iter((0..).zip([2, 3, 0, 1, 0, 1, 2, 3]).map(|(primary, seat)| (primary, Some(seat), 1)));
-        let (mut assignment, topology, mut efforts) = measured(&tasks);
-        efforts.sizes_bytes = vec![size_bytes; 8];
-        while balance::plan(&mut assignment, &topology, &efforts, &Displaced::default(), true) {
+        let (mut assignment, topology, mut loads) = measured(&tasks);
+        loads.sizes_bytes = vec![size_bytes; 8];
+        while balance::plan(&mut assignment, &topology, &loads, &Displaced::default(), true) {
             for task in &mut assignment.tasks {
                 if let Some(Move::StandbyFrom(worker)) = task.moving.take() {
                     task.standbys.retain(|seat| seat.worker != worker);
                 }
             }
         }
-        assert_eq!(Load::of(&assignment, &topology, &efforts).standbys.iter().max(), Some(&most));
+        assert_eq!(Load::of(&assignment, &topology, &loads).standbys.iter().max(), Some(&most));
     }
 }
 
@@ -160,8 +160,8 @@ fn peers(assignment: &Assignment) -> f32 {
 fn copies_stay_within_groups_and_are_spread_evenly() {
     for (hosts, workers_each, vertices, parallelism) in [(120, 5, 5, 512), (60, 3, 4, 128), (24, 4, 4, 96)] {
         let topology = chain(vertices, parallelism);
-        let (assignment, efforts) = (protected(hosts, workers_each, &topology), TaskLoads::default());
-        let counts = Load::of(&assignment, &topology, &efforts).standbys;
+        let (assignment, loads) = (protected(hosts, workers_each, &topology), TaskLoads::default());
+        let counts = Load::of(&assignment, &topology, &loads).standbys;
         let spread = counts.iter().max().unwrap() - counts.iter().min().unwrap();
         let peers = peers(&assignment);
         println!("{hosts} hosts: {peers} peers, and counts differ by {spread}");
@@ -171,7 +171,7 @@ fn copies_stay_within_groups_and_are_spread_evenly() {
 
 #[test]
 fn so_they_do_as_hosts_come_and_go() {
-    let (topology, efforts) = (chain(4, 128), TaskLoads::default());
+    let (topology, loads) = (chain(4, 128), TaskLoads::default());
     let mut assignment = protected(60, 3, &topology);
     let whole = assignment.members.clone();
     for away in 0..30 {
@@ -185,13 +185,13 @@ fn so_they_do_as_hosts_come_and_go() {
             task.standbys.clear();
         }
         assignment.members.retain(|member| member.host != host);
-        standbys::fill(&mut assignment, &topology, &efforts, 1);
+        standbys::fill(&mut assignment, &topology, &loads, 1);
         assignment.members = whole.clone();
         for (task, home) in assignment.tasks.iter_mut().zip(homes).filter(|(task, home)| task.primary != *home) {
             (task.primary, task.standbys) = (home, Vec::new());
         }
-        standbys::fill(&mut assignment, &topology, &efforts, 1);
-        while super::balance::plan(&mut assignment, &topology, &efforts, &Displaced::default(), false) {
+        standbys::fill(&mut assignment, &topology, &loads, 1);
+        while super::balance::plan(&mut assignment, &topology, &loads, &Displaced::default(), false) {
             for task in &mut assignment.tasks {
                 if let Some(Move::StandbyFrom(worker)) = task.moving.take() {
                     task.standbys.retain(|seat| seat.worker != worker);
