@@ -15,7 +15,9 @@ mod tree;
 mod troubles;
 mod turns;
 
-pub use crate::driver::{Changed, Driver, Event, Offer, StepResult};
+pub use crate::driver::{
+    Changed, Checkpointing, Committing, Driver, Event, Logging, Offer, Replication, Scheduling, StepResult, Stepping,
+};
 pub use crate::replica::{Activity, Backlog, Backpressure};
 pub use store_watch::StoreWatch;
 pub use tally::Tally;

@@ -119,7 +119,7 @@ impl Gauges {
         let period = std::mem::replace(&mut self.read_at, Instant::now()).elapsed();
         smooth(&mut self.busy, busy, period);
         self.tasks.retain(|role, _| replicas.contains_key(role));
-        let running = replicas.iter().filter_map(|(role, replica)| Some((role, replica.running.as_ref()?)));
+        let running = replicas.iter().filter_map(|(role, replica)| Some((role, replica.startup.running()?)));
         let tasks = running.map(|(role, running)| {
             let load = self.tasks.entry(*role).or_default().read(period, running.records, running.stepping);
             (role.task, (running.records, load))
@@ -130,7 +130,7 @@ impl Gauges {
         });
         let joining = replicas.iter().filter(|(_, it)| it.is_joining && it.state.is_some());
         let backlogs = joining.map(|(role, it)| (role.task, Work::CatchUp, 0, it.pending_changes.complete_bytes()));
-        let position = |(role, it): (&Role, &Replica)| Some((role.task, it.running.as_ref()?.position()?));
+        let position = |(role, it): (&Role, &Replica)| Some((role.task, it.startup.running()?.position()?));
         let mut pending_metrics = process.pending_metrics.lock();
         let (transfers, uploads) = (pending_metrics.progress(), std::mem::take(&mut pending_metrics.uploads));
         let committed = std::mem::take(&mut pending_metrics.committed);

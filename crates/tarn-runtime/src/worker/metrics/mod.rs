@@ -4,3 +4,4 @@ pub(crate) mod counters;
 pub(crate) mod forecasts;
 pub(crate) mod gauges;
 pub(crate) mod http;
+pub(crate) mod readings;

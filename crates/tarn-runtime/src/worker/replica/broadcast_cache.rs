@@ -4,15 +4,12 @@
 
 use super::Replica;
 use crate::program::BroadcastCache;
+use crate::worker::schedule::{Scheduler, Work};
 use crate::worker::task::TaskMeta;
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use tarn_protocol::{Role, TaskId};
 
-/// The least time that a round gives to decoding, if there is any to do, and all that it gives to freeing.
-const SLICE_TIME: Duration = Duration::from_millis(1);
-/// The most that it gives to decoding. A round that was held up must not be made twice as late.
-const SLICE_TIME_MAX: Duration = Duration::from_millis(50);
 /// How many values are freed between two looks at the clock.
 const FREED_AT_ONCE: usize = 1024;
 
@@ -27,15 +24,16 @@ impl Mirrors {
         self.garbage.extend(mirror.map(BroadcastCache::into_garbage));
     }
 
-    /// For a round that has `worked` so long. Returns whether there is more to do at once.
+    /// Returns whether there is more to do at once.
     pub fn tend<'a>(
         &mut self,
         replicas: &mut BTreeMap<Role, Replica>,
         memo_of: impl Fn(Role) -> Option<&'a [u8]>,
-        worked: Duration,
+        scheduler: &Scheduler,
         lacks_memory: impl Fn() -> bool,
     ) -> bool {
-        let (mut has_more, deadline) = (self.free_some(), Instant::now() + worked.clamp(SLICE_TIME, SLICE_TIME_MAX));
+        let (mut has_more, deadline) =
+            (self.free_some(scheduler.deadline(Work::Free)), scheduler.deadline(Work::Decode));
         for (role, replica) in replicas.iter_mut().filter(|(_, it)| it.is_mirror_behind() && it.is_up_to_date()) {
             let Some(memo) = memo_of(*role) else { continue };
             has_more |= !self.follow_until(role.task, replica, memo, deadline);
@@ -46,7 +44,7 @@ impl Mirrors {
         has_more
     }
 
-    /// The holding's state must be at the cut that gave `memo`. Returns whether nothing is left to do.
+    /// The replica's state must be at the cut that gave `memo`. Returns whether nothing is left to do.
     pub fn follow_until(&mut self, task: TaskId, replica: &mut Replica, memo: &[u8], deadline: Instant) -> bool {
         let (Some(mirror), Some(state)) = (&mut replica.mirror, &replica.state) else { return true };
         let memo = if memo.is_empty() { Ok(TaskMeta::default()) } else { postcard::from_bytes(memo) };
@@ -66,13 +64,12 @@ impl Mirrors {
     }
 
     /// Returns whether any is left.
-    fn free_some(&mut self) -> bool {
-        let started = Instant::now();
+    fn free_some(&mut self, deadline: Instant) -> bool {
         while let Some(garbage) = self.garbage.last_mut() {
             if garbage.take(FREED_AT_ONCE).count() < FREED_AT_ONCE {
                 self.garbage.pop();
             }
-            if started.elapsed() >= SLICE_TIME {
+            if Instant::now() >= deadline {
                 break;
             }
         }
@@ -84,7 +81,9 @@ impl Mirrors {
 mod tests {
     use super::*;
     use crate::program::Failure;
+    use crate::settings::Given;
     use crate::worker::replica::pending_changes::PendingChanges;
+    use std::time::Duration;
     use tarn_protocol::Epoch;
     use tarn_state::{Pool, State};
 
@@ -130,8 +129,9 @@ mod tests {
         let role = Role { task: TaskId(0), since: Epoch::default() };
         let (mut replicas, mut mirrors, mut rounds) = (BTreeMap::from([(role, replica)]), Mirrors::default(), 0);
         let began = Instant::now();
+        let scheduler = Scheduler::new(&Given::default().resolve().unwrap(), began);
         while !replicas.get_mut(&role).unwrap().take_news_of_joining(began + Duration::from_secs(rounds)) {
-            mirrors.tend(&mut replicas, |_| Some(&[]), Duration::ZERO, || lacks_memory);
+            mirrors.tend(&mut replicas, |_| Some(&[]), &scheduler, || lacks_memory);
             rounds += 1;
         }
         (rounds, replicas[&role].mirror.is_some())

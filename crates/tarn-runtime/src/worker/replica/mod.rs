@@ -1,8 +1,11 @@
-//! All that a worker holds for one role. Dropping it frees the lot and ends its errands.
+//! All that a worker holds for one role. Dropping it frees the lot and ends its background tasks.
 
 pub(crate) mod broadcast_cache;
 pub(crate) mod pending_changes;
 pub(crate) mod queries;
+mod startup;
+
+pub(crate) use startup::Startup;
 
 use super::Process;
 use super::checkpoint::ledger_pages::LedgerPages;
@@ -11,7 +14,6 @@ use super::sink::Sink;
 use super::task::TaskRunner;
 use crate::program::BroadcastCache;
 use crate::threads::{BackgroundTask, die};
-use bytes::Bytes;
 use pending_changes::PendingChanges;
 use queries::Loan;
 use std::path::PathBuf;
@@ -51,8 +53,6 @@ pub(crate) struct Replica {
     /// A standby's snapshot as of the last checkpoint that it has reached, until the round takes it.
     pub reached_checkpoint: Option<(Tick, PendingSnapshot)>,
     pub to_resend: Resend,
-    /// What a primary will start from, once every change has been applied.
-    pub memo: Option<Bytes>,
     /// What it replays after a rollback.
     pub ledger_pages: Option<Arc<LedgerPages>>,
     /// Where its source must start other than the memo says.
@@ -61,9 +61,7 @@ pub(crate) struct Replica {
     pub is_joining: bool,
     /// When they did, if the protocol has yet to hear of it.
     pub joined_at: Option<Instant>,
-    /// A primary's stages, until they have loaded what they keep in memory and are `running`.
-    pub loading: Option<TaskRunner>,
-    pub running: Option<TaskRunner>,
+    pub startup: Startup,
     pub sink: Option<Sink>,
     /// What sends a primary's files in the background, from its first checkpoint on.
     pub materializing: Option<(Materializer, BackgroundTask)>,
@@ -72,7 +70,7 @@ pub(crate) struct Replica {
     /// How many reviews in a row have found it waiting for the disk, with nothing done in between.
     pub held_reviews: u32,
     /// A restore or a copy, which ends when this is dropped.
-    pub _errand: Option<BackgroundTask>,
+    pub _loading_state: Option<BackgroundTask>,
 }
 
 pub(crate) struct ComingCheckpoint {
@@ -93,7 +91,7 @@ impl Replica {
         let memory_bytes =
             (process.job.usable_memory_bytes() / UNAPPLIED_MEMORY_DIVISOR).min(UNAPPLIED_MEMORY_BYTES_MAX);
         let pending_changes = PendingChanges::new(state_dir(process, role), memory_bytes as usize);
-        Replica { _errand: Some(background), is_joining, ..Replica::with(pending_changes) }
+        Replica { _loading_state: Some(background), is_joining, ..Replica::with(pending_changes) }
     }
 
     /// One that has nothing else.
@@ -109,34 +107,33 @@ impl Replica {
             coming_checkpoint: None,
             reached_checkpoint: None,
             to_resend: Resend::default(),
-            memo: None,
             ledger_pages: None,
             repairs: Repairs::default(),
             is_joining: false,
             joined_at: None,
-            loading: None,
-            running: None,
+            startup: Startup::Passive,
             sink: None,
             materializing: None,
             is_catching_up: false,
             held_reviews: 0,
-            _errand: None,
+            _loading_state: None,
         }
     }
 
     /// The code and the state of a primary that has started.
     pub fn at_work(&mut self) -> Option<(&mut TaskRunner, &mut State)> {
-        self.running.as_mut().zip(self.state.as_mut())
+        self.startup.running_mut().zip(self.state.as_mut())
     }
 
-    /// Lets stages that are loading go on, and makes them `running` once they are done. An error ends them.
+    /// Lets stages that are loading go on, and lets them run once they are done. An error ends them.
     pub fn load_until(&mut self, deadline: Instant) -> Result<(), String> {
-        let Some(mut stages) = self.loading.take() else { return Ok(()) };
-        let state = self.state.as_mut().expect("a primary starts once its state is here");
-        match stages.load_until(deadline, state)? {
-            true => self.running = Some(stages),
-            false => self.loading = Some(stages),
-        }
+        self.startup = match std::mem::take(&mut self.startup) {
+            Startup::Loading(mut stages) => {
+                let state = self.state.as_mut().expect("a primary starts once its state is here");
+                if stages.load_until(deadline, state)? { Startup::Running(stages) } else { Startup::Loading(stages) }
+            }
+            other => other,
+        };
         Ok(())
     }
 
@@ -149,7 +146,7 @@ impl Replica {
 
     /// The size of its rows, if it is a primary that has started.
     pub fn primary_bytes(&self) -> Option<u64> {
-        self.running.as_ref().and(self.state.as_ref()).map(|state| state.stats().size_bytes)
+        self.startup.running().and(self.state.as_ref()).map(|state| state.stats().size_bytes)
     }
 
     pub fn is_behind(&self, disk: &DiskSpace) -> bool {
@@ -162,7 +159,7 @@ impl Replica {
 
     /// Gives its `held_reviews`, this one included. A standby's wait counts only if it holds its primary back.
     pub fn review_wait(&mut self, disk: &DiskSpace, is_log_behind: bool) -> u32 {
-        self.review_wait_as(self.running.is_some(), disk, is_log_behind)
+        self.review_wait_as(self.startup.is_running(), disk, is_log_behind)
     }
 
     fn review_wait_as(&mut self, is_running: bool, disk: &DiskSpace, is_log_behind: bool) -> u32 {
@@ -253,7 +250,7 @@ impl Replica {
         if self.state.as_ref()?.is_congested() {
             return Some(Backpressure::Disk);
         }
-        let running = self.running.as_ref()?;
+        let running = self.startup.running()?;
         (!running.has_room()).then_some(Backpressure::Lookups).or_else(|| running.backpressure())
     }
 
@@ -292,6 +289,7 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use bytes::Bytes;
     use std::path::Path;
     use std::time::Duration;
     use tarn_state::Pool;

@@ -1,0 +1,43 @@
+//! The two logs that leave memory: decisions in the ledger, and sent frames in the archive.
+
+use super::WorkerDriver;
+use crate::threads::BackgroundTask;
+use crate::worker::checkpoint::store_io;
+use crate::worker::net::sent_log_files::Request;
+use bytes::Bytes;
+use tarn_protocol::worker::Logging;
+use tarn_protocol::{Role, TaskId};
+
+impl Logging for WorkerDriver {
+    fn write_ledger(&mut self, write: u64, entries: Vec<(TaskId, Bytes)>) {
+        let size_bytes = entries.iter().map(|(_, entry)| entry.len()).sum();
+        self.process.counters.decision_bytes_to_ledger.add(size_bytes);
+        self.process.counters.decision_bytes.add(size_bytes);
+        let writers = entries.iter().filter_map(|(task, _)| self.primary_of(*task)).collect();
+        let work = store_io::write_ledger(self.process.clone(), self.instance(), write, entries, writers);
+        self.ledger_writes.retain(|background| !background.is_finished());
+        self.ledger_writes.push(BackgroundTask::start(&self.process.stores, work));
+    }
+
+    fn read_ledger(&mut self, primary: Role, page: usize) {
+        let pages = self.replica(primary).ledger_pages.clone().expect("they came before the word of them");
+        let process = self.process.clone();
+        self.process.stores.spawn_blocking(move || store_io::read_ledger_page(&process, primary, &pages, page));
+    }
+
+    fn archive(&mut self, primary: Role, channel: usize, first: u64, frames: Vec<Bytes>) {
+        self.archive.request(Request::Write { primary, channel, first, frames });
+    }
+
+    fn unarchive(&mut self, primary: Role, channel: usize, first: u64, limit_bytes: usize) {
+        self.archive.request(Request::Read { primary, channel, first, limit_bytes });
+    }
+
+    fn trim_archive(&mut self, primary: Role, firsts: &[u64]) {
+        self.archive.request(Request::Trim { primary, firsts: firsts.to_vec() });
+    }
+
+    fn archive_needs_cut(&self) -> bool {
+        self.archive.needs_cut(self.process.disk_space.is_full())
+    }
+}

@@ -1,0 +1,113 @@
+//! Running a primary's stages, live or in a replay.
+
+use super::{NOT_STARTED, WorkerDriver};
+use crate::net::{FromWorker, Phase};
+use crate::worker::inbox::Note;
+use crate::worker::replica::{Replica, Startup};
+use crate::worker::schedule::Work;
+use crate::worker::task::TaskRunner;
+use bytes::Bytes;
+use std::cell::RefCell;
+use tarn_protocol::worker::{Offer, StepResult, Stepping};
+use tarn_protocol::{Reliance, Role, TaskId, Watermark};
+
+impl Stepping for WorkerDriver {
+    fn start(&mut self, primary: Role, memo: Bytes) {
+        self.replica(primary).startup = Startup::Applying(memo);
+        self.try_to_start(primary);
+    }
+
+    fn is_ready(&mut self, primary: Role) -> bool {
+        self.try_to_start(primary);
+        self.replica(primary).startup.is_running()
+    }
+
+    fn wants_preview(&mut self, primary: Role) -> bool {
+        self.at_work(primary).is_some_and(|(_, state)| state.can_read_ahead())
+    }
+
+    fn preview(&mut self, primary: Role, producer: TaskId, frame: &[u8]) {
+        self.at_work(primary).into_iter().for_each(|(running, state)| running.read_ahead(state, producer, frame));
+    }
+
+    fn can_replay(&mut self, primary: Role, choices: &[u8]) -> bool {
+        let slice = self.scheduler.slice(Work::Recover);
+        // Steps that were quick with a warm cache may be slow with a cold one.
+        if self.at_work(primary).is_some_and(|(running, _)| running.has_replayed_for(slice)) {
+            self.scheduler.note_backlog(true);
+            return false;
+        }
+        self.may_step(primary)
+            && !self.archive.is_behind()
+            && self
+                .at_work(primary)
+                .is_some_and(|(running, state)| state.ready_bytes(1) > 0 && running.can_replay(choices))
+    }
+
+    fn go_live(&mut self, primary: Role) {
+        let replica = self.replica(primary);
+        (replica.is_catching_up, replica.ledger_pages) = (true, None);
+        replica.startup.running_mut().into_iter().for_each(TaskRunner::go_live);
+    }
+
+    fn room_bytes(&mut self, primary: Role) -> usize {
+        let may_step = self.may_step_live(primary);
+        self.at_work(primary).filter(|_| may_step).map_or(0, |(running, state)| state.ready_bytes(running.room_bytes()))
+    }
+
+    fn choose(&mut self, primary: Role, offer: Offer) -> Option<Bytes> {
+        if !offer.has_frames && !self.may_step_live(primary) {
+            return None;
+        }
+        let running = self.at_work(primary)?.0;
+        if let Some(reason) = running.obstacle_to_stopping(&offer) {
+            // If the inbox is full, the next round says it again.
+            self.process.inbox.offer(Note::Halt(primary, reason));
+            return None;
+        }
+        let choices = running.choose(offer);
+        if let Some(after) = running.take_checkpoint_request() {
+            self.coordinators.mention(FromWorker::WantsCheckpoint(after));
+        }
+        choices
+    }
+
+    fn awaits_answers(&mut self, primary: Role) -> bool {
+        self.at_work(primary).is_none_or(|(running, _)| running.awaits_answers())
+    }
+
+    fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String> {
+        self.scheduler.note_step();
+        let (running, state) = self.replicas.get_mut(&primary).and_then(Replica::at_work).ok_or(NOT_STARTED)?;
+        let (intake, links) = (&mut self.intake, &mut self.links);
+        let answer_pings = RefCell::new(|| intake.answer_pings(links, self.process.me.id));
+        let made = running.run(state, choices, frames, &|| answer_pings.borrow_mut()())?;
+        let (is_live, was_full) = (running.is_live, running.was_full);
+        self.scheduler.note_backlog(was_full);
+        if is_live && !was_full && std::mem::take(&mut self.replica(primary).is_catching_up) {
+            self.coordinators.mention(FromWorker::Reached(primary.since, Phase::CaughtUp));
+        }
+        Ok(made)
+    }
+
+    fn has_watermarks(&self, task: TaskId) -> bool {
+        let job = &self.process.job;
+        job.program.has_watermarks(job.topology.locate(task).0)
+    }
+
+    fn watermark(&mut self, primary: Role) -> Watermark {
+        self.replica(primary).startup.running().and_then(TaskRunner::watermark).unwrap_or_default()
+    }
+
+    fn relied(&mut self, _: Role, choices: &[u8]) -> Reliance {
+        TaskRunner::relied(choices)
+    }
+
+    fn blame(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> String {
+        self.at_work(primary).map_or(NOT_STARTED.to_owned(), |(running, _)| running.blame(logged, replayed))
+    }
+
+    fn check_state(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> Result<(), String> {
+        self.at_work(primary).ok_or(NOT_STARTED)?.0.check_state(logged, replayed)
+    }
+}

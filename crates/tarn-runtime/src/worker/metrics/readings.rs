@@ -1,0 +1,73 @@
+//! What a worker measures twice in each silence, for the leader's judgements and for its own counters.
+
+use crate::net::FromWorker;
+use crate::worker::Process;
+use crate::worker::driver::WorkerDriver;
+use crate::worker::health::load_meter::{Meter, Waits};
+use crate::worker::replica::Replica;
+use crate::worker::schedule::memory_limit::{Headroom, resident_bytes};
+use crate::worker::task::TaskRunner;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tarn_connectors::certificates::first_expiry_unix_seconds;
+use tarn_protocol::message::LoadReport;
+use tarn_protocol::{Role, Worker};
+use tarn_state::State;
+
+pub(crate) fn take(
+    process: &Process,
+    worker: &mut Worker,
+    driver: &mut WorkerDriver,
+    meter: &mut Meter,
+    headroom: &mut Headroom,
+) {
+    let readings = driver.gauges.read(process, worker, &driver.replicas, meter.busy());
+    driver.coordinators.mention(FromWorker::Readings(Box::new(readings)));
+    process.health.lock().note(process, worker.record());
+    process.counters.state_reads.set(process.pool.store_reads());
+    process.counters.certificate_expiry_timestamp_seconds.set(first_expiry_unix_seconds().unwrap_or(0));
+    meter.excuse_reads(process.pool.take_awaited_reads());
+    let primaries = || driver.replicas.values().filter_map(|replica| replica.startup.running());
+    let timer_bytes: usize = primaries().map(TaskRunner::timer_bytes).sum();
+    process.pool.leave_room_for(timer_bytes + headroom.review(resident_bytes().unwrap_or(0)));
+    let is_behind = primaries().any(TaskRunner::is_behind);
+    let running =
+        driver.replicas.iter_mut().filter_map(|(role, replica)| Some((role.task, replica.startup.running_mut()?)));
+    let mut waits = Waits { sampled_sleep: process.activity.take_sleep(), for_rows: Duration::ZERO };
+    let account = |(task, running): (_, &mut TaskRunner)| {
+        waits.for_rows += std::mem::take(&mut running.reading);
+        (task, std::mem::take(&mut running.stepping))
+    };
+    let stepping = running.map(account).collect();
+    let size = |(role, it): (&Role, &Replica)| Some((role.task, it.primary_bytes()?));
+    let sizes = Vec::from_iter(driver.replicas.iter().filter_map(size));
+    process.disk_probe.review();
+    let disk = process.disk_space.account(process.disk_probe.is_stuck());
+    process.counters.primary_bytes.set(sizes.iter().map(|(_, size_bytes)| size_bytes).sum());
+    let effort = LoadReport { sizes, ..meter.take(stepping, waits, is_behind) };
+    let is_log_behind = driver.archive.is_behind();
+    let held = driver.replicas.values_mut().map(|it| it.review_wait(&process.disk_space, is_log_behind)).max();
+    let is_member = worker.record().assignment.member(process.me.id).is_some();
+    let effort = process.disk_probe.complete(effort, disk, held.unwrap_or(0), is_member);
+    driver.coordinators.mention(FromWorker::LoadReport(Box::new(effort)));
+    if let Some(tallies) = worker.tallies(process.clock.now()) {
+        driver.coordinators.mention(FromWorker::Tallies(tallies));
+    }
+    driver.links.shrink_now_and_then();
+    let states = driver.replicas.values().filter_map(|replica| replica.state.as_ref());
+    let (stored_bytes, cached_bytes) =
+        states.map(State::stats).fold((0, 0), |sums, it| (sums.0 + it.stored_bytes, sums.1 + it.cached_bytes));
+    process.counters.state_disk_bytes.set(stored_bytes);
+    process.disk_space.review(process, stored_bytes, cached_bytes);
+    process
+        .counters
+        .standby_lag_bytes
+        .set(driver.replicas.values().map(|it| it.pending_changes.complete_bytes()).sum());
+    process.counters.copied_bytes.set(process.snapshots.copied_bytes.load(Relaxed));
+    process.counters.uploaded_bytes.set(process.uploaded.awaited_bytes.load(Relaxed));
+    process.counters.materialized_bytes.set(process.uploaded.background_bytes.load(Relaxed));
+    process.counters.chained_parts.set(process.uploaded.chained_parts.load(Relaxed));
+    process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
+    process.counters.sent_log_disk_bytes.set(driver.archive.sizes.disk_bytes.load(Relaxed));
+    process.counters.sent_log_disk_frames.set(driver.archive.sizes.disk_frames.load(Relaxed));
+}

@@ -1,0 +1,263 @@
+//! A simulated worker's hands. They panic at any call that [`Driver`]'s documentation does not allow.
+
+mod checkpointing;
+mod committing;
+mod logging;
+mod replication;
+mod scheduling;
+mod stepping;
+
+use super::appender::Appender;
+use super::key_log::KeyLog;
+use super::node_of;
+use crate::event_time::EventTime;
+use crate::job::{self, Rows, Stages};
+use crate::world::{Call, Cargo, Due, Node, Packet, Reply, World};
+use crate::{FailureKind, Moment};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+use tarn_protocol::message::{Body, Message};
+use tarn_protocol::worker::{Changed, Driver, Event};
+use tarn_protocol::{Role, TaskId, Tick, TraceEvent, WorkerId, first_offset_in, memo_at_rest};
+
+const CHANGED_HEIR_PERMILLE: u32 = 300;
+
+/// How many bytes of frames a step takes, unless the driver balks.
+pub(super) const ROOM_BYTES: usize = 1000;
+/// How often a round sends a row again. So that often takes several cuts.
+const RESEND_PERMILLE: u32 = 100;
+/// What the protocol counts for a frame beside its records.
+const FRAME_OVERHEAD_BYTES: usize = 64;
+
+/// What a worker's memory and disk hold for each of its roles.
+pub(crate) type Holdings = BTreeMap<Role, Replica>;
+
+#[derive(Default)]
+pub(crate) struct Replica {
+    /// A standby's state, or a primary's until it starts. `None` while it is being fetched.
+    pub rows: Option<Rows>,
+    held: VecDeque<Bytes>,
+    pending_changes: Vec<Bytes>,
+    is_ready: bool,
+    pub stages: Option<Stages>,
+    pub event_time: Option<EventTime>,
+    pub is_live: bool,
+    /// How much output it held at the last heartbeat, if a limit held for that then.
+    pub output_bytes: Option<usize>,
+    pub snapshots: BTreeMap<Tick, (Rows, KeyLog)>,
+    key_log: KeyLog,
+    /// By channel and number.
+    pub archive: BTreeMap<(usize, u64), Bytes>,
+    ledger_pages: Vec<Vec<Bytes>>,
+    is_inheriting: bool,
+    /// Its rows stand for a local copy that could not be opened, and must never be used.
+    is_damaged: bool,
+    /// What a restore found on the worker's disk. Only the rest of the part then comes from the store.
+    local_rows: Option<Rows>,
+    writer: Option<u64>,
+    /// In its place, if the output store has no transactions.
+    appender: Option<Appender>,
+}
+
+impl Replica {
+    fn restore(&mut self, downloaded: Rows) {
+        self.rows = self.local_rows.take().or(Some(downloaded));
+    }
+
+    fn apply(&mut self, chunk: &[u8]) {
+        let key = job::apply(self.rows.as_mut().expect("changes are applied only once the rows are here"), chunk);
+        self.key_log.extend([key]);
+    }
+
+    /// Cuts a primary that has started.
+    fn cut(&mut self, wanted: bool) -> Changed {
+        let changed = self.stages.as_mut().expect("it has started").cut(wanted);
+        self.key_log.extend(changed.keys.iter().flat_map(|keys| job::decode::<Vec<u32>>(keys)));
+        changed
+    }
+}
+
+/// A part that is being sent to the object store, which it reaches only if its worker lives for long enough.
+pub(crate) struct Upload {
+    checkpoint: Tick,
+    contents: Option<(Role, Rows, Bytes)>,
+    is_awaited: bool,
+    base: Tick,
+}
+
+/// The states of checkpoints on a worker's disk, and whether each was a primary's.
+pub(crate) type LocalCheckpoints = BTreeMap<(Tick, TaskId), (Rows, bool)>;
+
+pub(super) struct SimDriver<'a> {
+    pub me: Node,
+    pub version: u64,
+    pub world: &'a mut World,
+    pub replicas: &'a mut Holdings,
+    pub leftovers: &'a mut BTreeSet<TaskId>,
+    pub local: &'a mut LocalCheckpoints,
+    pub uploads: &'a mut BTreeMap<TaskId, Upload>,
+    pub has_stepped: bool,
+    pub is_congested: bool,
+    pub is_disk_full: bool,
+}
+
+impl SimDriver<'_> {
+    /// Takes the next part of some slow work. Gives the event that ends it, or why it never can end.
+    pub fn carry_on(&mut self, from: Node, cargo: Cargo) -> Result<Option<Event>, (Role, String)> {
+        match cargo {
+            Cargo::Fetch(standby, cut) => {
+                let mut of_task = self.replicas.iter().filter(|(role, _)| role.task == standby.task);
+                let rows = of_task.find_map(|(_, replica)| replica.snapshots.get(&cut)).cloned();
+                self.world.reply(self.me, from, Reply::Fetched(standby, cut, rows));
+                Ok(None)
+            }
+            Cargo::Upload(task, checkpoint) => {
+                let upload = self.uploads.get_mut(&task).filter(|upload| upload.checkpoint == checkpoint);
+                if let Some(Upload { contents, base, .. }) = upload
+                    && let Some((primary, rows, part)) = contents.take()
+                {
+                    self.world.call(self.me, Call::Upload { primary, checkpoint, base: *base, rows, part });
+                }
+                Ok(None)
+            }
+            Cargo::Unarchive { primary, channel, first, limit_bytes } => {
+                let archive = self.replicas.get(&primary).map(|replica| &replica.archive);
+                let (mut frames, mut size_bytes) = (Vec::new(), 0);
+                while let Some(frame) = archive.and_then(|archive| archive.get(&(channel, first + frames.len() as u64)))
+                    && size_bytes < limit_bytes
+                {
+                    size_bytes += frame.len();
+                    frames.push(frame.clone());
+                }
+                Ok(Some(Event::Unarchived { primary, channel, first, frames }))
+            }
+            Cargo::Reply(Reply::Downloaded(primary, None)) => Err((primary, "its checkpoint is gone".to_owned())),
+            Cargo::Reply(Reply::Downloaded(primary, Some((rows, part))))
+                if self.replicas.get(&primary).is_some_and(|replica| replica.is_inheriting) =>
+            {
+                self.replica(primary).restore(rows);
+                let memo = memo_at_rest(&part).map_err(|reason| (primary, reason))?;
+                // As when keys change owner, a new version may start with rows that the stopping point does not have.
+                let is_unchanged = !self.world.chance(CHANGED_HEIR_PERMILLE);
+                if let Some(rows) = self.replica(primary).rows.as_mut().filter(|_| !is_unchanged) {
+                    rows.insert(u32::MAX - primary.since.0, Default::default());
+                }
+                Ok(Some(Event::Inherited { primary, memo, is_unchanged }))
+            }
+            Cargo::Reply(reply) => Ok(self.take_reply(from, reply)),
+            cargo => unreachable!("a worker was sent {cargo:?}"),
+        }
+    }
+
+    fn take_reply(&mut self, from: Node, reply: Reply) -> Option<Event> {
+        match reply {
+            Reply::Event(Event::Uploaded(primary, checkpoint)) => {
+                let is_wanted = self.uploads.get(&primary.task)?.checkpoint == checkpoint;
+                is_wanted.then_some(Event::Uploaded(primary, checkpoint))
+            }
+            Reply::Event(event) => Some(event),
+            Reply::Opened { sink, writer, count, frontier } => {
+                self.replicas.get_mut(&sink)?.writer = Some(writer);
+                Some(Event::SinkOpened(sink, count..count, frontier))
+            }
+            Reply::OpenedPartitions { sink, writer, generation, found } => {
+                let event = Event::SinkOpened(sink, found.count..found.frames_begun(), found.frontier);
+                self.replicas.get_mut(&sink)?.appender = Some(Appender::new(self.me, sink, writer, generation, found));
+                Some(event)
+            }
+            Reply::Written { sink, writer, partition, end } => {
+                appender(self.replicas, sink, writer)?.on_written(self.world, partition, end)
+            }
+            Reply::WriteFailed { sink, writer } => appender(self.replicas, sink, writer)?.on_failed(self.world),
+            Reply::Waited { sink, writer, order } => {
+                appender(self.replicas, sink, writer)?.on_waited(self.world, order)
+            }
+            Reply::Downloaded(primary, Some((rows, part))) => {
+                self.replicas.get_mut(&primary)?.restore(rows);
+                self.world.call(self.me, Call::ReadLedger(primary, Some(part)));
+                None
+            }
+            Reply::LedgerRead(primary, part, pages) => {
+                let firsts = pages.iter().filter_map(|page| page.iter().map(|entry| first_offset_in(entry)).min());
+                let event = Event::Restored { primary, part, pages: firsts.collect() };
+                self.replicas.get_mut(&primary)?.ledger_pages = pages;
+                Some(event)
+            }
+            Reply::Fetched(standby, cut, rows) => {
+                let replica = self.replicas.get_mut(&standby)?;
+                let Some((rows, key_log)) = rows else {
+                    self.later(from, Cargo::Fetch(standby, cut));
+                    return None;
+                };
+                (replica.rows, replica.key_log) = (Some(rows), key_log);
+                std::mem::take(&mut replica.pending_changes).iter().for_each(|chunk| replica.apply(chunk));
+                Some(Event::CaughtUp(standby))
+            }
+            reply => unreachable!("a worker was told {reply:?}"),
+        }
+    }
+
+    fn later(&mut self, to: Node, cargo: Cargo) {
+        let delay = self.world.up_to(self.world.setup.store_latency * 4);
+        self.world.schedule(delay, Due::Arrival(Packet { from: self.me, to, cargo }));
+    }
+
+    fn replica(&mut self, role: Role) -> &mut Replica {
+        self.replicas.get_mut(&role).expect("a role is used only between its start and its retirement")
+    }
+
+    fn stages(&mut self, primary: Role) -> &mut Stages {
+        let replica = self.replica(primary);
+        replica.stages.as_mut().filter(|_| replica.is_ready).expect("a primary runs only once it is ready")
+    }
+
+    fn begin(&mut self, role: Role, replica: Replica) {
+        assert!(self.replicas.insert(role, replica).is_none(), "a role starts once");
+    }
+
+    fn keep_locally(&mut self, task: TaskId, checkpoint: Tick, rows: Rows, is_primarys: bool) {
+        if self.world.setup.leaves_files {
+            self.local.insert((checkpoint, task), (rows, is_primarys));
+        }
+    }
+
+    fn open_local(&mut self, task: TaskId, checkpoint: Tick) -> Option<Rows> {
+        let (rows, _) = self.local.get(&(checkpoint, task))?;
+        self.world.note(Moment::RestoredLocally, Some(task));
+        Some(rows.clone())
+    }
+
+    fn check_split(&mut self, what: &str, frames: &[Bytes], limit_bytes: usize) {
+        let size_bytes: usize = frames.iter().map(Bytes::len).sum();
+        if frames.len() > 1 && size_bytes > limit_bytes {
+            self.world.fail(FailureKind::Untidy.because(format!("{what} of {size_bytes} bytes was not split")));
+        }
+    }
+}
+
+/// The writer that an answer is for, unless it has been dropped.
+fn appender(replicas: &mut Holdings, sink: Role, writer: u64) -> Option<&mut Appender> {
+    replicas.get_mut(&sink)?.appender.as_mut().filter(|appender| appender.writer == writer)
+}
+
+impl Driver for SimDriver<'_> {
+    fn send(&mut self, to: WorkerId, message: Message) {
+        // Frames from the archive have no tick, and are only about the size that was asked for.
+        if let Message::Task(task_message) = &message
+            && let Body::Frames(frames) = &task_message.body
+            && frames.tick != Tick::ZERO
+        {
+            self.check_split("a message", &frames.payloads, self.world.setup.config.limits.message_bytes);
+        }
+        self.world.send(self.me, node_of(to), Cargo::Message(message));
+    }
+
+    fn mark(&mut self, task: TaskId, mark: TraceEvent) {
+        self.world.note(Moment::Worker(mark), Some(task));
+    }
+
+    fn note_commit_delay(&mut self, delay: Duration) {
+        self.world.traffic.commit_delays.push(delay);
+    }
+}
