@@ -235,7 +235,9 @@ impl KafkaWriter {
         due.sort_by_key(|partition| self.seen_at.get(partition).copied());
         due.truncate(PATROL_BATCHES_MAX);
         let began = Instant::now();
-        self.progress.receipts.filter(|it| due.contains(it)).check(&self.client, None).await?;
+        let receipts = self.progress.receipts.filter(|it| due.contains(it));
+        receipts.check(&self.client, None).await?;
+        receipts.check_remote(&self.client).await?;
         self.seen_at.extend(due.into_iter().map(|partition| (partition, began)));
         Ok(())
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 /// A sink that has nothing to write looks this often for so many of its batches, which take turns.
 pub const PATROL_INTERVAL: Duration = Duration::from_secs(5);
 pub const PATROL_BATCHES_MAX: usize = 4;
-const CHECKS_AT_ONCE_MAX: usize = 16;
+const CHECKS_AT_ONCE_MAX: usize = 64;
 
 /// One batch that Kafka has acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,13 +28,16 @@ impl Receipt {
         Receipt { offset: batch.offsets.start, producer: (batch.producer_id, batch.producer_epoch) }
     }
 
-    /// Gives the batch, unless retention or compaction has removed it. It is fatal if Kafka has lost it.
+    fn is_of(self, batch: &RecordBatch) -> bool {
+        Receipt::of(batch) == self && matches!(batch.kind, Kind::Plain | Kind::Transactional)
+    }
+
+    /// Gives the batch, unless retention or compaction has removed it, or it is only in a remote tier. It is fatal if
+    /// Kafka has lost it.
     pub async fn find(self, client: &Client, partition: &Partition) -> Result<Option<RecordBatch>> {
-        let is_own =
-            |batch: &RecordBatch| Receipt::of(batch) == self && matches!(batch.kind, Kind::Plain | Kind::Transactional);
         let lost = || partition.lost_output(self.offset);
         match client.batch_at(partition, self.offset, lost).await? {
-            Some(batch) if !is_own(&batch) => Err(Error::Fatal(lost())),
+            Some(batch) if !self.is_of(&batch) => Err(Error::Fatal(lost())),
             batch => Ok(batch),
         }
     }
@@ -108,6 +111,18 @@ impl Receipts {
             }
         }
         stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE_MAX).try_collect().await
+    }
+
+    /// Fails for good if a remote tier holds another batch in the place of one of these. Nothing else reads the tier for
+    /// a receipt, so no output waits for it. A batch that the tier is slow to give passes, until its next turn.
+    pub async fn check_remote(&self, client: &Client) -> Result<()> {
+        for (partition, topic_id, receipt) in self.iter() {
+            let batch = client.remote_batch_at(&partition.clone().with_topic_id(topic_id), receipt.offset).await;
+            if batch.is_some_and(|batch| !receipt.is_of(&batch)) {
+                return Err(Error::Fatal(partition.lost_output(receipt.offset)));
+            }
+        }
+        Ok(())
     }
 }
 

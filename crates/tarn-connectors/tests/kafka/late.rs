@@ -260,7 +260,9 @@ async fn a_successor_does_not_rely_on_its_marker_until_the_wire_is_tripped() {
     drop(network.hold_a_batch(&job, HELD).await);
     network.proxy.lacks_controller.store(true, SeqCst);
     let (kafka, size_bytes) = (job.process(), network.servers.size_of_log(job.output(0)));
-    let open = move || tokio::runtime::Runtime::new().unwrap().block_on(settled(async || kafka.open(role(0, 2)).await)).map(drop);
+    let open = move || {
+        tokio::runtime::Runtime::new().unwrap().block_on(settled(async || kafka.open(role(0, 2)).await)).map(drop)
+    };
     let opening = spawn(open);
     let is_marked = async || (network.servers.size_of_log(job.output(0)) > size_bytes).then_some(());
     eventually("the marker is written", is_marked).await;

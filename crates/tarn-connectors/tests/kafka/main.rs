@@ -19,6 +19,7 @@ mod pairs;
 mod requests;
 mod security;
 mod slow;
+mod tiered;
 mod torn;
 
 use conformance::Clients;

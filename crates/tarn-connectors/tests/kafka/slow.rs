@@ -70,8 +70,6 @@ impl Proxy {
 
     async fn serve(self: Arc<Proxy>, mut client: TcpStream) -> std::io::Result<()> {
         let mut broker = TcpStream::connect(self.broker).await?;
-        let encode = |at: SocketAddr| [at.ip().to_string().as_bytes(), &u32::from(at.port()).to_be_bytes()].concat();
-        let (theirs, ours) = (encode(self.broker), encode(self.address));
         loop {
             let request = read_frame(&mut client).await?;
             if request.windows(UNANSWERED.len()).any(|bytes| bytes == UNANSWERED.as_bytes()) {
@@ -88,9 +86,7 @@ impl Proxy {
             broker.write_all(&request).await?;
             let mut response = read_frame(&mut broker).await?;
             self.has_stalled.fetch_or(asked_at.elapsed() >= TRUSTED_FOR, Ordering::Relaxed);
-            while let Some(at) = response.windows(theirs.len()).position(|bytes| bytes == theirs) {
-                response[at..][..ours.len()].copy_from_slice(&ours);
-            }
+            redirect(&mut response, self.broker, self.address);
             if let Some(due) = self.answer_at(request[5]) {
                 sleep_until(due).await;
             }
@@ -127,7 +123,16 @@ impl Proxy {
     }
 }
 
-async fn read_frame(stream: &mut TcpStream) -> std::io::Result<Vec<u8>> {
+/// Has a response name the proxy wherever it names the broker.
+pub fn redirect(response: &mut [u8], broker: SocketAddr, proxy: SocketAddr) {
+    let encode = |at: SocketAddr| [at.ip().to_string().as_bytes(), &u32::from(at.port()).to_be_bytes()].concat();
+    let (theirs, ours) = (encode(broker), encode(proxy));
+    while let Some(at) = response.windows(theirs.len()).position(|bytes| bytes == theirs) {
+        response[at..][..ours.len()].copy_from_slice(&ours);
+    }
+}
+
+pub async fn read_frame(stream: &mut TcpStream) -> std::io::Result<Vec<u8>> {
     let size_bytes = stream.read_u32().await?;
     let mut frame = size_bytes.to_be_bytes().to_vec();
     frame.resize(4 + size_bytes as usize, 0);
@@ -136,7 +141,7 @@ async fn read_frame(stream: &mut TcpStream) -> std::io::Result<Vec<u8>> {
 }
 
 /// Commits frame number `count`, and waits until every partition has it.
-async fn commit(writer: &mut Box<dyn Writer>, frame: bytes::Bytes, count: u64) -> Result<()> {
+pub async fn commit(writer: &mut Box<dyn Writer>, frame: bytes::Bytes, count: u64) -> Result<()> {
     writer.commit(&[frame], position(count)).await?;
     while writer.partial().unwrap().start < count {
         sleep(Duration::from_millis(20)).await;
@@ -150,7 +155,7 @@ fn to_each_of(partitions: u32, value: &str) -> bytes::Bytes {
     (0..partitions).flat_map(|index| frame(0, &key_in(index, partitions), [value])).collect()
 }
 
-fn key_in(index: u32, partitions: u32) -> [u8; 4] {
+pub fn key_in(index: u32, partitions: u32) -> [u8; 4] {
     (0u32..).map(u32::to_be_bytes).find(|key| partition_of(key, partitions) == index).unwrap()
 }
 

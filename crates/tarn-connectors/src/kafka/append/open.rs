@@ -25,7 +25,7 @@ use tarn_protocol::{Epoch, TaskId};
 /// After epoch 32,766 a transactional id gets another producer id, whose markers fence nobody. So no sink writes in the
 /// epochs just before, and whoever gets one of those fences with it and then uses them up.
 const WRITING_EPOCH_MAX: i16 = 32_000;
-const PARTITIONS_AT_ONCE_MAX: usize = 16;
+const PARTITIONS_AT_ONCE_MAX: usize = 64;
 const FENCE_TRIES: u32 = 5;
 /// The brokers' and topics' settings are read again when they are this old.
 const SETTINGS_AGE_MAX: Duration = Duration::from_secs(600);

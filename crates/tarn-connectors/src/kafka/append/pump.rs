@@ -343,7 +343,9 @@ impl Pump {
         let (receipts, client) = (self.receipts(due), self.to.client.clone());
         (self.is_patrolling, self.next_patrol_at) = (true, Instant::now() + PATROL_INTERVAL);
         self.requests.push(Box::pin(async move {
-            delivery::doubt_if_lost(receipts.check(&client, None).await).map(|()| Done::Patrolled)
+            delivery::doubt_if_lost(receipts.check(&client, None).await)?;
+            // The sink has long dropped frames that are so old.
+            receipts.check_remote(&client).await.map(|()| Done::Patrolled)
         }));
     }
 

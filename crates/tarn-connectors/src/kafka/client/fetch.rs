@@ -1,7 +1,8 @@
 //! Reading a partition: as a consumer that follows it, or all at once.
 
 use super::failure::{Attempt, Attempts, DOUBT, Failure, check, only};
-use super::metadata::Route;
+use super::gather::Gatherings;
+use super::metadata::{Broker, Route};
 use super::offsets::End;
 use super::turns::Turn;
 use super::{Client, Partition};
@@ -13,9 +14,12 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::{AbortedTransaction, PartitionData};
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::Instant;
+use uuid::Uuid;
 
 /// How long a broker holds a fetch that has nothing to give. It is less than [`super::SILENCE`].
 pub(super) const LONG_POLL_MS: i32 = 500;
@@ -23,10 +27,15 @@ pub(super) const LONG_POLL_MS: i32 = 500;
 const SHORT_POLL_MS: i32 = 1;
 pub const FOLLOW_BYTES_MAX: i32 = 1 << 20;
 const SCAN_BYTES_MAX: i32 = 8 << 20;
+/// Only a request's first batch comes whole whatever the limit, so each partition that shares one asks for this much.
+const GATHERED_BYTES_MIN: i32 = 16 << 10;
 /// A leader that is cut off from its cluster looks just like a quiet partition, so silence is checked this often.
 pub(super) const QUIET_METADATA_AGE: Duration = Duration::from_secs(2);
 
 const PROBE: Message<'_> = Message::new(None, &[]);
+
+/// Fetches of uncommitted messages, each with the id of its topic.
+pub(super) type GatheredFetches = Gatherings<(Uuid, FetchPartition), PartitionData>;
 
 /// How far a partition has been read.
 #[derive(Clone, Copy)]
@@ -156,13 +165,20 @@ impl Client {
         .await
     }
 
-    /// The batch that holds an offset which was passed before, or what follows it. There is none if it has been deleted, or
-    /// cannot be read, as when the job has given it up.
+    /// The batch that holds an offset which was passed before, or what follows it. There is none if it has been deleted, is
+    /// only in a remote tier, or cannot be read, as when the job has given it up.
     pub async fn look_back(&self, partition: &Partition, offset: u64) -> Result<Fetched> {
         let place = Place { offset, leader_epoch: None };
         self.retry(|| async {
+            // A takeover waits for this, so both questions go at once.
+            let local = async { self.is_local(partition, offset).await.map_err(Some)?.then_some(()).ok_or(None) };
             // A broker gives the first batch whole, whatever the limit.
-            let data = self.fetch_raw(partition, place, Isolation::Committed, 1).await?;
+            let fetch = async { self.fetch_raw(partition, place, Isolation::Committed, 1).await.map_err(Some) };
+            let data = match tokio::try_join!(local, fetch) {
+                Ok(((), data)) => data,
+                Err(None) => return Ok(Fetched::default()),
+                Err(Some(failure)) => return Err(failure),
+            };
             match end_of_unreadable(&data) {
                 Some(_) => Ok(Fetched::default()),
                 None => Ok(unpack(data, partition, offset)?.unwrap_or_default()),
@@ -190,8 +206,8 @@ impl Client {
         }
     }
 
-    /// The batch that holds an offset which Kafka has acknowledged, unless retention or compaction has removed it. If the
-    /// log now ends before that, it fails for good with the text that `lost` gives.
+    /// The batch that holds an offset which Kafka has acknowledged, unless retention or compaction has removed it, or it is
+    /// only in a remote tier. If the log now ends before that, it fails for good with the text that `lost` gives.
     pub async fn batch_at(
         &self,
         partition: &Partition,
@@ -200,6 +216,9 @@ impl Client {
     ) -> Result<Option<RecordBatch>> {
         let place = Place { offset, leader_epoch: None };
         self.retry(|| async {
+            if !self.is_local(partition, offset).await? {
+                return Ok(None);
+            }
             let fetched = self.fetch(partition, place, Isolation::Uncommitted, 1).await?;
             if let Some(batch) = fetched.and_then(|fetched| fetched.batches.into_iter().next()) {
                 Ok(Some(batch).filter(|batch| batch.offsets.start <= offset))
@@ -212,6 +231,18 @@ impl Client {
             }
         })
         .await
+    }
+
+    /// The batch that holds an offset, if that is only in a remote tier and the tier gives it at the first attempt.
+    pub async fn remote_batch_at(&self, partition: &Partition, offset: u64) -> Option<RecordBatch> {
+        if self.is_local(partition, offset).await.ok()? {
+            return None;
+        }
+        let route = self.route(partition).await.ok()?;
+        let wanted = wanted(partition, &route, Place { offset, leader_epoch: None }, 1);
+        // It goes alone, since a broker holds the whole request until the tier answers.
+        let data = self.fetch_alone(partition, &route, wanted, Isolation::Uncommitted, LONG_POLL_MS).await.ok()?;
+        unpack(data, partition, offset).ok()??.batches.into_iter().next().filter(|it| it.offsets.start <= offset)
     }
 
     /// The next batches, committed or not, or `None` if the offset is out of range. It waits a little for the first.
@@ -332,6 +363,7 @@ impl Client {
         unpack(self.fetch_raw(partition, place, isolation, bytes_max).await?, partition, place.offset)
     }
 
+    /// Its answer has no batch only if it has an error, or the partition has nothing more to give.
     async fn fetch_raw(
         &self,
         partition: &Partition,
@@ -341,7 +373,53 @@ impl Client {
     ) -> Attempt<PartitionData> {
         let route = self.route(partition).await?;
         let wanted = wanted(partition, &route, place, bytes_max);
-        self.fetch_alone(partition, &route, wanted, isolation, LONG_POLL_MS).await
+        let gathered = match isolation {
+            Isolation::Uncommitted => self.fetch_gathered(partition, &route, &wanted).await?,
+            Isolation::Committed => None,
+        };
+        let data = match gathered {
+            Some(data) => data,
+            None => self.fetch_alone(partition, &route, wanted, isolation, LONG_POLL_MS).await?,
+        };
+        // That is how a broker answers when its remote tier takes longer than `remote.fetch.max.wait.ms`.
+        if is_withheld(&data, place.offset, isolation) && data.records.as_ref().is_none_or(Bytes::is_empty) {
+            return Err(Failure::Stale(format!(
+                "Kafka has offset {} of {partition}, but gave nothing in time; if that is in a remote tier, raise the \
+                 brokers' remote.fetch.max.wait.ms",
+                place.offset
+            )));
+        }
+        Ok(data)
+    }
+
+    /// Gives `None` if the partition's next batch did not fit the request that it shared.
+    async fn fetch_gathered(
+        &self,
+        partition: &Partition,
+        route: &Route,
+        wanted: &FetchPartition,
+    ) -> Attempt<Option<PartitionData>> {
+        let began = Instant::now();
+        let send = |mut asked: Vec<(Partition, (Uuid, FetchPartition))>| async move {
+            if asked.len() > 1 {
+                for (_, (_, wanted)) in &mut asked {
+                    wanted.partition_max_bytes = wanted.partition_max_bytes.max(GATHERED_BYTES_MIN);
+                }
+            }
+            self.fetch_all(&route.broker, &asked, Isolation::Uncommitted, LONG_POLL_MS).await
+        };
+        loop {
+            let data =
+                self.gathered_fetches.ask(&route.broker, partition, (route.topic_id, wanted.clone()), send).await?;
+            if is_withheld(&data, wanted.fetch_offset as u64, Isolation::Uncommitted) {
+                return Ok(None);
+            }
+            // Another partition's batches end the wait of one that has none yet.
+            let has_waited = began.elapsed() >= Duration::from_millis(LONG_POLL_MS as u64);
+            if has_waited || data.error_code != 0 || has_batch(&data) {
+                return Ok(Some(data));
+            }
+        }
     }
 
     async fn fetch_alone(
@@ -352,18 +430,39 @@ impl Client {
         isolation: Isolation,
         wait_ms: i32,
     ) -> Attempt<PartitionData> {
-        let topic = FetchTopic::default().with_topic_id(route.topic_id);
+        let asked = [(partition.clone(), (route.topic_id, wanted))];
+        only(self.fetch_all(&route.broker, &asked, isolation, wait_ms).await?)?
+    }
+
+    /// Those of one topic must be next to each other.
+    async fn fetch_all(
+        &self,
+        broker: &Broker,
+        asked: &[(Partition, (Uuid, FetchPartition))],
+        isolation: Isolation,
+        wait_ms: i32,
+    ) -> Attempt<Vec<Attempt<PartitionData>>> {
+        let topic = |same: &[(Partition, (Uuid, FetchPartition))]| {
+            let (_, (topic_id, _)) = same[0];
+            let partitions = same.iter().map(|(_, (_, wanted))| wanted.clone());
+            FetchTopic::default().with_topic_id(topic_id).with_partitions(partitions.collect())
+        };
         let request = FetchRequest::default()
             .with_max_wait_ms(wait_ms)
             .with_min_bytes(1)
+            .with_max_bytes(SCAN_BYTES_MAX)
             .with_isolation_level(isolation as i8)
-            .with_topics(vec![topic.with_partitions(vec![wanted])]);
-        let response = self.send(&route.broker, &request).await?;
-        check(response.error_code, format_args!("read {partition}"))?;
+            .with_topics(asked.chunk_by(|(_, (a, _)), (_, (b, _))| a == b).map(topic).collect());
+        let response = self.send(broker, &request).await?;
+        check(response.error_code, format_args!("read {}", asked[0].0))?;
         if response.responses.is_empty() && response.throttle_time_ms > 0 {
             return Err(Failure::Stale(Traffic::Fetch.describe_throttle()));
         }
-        only(only(response.responses)?.partitions)
+        let mut answers = HashMap::new();
+        for topic in response.responses {
+            answers.extend(topic.partitions.into_iter().map(|data| ((topic.topic_id, data.partition_index), data)));
+        }
+        Ok(asked.iter().map(|(partition, (id, _))| only(answers.remove(&(*id, partition.index)))).collect())
     }
 
     async fn out_of_range(&self, partition: &Partition, place: Place) -> Attempt<Failure> {
@@ -394,6 +493,19 @@ fn wanted(partition: &Partition, route: &Route, place: Place, bytes_max: i32) ->
         .with_fetch_offset(place.offset as i64)
         .with_last_fetched_epoch(place.leader_epoch.unwrap_or(-1))
         .with_partition_max_bytes(bytes_max)
+}
+
+/// Whether the partition has something at this offset, and the answer has no whole batch of it.
+fn is_withheld(data: &PartitionData, offset: u64, isolation: Isolation) -> bool {
+    let end = match isolation {
+        Isolation::Uncommitted => data.high_watermark,
+        Isolation::Committed => data.last_stable_offset,
+    };
+    data.error_code == 0 && data.diverging_epoch.end_offset < 0 && (offset as i64) < end && !has_batch(data)
+}
+
+fn has_batch(data: &PartitionData) -> bool {
+    data.records.as_deref().is_some_and(RecordBatch::begins_whole)
 }
 
 fn unpack(data: PartitionData, partition: &Partition, offset: u64) -> Attempt<Option<Fetched>> {

@@ -12,11 +12,14 @@ use std::sync::{Arc, Weak};
 use tokio::sync::oneshot;
 use tokio::task;
 
-/// The questions `Q` that are about to be asked, by task and broker, each of which has an answer `A`.
-pub(super) struct Gatherings<Q, A>(Mutex<HashMap<(Option<task::Id>, i32), Weak<Gathering<Q, A>>>>);
+/// The questions `Q` that are about to be asked, each of which has an answer `A`.
+pub(super) struct Gatherings<Q, A>(Mutex<HashMap<Key, Weak<Gathering<Q, A>>>>);
 
+/// A task and a broker. Tasks share no request, so that one which is busy holds up no other.
+type Key = (Option<task::Id>, i32);
+type Asked<Q, A> = (Partition, Q, oneshot::Sender<Attempt<A>>);
 /// It belongs to the call that will send it. If that call is dropped, the others gather again.
-type Gathering<Q, A> = Mutex<Vec<(Partition, Q, oneshot::Sender<Attempt<A>>)>>;
+type Gathering<Q, A> = Mutex<Vec<Asked<Q, A>>>;
 
 impl<Q, A> Default for Gatherings<Q, A> {
     fn default() -> Self {
@@ -54,11 +57,7 @@ impl<Q: Clone, A> Gatherings<Q, A> {
     }
 
     /// Gives a new gathering if the caller must send it. A request asks about a partition once at most.
-    fn join(
-        &self,
-        key: (Option<task::Id>, i32),
-        asked: (Partition, Q, oneshot::Sender<Attempt<A>>),
-    ) -> Option<Arc<Gathering<Q, A>>> {
+    fn join(&self, key: Key, asked: Asked<Q, A>) -> Option<Arc<Gathering<Q, A>>> {
         let mut all = self.0.lock();
         let is_twin = |other: &Partition| other.index == asked.0.index && other.topic.name == asked.0.topic.name;
         let open = all.get(&key).and_then(Weak::upgrade);
@@ -71,7 +70,7 @@ impl<Q: Clone, A> Gatherings<Q, A> {
         Some(new)
     }
 
-    fn close(&self, gathering: Arc<Gathering<Q, A>>) -> Vec<(Partition, Q, oneshot::Sender<Attempt<A>>)> {
+    fn close(&self, gathering: Arc<Gathering<Q, A>>) -> Vec<Asked<Q, A>> {
         let mut all = self.0.lock();
         let asked = std::mem::take(&mut *gathering.lock());
         drop(gathering);

@@ -9,6 +9,7 @@ mod failure;
 mod fetch;
 #[cfg(test)]
 mod fuzz;
+mod gather;
 mod idempotent;
 mod latency;
 mod metadata;
@@ -82,6 +83,8 @@ pub struct Client {
     shared_requests: idempotent::SharedRequests,
     latency: Mutex<Latency>,
     shared_fetches: SharedFetches,
+    gathered_fetches: fetch::GatheredFetches,
+    gathered_local_starts: gather::Gatherings<i32, u64>,
     fetch_turns: Turns,
     trips: tripwire::Trips,
     group_coordinator: Mutex<Option<Broker>>,
@@ -102,6 +105,8 @@ impl Client {
             shared_requests: Default::default(),
             latency: Mutex::default(),
             shared_fetches: SharedFetches::default(),
+            gathered_fetches: Default::default(),
+            gathered_local_starts: Default::default(),
             fetch_turns: Turns::default(),
             trips: Default::default(),
             group_coordinator: Mutex::default(),

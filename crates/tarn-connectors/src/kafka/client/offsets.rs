@@ -13,6 +13,8 @@ use std::collections::BTreeMap;
 #[derive(Clone, Copy)]
 pub(super) enum End {
     Earliest,
+    /// The first offset on the leader's own disk. Anything before it is in a remote tier, or has been deleted.
+    EarliestLocal,
     Latest,
     /// Where the oldest open transaction begins, or else `Latest`.
     Stable,
@@ -24,6 +26,7 @@ impl End {
     fn timestamp(self) -> i64 {
         match self {
             End::Earliest => -2,
+            End::EarliestLocal => -4,
             End::Latest | End::Stable => -1,
             End::Time(time_ms) => time_ms.try_into().unwrap_or(i64::MAX),
         }
@@ -45,6 +48,19 @@ impl Client {
     /// The offset after the last that is replicated, whether committed or not.
     pub async fn end_offset(&self, partition: &Partition) -> Result<u64> {
         self.retry(|| self.list_offset(partition, End::Latest)).await
+    }
+
+    /// Whether the leader can give this offset without asking a remote tier, unless it lies beyond the end.
+    pub(super) async fn is_local(&self, partition: &Partition, offset: u64) -> Attempt<bool> {
+        let route = self.route(partition).await?;
+        let send = |asked: Vec<(Partition, i32)>| {
+            let broker = &route.broker;
+            async move {
+                let questions = Vec::from_iter(asked.iter().map(|(partition, epoch)| (partition, *epoch)));
+                self.answers(broker, &questions, End::EarliestLocal).await
+            }
+        };
+        Ok(self.gathered_local_starts.ask(&route.broker, partition, route.leader_epoch, send).await? <= offset)
     }
 
     /// [`Client::end_offset`] for many, with one request to each leader. Those of one topic must be next to each other.
@@ -96,6 +112,11 @@ impl Client {
         questions: &[Question<'a>],
         end: End,
     ) -> Attempt<Vec<(&'a Partition, u64)>> {
+        let answers = self.answers(broker, questions, end).await?;
+        questions.iter().zip(answers).map(|((partition, _), offset)| Ok((*partition, offset?))).collect()
+    }
+
+    async fn answers(&self, broker: &Broker, questions: &[Question<'_>], end: End) -> Attempt<Vec<Attempt<u64>>> {
         let wanted = |(partition, leader_epoch): &Question<'_>| {
             let wanted = ListOffsetsPartition::default().with_partition_index(partition.index);
             wanted.with_current_leader_epoch(*leader_epoch).with_timestamp(end.timestamp())
@@ -109,13 +130,18 @@ impl Client {
         let request = request.with_isolation_level(end.isolation_level());
         let response = self.send(broker, &request).await?;
 
-        let answer = |&(partition, _): &Question<'a>| {
+        let answer = |&(partition, _): &Question<'_>| {
             let topic = only(response.topics.iter().filter(|topic| topic.name == partition.topic.name))?;
             let result = only(topic.partitions.iter().filter(|result| result.partition_index == partition.index))?;
             check(result.error_code, format_args!("tell the offsets of {partition}"))?;
-            let none = matches!(end, End::Time(_)).then_some(u64::MAX);
-            Ok((partition, only(u64::try_from(result.offset).ok().or(none))?))
+            let none = match end {
+                End::Time(_) => Some(u64::MAX),
+                // A broker from before remote tiers takes the question for one about a time.
+                End::EarliestLocal => Some(0),
+                _ => None,
+            };
+            only(u64::try_from(result.offset).ok().or(none))
         };
-        questions.iter().map(answer).collect()
+        Ok(questions.iter().map(answer).collect())
     }
 }

@@ -117,6 +117,11 @@ impl RecordBatch {
         Ok(batches)
     }
 
+    /// Whether a fetched buffer begins with a batch that the broker has not cut short.
+    pub fn begins_whole(buffer: &[u8]) -> bool {
+        places(buffer).next().is_some()
+    }
+
     /// If a fetched buffer begins with batches that cannot be read: the offset after them. The next sound batch tells
     /// that if there is one, since their own headers may be wrong.
     pub fn end_of_unreadable(buffer: &[u8]) -> Option<u64> {
