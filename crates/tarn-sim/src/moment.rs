@@ -65,6 +65,10 @@ pub enum Moment {
     MessageSkipped,
     /// A partition was sent a batch that it already had.
     BatchRepeated,
+    /// A partition forgot its fence, as one does that is emptied and then moved.
+    FenceForgotten,
+    /// A batch was refused for its tripwire.
+    BatchTripped,
     /// An open met a later one's fence.
     OpenOvertaken,
     /// An open found one partition further on than another.

@@ -3,7 +3,11 @@
 use crate::conformance::streams::{frame, position, role};
 use crate::servers::settled;
 use crate::{Job, SHARED};
+use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::{ProduceResponse, ResponseHeader};
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion};
 use parking_lot::Mutex;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -23,6 +27,8 @@ const PRODUCE: u8 = 0;
 const FETCH: u8 = 1;
 /// A request with this in it is never answered.
 const UNANSWERED: &str = "unanswered value";
+/// A request with this in it is answered as one whose replicas were too slow, if it is shared, and otherwise never.
+const TIMED_OUT: &str = "timed-out value";
 
 #[derive(Clone, Copy)]
 enum Pace {
@@ -72,7 +78,8 @@ impl Proxy {
         let mut broker = TcpStream::connect(self.broker).await?;
         loop {
             let request = read_frame(&mut client).await?;
-            if request.windows(UNANSWERED.len()).any(|bytes| bytes == UNANSWERED.as_bytes()) {
+            let count = |value: &str| request.windows(value.len()).filter(|bytes| *bytes == value.as_bytes()).count();
+            if count(UNANSWERED) > 0 || count(TIMED_OUT) == 1 {
                 self.held.send_modify(|count| *count += 1);
                 let closed = client.read_u8().await;
                 self.held.send_modify(|count| *count -= 1);
@@ -87,6 +94,12 @@ impl Proxy {
             let mut response = read_frame(&mut broker).await?;
             self.has_stalled.fetch_or(asked_at.elapsed() >= TRUSTED_FOR, Ordering::Relaxed);
             redirect(&mut response, self.broker, self.address);
+            if count(TIMED_OUT) > 1 {
+                response = rewrite(response, request[7].into(), |answer: &mut ProduceResponse| {
+                    let results = answer.responses.iter_mut().flat_map(|topic| &mut topic.partition_responses);
+                    results.for_each(|result| result.error_code = ResponseError::RequestTimedOut.code());
+                });
+            }
             if let Some(due) = self.answer_at(request[5]) {
                 sleep_until(due).await;
             }
@@ -132,6 +145,21 @@ pub fn redirect(response: &mut [u8], broker: SocketAddr, proxy: SocketAddr) {
     }
 }
 
+/// Gives a response with a change made to it.
+pub fn rewrite<R: Decodable + Encodable + HeaderVersion>(
+    frame: Vec<u8>,
+    version: i16,
+    edit: impl FnOnce(&mut R),
+) -> Vec<u8> {
+    let (mut bytes, mut body) = (Bytes::from(frame).slice(4..), Vec::new());
+    let header_version = R::header_version(version);
+    ResponseHeader::decode(&mut bytes, header_version).unwrap().encode(&mut body, header_version).unwrap();
+    let mut response = R::decode(&mut bytes, version).unwrap();
+    edit(&mut response);
+    response.encode(&mut body, version).unwrap();
+    [&(body.len() as u32).to_be_bytes(), &body[..]].concat()
+}
+
 pub async fn read_frame(stream: &mut TcpStream) -> std::io::Result<Vec<u8>> {
     let size_bytes = stream.read_u32().await?;
     let mut frame = size_bytes.to_be_bytes().to_vec();
@@ -141,7 +169,7 @@ pub async fn read_frame(stream: &mut TcpStream) -> std::io::Result<Vec<u8>> {
 }
 
 /// Commits frame number `count`, and waits until every partition has it.
-pub async fn commit(writer: &mut Box<dyn Writer>, frame: bytes::Bytes, count: u64) -> Result<()> {
+pub async fn commit(writer: &mut Box<dyn Writer>, frame: Bytes, count: u64) -> Result<()> {
     writer.commit(&[frame], position(count)).await?;
     while writer.partial().unwrap().start < count {
         sleep(Duration::from_millis(20)).await;
@@ -151,7 +179,7 @@ pub async fn commit(writer: &mut Box<dyn Writer>, frame: bytes::Bytes, count: u6
 }
 
 /// A frame that has this value once for each partition of the first output.
-fn to_each_of(partitions: u32, value: &str) -> bytes::Bytes {
+fn to_each_of(partitions: u32, value: &str) -> Bytes {
     (0..partitions).flat_map(|index| frame(0, &key_in(index, partitions), [value])).collect()
 }
 
@@ -264,26 +292,36 @@ async fn a_sink_whose_answers_all_take_seconds_writes_all_the_same_without_being
     assert_eq!(written(), ["before after", "first"]);
 }
 
+/// Commits a value that is never acknowledged to many partitions, until the sink gives up.
+async fn assert_few_connections_wait(value: &str) {
+    const PARTITIONS: u32 = 64;
+    const CONNECTIONS_MAX: usize = 16;
+    let (proxy, job) = Proxy::start(PARTITIONS).await;
+    let kafka = job.claim().await;
+    let (mut writer, _) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
+
+    let mut held = proxy.held.subscribe();
+    tokio::select! {
+        count = async { *held.wait_for(|count| *count > CONNECTIONS_MAX).await.unwrap() } => {
+            panic!("{count} connections were waiting at one broker")
+        }
+        ended = timeout(PATIENCE, commit(&mut writer, to_each_of(PARTITIONS, value), 1)) => assert!(ended.unwrap().is_err()),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batches_that_a_broker_is_slow_to_answer_do_not_each_take_a_connection() {
+    assert_few_connections_wait(UNANSWERED).await;
+}
+
 mod known_issues {
     use super::*;
 
-    /// kafka-37: when a shared request fails, each of its batches goes again alone, and nothing bounds how many a process
-    /// has at one broker. They should take turns there, or go again together.
+    /// kafka-37: when a broker says that a shared request has timed out, each of its batches goes again alone, and nothing
+    /// bounds how many a process has at one broker. They should take turns there, or go again together.
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     #[should_panic(expected = "connections were waiting at one broker")]
-    async fn batches_that_a_broker_is_slow_to_answer_do_not_each_take_a_connection() {
-        const PARTITIONS: u32 = 64;
-        const CONNECTIONS_MAX: usize = 16;
-        let (proxy, job) = Proxy::start(PARTITIONS).await;
-        let kafka = job.claim().await;
-        let (mut writer, _) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
-
-        let mut held = proxy.held.subscribe();
-        tokio::select! {
-            count = async { *held.wait_for(|count| *count > CONNECTIONS_MAX).await.unwrap() } => {
-                panic!("{count} connections were waiting at one broker")
-            }
-            ended = timeout(PATIENCE, commit(&mut writer, to_each_of(PARTITIONS, UNANSWERED), 1)) => assert!(ended.unwrap().is_err()),
-        }
+    async fn batches_whose_replicas_are_slow_do_not_each_take_a_connection() {
+        assert_few_connections_wait(TIMED_OUT).await;
     }
 }

@@ -2,11 +2,10 @@
 
 use crate::conformance::streams::{frame, position, role};
 use crate::servers::{assert_fatal, eventually, settled};
-use crate::slow::{commit, key_in, read_frame, redirect};
+use crate::slow::{commit, key_in, read_frame, redirect, rewrite};
 use crate::{Job, SHARED};
 use bytes::Bytes;
 use kafka_protocol::messages::*;
-use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion};
 use parking_lot::Mutex;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -82,20 +81,6 @@ impl Proxy {
             client.write_all(&response).await?;
         }
     }
-}
-
-fn rewrite<R: Decodable + Encodable + HeaderVersion>(
-    frame: Vec<u8>,
-    version: i16,
-    edit: impl FnOnce(&mut R),
-) -> Vec<u8> {
-    let (mut bytes, mut body) = (Bytes::from(frame).slice(4..), Vec::new());
-    let header_version = R::header_version(version);
-    ResponseHeader::decode(&mut bytes, header_version).unwrap().encode(&mut body, header_version).unwrap();
-    let mut response = R::decode(&mut bytes, version).unwrap();
-    edit(&mut response);
-    response.encode(&mut body, version).unwrap();
-    [&(body.len() as u32).to_be_bytes(), &body[..]].concat()
 }
 
 /// Tells whether the answer needed the tier.

@@ -34,6 +34,9 @@ pub(crate) struct Appender {
     /// The count of the last that the store has acknowledged, and whether a later one has been timed.
     pub recorded: u64,
     awaits_chores: bool,
+    /// The tripwire for its next batches, and the one that the last acknowledged bookmark names.
+    wire: u64,
+    recorded_wire: Option<u64>,
     /// The number and the size of each frame that the last bookmark does not count.
     unrecorded: VecDeque<(u64, usize)>,
     /// How many commits and flushes it has been asked for, and whether the last is yet to be answered.
@@ -48,10 +51,11 @@ pub(crate) struct Appender {
 struct Lane {
     status: Status,
     listing: Listing,
-    /// The first of them may be in flight.
+    /// The first of them may have been sent, and is in flight unless its wire has been tripped since.
     batches: VecDeque<Batch>,
+    is_sent: bool,
     is_in_flight: bool,
-    sent: u64,
+    written: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -65,6 +69,7 @@ enum Status {
 
 impl Appender {
     pub fn new(me: Node, sink: Role, writer: u64, generation: Epoch, mut found: Bookmark) -> Appender {
+        let wire = found.wire.take().expect("an open gives a wire");
         if found.generation != generation {
             found = Bookmark { generation, ..Bookmark::default() };
         }
@@ -78,6 +83,8 @@ impl Appender {
             frontier: found.frontier,
             recorded: found.count,
             awaits_chores: false,
+            wire,
+            recorded_wire: None,
             unrecorded: VecDeque::new(),
             bookmark: found,
             bookmarks_sent: 0,
@@ -120,14 +127,22 @@ impl Appender {
     pub fn on_written(&mut self, world: &mut World, partition: Option<u32>, end: usize) -> Option<Event> {
         if let Some(lane) = partition.and_then(|partition| self.lanes.get_mut(&partition)) {
             let batch = lane.batches.pop_front().expect("a batch was in flight");
-            (lane.listing, lane.is_in_flight) = (Listing { end: batch.end, floor: end }, false);
+            (lane.listing, lane.written) = (Listing { end: batch.end, floor: end }, lane.written + 1);
+            (lane.is_sent, lane.is_in_flight) = (false, false);
         } else {
-            (self.is_bookmarking, self.recorded) = (false, self.bookmark.count);
+            (self.is_bookmarking, self.recorded, self.recorded_wire) = (false, self.bookmark.count, self.bookmark.wire);
             let listing = self.lanes.values_mut().filter(|lane| lane.status == Status::Listing);
             listing.for_each(|lane| lane.status = Status::Listed);
         }
         self.write(world, false);
         if self.is_done() { self.answer(world) } else { None }
+    }
+
+    /// Takes the store's word that a partition's batch must go again, and with which wire.
+    pub fn on_tripped(&mut self, world: &mut World, partition: u32, lowest: u64) {
+        self.lanes.get_mut(&partition).expect("a lane is never removed").is_in_flight = false;
+        self.wire = self.wire.max(lowest);
+        self.write(world, false);
     }
 
     pub fn on_failed(&mut self, world: &mut World) -> Option<Event> {
@@ -149,7 +164,7 @@ impl Appender {
             return world.note(Moment::MessageSkipped, Some(self.sink.task));
         }
         let (end, frontier) = (Cursor { message: at.message + 1, ..at }, self.frontier);
-        let (is_sent, room) = (lane.is_in_flight && lane.batches.len() == 1, world.rng.usize(1..=BATCH_MESSAGES_MAX));
+        let (is_sent, room) = (lane.is_sent && lane.batches.len() == 1, world.rng.usize(1..=BATCH_MESSAGES_MAX));
         match lane.batches.back_mut().filter(|last| !is_sent && last.messages.len() < room) {
             Some(last) => {
                 last.messages.push(trail);
@@ -164,19 +179,21 @@ impl Appender {
         if self.has_failed {
             return;
         }
-        for (partition, lane) in self.lanes.iter_mut().filter(|(_, lane)| !lane.is_in_flight) {
+        let has_wire = self.recorded_wire == Some(self.wire) || !world.keeps(Safeguard::NameWireFirst);
+        for (partition, lane) in self.lanes.iter_mut().filter(|(_, lane)| has_wire && !lane.is_in_flight) {
             let may_send = lane.status == Status::Listed || !world.keeps(Safeguard::ListFirst);
             if let Some(batch) = lane.batches.front().filter(|_| may_send) {
-                let content = Content::Batch(*partition, batch.clone());
+                let content = Content::Batch { partition: *partition, batch: batch.clone(), wire: self.wire };
                 world.call(
                     self.me,
-                    Call::Write(Write { sink: self.sink, writer: self.writer, sequence: lane.sent, content }),
+                    Call::Write(Write { sink: self.sink, writer: self.writer, sequence: lane.written, content }),
                 );
-                (lane.is_in_flight, lane.sent) = (true, lane.sent + 1);
+                (lane.is_sent, lane.is_in_flight) = (true, true);
             }
         }
-        let awaits_listing = self.lanes.values().any(|it| it.status == Status::Unlisted && !it.batches.is_empty());
-        if !self.is_bookmarking && (refreshes || awaits_listing || self.is_closing || self.holds_up_its_sink(world)) {
+        let is_awaited =
+            self.lanes.values().any(|it| (it.status == Status::Unlisted || !has_wire) && !it.batches.is_empty());
+        if !self.is_bookmarking && (refreshes || is_awaited || self.is_closing || self.holds_up_its_sink(world)) {
             self.write_bookmark(world);
         }
         if self.bookmark.count < self.confirmed() && !std::mem::replace(&mut self.awaits_chores, true) {
@@ -198,7 +215,8 @@ impl Appender {
             }
             listed.insert(*partition, lane.listing);
         }
-        let bookmark = Bookmark { generation: self.bookmark.generation, count, frontier: self.frontier, listed };
+        let wire = (!listed.is_empty()).then_some(self.wire);
+        let bookmark = Bookmark { generation: self.bookmark.generation, count, frontier: self.frontier, listed, wire };
         if bookmark != self.bookmark {
             let (sequence, content) = (self.bookmarks_sent, Content::Bookmark(bookmark.clone()));
             world.call(self.me, Call::Write(Write { sink: self.sink, writer: self.writer, sequence, content }));

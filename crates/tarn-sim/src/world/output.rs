@@ -15,6 +15,8 @@ pub(crate) struct Output {
     sinks: BTreeMap<TaskId, Sink>,
     /// In place of those, if there are no transactions.
     pub(super) shelves: BTreeMap<TaskId, Shelf>,
+    /// The lowest of the tripwires, which all sinks share, that has not been tripped.
+    pub(super) lowest_wire: u64,
 }
 
 /// A transaction, or a batch of a store that has none.

@@ -139,6 +139,13 @@ pub(crate) enum Reply {
         partition: Option<u32>,
         end: usize,
     },
+    /// The wire of a partition's batch has been tripped, and `lowest` has not.
+    Tripped {
+        sink: Role,
+        writer: u64,
+        partition: u32,
+        lowest: u64,
+    },
     WriteFailed {
         sink: Role,
         writer: u64,

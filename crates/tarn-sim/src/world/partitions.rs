@@ -1,6 +1,7 @@
 //! The output store whose partitions advance alone, as Kafka's do without transactions. Each key has a partition.
 //!
 //! A batch goes to the audit as soon as it lands. An open takes several calls, so anything can happen between them.
+//! A partition forgets its fence whenever it could have been emptied, so only a tripwire is sure to keep a late batch out.
 
 use super::output::Transaction;
 use super::{Call, Node, Reply, World};
@@ -9,6 +10,11 @@ use crate::job::{self, Trail};
 use std::collections::BTreeMap;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Epoch, Role, Safeguard, TaskId, Tick};
+
+/// How often, in a thousand, a partition that may be emptied has forgotten its fence when a batch arrives.
+const FORGET_PERMILLE: u32 = 500;
+/// How often an open that wrote no marker would miss the last batch.
+const UNREPLICATED_PERMILLE: u32 = 100;
 
 /// Just before one message of one frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +32,8 @@ pub(crate) struct Bookmark {
     pub frontier: Tick,
     /// The only partitions that may have anything later.
     pub listed: BTreeMap<u32, Listing>,
+    /// No batch bears a higher tripwire. An open gives the lowest that is not tripped in its place.
+    pub wire: Option<u64>,
 }
 
 /// A partition has all its messages before `end`, and no later ones in its first `floor` batches.
@@ -55,7 +63,16 @@ pub(crate) struct Write {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Content {
-    Batch(u32, Batch),
+    Batch {
+        partition: u32,
+        batch: Batch,
+        wire: u64,
+    },
+    /// What a writer asks for when a partition has not answered a batch.
+    Trip {
+        partition: u32,
+        wire: u64,
+    },
     Bookmark(Bookmark),
 }
 
@@ -67,6 +84,7 @@ pub(crate) struct Opening {
     generation: Epoch,
     /// Read once it has been fenced.
     bookmark: Option<Bookmark>,
+    has_tripped: bool,
     pub unfenced: Vec<u32>,
     /// If it is a rollback's, the call that fences the other sinks.
     then: Option<Box<Call>>,
@@ -112,7 +130,17 @@ impl Bookmark {
 
 impl Content {
     pub fn partition(&self) -> Option<u32> {
-        if let Content::Batch(partition, _) = self { Some(*partition) } else { None }
+        match self {
+            Content::Batch { partition, .. } | Content::Trip { partition, .. } => Some(*partition),
+            Content::Bookmark(_) => None,
+        }
+    }
+
+    /// Turns a batch that has gone unanswered into the trip of its wire.
+    pub fn give_way_to_trip(&mut self) {
+        if let Content::Batch { partition, wire, .. } = *self {
+            *self = Content::Trip { partition, wire };
+        }
     }
 }
 
@@ -125,6 +153,8 @@ impl World {
     /// Has a sink's partitions lose whatever they have confirmed since its last bookmark, and says how many batches that
     /// is. Its writer has no way to go on.
     pub fn lose_batches_since_bookmark(&mut self, sink: TaskId) -> usize {
+        let wire = self.output.shelves.entry(sink).or_default().bookmark.1.wire;
+        self.trip(wire);
         let shelf = self.output.shelves.entry(sink).or_default();
         let mut lost = Vec::new();
         shelf.writers += 1;
@@ -148,17 +178,21 @@ impl World {
     pub(super) fn begin_opening(&mut self, caller: Node, sink: Role, then: Option<Box<Call>>) -> Option<Reply> {
         self.shelf(sink).writers += 1;
         let (writer, generation) = (self.shelf(sink).writers, self.stores.record.assignment.generation());
-        self.call(caller, Call::Opening(Opening { sink, writer, generation, bookmark: None, unfenced: vec![], then }));
+        let opening = Opening { sink, writer, generation, bookmark: None, has_tripped: false, unfenced: vec![], then };
+        self.call(caller, Call::Opening(opening));
         None
     }
 
-    /// Fences the bookmark or one listed partition, and reads it back.
+    /// Fences the bookmark or one listed partition and reads it back, or between the two trips the wire.
     pub(super) fn go_on_opening(&mut self, caller: Node, mut opening: Opening) -> Option<Reply> {
         // Nobody waits for an open whose caller has given up on it, so it may end anywhere.
         if caller.is_store() && self.rng.bool() {
             return None;
         }
-        if !self.fence_next(&mut opening) {
+        if let Some(bookmark) = opening.bookmark.as_ref().filter(|_| !opening.has_tripped) {
+            self.trip(bookmark.wire.filter(|_| self.keeps(Safeguard::TripAtOpen)));
+            opening.has_tripped = true;
+        } else if !self.fence_next(&mut opening) {
             self.note(Moment::OpenOvertaken, Some(opening.sink.task));
             let record = &self.stores.record;
             return match opening.then.is_some() || record.assignment.is_primary(opening.sink) {
@@ -172,6 +206,7 @@ impl World {
         }
         let Opening { sink, writer, generation, bookmark, then, .. } = opening;
         let mut found = bookmark.expect("the bookmark is fenced first");
+        found.wire = Some(self.output.lowest_wire);
         if found.generation != generation {
             found.listed.clear();
         }
@@ -188,7 +223,9 @@ impl World {
 
     /// Returns false if a later writer has been there first.
     fn fence_next(&mut self, opening: &mut Opening) -> bool {
-        let fences_all = self.keeps(Safeguard::FenceListed);
+        // A tripwire keeps later batches out. Only a marker shows that the earlier ones are replicated, and so can be read.
+        let is_marked = self.keeps(Safeguard::FenceListed);
+        let unreplicated = usize::from(!is_marked && self.chance(UNREPLICATED_PERMILLE));
         let shelf = self.shelf(opening.sink);
         let Some((bookmark, partition)) = opening.bookmark.as_mut().zip(opening.unfenced.pop()) else {
             let (fence, bookmark) = &mut shelf.bookmark;
@@ -198,12 +235,12 @@ impl World {
         let (fence, headers) = shelf.partitions.entry(partition).or_default();
         let listing = bookmark.listed.get_mut(&partition).expect("only listed partitions are fenced");
         if let Some((end, frontier)) =
-            headers[listing.floor..].last().filter(|_| bookmark.generation == opening.generation)
+            headers[listing.floor..].iter().nth_back(unreplicated).filter(|_| bookmark.generation == opening.generation)
         {
             (listing.end, bookmark.frontier) = (listing.end.max(*end), bookmark.frontier.max(*frontier));
         }
         listing.floor = headers.len();
-        !fences_all && opening.unfenced.is_empty() || fence.admits(opening.writer)
+        !is_marked || fence.admits(opening.writer)
     }
 
     /// The frontier that a rollback would use if it overlooked what only some partitions have.
@@ -212,7 +249,39 @@ impl World {
         lasts.map(|(_, frontier)| *frontier).min().unwrap_or_default()
     }
 
+    /// Tripping a wire trips the lower ones too.
+    fn trip(&mut self, wire: Option<u64>) {
+        self.output.lowest_wire = self.output.lowest_wire.max(wire.map_or(0, |wire| wire + 1));
+    }
+
+    /// Has a partition forget its fence, unless it has batches that the bookmark does not account for. Emptying that one
+    /// would stop the job. Tells whether it has forgotten.
+    pub fn forget_fence(&mut self, sink: TaskId, partition: u32) -> bool {
+        let shelf = self.output.shelves.entry(sink).or_default();
+        let (fence, headers) = shelf.partitions.entry(partition).or_default();
+        let may_be_emptied = shelf.bookmark.1.listed.get(&partition).is_none_or(|it| it.floor >= headers.len());
+        if may_be_emptied {
+            *fence = Fence::default();
+            self.note(Moment::FenceForgotten, Some(sink));
+        }
+        may_be_emptied
+    }
+
     pub(super) fn write(&mut self, Write { sink, writer, sequence, content }: Write) -> Reply {
+        match content {
+            Content::Trip { partition, wire } => {
+                self.trip(Some(wire));
+                return Reply::Tripped { sink, writer, partition, lowest: self.output.lowest_wire };
+            }
+            Content::Batch { partition, wire, .. } if wire < self.output.lowest_wire => {
+                self.note(Moment::BatchTripped, Some(sink.task));
+                return Reply::Tripped { sink, writer, partition, lowest: self.output.lowest_wire };
+            }
+            Content::Batch { partition, .. } if self.chance(FORGET_PERMILLE) => {
+                self.forget_fence(sink.task, partition);
+            }
+            _ => {}
+        }
         let (shelf, partition) = (self.shelf(sink), content.partition());
         let fence = match partition {
             Some(partition) => &mut shelf.partitions.entry(partition).or_default().0,
@@ -227,7 +296,8 @@ impl World {
         match content {
             _ if is_repeated => self.note(Moment::BatchRepeated, Some(sink.task)),
             Content::Bookmark(bookmark) => shelf.bookmark.1 = bookmark,
-            Content::Batch(partition, Batch { messages, end, frontier, .. }) => {
+            Content::Trip { .. } => unreachable!("a trip has been answered"),
+            Content::Batch { partition, batch: Batch { messages, end, frontier, .. }, .. } => {
                 shelf.partitions.entry(partition).or_default().1.push((end, frontier));
                 let (sink, frames) = (sink.task, vec![job::encode(&messages)]);
                 self.trace(2, format_args!("task {sink} writes partition {partition} up to {end:?} at {frontier}"));

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Write;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Epoch, Record, Role, TaskId, Tick};
+use tarn_protocol::{Epoch, Record, Role, Safeguard, TaskId, Tick};
 
 const PAGE_ENTRIES_MAX: usize = 32;
 
@@ -51,7 +51,12 @@ impl World {
                 self.reply(store, caller, Reply::WriteFailed { sink: write.sink, writer: write.writer })
             }
             Call::MarkLedger | Call::TrimLedger(_) | Call::Prune(_) => {}
-            call => {
+            mut call => {
+                if let Call::Write(write) = &mut call
+                    && self.keeps(Safeguard::TripBeforeRepeat)
+                {
+                    write.content.give_way_to_trip();
+                }
                 let again = Packet { from: caller, to: store, cargo: Cargo::Call(call) };
                 self.schedule(self.setup.config.tick_interval * 2, Due::Arrival(again));
             }
@@ -68,7 +73,11 @@ impl World {
             }
             Call::Swap(_) | Call::Commit { .. } | Call::Open(_) | Call::Write(_) => {
                 // It comes from the store itself, so the answer goes nowhere.
-                let (store, delay) = (Node::Store(call.store()), self.up_to(self.setup.store_latency * 3));
+                // A batch may even come after its repeat has been counted in a bookmark.
+                let is_late = matches!(call, Call::Write(_)) && self.rng.bool();
+                let delay =
+                    self.up_to(if is_late { self.setup.config.silence * 2 } else { self.setup.store_latency * 3 });
+                let store = Node::Store(call.store());
                 self.schedule(delay, Due::Arrival(Packet { from: store, to: store, cargo: Cargo::Call(call) }));
             }
             _ => {}

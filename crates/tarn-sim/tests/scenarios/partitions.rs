@@ -39,9 +39,24 @@ fn a_successor_writes_only_what_each_partition_lacks_and_a_late_batch_is_refused
     sim.crash(sim.primary(SINK));
     sim.run_until_task(SINK, Moment::MessageSkipped);
     sim.lift(stall);
-    sim.run_until_task(SINK, Moment::CommitFenced);
+    sim.run_until_task(SINK, Moment::BatchTripped);
     sim.finish();
     assert_eq!(sim.count(Moment::Rollback), 0);
+}
+
+#[test]
+fn a_late_batch_is_refused_by_a_partition_that_has_forgotten_its_fence() {
+    let mut sim = start();
+    let stall = leave_a_partition_behind(&mut sim);
+    sim.crash(sim.primary(SINK));
+    sim.run_until_task(SINK, Moment::MessageSkipped);
+    sim.run_for_millis(200);
+    while !sim.forget_fence(SINK, 0) {
+        sim.run_for_millis(1);
+    }
+    sim.lift(stall);
+    sim.finish();
+    assert_eq!((sim.count(Moment::BatchTripped), sim.count(Moment::Rollback)), (1, 0));
 }
 
 #[test]

@@ -169,6 +169,10 @@ impl SimDriver<'_> {
             Reply::Written { sink, writer, partition, end } => {
                 appender(self.replicas, sink, writer)?.on_written(self.world, partition, end)
             }
+            Reply::Tripped { sink, writer, partition, lowest } => {
+                appender(self.replicas, sink, writer)?.on_tripped(self.world, partition, lowest);
+                None
+            }
             Reply::WriteFailed { sink, writer } => appender(self.replicas, sink, writer)?.on_failed(self.world),
             Reply::Waited { sink, writer, order } => {
                 appender(self.replicas, sink, writer)?.on_waited(self.world, order)
