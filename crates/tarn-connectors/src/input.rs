@@ -26,6 +26,11 @@ pub trait Input: Send + Sync {
     /// The offset after each partition's newest message, committed or not. A reader gets there once open transactions end.
     async fn end_offsets(&self, stream: &str) -> Result<Vec<u64>>;
 
+    /// Whether the store may remove messages from the middle of the stream. The answer can change at any time.
+    async fn compaction(&self, _stream: &str) -> Result<Compaction> {
+        Ok(Compaction::Off)
+    }
+
     /// What the stream holds now, for a job that may have lost its place in it.
     async fn extent(&self, stream: &str) -> Result<Extent>;
 
@@ -63,6 +68,17 @@ pub trait Input: Send + Sync {
     async fn resume(&self, _stream: &str, _offsets: &[(u32, u64)]) -> Result<()> {
         Ok(())
     }
+}
+
+/// Whether a store removes the messages that later ones of the same key have replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Compaction {
+    /// Reading the same offsets again gives the same messages, or an error.
+    Off,
+    /// Reading them again may give fewer.
+    On,
+    /// The store does not let this client find out.
+    Undisclosed,
 }
 
 /// What an input stream holds.

@@ -35,7 +35,7 @@ pub use brokers::{Brokers, Renewal};
 pub use claims::{ClaimStore, StoredClaim};
 pub use control::{ControlStore, Stored};
 pub use error::{Error, Result};
-pub use input::{Batch, Extent, Input, MESSAGE_BYTES_MAX, Reader, UNREADABLE};
+pub use input::{Batch, Compaction, Extent, Input, MESSAGE_BYTES_MAX, Reader, UNREADABLE};
 pub use landmark::{Continuity, InputPosition, Landmark};
 pub use ledger::{Ledger, LedgerMark};
 pub use message::{Headers, Message, RESERVED_HEADER};

@@ -3,7 +3,7 @@
 use super::Kafka;
 use super::client::{Place, Topic};
 use super::reader::{KafkaReader, is_overwritten, landmark_before};
-use crate::{Continuity, Error, Extent, Input, InputPosition, Landmark, Reader, Result, StartingOffsets};
+use crate::{Compaction, Continuity, Error, Extent, Input, InputPosition, Landmark, Reader, Result, StartingOffsets};
 use async_trait::async_trait;
 use futures::future::try_join_all;
 
@@ -49,6 +49,17 @@ impl Input for Kafka {
         let mut ends = self.client.end_offsets(&Vec::from_iter(&partitions)).await?;
         ends.sort_by_key(|(partition, _)| partition.index);
         Ok(ends.into_iter().map(|(_, end)| end).collect())
+    }
+
+    async fn compaction(&self, stream: &str) -> Result<Compaction> {
+        const POLICY: &str = "cleanup.policy";
+        let settings = self.client.topic_settings(&Topic::named(stream), &[POLICY]).await?;
+        Ok(match settings.as_ref().and_then(|settings| settings.get(POLICY)) {
+            // It may be a list, such as `compact,delete`.
+            Some(policy) if policy.contains("compact") => Compaction::On,
+            Some(_) => Compaction::Off,
+            None => Compaction::Undisclosed,
+        })
     }
 
     async fn extent(&self, stream: &str) -> Result<Extent> {
