@@ -242,6 +242,13 @@ pub async fn the_ledger_gives_each_task_its_own_confirmed_entries(subject: &impl
     assert_eq!(stranger.ledger.read(TaskId(0)).await, Ok(Vec::new()));
 }
 
+pub async fn the_ledger_takes_an_entry_that_holds_the_largest_message(subject: &impl Streams) {
+    let (_, clients) = start(subject).await;
+    let entry = Bytes::from_iter((0..tarn_connectors::MESSAGE_BYTES_MAX + 100).map(|index| (index % 251) as u8));
+    clients.ledger.append(&[(TaskId(0), entry.clone())]).await.unwrap();
+    assert!(clients.ledger.read(TaskId(0)).await.unwrap() == [entry]);
+}
+
 pub async fn a_trim_keeps_everything_after_its_mark(subject: &impl Streams) {
     let (job, clients) = start(subject).await;
     let coordinator = subject.connect(job);

@@ -1,8 +1,9 @@
-//! The ledger: one message for each entry, keyed by its task, in a topic that only Tarn trims.
+//! The ledger: one message for each entry or [part](parts) of one, keyed by its task, in a topic that only Tarn trims.
 //!
 //! Where there are enough brokers, each task has two partitions and an entry may be in either: see [`pairs`].
 
 mod pairs;
+mod parts;
 
 pub use pairs::Pairs;
 
@@ -15,6 +16,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use parts::Assembler;
 use std::time::Duration;
 use tarn_protocol::TaskId;
 use tokio::time::Instant;
@@ -50,10 +52,9 @@ impl Ledger for Kafka {
     }
 
     async fn scan(&self, task: TaskId, visit: &mut (dyn FnMut(Bytes) -> Result<()> + Send)) -> Result<()> {
-        let visit = Mutex::new(visit);
-        let pass_on = |(): &mut (), scanned: Scanned<'_>| match scanned.key == task.0.to_be_bytes() {
-            true => visit.lock()(Bytes::copy_from_slice(scanned.value)),
-            false => Ok(()),
+        let (visit, assembler) = (Mutex::new(visit), Mutex::new(Assembler::new(task)));
+        let pass_on = |(): &mut (), scanned: Scanned<'_>| {
+            assembler.lock().add(scanned.key, scanned.value).map_or(Ok(()), |entry| visit.lock()(entry))
         };
         for partition in partitions_of(&self.ledger_pin().await?, task) {
             self.client.scan(&partition, ScanEnd::Acknowledged, pass_on).await?;
@@ -93,7 +94,7 @@ async fn append_to(client: &Client, topic: Topic, entries: Vec<Entry>) -> Result
     let topics = [topic];
     let mut outbox = client.outbox(&topics);
     for (index, task, entry) in entries {
-        outbox.push(0, index, Message::new(Some(&task.0.to_be_bytes()), &entry));
+        parts::split(task, &entry, |key, value| outbox.push(0, index, Message::new(Some(key), value)));
     }
     client.append(outbox).await.map(drop)
 }
