@@ -8,6 +8,7 @@ mod broadcast;
 mod certificates;
 mod checkpoints;
 mod clocks;
+mod compaction;
 mod features;
 mod floods;
 mod formats;

@@ -54,6 +54,8 @@ counters! {
     decision_bytes_to_standbys,
     decision_bytes_carried,
     decision_bytes_to_ledger,
+    /// Decisions of the steps that logged their messages, because their input is compacted or may be.
+    logged_input_bytes,
     /// Headers, acknowledgements and probes on links.
     overhead_bytes,
     /// Letters passed on for other workers.

@@ -31,8 +31,8 @@ impl CheckpointWait {
 
 /// Keeps a source from its turn until what has been loaded before it is in a checkpoint.
 ///
-/// A table's old messages may be compacted away at any moment, and no setting prevents that. A rollback could then not
-/// replay the load, and so could not stand by any output that was made from it.
+/// A load begins with the oldest messages, which retention may remove at any moment. A rollback could then not replay the
+/// load, and so could not stand by any output that was made from it.
 #[derive(Default)]
 pub(crate) struct LoadGuard {
     /// The [`loaded`](tarn_protocol::Watermark::loaded) that a checkpoint is known to hold.

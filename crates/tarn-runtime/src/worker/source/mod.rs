@@ -1,7 +1,9 @@
-//! A source task's partitions. A step's decision is which offsets it read; its replay fetches them again.
+//! A source task's partitions. A step's decision is which offsets it read; its replay fetches them again,
+//! unless the step has [logged the messages](logged_input) too.
 
 pub(crate) mod checkpoint_wait;
 pub(crate) mod idleness;
+pub(crate) mod logged_input;
 pub(crate) mod read_ahead;
 pub(crate) mod starting_offsets;
 
@@ -13,6 +15,7 @@ use crate::status::{PartitionPosition, QUIET_AFTER};
 use crate::threads::BackgroundTask;
 use checkpoint_wait::{CheckpointWait, LoadGuard};
 use idleness::Quiet;
+use logged_input::{CompactionWatch, InputLogging, LoggedRead};
 use parking_lot::Mutex;
 use read_ahead::{Account, Charge};
 use serde::{Deserialize, Serialize};
@@ -71,7 +74,8 @@ pub(crate) struct Source {
     published: Arc<Mutex<Offsets>>,
     _watching: BackgroundTask,
     pace: Pace,
-    /// Only Kafka compacts.
+    logging: InputLogging,
+    /// Only Kafka removes messages that the job has not released.
     load_guard: Option<LoadGuard>,
     /// Once it has read a partition up to something unreadable: the wait before it fails the job.
     failing: Option<CheckpointWait>,
@@ -87,6 +91,7 @@ struct Origin {
     role: Role,
     /// Set once the task wants messages for a step.
     is_needed: Arc<SetOnce<()>>,
+    compaction: CompactionWatch,
 }
 
 struct Partition {
@@ -128,8 +133,8 @@ impl Source {
         positions: Positions,
         starting: Starting,
     ) -> Source {
-        let origin =
-            Origin { process: process.clone(), input, stream: stream.to_owned(), role, is_needed: Arc::default() };
+        let (is_needed, compaction) = Default::default();
+        let origin = Origin { process: process.clone(), input, stream: stream.to_owned(), role, is_needed, compaction };
         // The last primary may have died before it published these, and a full backlog admits no message to move them.
         let published = Arc::new(Mutex::new(positions.iter().map(|(number, at)| (*number, at.offset)).collect()));
         let (finder, found) = mpsc::channel(64);
@@ -145,6 +150,7 @@ impl Source {
                 .map(|(number, at)| (number, Partition::open(&origin, number, at)))
                 .collect(),
             _watching: BackgroundTask::start(&process.stores, watching),
+            logging: InputLogging::new(origin.compaction.clone()),
             origin,
             found,
             has_found: false,
@@ -184,9 +190,15 @@ impl Source {
         Some(Watermark { loaded, ..news })
     }
 
+    /// Begins and ends its waits for checkpoints.
+    pub fn follow_checkpoints(&mut self, offer: &Offer) {
+        self.logging.save_unlogged_reads(offer);
+        self.fail_at_damage(offer);
+    }
+
     /// Fails the job at an unreadable batch, but only once a checkpoint has all that came before. `tarn recover` can then
     /// skip that batch and nothing else.
-    pub fn fail_at_damage(&mut self, offer: &Offer) {
+    fn fail_at_damage(&mut self, offer: &Offer) {
         let Some(reason) = self.partitions.values().find_map(|it| it.feed.damage.get().filter(|_| !it.has_unread()))
         else {
             return;
@@ -198,7 +210,9 @@ impl Source {
 
     /// The tick after which it wants a checkpoint, if it is time to say so.
     pub fn take_checkpoint_request(&mut self) -> Option<Tick> {
-        self.failing.as_mut().map_or_else(|| self.load_guard.as_mut()?.take_request(), CheckpointWait::take_request)
+        let failing = self.failing.as_mut().and_then(CheckpointWait::take_request);
+        let loading = self.load_guard.as_mut().and_then(LoadGuard::take_request);
+        failing.max(loading).max(self.logging.take_checkpoint_request())
     }
 
     pub fn positions(&self) -> Positions {
@@ -301,7 +315,7 @@ impl Source {
     /// Ends each of `reads` before its first message that is not ready.
     pub fn screen(&self, reads: &mut Vec<Read>, mut is_ready: impl FnMut(Message<'_>) -> bool) {
         reads.retain_mut(|read| {
-            let messages = if read.length > 0 { self.messages(&[*read]) } else { Vec::new() };
+            let messages = if read.length > 0 { self.fetched_messages(&[*read]) } else { Vec::new() };
             let Some(unready) = messages.iter().find(|it| !it.is_truncated && !is_ready(it.message)) else {
                 return true;
             };
@@ -330,9 +344,19 @@ impl Source {
         (self.has_found || !self.partitions.is_empty() && !self.finds_ends).then(|| known.chain(new).collect())
     }
 
-    /// Whether all that a step reads has been fetched.
-    pub fn has(&mut self, reads: &[Read]) -> bool {
-        let _ = self.origin.is_needed.set(());
+    /// What the step that has just chosen `reads` must log of them, unless their offsets are enough.
+    pub fn log(&self, reads: &[Read]) -> Option<Vec<LoggedRead<'_>>> {
+        let log = |read: &Read| match self.partitions.get(&read.partition) {
+            Some(partition) => {
+                LoggedRead::new(self.fetched_messages(&[*read]), partition.landmark_at(read.start + read.length))
+            }
+            None => LoggedRead::new(Vec::new(), Landmark::default()),
+        };
+        (reads.iter().any(|read| read.length > 0) && self.logging.is_on()).then(|| reads.iter().map(log).collect())
+    }
+
+    /// Whether all that a step reads has been `logged` or fetched.
+    pub fn has(&mut self, reads: &[Read], logged: Option<&[LoggedRead]>) -> bool {
         let mut has_all = true;
         for read in reads {
             let open = || Partition::open(&self.origin, read.partition, InputPosition::starting_at(read.start));
@@ -341,9 +365,13 @@ impl Source {
                 partition.find_end(&self.origin, read.partition);
             }
             assert_eq!(partition.position, read.start, "a step starts reading where the last one stopped");
+            if logged.is_some() {
+                continue;
+            }
             let (end, damage) = (read.start + read.length, partition.feed.damage.get().cloned());
             while partition.fetched_end < end && partition.receive() {}
             if partition.fetched_end < end {
+                let _ = self.origin.is_needed.set(());
                 // A replay can take no checkpoint first.
                 damage.into_iter().for_each(|reason| self.origin.halt(reason));
                 partition.feed.want();
@@ -357,7 +385,13 @@ impl Source {
         has_all
     }
 
-    pub fn messages(&self, reads: &[Read]) -> Vec<Fetched<'_>> {
+    /// A step's messages. A live step that has `logged` them takes them from there too, as its replay will.
+    pub fn messages<'a>(&'a self, reads: &[Read], logged: Option<&[LoggedRead<'a>]>) -> Vec<Fetched<'a>> {
+        let Some(logged) = logged else { return self.fetched_messages(reads) };
+        reads.iter().zip(logged).flat_map(|(read, logged)| logged.messages(read.partition)).collect()
+    }
+
+    fn fetched_messages(&self, reads: &[Read]) -> Vec<Fetched<'_>> {
         let mut messages = Vec::new();
         for read in reads {
             let within =
@@ -374,10 +408,19 @@ impl Source {
     }
 
     /// Moves past what a step has read.
-    pub fn advance(&mut self, reads: &[Read]) {
-        for read in reads {
+    pub fn advance(&mut self, reads: &[Read], logged: Option<&[LoggedRead]>) {
+        for (index, read) in reads.iter().enumerate() {
             let end = read.start + read.length;
-            self.partitions.get_mut(&read.partition).expect("the step read it").advance(end);
+            let partition = self.partitions.get_mut(&read.partition).expect("the step read it");
+            match logged.map(|logged| logged[index].landmark).filter(|_| partition.fetched_end < end) {
+                Some(landmark) => {
+                    partition.skip_to(&self.origin, read.partition, InputPosition { offset: end, landmark })
+                }
+                None => partition.advance(end),
+            }
+            if logged.is_none() && read.length > 0 {
+                self.logging.note_unlogged_read();
+            }
             self.published.lock().insert(read.partition, end);
         }
     }
@@ -405,6 +448,25 @@ impl Partition {
     fn rewind(&mut self, origin: &Origin, number: u32) {
         self.feed = Feed::open(origin, number, (self.position, self.landmark.clone()));
         (self.batches, self.skip, self.fetched_end) = (VecDeque::new(), 0, self.position);
+    }
+
+    /// Moves past messages that a replay has taken from its log, and that were never fetched.
+    fn skip_to(&mut self, origin: &Origin, number: u32, InputPosition { offset, landmark }: InputPosition) {
+        // The former fetching may still write to the former landmark.
+        (self.position, self.landmark) = (offset, Arc::new(Mutex::new(landmark)));
+        self.rewind(origin, number);
+    }
+
+    /// What its landmark will be once it has been read up to `end`, which has been fetched.
+    fn landmark_at(&self, end: u64) -> Landmark {
+        let mut landmark = *self.landmark.lock();
+        for (batch, _) in &self.batches {
+            landmark.pass(batch, (0..batch.len()).find(|at| batch.offset(*at) >= end).unwrap_or(batch.len()));
+            if batch.end() >= end {
+                break;
+            }
+        }
+        landmark
     }
 
     /// The size of its batches, but for the first `skipped`.
@@ -582,7 +644,8 @@ impl Origin {
         }
     }
 
-    /// Finds this task's partitions, also those added later, and shows outside tools how far it has read.
+    /// Finds this task's partitions, also those added later, and whether they are compacted. It also shows outside tools
+    /// how far the task has read.
     async fn watch(
         self,
         index: u32,
@@ -598,6 +661,7 @@ impl Origin {
         let work = async {
             loop {
                 let count = persist("find an input's partitions", || input.partitions(stream)).await?;
+                self.compaction.refresh(&**input, stream).await;
                 let mut new = Vec::new();
                 while next < count {
                     new.extend((!known.contains_key(&next)).then_some(next));

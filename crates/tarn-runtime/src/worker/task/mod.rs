@@ -7,6 +7,7 @@ pub(crate) mod state_check;
 use super::Process;
 use super::net::connection::PACKET_BYTES_MAX;
 use super::schedule::step_budget::{Budget, STEP_BYTES_MAX};
+use super::source::logged_input::LoggedRead;
 use super::source::starting_offsets::{Began, Starting};
 use super::source::{Positions, Read, Source};
 use crate::job::Instance;
@@ -55,11 +56,31 @@ struct Decisions<'a> {
     seed: Option<([u8; 8], [u8; 32])>,
     reads: Vec<Read>,
     answers: &'a [u8],
-    /// How much it reads of its one frame, if not all that is left.
-    part_bytes: Option<usize>,
+    #[serde(borrow)]
+    detail: InputDetail<'a>,
     /// Its [`StepInput::timers_max`], a power of two, as the number of its bits, which takes one byte. Zero stands for no
     /// limit, and [`NO_TIMERS`] for a limit of zero.
     timers_bits: u8,
+}
+
+/// What a step's frames and offsets do not say of its input.
+#[derive(Serialize, Deserialize)]
+enum InputDetail<'a> {
+    None,
+    /// How many bytes it reads of its one frame, which is not all that is left.
+    PartOfFrame(usize),
+    /// The messages of each of its reads.
+    Messages(#[serde(borrow)] Vec<LoggedRead<'a>>),
+}
+
+impl<'a> InputDetail<'a> {
+    fn part_bytes(&self) -> Option<usize> {
+        if let InputDetail::PartOfFrame(part_bytes) = self { Some(*part_bytes) } else { None }
+    }
+
+    fn logged(&self) -> Option<&[LoggedRead<'a>]> {
+        if let InputDetail::Messages(logged) = self { Some(logged) } else { None }
+    }
 }
 
 /// More decisions, which follow the [`Decisions`] of a task that goes by event time.
@@ -303,7 +324,7 @@ impl TaskRunner {
         if !self.stages.can_step() || is_stopping && !has_frames && !self.stages.has_answers() {
             return None;
         }
-        self.source.iter_mut().for_each(|source| source.fail_at_damage(&offer));
+        self.source.iter_mut().for_each(|source| source.follow_checkpoints(&offer));
         if let Some(source) = self.source.as_mut().filter(|_| self.timing.is_some()) {
             watermark = source.set_pace(self.stages.pace(watermarks), &offer);
         }
@@ -333,8 +354,11 @@ impl TaskRunner {
             true => NO_TIMERS,
             false => self.budget.timers(now).map_or(0, |most| most.ilog2() as u8 + 1),
         };
-        let choices =
-            Decisions { elapsed_us, seed, reads, answers: &self.stages.take_answers(), part_bytes, timers_bits };
+        let detail = match self.source.as_ref().and_then(|source| source.log(&reads)) {
+            Some(logged) => InputDetail::Messages(logged),
+            None => part_bytes.map_or(InputDetail::None, InputDetail::PartOfFrame),
+        };
+        let choices = Decisions { elapsed_us, seed, reads, answers: &self.stages.take_answers(), detail, timers_bits };
         let encoded =
             timing.map_or_else(|| postcard::to_stdvec(&choices), |timing| postcard::to_stdvec(&(&choices, timing)));
         Some(encoded.expect("choices can always be encoded").into())
@@ -373,7 +397,10 @@ impl TaskRunner {
 
     pub fn can_replay(&mut self, choices: &[u8]) -> bool {
         // Choices that cannot be decoded are not worth waiting for: running them stops the job.
-        self.source.as_mut().is_none_or(|source| decode(choices).map_or(true, |(made, _)| source.has(&made.reads)))
+        let has = |source: &mut Source| {
+            decode(choices).map_or(true, |(made, _)| source.has(&made.reads, made.detail.logged()))
+        };
+        self.source.as_mut().is_none_or(has)
     }
 
     pub fn run(
@@ -384,12 +411,19 @@ impl TaskRunner {
         answer_pings: &dyn Fn(),
     ) -> Result<StepResult, String> {
         check_ban(&self.process, self.stage_names())?;
-        let (Decisions { elapsed_us, seed, reads, answers, part_bytes, timers_bits }, timing) = decode(choices)?;
+        let (Decisions { elapsed_us, seed, reads, answers, detail, timers_bits }, timing) = decode(choices)?;
+        let (part_bytes, logged) = (detail.part_bytes(), detail.logged());
+        if self.is_live && logged.is_some() {
+            self.process.counters.logged_input_bytes.add(choices.len());
+        }
         let (started, reads_before) = (Instant::now(), state.reads());
         self.clock_us = self.clock_us.wrapping_add_signed(elapsed_us);
         (self.seed, self.secret) =
             seed.map_or((self.seed.wrapping_add(1), self.secret), |(seed, secret)| (u64::from_le_bytes(seed), secret));
-        assert!(self.source.as_mut().is_none_or(|source| source.has(&reads)), "a step's messages have been fetched");
+        assert!(
+            self.source.as_mut().is_none_or(|source| source.has(&reads, logged)),
+            "a step's messages have been fetched"
+        );
         let topology = &self.process.job.topology;
         let consumed_bytes = if part_bytes.is_some() { 0 } else { frames.iter().map(|(_, frame)| frame.len()).sum() };
         let take = |(producer, frame): &(TaskId, Bytes)| {
@@ -410,7 +444,7 @@ impl TaskRunner {
             }
         };
         let timers_max = timers_bits.checked_sub(1).map(|bits| 1u32.checked_shl(bits.into()).unwrap_or(0));
-        let messages = self.source.as_ref().map_or(Vec::new(), |source| source.messages(&reads));
+        let messages = self.source.as_ref().map_or(Vec::new(), |source| source.messages(&reads, logged));
         let input = StepInput {
             clock_us: self.clock_us,
             seed: xxh3_64(&self.seed.to_le_bytes()),
@@ -437,7 +471,7 @@ impl TaskRunner {
         let sizes =
             frames.iter().map(|(_, frame)| frame.len()).chain(messages.iter().map(|m| m.message.value.len() + 16));
         let taken_bytes = sizes.sum();
-        self.source.iter_mut().for_each(|source| source.advance(&reads));
+        self.source.iter_mut().for_each(|source| source.advance(&reads, logged));
         let (took, (reads, read_time)) = (started.elapsed(), state.reads());
         (self.stepping, self.replaying) = (self.stepping + took, self.replaying + took);
         self.reading += read_time - reads_before.1;

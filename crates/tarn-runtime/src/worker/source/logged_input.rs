@@ -1,0 +1,116 @@
+//! The messages of a compacted input are decisions.
+//!
+//! A replay usually fetches a step's messages again by their offsets. Kafka may remove any message of a compacted topic
+//! as soon as it has been read, so a step of such an input logs the messages themselves. They then reach the standbys
+//! and the ledger by the same rules as any decision, and no takeover or rollback needs the topic.
+//! `journal/bugs/known-10-compacted-table.md` has the cost and the alternatives.
+
+use super::checkpoint_wait::CheckpointWait;
+use crate::program::Fetched;
+use crate::retry::warn_for_good;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tarn_connectors::{Compaction, Headers, Input, Landmark, Message};
+use tarn_protocol::Tick;
+use tarn_protocol::worker::Offer;
+
+/// What one [`Read`](super::Read) took.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LoggedRead<'a> {
+    /// What a reader that goes on after these messages must find again.
+    pub(super) landmark: Landmark,
+    #[serde(borrow)]
+    messages: Vec<LoggedMessage<'a>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct LoggedMessage<'a> {
+    offset: u64,
+    timestamp_ms: Option<u64>,
+    #[serde(borrow, with = "serde_bytes")]
+    key: Option<&'a [u8]>,
+    /// `None` in a tombstone.
+    #[serde(borrow, with = "serde_bytes")]
+    value: Option<&'a [u8]>,
+    #[serde(with = "serde_bytes")]
+    headers: &'a [u8],
+    is_truncated: bool,
+}
+
+impl<'a> LoggedRead<'a> {
+    pub(super) fn new(messages: Vec<Fetched<'a>>, landmark: Landmark) -> LoggedRead<'a> {
+        let log = |Fetched { offset, message, is_truncated, .. }| {
+            let Message { key, headers, timestamp_ms, .. } = message;
+            let (value, headers) = (message.nullable_value(), headers.encoded());
+            LoggedMessage { offset, timestamp_ms, key, value, headers, is_truncated }
+        };
+        LoggedRead { landmark, messages: messages.into_iter().map(log).collect() }
+    }
+
+    pub(super) fn messages(&self, partition: u32) -> impl Iterator<Item = Fetched<'a>> {
+        self.messages.iter().map(move |&LoggedMessage { offset, timestamp_ms, key, value, headers, is_truncated }| {
+            let (is_tombstone, headers) = (value.is_none(), Headers::from_encoded(headers));
+            let message = Message { key, value: value.unwrap_or_default(), is_tombstone, headers, timestamp_ms };
+            Fetched { partition, offset, message, is_truncated }
+        })
+    }
+}
+
+/// The store's last word on whether it compacts a source's input. `None` until it has answered.
+#[derive(Clone, Default)]
+pub(super) struct CompactionWatch(Arc<Mutex<Option<Compaction>>>);
+
+impl CompactionWatch {
+    /// If the store does not answer, its last word stands.
+    pub async fn refresh(&self, input: &dyn Input, stream: &str) {
+        match input.compaction(stream).await {
+            Ok(compaction) => {
+                *self.0.lock() = Some(compaction);
+                if compaction == Compaction::Undisclosed {
+                    warn_for_good(format!(
+                        "may not read the settings of input {stream:?}, so it takes that topic for compacted and copies \
+                         every message to the standbys and the ledger. Grant the job DescribeConfigs on the topic"
+                    ));
+                }
+            }
+            Err(error) => tracing::warn!("cannot find out whether input {stream:?} is compacted: {error}"),
+        }
+    }
+}
+
+/// Decides whether a source's steps log their messages.
+pub(super) struct InputLogging {
+    watch: CompactionWatch,
+    /// Whether a step has read messages without logging them, and no checkpoint has been asked for since.
+    has_unlogged_reads: bool,
+    /// The wait for the checkpoint after which no replay needs those messages.
+    saving: Option<CheckpointWait>,
+}
+
+impl InputLogging {
+    pub fn new(watch: CompactionWatch) -> InputLogging {
+        InputLogging { watch, has_unlogged_reads: false, saving: None }
+    }
+
+    /// Logging is always safe, so no step waits for the store's first answer.
+    pub fn is_on(&self) -> bool {
+        *self.watch.0.lock() != Some(Compaction::Off)
+    }
+
+    pub fn note_unlogged_read(&mut self) {
+        self.has_unlogged_reads = true;
+    }
+
+    /// Has what was read before the topic became compacted put into a checkpoint, before Kafka removes any of it.
+    pub fn save_unlogged_reads(&mut self, offer: &Offer) {
+        self.saving.take_if(|wait| wait.is_over(offer));
+        if self.has_unlogged_reads && self.watch.0.lock().is_some_and(|compaction| compaction != Compaction::Off) {
+            (self.has_unlogged_reads, self.saving) = (false, Some(CheckpointWait::begin(offer)));
+        }
+    }
+
+    pub fn take_checkpoint_request(&mut self) -> Option<Tick> {
+        self.saving.as_mut()?.take_request()
+    }
+}
