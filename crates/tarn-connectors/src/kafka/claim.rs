@@ -40,6 +40,9 @@ impl Kafka {
                 && self.exists(pin).await?
                 && !self.exists(claims).await?
             {
+                if pin.name == self.bookmarks_name(pin.instance) {
+                    self.wires(pin.instance).delete_before(u32::MAX).await?;
+                }
                 self.client.delete_topic(&pin.topic()).await?;
             }
         }

@@ -1,6 +1,6 @@
 //! Kafka as a job's input, output and ledger. `docs/kafka.md` is the user's guide.
 //!
-//! Streams are topics of the same names, and hold nothing but plain messages. Tarn keeps five topics of its own:
+//! Streams are topics of the same names, and hold nothing but plain messages. Tarn keeps these topics of its own:
 //!
 //! | topic | holds |
 //! | --- | --- |
@@ -9,6 +9,7 @@
 //! | `tarn-JOB-INSTANCE-positions` | Each transactional sink's position, written in the transaction that reaches it |
 //! | `tarn-JOB-INSTANCE-bookmarks` | Where to find each idempotent sink's position in its output |
 //! | `tarn-JOB-INSTANCE-ledger` | Decision logs |
+//! | `tarn-JOB-INSTANCE-wires-HOUR` | Nothing. Its partitions are the tripwires that idempotent sinks have tripped in that hour |
 
 mod append;
 mod claim;

@@ -336,3 +336,17 @@ async fn the_first_trip_of_an_hour_deletes_the_topics_whose_wires_no_batch_can_b
     let oldest = async || trips(&job).first().map(|(hour, _)| *hour).filter(|hour| *hour > now - 5);
     assert_eq!(eventually("the old topics are deleted", oldest).await, now - 2);
 }
+
+#[tokio::test]
+async fn a_fresh_start_deletes_the_wires_of_a_run_that_has_been_retired() {
+    let job = Job { options: Vec::new(), ..Job::on(&SHARED.endpoints) };
+    let kafka = job.claim().await;
+    drop(write(&kafka, 0..1, false).await);
+    write(&kafka, 0..1, true).await;
+    assert_ne!(trips(&job), []);
+    job.outsider.delete_topic(&job.own_topic("claims"));
+    let mut fresh = job.clone();
+    fresh.identity.instance += 1;
+    fresh.claim().await;
+    eventually("the wires are deleted", async || trips(&job).is_empty().then_some(())).await;
+}

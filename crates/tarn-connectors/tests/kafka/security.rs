@@ -139,6 +139,10 @@ async fn the_documented_acls_are_enough_and_an_unreadable_output_is_refused_at_t
     assert_eq!(read(&mut kafka.read(&input, 0, 0), 1).await, ["a:1"]);
     eventually("offsets are published", async || kafka.publish_offsets(&input, &[(0, 1)]).await.ok()).await;
     commit(&mut kafka.open(role(0, 1)).await.unwrap().0, "one", 1).await.unwrap();
+    // One successor creates a topic of tripwires, and the next adds partitions to it.
+    for frames in [0..2, 0..3, 0..4] {
+        crate::losses::write(&kafka, frames, false).await;
+    }
     let ledger: &dyn tarn_connectors::Ledger = &kafka;
     ledger.append(&[(TaskId(0), "step".into())]).await.unwrap();
     ledger.trim(&ledger.mark().await.unwrap()).await.unwrap();
