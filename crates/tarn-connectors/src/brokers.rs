@@ -12,6 +12,9 @@ pub trait Brokers: Send + Sync {
     /// Succeeds if any broker answers.
     async fn reach(&self) -> Result<()>;
 
+    /// The brokers' time, in microseconds since 1970.
+    async fn unix_us(&self) -> Result<u64>;
+
     /// Whether this instance of the job has written to the cluster.
     async fn has_job(&self) -> Result<bool>;
 

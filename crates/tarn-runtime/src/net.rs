@@ -127,6 +127,8 @@ pub(crate) enum FromWorker {
     WantsCheckpoint(Tick),
     /// Its machine's clock has been set by this many microseconds, before the job has a time.
     ClockJumped(i64),
+    /// What its machine's own clock reads, in microseconds since 1970.
+    MachineTime(u64),
     /// This worker is about to end, and a stage is to blame.
     Lost {
         stage: String,

@@ -1,4 +1,4 @@
-//! A job that starts afresh while some of its hosts have the wrong time.
+//! A job whose hosts have the wrong time.
 
 use crate::*;
 use std::fs;
@@ -10,11 +10,15 @@ fn with_wrong_coordinators(dir: &TempDir, flags: &str) -> Launcher {
 
 /// Each process first runs `setup`, in which `fake` gives it a clock of its own.
 fn with_clocks(dir: &TempDir, flags: &str, setup: &str) -> Launcher {
+    run_with_clocks("scaled", dir, flags, setup)
+}
+
+fn run_with_clocks(job: &str, dir: &TempDir, flags: &str, setup: &str) -> Launcher {
     servers::script(&["install", "faults"]);
     let library = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
     let fake = format!("fake() {{ export LD_PRELOAD={library} FAKETIME_DONT_FAKE_MONOTONIC=1 \"$@\"; }}");
     let script = dir.path().join("job");
-    fs::write(&script, format!("{fake}\n{setup}\nexec {} $1\n", example("scaled").display())).unwrap();
+    fs::write(&script, format!("{fake}\n{setup}\nexec {} $1\n", example(job).display())).unwrap();
     let flags = format!("--memory 128MiB --silence 2s {flags}");
     Launcher::start_as(dir, &mut tarn_run_job(dir.path(), &flags, Path::new("sh"), script.to_str().unwrap()))
 }
@@ -79,4 +83,41 @@ fn a_host_whose_clock_is_set_while_the_job_waits_to_start_votes_for_the_new_time
     fs::write(&gate, "").unwrap();
     launcher.await_state("running");
     wait_for_text(&log_of("worker-2"), "+86400 s from the job's");
+}
+
+/// Starts `alarms` with every process's clock an hour behind. The function sets them all an hour ahead.
+fn an_hour_behind(dir: &TempDir, flags: &str) -> (Launcher, impl Fn() + use<>) {
+    let [offset, draft] = ["offset", "draft"].map(|name| dir.path().join(name));
+    fs::write(&offset, "-1h").unwrap();
+    let setup = format!("fake FAKETIME_TIMESTAMP_FILE={} FAKETIME_NO_CACHE=1", offset.display());
+    let launcher = run_with_clocks("alarms", dir, &format!("--workers 2 --tolerate 0 {flags}"), &setup);
+    launcher.await_state("running");
+    (launcher, move || fs::write(&draft, "+1h").and_then(|()| fs::rename(&draft, &offset)).unwrap())
+}
+
+#[test]
+fn overdue_timers_fire_once_when_every_host_s_clock_has_left_the_job_behind() {
+    let dir = TempDir::new().unwrap();
+    let (launcher, jump) = an_hour_behind(&dir, "");
+    let said = || outcome(&mut launcher.tarn("tail alarms --no-follow"), "").unwrap();
+    outcome(&mut launcher.tarn("send minutes"), "{\"key\": \"k\", \"value\": 90}\n{\"key\": \"k\", \"value\": 150}\n")
+        .unwrap();
+    eventually("both are set", || (said().matches("set ").count() == 2).then_some(()));
+    jump();
+    eventually("the overdue one rings", || said().contains("rang 90").then_some(()));
+    assert_eq!(said().matches("rang").count(), 1);
+}
+
+#[test]
+fn the_job_s_time_moves_no_further_than_the_brokers_have_come() {
+    let (kafka, dir) = (servers::Broker::with_topic("minutes", 1), TempDir::new().unwrap());
+    let (launcher, jump) = an_hour_behind(&dir, &format!("--kafka {}", kafka.0.endpoints));
+    kafka.send("minutes", "{\"key\": 0, \"value\": 30}\n{\"key\": 0, \"value\": 90}");
+    eventually("both are set", || (kafka.read("alarms").len() == 2).then_some(()));
+    jump();
+    eventually("the overdue one rings", || (kafka.read("alarms").len() > 2).then_some(()));
+    let warnings = || launcher.status()["warnings"].to_string();
+    eventually("it says that the clocks differ", || warnings().contains("but Kafka's is not").then_some(()));
+    let said = kafka.read("alarms");
+    assert!(said.len() == 3 && said.contains(&"rang 30".into()), "{said:?}");
 }

@@ -151,6 +151,10 @@ impl crate::Brokers for Kafka {
         Kafka::reach(self).await
     }
 
+    async fn unix_us(&self) -> Result<u64> {
+        self.ledger_unix_us().await
+    }
+
     async fn has_job(&self) -> Result<bool> {
         Kafka::has_job(self).await
     }

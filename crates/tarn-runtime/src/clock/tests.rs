@@ -138,6 +138,19 @@ fn a_clock_that_stood_still_catches_up_at_either_end() {
 }
 
 #[test]
+fn a_time_that_the_leader_has_moved_reaches_even_a_process_whose_own_clock_is_still_behind() {
+    let (leader, worker, spare) = (running(RIGHT), Clock::on(RIGHT), Clock::on(RIGHT));
+    connect(&worker, &leader);
+    connect(&worker, &spare);
+    leader.advance_to(true_us() - HOUR_US);
+    assert_eq!(leader.unix_us(), true_us());
+    leader.advance_to(true_us() + HOUR_US);
+    tell(&worker, &leader);
+    tell(&worker, &spare);
+    assert_eq!([&leader, &worker, &spare].map(Clock::unix_us), [true_us() + HOUR_US; 3]);
+}
+
+#[test]
 fn a_clock_that_runs_fast_takes_no_other_with_it() {
     let fast = Machine { uptime_us: || ELAPSED_US.get() * 2, system_us: || true_us() + ELAPSED_US.get() };
     let (worker, leader) = (Clock::on(RIGHT), running(fast));

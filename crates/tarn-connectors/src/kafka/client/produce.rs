@@ -108,6 +108,11 @@ impl Client {
         self.batch_bytes_max.load(Ordering::Relaxed)
     }
 
+    /// The brokers' time, counted on from the last write that told it.
+    pub fn brokers_unix_ms(&self) -> u64 {
+        self.clock.lock().now_ms() as u64
+    }
+
     pub fn compression(&self) -> Compression {
         self.options.compression
     }

@@ -3,6 +3,7 @@
 //! Where there are enough brokers, each task has two partitions and an entry may be in either: see [`pairs`].
 
 mod pairs;
+mod time;
 
 pub use pairs::Pairs;
 

@@ -329,7 +329,11 @@ async fn send_reports(
         let was_orphaned = report.orphaned;
         let counters = (leader == to && counted_at.elapsed() >= COUNTERS_INTERVAL).then(|| {
             counted_at = Instant::now();
-            [FromWorker::Counters(process.counters.by_name()), FromWorker::Warnings(process.warnings())]
+            [
+                FromWorker::Counters(process.counters.by_name()),
+                FromWorker::Warnings(process.warnings()),
+                FromWorker::MachineTime(process.clock.machine_us()),
+            ]
         });
         for said in
             [FromWorker::Report(report)].into_iter().chain(counters.into_iter().flatten()).chain(mentioned.take())
