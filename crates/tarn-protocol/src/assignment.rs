@@ -27,6 +27,8 @@ pub struct Assignment {
     pub former_leaders: Vec<Claim>,
     /// Tells this run of the job from any other of the same name. It never changes.
     pub instance: u64,
+    /// The stored format in which this run began, if it has been migrated since.
+    pub first_format: Option<u32>,
     /// Describes the job's shape. A process with another description may not join.
     pub job: String,
     /// The epoch in which that description replaced another, or 0. Channels and sinks count afresh from then on.

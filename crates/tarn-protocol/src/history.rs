@@ -81,6 +81,12 @@ impl Record {
         Some(Record { version: stored.version + 1, assignment, progress })
     }
 
+    /// The assignment with which `leader`, which must be new, takes this record over and changes nothing else.
+    pub fn handed_to(&self, leader: CoordinatorId, identity: String) -> Assignment {
+        let (epoch, former_leaders) = (self.assignment.epoch.next(), self.former_leaders_after());
+        Assignment { epoch, leader, former_leaders, identity, ..Assignment::clone(&self.assignment) }
+    }
+
     /// The ancestry of the next record, if another coordinator is to store it.
     pub(crate) fn former_leaders_after(&self) -> Vec<Claim> {
         let known = &self.assignment.former_leaders;
@@ -102,9 +108,7 @@ mod tests {
     use super::*;
 
     fn led_by(leader: u64, record: &Record) -> Record {
-        let (leader, epoch) = (CoordinatorId(leader), record.assignment.epoch.next());
-        let assignment = Assignment { leader, epoch, former_leaders: record.former_leaders_after(), ..<_>::default() };
-        Record { assignment: assignment.into(), ..later(record) }
+        Record { assignment: record.handed_to(CoordinatorId(leader), String::new()).into(), ..later(record) }
     }
 
     fn later(record: &Record) -> Record {

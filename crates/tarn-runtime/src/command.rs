@@ -70,7 +70,7 @@ fn describe(given: &Given, program: &dyn Program) -> Result<()> {
 fn check(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let job = Job::new(settings, program).map_err(|error| Refusal(format!("{error:#}")))?;
-        let record = tokio::time::timeout(CHECK_PATIENCE, job.read_record()).await;
+        let record = tokio::time::timeout(CHECK_PATIENCE, job.preview_record()).await;
         let record = match record.context("the control store does not answer")? {
             Err(tarn_connectors::Error::Fatal(why)) => return Err(Refusal(why).into()),
             record => record?,

@@ -45,7 +45,7 @@ pub(crate) async fn renew(job: &Job, checkpoints: &SpreadCheckpoints, record: &R
 /// The claim and its version, provided that the record, which is read after it, descends from it.
 async fn read_rightful_claim(job: &Job, store: &Checkpoints) -> Result<(u64, Option<Claim>)> {
     let (version, claim) = store.read_claim().await.map_err(unavailable)?;
-    let record = job.read_record().await?;
+    let record = job.preview_record().await?;
     if claim.is_none_or(|claim| admits(claim, &record)) {
         return Ok((version, claim));
     }

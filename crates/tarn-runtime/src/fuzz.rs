@@ -1,7 +1,8 @@
 //! Any bytes at all, as greetings, as what workers and coordinators tell each other, and as HTTP headers.
 
+use crate::golden::{HANDSHAKE_CALLS, NOTICE};
 use crate::guard::admit;
-use crate::net::{self, CONTROL_BYTES_MAX, FromWorker, Greeting, Notice, Purpose, ToWorker, Welcome};
+use crate::net::{self, CONTROL_BYTES_MAX, Call, FromWorker, Greeting, Notice, ToWorker, Welcome};
 use crate::program::Plan;
 use crate::settings::Security;
 use axum::http::{HeaderMap, HeaderValue, Method, header};
@@ -22,11 +23,11 @@ fn read<T: DeserializeOwned>(contents: &[u8]) -> Option<T> {
 
 #[test]
 fn greetings() {
-    type Rest = (String, u64, Purpose);
-    Fuzz::new("greetings and welcomes").run_as::<Rest>(|contents| {
-        let _ = (read::<Greeting>(contents), read::<Welcome>(contents));
-        read::<Rest>(contents).is_some()
+    Fuzz::new("greetings and welcomes").run_as::<Greeting>(|contents| {
+        let _ = read::<Welcome>(contents);
+        read::<Greeting>(contents).is_some()
     });
+    Fuzz::new("calls").examples(HANDSHAKE_CALLS).run(|text| serde_json::from_slice::<Call>(text).is_ok());
 }
 
 #[test]
@@ -46,7 +47,7 @@ fn what_a_coordinator_says() {
 
 #[test]
 fn notices() {
-    Fuzz::new("notices").run_as::<Notice>(|contents| read::<Notice>(contents).is_some());
+    Fuzz::new("notices").examples([NOTICE]).run(|text| !Notice::decode_all(&[text.to_vec().into()]).is_empty());
 }
 
 #[test]

@@ -30,7 +30,7 @@ pub(crate) async fn read_record_for_sink(job: &Job, store: &dyn ClaimStore) -> R
 async fn read_claim_and_record(job: &Job, store: &dyn ClaimStore) -> Result<(StoredClaim, Record)> {
     loop {
         let stored = store.read_claim().await?;
-        let record = job.read_record().await?;
+        let record = job.preview_record().await?;
         if admits(&stored, &record) {
             return Ok((stored, record));
         }
@@ -68,7 +68,7 @@ pub(crate) async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
             let vetted = stores.output.vet_new().await;
             // What looks like a rival may be this very job, which another coordinator has created since the record was read.
             let is_stale =
-                vetted.is_err() && job.read_record().await?.assignment.instance != record.assignment.instance;
+                vetted.is_err() && job.preview_record().await?.assignment.instance != record.assignment.instance;
             return if is_stale { Ok(()) } else { vetted };
         }
         for store in stores.claims.all() {

@@ -5,6 +5,7 @@ use crate::admission::{Identity, Store};
 use crate::amendment::Amendment;
 use crate::clock::Reading;
 use crate::job::{Job, outline};
+use crate::release::Release;
 use crate::status::{Delays, Excerpt, Load, Progress, TaskPosition};
 use anyhow::{Context, Result, anyhow, bail};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -25,11 +26,21 @@ const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Short, because the kernel's own retries back off, and a healed network should be noticed soon.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 
-/// The first packet on any connection. The version comes first, so that any version can read it.
+/// The first packet on any connection. It is laid out alike in every release.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Greeting {
-    version: u32,
-    rest: bytes::Bytes,
+    link_version: u32,
+    /// A [`Call`] as JSON, whose meaning stays as variants and fields come and go.
+    call: bytes::Bytes,
+}
+
+/// Which job is calling, and why.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Call {
+    job: String,
+    /// Of its plan.
+    fingerprint: u64,
+    purpose: Purpose,
 }
 
 /// What a connection is for.
@@ -61,7 +72,16 @@ pub(crate) enum Purpose {
     Comparison { to: CoordinatorId, instance: u64 },
 }
 
-/// How to reach a coordinator, as posted in the control store.
+impl Purpose {
+    /// Whether it is part of the *handshake*, by which another version of the job replaces this one. That version may be
+    /// of another release, so neither these purposes nor what follows them may change, but for new optional fields.
+    pub fn is_handshake(&self) -> bool {
+        use Purpose::{ClaimCheck, Dismissal, Ping, Probe, Successor};
+        matches!(self, Ping { .. } | Probe { .. } | ClaimCheck { .. } | Successor { .. } | Dismissal { .. })
+    }
+}
+
+/// How to reach a coordinator, as posted in the control store. It is JSON, and part of the [handshake](Purpose::is_handshake).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Notice {
     pub id: CoordinatorId,
@@ -72,6 +92,17 @@ pub(crate) struct Notice {
     pub identity: Identity,
     /// How often it has been posted, which shows that its coordinator lives.
     pub renewals: u64,
+}
+
+impl Notice {
+    pub fn encode(&self) -> bytes::Bytes {
+        serde_json::to_vec(self).expect("a notice is plain data").into()
+    }
+
+    /// Leaves out what is not a notice.
+    pub fn decode_all(posted: &[bytes::Bytes]) -> Vec<Notice> {
+        posted.iter().filter_map(|notice| serde_json::from_slice(notice).ok()).collect()
+    }
 }
 
 /// From a coordinator to a worker.
@@ -137,7 +168,6 @@ pub(crate) enum FromWorker {
         thread: String,
         offence: Offence,
     },
-    /// Only for a leader of the same build.
     Tallies(Tallies),
 }
 
@@ -218,7 +248,7 @@ pub(crate) enum DialError {
     Other(#[from] anyhow::Error),
 }
 
-/// The answer to a greeting.
+/// The answer to a greeting. It is laid out alike in every release.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Welcome {
     Incompatible(String),
@@ -231,8 +261,8 @@ pub(crate) async fn dial(job: &Job, address: &str, purpose: Purpose) -> Result<S
     let greet = async {
         let tcp = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         let mut stream = job.transport.as_client(tcp).await?;
-        let rest = wire::encode(&(&job.plan.name, job.fingerprint, purpose));
-        write(&mut stream, &Greeting { version: wire::VERSION, rest }).await?;
+        let call = serde_json::to_vec(&Call { job: job.plan.name.clone(), fingerprint: job.fingerprint, purpose })?;
+        write(&mut stream, &Greeting { link_version: Release::this().link_version, call: call.into() }).await?;
         let welcome = tokio::time::timeout(GREETING_TIMEOUT, read(&mut stream, GREETING_BYTES_MAX)).await??;
         anyhow::Ok((stream, welcome))
     };
@@ -257,31 +287,34 @@ pub(crate) async fn welcome(
 ) -> Result<(Socket, Purpose)> {
     let mut stream = job.transport.as_server(tcp).await?;
     let greeting = tokio::time::timeout(GREETING_TIMEOUT, read(&mut stream, GREETING_BYTES_MAX)).await;
-    let Greeting { version, rest } =
+    let Greeting { link_version, call } =
         greeting.context("it sent no greeting")?.context("its greeting is not Tarn's, or only one end has --tls")?;
-    let why = if version == wire::VERSION {
-        let (name, fingerprint, purpose): (String, u64, Purpose) = wire::decode(&rest)?;
-        let is_alike =
-            |other: &Identity| fingerprint == job.fingerprint && other.conflict_with(&job.identity).is_none();
-        let is_misdirected = matches!(&purpose, Purpose::Dismissal { identity, .. } if is_alike(identity));
-        if name != job.plan.name || !is_for_me(&purpose) || is_misdirected {
-            write(&mut stream, &Welcome::NotMe).await?;
-            bail!("it meant to reach another process");
+    let own_version = Release::this().link_version;
+    let why = match serde_json::from_slice(&call) {
+        Ok(Call { job: name, fingerprint, purpose }) if link_version == own_version || purpose.is_handshake() => {
+            let is_alike =
+                |other: &Identity| fingerprint == job.fingerprint && other.conflict_with(&job.identity).is_none();
+            let is_misdirected = matches!(&purpose, Purpose::Dismissal { identity, .. } if is_alike(identity));
+            if name != job.plan.name || !is_for_me(&purpose) || is_misdirected {
+                write(&mut stream, &Welcome::NotMe).await?;
+                bail!("it meant to reach another process");
+            }
+            if fingerprint != job.fingerprint && !purpose.is_handshake() {
+                format!("the job there is {}; start the same code with the same --parallelism", outline(&job.plan))
+            } else if let Purpose::Control { identity, .. } = &purpose
+                && let Some(why) = identity.conflict_with(&job.identity)
+            {
+                why
+            } else {
+                write(&mut stream, &Welcome::ComeIn).await?;
+                return Ok((stream, purpose));
+            }
         }
-        if fingerprint != job.fingerprint
-            && !matches!(purpose, Purpose::Successor { .. } | Purpose::Dismissal { .. } | Purpose::Probe { .. })
-        {
-            format!("the job there is {}; start the same code with the same --parallelism", outline(&job.plan))
-        } else if let Purpose::Control { identity, .. } = &purpose
-            && let Some(why) = identity.conflict_with(&job.identity)
-        {
-            why
-        } else {
-            write(&mut stream, &Welcome::ComeIn).await?;
-            return Ok((stream, purpose));
-        }
-    } else {
-        format!("protocol version {version} cannot join version {}; use one build of Tarn throughout", wire::VERSION)
+        Err(error) if link_version == own_version => bail!("its greeting cannot be decoded: {error}"),
+        _ => format!(
+            "link version {link_version} cannot join version {own_version}; use one release of Tarn throughout, and \
+             change it by `tarn upgrade`"
+        ),
     };
     write(&mut stream, &Welcome::Incompatible(why.clone())).await?;
     bail!(why)

@@ -1,54 +1,75 @@
 //! The record as the control store keeps it.
 //!
 //! Checkpoints, ledgers and sinks' positions are all reached through the record. So it alone says which format they are
-//! in, and a build that has another is refused here, before it has read or changed any of them.
+//! in, and a build that has another is refused here, or [migrates](crate::migration) the job, before it reads any of them.
 
+use crate::migration::OLDEST_FORMAT;
+use crate::release::Release;
 use bytes::Bytes;
 use tarn_connectors::{Error, Result, Stored};
 use tarn_protocol::{Assignment, Record, wire};
 
-/// The format of all that this build stores.
-pub const FORMAT: u32 = wire::VERSION;
-
 /// Builds from before this mark began with a packet's length, which was never as large as the mark would make it.
 const MARK: &[u8] = b"tarn";
+/// The last format that had no mark.
+const UNMARKED_FORMAT: u32 = 14;
 
-pub(crate) fn encode_assignment(assignment: &Assignment) -> Bytes {
-    [MARK, &wire::encode(&wire::VERSION), &wire::encode(assignment)].concat().into()
+/// A record of any format, not yet decoded. The mark and the format's number are laid out alike in every release.
+pub(crate) struct Packed<'a> {
+    pub format: u32,
+    pub assignment: &'a [u8],
+    pub progress: &'a [u8],
 }
 
-pub(crate) fn decode(stored: &Stored) -> Result<Record> {
-    if stored.version == 0 {
-        return Ok(Record::default());
+impl Packed<'_> {
+    /// `None` if the store is empty.
+    pub fn of(stored: &Stored) -> Result<Option<Packed<'_>>> {
+        if stored.version == 0 {
+            return Ok(None);
+        }
+        let marked = stored.assignment.strip_prefix(MARK);
+        let mut assignment = marked.unwrap_or(&stored.assignment);
+        let header = wire::take_packet(&mut assignment, usize::MAX).map_err(damaged)?;
+        let mut header = header.ok_or(wire::Malformed::Length).map_err(damaged)?;
+        let format = if marked.is_some() { wire::take_value(&mut header).map_err(damaged)? } else { UNMARKED_FORMAT };
+        Ok(Some(Packed { format, assignment, progress: &stored.progress }))
     }
-    let damaged = |error| Error::Fatal(format!("the control store's record is damaged or not Tarn's: {error}"));
-    let Some(mut rest) = stored.assignment.strip_prefix(MARK) else {
-        wire::take_packet(&mut &stored.assignment[..], usize::MAX).and_then(whole).map_err(damaged)?;
-        return Err(of_another_build(None));
-    };
-    let mut header = wire::take_packet(&mut rest, usize::MAX).and_then(whole).map_err(damaged)?;
-    let format: u32 = wire::take_value(&mut header).map_err(damaged)?;
-    check_format(Some(format))?;
-    let (assignment, progress) =
-        (wire::decode(rest).map_err(damaged)?, wire::decode(&stored.progress).map_err(damaged)?);
+}
+
+pub(crate) fn encode_assignment(assignment: &Assignment) -> Bytes {
+    [MARK, &wire::encode(&Release::this().stored_format), &wire::encode(assignment)].concat().into()
+}
+
+/// Refuses any format but this build's.
+pub(crate) fn decode(stored: &Stored) -> Result<Record> {
+    let Some(Packed { format, assignment, progress }) = Packed::of(stored)? else { return Ok(Record::default()) };
+    if format != Release::this().stored_format {
+        return Err(of_another_format(format));
+    }
+    let (assignment, progress) = (wire::decode(assignment).map_err(damaged)?, wire::decode(progress).map_err(damaged)?);
     Ok(Record { version: stored.version, assignment, progress })
 }
 
-fn whole(packet: Option<&[u8]>) -> Result<&[u8], wire::Malformed> {
-    packet.ok_or(wire::Malformed::Length)
+/// Whether a later release has taken the job over.
+pub(crate) fn is_of_later_format(stored: &Stored) -> bool {
+    Packed::of(stored).is_ok_and(|packed| packed.is_some_and(|it| it.format > Release::this().stored_format))
 }
 
-/// Refuses a job that was saved in another format, or by a build from before they were noted.
-pub fn check_format(format: Option<u32>) -> Result<()> {
-    if format == Some(FORMAT) { Ok(()) } else { Err(of_another_build(format)) }
+pub(crate) fn damaged(error: impl std::fmt::Display) -> Error {
+    Error::Fatal(format!("the control store's record is damaged or not Tarn's: {error}"))
 }
 
-fn of_another_build(format: Option<u32>) -> Error {
-    let format = format.map_or("14 or earlier".into(), |format| format.to_string());
+fn of_another_format(format: u32) -> Error {
+    let own = Release::this().stored_format;
+    let earlier = if format == UNMARKED_FORMAT { " or earlier" } else { "" };
+    let remedy = match format {
+        _ if format > own => "a job cannot go back to an earlier format, so build it with that release or a later one",
+        OLDEST_FORMAT.. => "have it run with the build that saved it, run `tarn stop`, and then start this build",
+        _ => "no release migrates that format, so go on with the build that saved it, or start a job of another name",
+    };
     Error::Fatal(format!(
-        "the job was saved by a build of Tarn with format {format}, and this build has format {}, in which its state would \
-         mean something else. Nothing has been changed: go on with the build that saved it, or start a job of another name",
-        wire::VERSION
+        "the job was saved by a release of Tarn with stored format {format}{earlier}, and this build has format {own}. \
+         Nothing has been changed: {remedy}"
     ))
 }
 
@@ -70,9 +91,11 @@ mod tests {
         let assignment = Assignment { epoch: Epoch(7), ..Assignment::default() };
         assert_eq!(*decode(&stored(encode_assignment(&assignment))).unwrap().assignment, assignment);
 
-        let (bare, later) = (wire::encode(&assignment), wire::VERSION + 1);
+        let bare = wire::encode(&assignment);
         assert!(refusal(bare.clone()).contains("format 14 or earlier"));
-        assert!(refusal([MARK, &wire::encode(&later), &bare].concat()).contains(&format!("format {later},")));
+        for other in [wire::STORED_FORMAT - 1, wire::STORED_FORMAT + 1] {
+            assert!(refusal([MARK, &wire::encode(&other), &bare].concat()).contains(&format!("format {other},")));
+        }
     }
 
     #[test]

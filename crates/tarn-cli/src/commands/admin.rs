@@ -10,7 +10,7 @@ use std::ffi::OsString;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
-use tarn_runtime::status::{Answer, JobState};
+use tarn_runtime::status::{Answer, JobState, Status};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// The same news is told again this often, to show that the command is alive.
@@ -69,9 +69,7 @@ pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Checkpoint(target) => see_through(&target, "/admin/checkpoint".into()).await,
         Command::Stop(target) => end(&target, "/admin/stop", JobState::Stopped).await,
-        Command::Upgrade { parallelism: None, target, job, .. } if job.is_empty() => {
-            see_through(&target, "/admin/upgrade".into()).await
-        }
+        Command::Upgrade { parallelism: None, target, job, .. } if job.is_empty() => upgrade_cluster(&target).await,
         Command::Upgrade { parallelism, dir, target, mut job } => {
             // The launcher may have another working directory. A bare name is for it to find on its path.
             if let Some(binary) = job.first_mut().filter(|binary| binary.as_encoded_bytes().contains(&b'/')) {
@@ -84,6 +82,19 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Drain { worker, target } => see_through(&target, format!("/admin/drain/{}", escape(&worker))).await,
         Command::Scale { workers, target } => see_through(&target, format!("/admin/scale/{workers}")).await,
     }
+}
+
+async fn upgrade_cluster(target: &Target) -> Result<()> {
+    // If no leader answers now, the request itself will wait for one, or say why it cannot.
+    if let Ok(status) = target.client()?.ask_leader::<Status>(Method::GET, &target.url, "/status").await {
+        ensure!(
+            status.logic.is_empty() || status.release.can_hand_over(),
+            "the job runs on, because it is of an earlier release of Tarn, which cannot hand over to this one. Run `tarn \
+             stop`, end all its processes, and then start the new ones. To change only the job's code, use the `tarn` \
+             command of that release"
+        );
+    }
+    see_through(target, "/admin/upgrade".into()).await
 }
 
 async fn recover(target: &Target, has_consent: bool) -> Result<()> {

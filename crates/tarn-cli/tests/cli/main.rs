@@ -27,8 +27,10 @@ mod messages;
 mod operations;
 mod people;
 mod record_recovery;
+mod releases;
 mod resuming;
 mod rows;
+mod saved;
 mod security;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;

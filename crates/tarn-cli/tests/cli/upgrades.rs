@@ -6,6 +6,7 @@ use crate::*;
 use std::fs::{self, File};
 use std::io;
 use std::net::{Shutdown, TcpListener};
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
 
 impl Launcher {
@@ -27,7 +28,7 @@ impl Launcher {
     }
 }
 
-fn having_tallied(dir: &TempDir, count: u64) -> Launcher {
+pub fn having_tallied(dir: &TempDir, count: u64) -> Launcher {
     let launcher = Launcher::start_as(dir, &mut tally(dir, "--parallelism 2 --partitions 6", ""));
     launcher.send(0..count);
     // An echo has only its key.
@@ -258,10 +259,10 @@ impl Drop for Paused {
 }
 
 /// A process that is started by hand. Dropping it kills it.
-struct ByHand(Child);
+pub struct ByHand(Child);
 
 impl ByHand {
-    fn await_exit(&mut self) -> Option<i32> {
+    pub fn await_exit(&mut self) -> Option<i32> {
         eventually("the process has exited", || self.0.try_wait().unwrap()).code()
     }
 }
@@ -285,41 +286,81 @@ fn a_coordinator_that_waits_for_its_turn_leaves_the_ports_to_the_old_one() {
     assert_eq!(floods::listening_addresses(successor.0.id()), [].into());
 }
 
+/// A job that has tallied 500 messages, and whose further processes are started by hand.
+///
+/// The launcher's own processes are paused for good. It only lends its store, and sends and reads the streams.
+pub struct Cluster {
+    _paused: Paused,
+    pub launcher: Launcher,
+    variables: String,
+    port: std::net::SocketAddr,
+    _reservation: tokio::net::TcpSocket,
+    pub folders: TempDir,
+    _dir: TempDir,
+}
+
+impl Cluster {
+    pub fn new() -> Cluster {
+        let (dir, folders) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let launcher = having_tallied(&dir, 500);
+        let variables = fs::read_to_string(format!("/proc/{}/environ", launcher.pids()[2])).unwrap();
+        outcome(&mut launcher.tarn("checkpoint"), "").unwrap();
+        let paused = Paused(launcher.pids());
+        paused.0.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+        let (_reservation, port) = launcher::reserve_port();
+        Cluster { _paused: paused, launcher, variables, port, _reservation, folders, _dir: dir }
+    }
+
+    fn log(&self, name: &str) -> PathBuf {
+        self.folders.path().join(format!("{name}.log"))
+    }
+
+    fn start(&self, binary: &Path, name: &str, words: &str) -> ByHand {
+        let mut command = Command::new(binary);
+        command.envs(self.variables.split('\0').filter_map(|variable| variable.split_once('=')));
+        command.envs([("TARN_NAME", name), ("TARN_HOST", name)]).env("TARN_DIR", self.folders.path().join(name));
+        command.env_remove("TARN_EXIT_WITH_STDIN").args(words.split_whitespace());
+        let log = File::options().create(true).append(true).open(self.log(name)).unwrap();
+        ByHand(command.stderr(log).spawn().unwrap())
+    }
+
+    pub fn start_all(&self, binary: &Path, arguments: &str, flags: &str) -> [ByHand; 3] {
+        let worker = |name| self.start(binary, name, &format!("{arguments} worker {flags}"));
+        let leader = self.start(binary, "leader", &format!("{arguments} coordinator --http {} {flags}", self.port));
+        [leader, worker("one"), worker("two")]
+    }
+
+    pub fn assert_refuses(&self, binary: &Path, name: &str, words: &str, why: &str) {
+        assert_eq!(self.start(binary, name, words).await_exit(), Some(78));
+        wait_for_text(&self.log(name), why);
+    }
+
+    /// Sends these messages, and waits for the last one's answer.
+    pub fn pass(&self, messages: Range<u64>) {
+        self.launcher.send(messages.clone());
+        self.launcher.await_output("out", |values| values.iter().any(|value| value[1] == messages.end - 1));
+    }
+
+    pub fn tarn(&self, words: &str) -> Command {
+        tarn(&format!("{words} --url {}", self.port))
+    }
+}
+
 #[test]
 fn on_a_cluster_the_new_processes_wait_and_then_take_the_old_ones_folders_and_ports() {
-    // The launcher's own processes are paused for good. It only lends its store, and sends and reads the streams.
-    let (dir, folders) = (TempDir::new().unwrap(), TempDir::new().unwrap());
-    let launcher = having_tallied(&dir, 500);
-    let variables = fs::read_to_string(format!("/proc/{}/environ", launcher.pids()[2])).unwrap();
-    outcome(&mut launcher.tarn("checkpoint"), "").unwrap();
-    let paused = Paused(launcher.pids());
-    paused.0.into_iter().for_each(|pid| signal(pid, Signal::STOP));
-    let (_reservation, port) = launcher::reserve_port();
-    let start = |name: &str, words: &str| {
-        let (mut command, log) = (Command::new(example("tally")), folders.path().join(format!("{name}.log")));
-        command.envs(variables.split('\0').filter_map(|variable| variable.split_once('=')));
-        command.envs([("TARN_NAME", name), ("TARN_HOST", name)]).env("TARN_DIR", folders.path().join(name));
-        command.args(words.split_whitespace()).stdin(Stdio::piped());
-        ByHand(command.stderr(File::options().create(true).append(true).open(log).unwrap()).spawn().unwrap())
-    };
-    let start_all = |arguments: &str, flags: &str| {
-        let worker = |name| start(name, &format!("{arguments} worker {flags}"));
-        [start("leader", &format!("{arguments} coordinator --http {port} {flags}")), worker("one"), worker("two")]
-    };
-    let mut old = start_all("", "");
-    launcher.send(500..1000);
-    launcher.await_output("out", |values| values.iter().any(|value| value[1] == 999));
+    let (cluster, binary) = (Cluster::new(), example("tally"));
+    let mut old = cluster.start_all(&binary, "", "");
+    cluster.pass(500..1000);
 
-    let elsewhere = format!("--release 2 worker --upgrade --checkpoints {}", folders.path().join("other").display());
-    assert_eq!(start("one", &elsewhere).await_exit(), Some(78));
-    wait_for_text(&folders.path().join("one.log"), "is not shared with the job");
+    let other = cluster.folders.path().join("other");
+    let elsewhere = format!("--release 2 worker --upgrade --checkpoints {}", other.display());
+    cluster.assert_refuses(&binary, "one", &elsewhere, "is not shared with the job");
 
-    let _new = start_all("--release 2", "--upgrade");
-    launcher.send(1000..1500);
-    launcher.await_output("out", |values| values.iter().any(|value| value[1] == 1499));
+    let _new = cluster.start_all(&binary, "--release 2", "--upgrade");
+    cluster.pass(1000..1500);
     assert!(old.iter_mut().all(|process| process.0.try_wait().unwrap().is_none()));
-    assert!(outcome(&mut tarn(&format!("upgrade --url {port}")), "").unwrap().contains("the new version is running"));
+    assert!(outcome(&mut cluster.tarn("upgrade"), "").unwrap().contains("the new version is running"));
     old.iter_mut().for_each(|process| _ = process.await_exit());
-    launcher.send(1500..2000);
-    launcher.assert_tallied(2000);
+    cluster.launcher.send(1500..2000);
+    cluster.launcher.assert_tallied(2000);
 }

@@ -60,7 +60,8 @@ fn describe<Count: Data + Default + Copy + Into<u64> + From<u8> + std::ops::AddA
         .sink("out", Json);
 }
 
-fn main() -> ExitCode {
+/// It is also the end of the `main` of `tally_later`.
+pub fn main() -> ExitCode {
     tarn::main(|arguments: Arguments| {
         let job = Job::new("tally");
         job.version(arguments.release);

@@ -34,8 +34,14 @@ impl Servers {
     }
 
     pub fn start(kind: &str, options: &[&str]) -> Servers {
+        Servers::start_after(kind, options, |_| ())
+    }
+
+    /// `prepare` is given their empty folder, in which it may put the data of earlier servers.
+    pub fn start_after(kind: &str, options: &[&str], prepare: impl FnOnce(&std::path::Path)) -> Servers {
         let address = unused_address();
         let dir = tempfile::Builder::new().prefix("tarn-servers-").tempdir().unwrap().keep();
+        prepare(&dir);
         let janitor = Command::new("sh")
             .args(["-c", r#"trap '' INT; read -r _; "$0" kill "$1" --dir "$2"; rm -rf "$2""#, SCRIPT, kind])
             .arg(&dir)

@@ -1,5 +1,6 @@
 //! What tells one job's processes from others that have the same plan.
 
+use crate::release::Release;
 use crate::settings::Settings;
 use anyhow::{Context, Result};
 use aws_lc_rs::digest;
@@ -17,6 +18,12 @@ use std::sync::OnceLock;
 /// The file that this process runs, even if another has since taken its name.
 const EXECUTABLE: &str = "/proc/self/exe";
 
+const OTHER_RELEASE: &str = "the running job is of another release of Tarn, with which this process cannot work; start \
+                             the new processes with --upgrade, and run `tarn upgrade`";
+pub(super) const NO_HANDOVER: &str = "the job's processes are of an earlier release of Tarn, which cannot hand over to \
+                                      another. Nothing has been changed: run `tarn stop`, end all of those processes, \
+                                      and then start this build";
+
 /// The job's own arguments, as a digest of each one's values. The values may be secrets, and are not kept.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Arguments(BTreeMap<String, u64>);
@@ -29,9 +36,11 @@ impl Arguments {
     }
 }
 
-/// The logic that a process runs, and the launcher that it runs under.
+/// The logic that a process runs, and the launcher that it runs under. Other releases read it, as JSON.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Identity {
+    pub release: Release,
     binary: u64,
     arguments: Arguments,
     /// The id of another logic, from which the operator says that this one differs harmlessly.
@@ -42,6 +51,7 @@ pub(crate) struct Identity {
 impl Identity {
     pub fn of_this_process(settings: &Settings) -> Result<Identity> {
         Ok(Identity {
+            release: Release::this(),
             binary: binary_id().with_context(|| format!("cannot read {EXECUTABLE} to tell which binary this is"))?,
             arguments: settings.arguments.clone(),
             same_logic_as: settings.same_logic_as.clone(),
@@ -65,18 +75,15 @@ impl Identity {
         format!("{:016x}", digest_of(words))
     }
 
-    /// Whether the other is sure to have this build of Tarn. One that was let in by `--same-logic-as` may have an earlier
-    /// build, and would hang up on a message that is newer. A Python job's build is among its arguments.
-    pub fn is_same_build(&self, other: &Identity) -> bool {
-        self.binary == other.binary && self.arguments == other.arguments
-    }
-
     /// Why this process may not run beside the `job`'s, with the remedy, unless it may.
     pub fn conflict_with(&self, job: &Identity) -> Option<String> {
         if self.launcher.as_ref().zip(job.launcher.as_ref()).is_some_and(|(own, other)| own != other) {
             let why = "another `tarn run` is running this job on the same etcd; end that one first, or give this job \
                        another name or another --etcd";
             return Some(why.into());
+        }
+        if self.release != job.release {
+            return Some(if job.release.can_hand_over() { OTHER_RELEASE } else { NO_HANDOVER }.into());
         }
         let (own_id, job_id) = (self.logic_id(), job.logic_id());
         let is_declared_same = |one: &Identity, id: &str| one.same_logic_as.as_deref() == Some(id);
@@ -148,7 +155,14 @@ mod tests {
         let (second, third) = (build(2, Some(&first)), build(3, Some(&first)));
         assert_eq!((second.conflict_with(&first), first.conflict_with(&second)), (None, None));
         assert_eq!(build(2, None).conflict_with(&second), None);
-        assert!(build(2, None).is_same_build(&second) && !second.is_same_build(&first));
         assert!(third.conflict_with(&second).is_some_and(|why| why.contains(&second.logic_id())));
+    }
+
+    #[test]
+    fn no_declaration_lets_in_another_release() {
+        let running = Identity { release: Release::this(), ..build(1, None) };
+        let release = Release { link_version: running.release.link_version + 1, ..running.release };
+        let later = Identity { release, ..build(2, Some(&running)) };
+        assert_eq!(later.conflict_with(&running).as_deref(), Some(OTHER_RELEASE));
     }
 }

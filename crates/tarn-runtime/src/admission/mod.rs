@@ -17,11 +17,12 @@ pub(crate) use probe::{answer_claim_check, answer_probe};
 pub(crate) use stores::{Store, StoreCheck, answer_store_check};
 
 use crate::job::Job;
+use crate::migration;
 use crate::net::{self, DialError, Notice, Purpose};
 use crate::refusal::Refusal;
 use crate::retry::persist;
 use futures::{StreamExt, stream};
-use tarn_protocol::{Member, Record, wire};
+use tarn_protocol::{Member, Record};
 use tokio::time::{sleep, timeout};
 
 /// In silences. A leader that hears any worker writes the record every two.
@@ -39,6 +40,7 @@ pub(crate) fn conflict(job: &Job, record: &Record) -> Option<Refusal> {
 /// Refuses a worker whose name a live member has, since the leader would take that member for dead.
 pub(crate) async fn check_worker(job: &Job, me: &Member) -> Result<(), Refusal> {
     let record = read_record(job).await?;
+    migration::require_stop(&record)?;
     let namesakes = record.assignment.members.iter().filter(|member| member.name == me.name);
     let namesakes = namesakes.map(|member| (member.id.0, member.address.clone())).collect();
     let Some(address) = find_survivor(job, namesakes).await else { return Ok(()) };
@@ -94,10 +96,10 @@ fn name_is_taken(kind: &str, name: &str, address: &str) -> Refusal {
 }
 
 pub(crate) async fn read_record(job: &Job) -> Result<Record, Refusal> {
-    persist("reach the control store", || job.read_record()).await.map_err(Refusal)
+    persist("reach the control store", || job.preview_record()).await.map_err(Refusal)
 }
 
 async fn read_notices(job: &Job) -> Result<Vec<Notice>, Refusal> {
     let notices = persist("reach the control store", || job.control.notices()).await.map_err(Refusal)?;
-    Ok(notices.iter().filter_map(|notice| wire::decode(notice).ok()).collect())
+    Ok(Notice::decode_all(&notices))
 }

@@ -79,7 +79,7 @@ impl StoreCheck {
     /// This process's stores, if others may take its `store` for the original. A leader that has yet to pass tries now,
     /// since at a job's start all the others wait for it.
     pub(super) async fn to_vouch_for(&self, job: &Job, store: Store) -> Result<Option<Instance>> {
-        let record = job.read_record().await?;
+        let record = job.preview_record().await?;
         if self.is_me(record.assignment.leader) && !self.is_confirmed(store) {
             match self.hastening[store as usize].try_lock() {
                 // The check in the background acts on a refusal.
@@ -201,7 +201,7 @@ impl StoreCheck {
         if self.is_confirmed(store) {
             return Ok(None);
         }
-        let record = job.read_record().await?;
+        let record = job.preview_record().await?;
         // Either this process is about to be refused for a better reason, or the job that wrote the record is gone.
         if conflict(job, &record).is_some() {
             return Ok(None);
@@ -252,7 +252,7 @@ async fn find_witness(job: &Job, store: Store) -> Result<Option<String>> {
 /// A coordinator's answer to another process. Only the leader writes a marker, so that two folders do not both get one.
 pub(crate) async fn answer_store_check(job: &Job, me: &Notice, store: Store, mut stream: Socket) -> Result<()> {
     let look = async {
-        let record = job.read_record().await?;
+        let record = job.preview_record().await?;
         if record.version == 0 {
             return Ok(None);
         }

@@ -39,8 +39,6 @@ pub(crate) struct Line {
     pub warnings: Vec<String>,
     /// As its last report said.
     pub is_leaving: bool,
-    /// If not, it may know nothing of tallies.
-    is_same_build: bool,
     orders: mpsc::Sender<Bytes>,
     /// The epoch of the last assignment sent on it.
     told: Option<Epoch>,
@@ -76,7 +74,7 @@ pub(crate) fn send<'a>(lines: impl Iterator<Item = &'a mut Line>, order: &Order,
     let whole = LazyCell::new(|| wire::encode(&ToWorker::Order(order.clone())));
     let amendment =
         LazyCell::new(|| record.map(|record| wire::encode(&ToWorker::Amend(Amendment::between(previous, record)))));
-    for line in lines.filter(|line| line.is_same_build || !matches!(order, Order::Alone(_) | Order::Troubles(..))) {
+    for line in lines {
         let amended = (line.told == Some(previous.epoch)).then(|| amendment.clone()).flatten();
         if line.orders.try_send(amended.unwrap_or_else(|| whole.clone())).is_ok() {
             line.told = record.map(|record| record.assignment.epoch).or(line.told);
@@ -111,10 +109,8 @@ async fn attend(process: &Process, number: u64, tcp: TcpStream, ticket: Ticket) 
         ticket.trust();
         timeout(ABANDON_AFTER, process.clock.exchange(stream, End::Accepted)).await?
     };
-    let (mut stream, member, is_same_build) = match net::welcome(&process.job, tcp, is_for_me).await? {
-        (stream, Purpose::Control { from, identity, .. }) => {
-            (stream, from, process.job.identity.is_same_build(&identity))
-        }
+    let (mut stream, member) = match net::welcome(&process.job, tcp, is_for_me).await? {
+        (stream, Purpose::Control { from, .. }) => (stream, from),
         (stream, Purpose::StoreCheck { store, .. }) => {
             return answer_store_check(&process.job, &process.me, store, stream).await;
         }
@@ -142,7 +138,7 @@ async fn attend(process: &Process, number: u64, tcp: TcpStream, ticket: Ticket) 
     let (worker, name, (orders, mut unsent)) = (member.id, member.name.clone(), mpsc::channel(UNSENT_ORDERS_MAX));
     tracing::debug!("{name} has connected");
     let (measures, warnings, is_leaving, told, told_ban) = Default::default();
-    let line = Line { number, member, clock, measures, warnings, is_leaving, is_same_build, orders, told, told_ban };
+    let line = Line { number, member, clock, measures, warnings, is_leaving, orders, told, told_ban };
     process.notes.send(Note::Joined(line)).await?;
     let listen = async {
         while let Ok(said) = timeout(ABANDON_AFTER, net::read(&mut reader, net::CONTROL_BYTES_MAX)).await {
@@ -171,26 +167,4 @@ async fn attend(process: &Process, number: u64, tcp: TcpStream, ticket: Ticket) 
         tracing::info!("lost {name}: {error:#}");
     }
     Ok(process.notes.send(Note::Left { worker, line: number, reset: ended.is_err() }).await?)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use tarn_protocol::message::{Broker, Store};
-
-    #[test]
-    fn a_worker_of_another_build_is_not_told_that_it_is_alone_nor_of_troubles() {
-        let is_sent = |order: &Order, is_same_build| {
-            let (orders, unsent) = mpsc::channel(1);
-            let (number, member, clock, measures, warnings, is_leaving, told, told_ban) = Default::default();
-            let mut line =
-                Line { number, member, clock, measures, warnings, is_leaving, is_same_build, orders, told, told_ban };
-            send([&mut line].into_iter(), order, &Assignment::default());
-            !unsent.is_empty()
-        };
-        let alone = &Order::Alone(Broker::Any);
-        assert!(is_sent(alone, true) && !is_sent(alone, false) && is_sent(&Order::Witness(Store::Log), false));
-        let troubles = &Order::Troubles(Default::default(), Vec::new());
-        assert!(is_sent(troubles, true) && !is_sent(troubles, false));
-    }
 }

@@ -11,7 +11,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::{ControlStore, Error, Result};
-use tarn_protocol::wire;
 
 const READING_INTERVAL: Duration = Duration::from_millis(250);
 /// About a minute, and about ten.
@@ -56,7 +55,7 @@ impl Board {
         control: &dyn ControlStore,
         is_up: impl Fn(Notice) -> F,
     ) -> Result<Vec<Notice>> {
-        let notices: Vec<Notice> = control.notices().await?.iter().filter_map(|it| wire::decode(it).ok()).collect();
+        let notices = Notice::decode_all(&control.notices().await?);
         let aged = |notice: &Notice| {
             let before = self.seen.get(&notice.name).filter(|(known, _)| known == notice);
             (notice.name.clone(), (notice.clone(), before.map_or(0, |(_, readings)| readings.saturating_add(1))))
@@ -76,7 +75,7 @@ impl Board {
         let mine = self.seen.get(&self.me.name).filter(|(notice, _)| notice.id == self.me.id);
         if mine.is_none_or(|(_, readings)| *readings >= RENEW_AFTER_READINGS) {
             self.me.renewals += 1;
-            control.announce(&self.me.name, wire::encode(&self.me)).await?;
+            control.announce(&self.me.name, self.me.encode()).await?;
         }
         for (name, (_, readings)) in &self.seen {
             if *readings >= REMOVE_AFTER_READINGS && *name != self.me.name {

@@ -28,6 +28,8 @@ pub struct Status {
     pub job: String,
     /// The id of the leader's binary and arguments, for `--same-logic-as`.
     pub logic: String,
+    /// The numbers of the leader's release of Tarn.
+    pub release: crate::Release,
     /// What the job is doing.
     pub state: JobState,
     /// Why it failed, if it has.

@@ -40,7 +40,7 @@ pub(crate) fn explain_failure(progress: &Progress) -> Option<String> {
 pub(crate) async fn await_vacancy(job: &Job) -> Result<Record, Refusal> {
     let mut first_seen = None;
     loop {
-        let record = persist("reach the control store", || job.read_record()).await.map_err(Refusal)?;
+        let record = persist("reach the control store", || job.preview_record()).await.map_err(Refusal)?;
         job.check_against(&record)?;
         let is_other = record.version > 0 && record.assignment.job != job.description;
         if !is_other || record.progress.has_ended() || record.progress.phase.is_at_stopping_point() {

@@ -9,19 +9,49 @@ use crate::status::Answer;
 use axum::http::StatusCode;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 use tarn_connectors::transport::Socket;
 use tarn_protocol::coordinator::Ending;
 use tarn_protocol::{Epoch, JobPhase, Record, Tick};
 use tokio::io::AsyncReadExt;
 
-/// The successors that are connected, by the numbers of their connections.
+/// A refusal that is older than this is taken to be of an earlier attempt.
+const REFUSAL_AGE_MAX: Duration = Duration::from_secs(300);
+/// How long `tarn upgrade` shows a refusal before it gives up. The operator may just have started that process again.
+const REFUSAL_GRACE: Duration = Duration::from_secs(5);
+
+/// The next version's processes.
 #[derive(Default)]
-pub(crate) struct Successors(Mutex<BTreeMap<u64, Successor>>);
+pub(crate) struct Successors {
+    /// Those that are connected, by the numbers of their connections.
+    waiting: Mutex<BTreeMap<u64, Successor>>,
+    /// Why others have exited, and when. Each is known by whether it is a worker, and by its name.
+    refused: Mutex<BTreeMap<(bool, String), (String, Instant)>>,
+    /// Since when an operator has been shown one of those refusals.
+    shown_since: Mutex<Option<Instant>>,
+}
 
 impl Successors {
+    /// Adds to `missing` why a process was refused, if one was and has not come back. When that ends the upgrade it is
+    /// forgotten, so that the next one waits for new processes again.
+    fn explain(&self, missing: String) -> Result<String, String> {
+        let (mut refused, mut shown_since) = (self.refused.lock(), self.shown_since.lock());
+        refused.retain(|_, (_, at)| at.elapsed() < REFUSAL_AGE_MAX);
+        let Some(((_, name), (why, _))) = refused.iter().max_by_key(|(_, (_, at))| *at) else {
+            *shown_since = None;
+            return Ok(missing);
+        };
+        let refusal = format!("the new process {name:?} was refused: {why}");
+        if shown_since.get_or_insert_with(Instant::now).elapsed() < REFUSAL_GRACE {
+            return Ok(format!("{missing}. But {refusal}"));
+        }
+        (*refused, *shown_since) = Default::default();
+        Err(format!("the job runs on, because {refusal}"))
+    }
+
     /// Who is still missing, if anyone is.
     fn missing(&self) -> Option<String> {
-        let waiting = self.0.lock();
+        let waiting = self.waiting.lock();
         let Some(coordinator) = waiting.values().find(|successor| !successor.is_worker) else {
             return Some("waiting for a coordinator of the new version; start it with --upgrade".into());
         };
@@ -33,13 +63,19 @@ impl Successors {
 
 /// Counts a successor for as long as it stays connected. To hang up tells it that the job has stopped.
 pub(crate) async fn attend(process: &Process, number: u64, successor: Successor, mut stream: Socket) {
-    process.successors.0.lock().insert(number, successor);
+    let who = (successor.is_worker, successor.name.clone());
+    if let Some(why) = successor.refusal {
+        process.successors.refused.lock().insert(who, (why, Instant::now()));
+        return;
+    }
+    process.successors.refused.lock().remove(&who);
+    process.successors.waiting.lock().insert(number, successor);
     let mut led = process.led.subscribe();
     tokio::select! {
         _ = stream.read_u8() => {}
         _ = led.wait_for(|led| led.as_ref().is_some_and(|record| record.progress.awaits_successor())) => {}
     }
-    process.successors.0.lock().remove(&number);
+    process.successors.waiting.lock().remove(&number);
 }
 
 impl CoordinatorLoop {
@@ -56,7 +92,9 @@ impl CoordinatorLoop {
             _ if progress.cancelled => return Err((StatusCode::CONFLICT, "the job is cancelled".into())),
             JobPhase::Reshaping | JobPhase::Resuming { .. } => "waiting for the job to take on its state".into(),
             _ if is_replaced => return done("the new version is running"),
-            JobPhase::Running if let Some(missing) = self.process.successors.missing() => missing,
+            JobPhase::Running if let Some(missing) = self.process.successors.missing() => {
+                self.process.successors.explain(missing).map_err(|why| (StatusCode::CONFLICT, why))?
+            }
             JobPhase::Running if self.is_saving_ahead(from, &mut after) => {
                 "the new version is ready; saving the state while the job runs on".into()
             }

@@ -125,6 +125,7 @@ impl View {
         let status = Status {
             job: process.job.plan.name.clone(),
             logic: process.job.identity.logic_id(),
+            release: process.job.identity.release,
             tolerate,
             certificate_expiry_unix_seconds: first_certificate_expiry(&workers),
             vertices,

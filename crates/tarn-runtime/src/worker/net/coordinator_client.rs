@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tarn_connectors::Brokers;
 use tarn_connectors::transport::Socket;
-use tarn_protocol::message::{Order, Reach, Report, Store, StoreReach};
+use tarn_protocol::message::{Order, Report, Store, StoreReach};
 use tarn_protocol::worker::Tally;
 use tarn_protocol::{CoordinatorId, Record, Time, Worker, wire};
 use tokio::io::{BufReader, ReadHalf, WriteHalf};
@@ -149,7 +149,7 @@ async fn read_notices(job: &Job) -> Vec<Notice> {
     let mut backoff = Backoff::new("find the coordinators");
     loop {
         match job.control.notices().await {
-            Ok(notices) => return notices.iter().filter_map(|notice| wire::decode(notice).ok()).collect(),
+            Ok(notices) => return Notice::decode_all(&notices),
             Err(error) => backoff.wait(error).await,
         }
     }
@@ -161,7 +161,8 @@ async fn await_kafka(job: &Job) {
     let Some(kafka) = job.stores(0, Default::default()).ok().and_then(|stores| stores.kafka) else { return };
     let is_new = async {
         sleep(job.settings.silence).await;
-        if persist("reach the control store", || job.read_record()).await.is_ok_and(|record| record.progress.started) {
+        if persist("reach the control store", || job.preview_record()).await.is_ok_and(|record| record.progress.started)
+        {
             std::future::pending().await
         }
     };
@@ -194,8 +195,7 @@ async fn heed_refusal(job: &Job, why: String) {
 }
 
 async fn attend(process: Arc<Process>, outbox: Outbox, coordinator: Notice, lost: Arc<Notify>) {
-    let (Notice { id, name, address, identity, .. }, mut pause) = (coordinator, NOTICES_INTERVALS[0]);
-    let is_same_build = process.job.identity.is_same_build(&identity);
+    let (Notice { id, name, address, .. }, mut pause) = (coordinator, NOTICES_INTERVALS[0]);
     loop {
         let purpose = Purpose::Control { to: id, from: process.me.clone(), identity: process.job.identity.clone() };
         match net::dial(&process.job, &address, purpose).await {
@@ -205,7 +205,7 @@ async fn attend(process: Arc<Process>, outbox: Outbox, coordinator: Notice, lost
                     attempt_store_check(&process).await;
                 }
                 tracing::info!("connected to coordinator {name}");
-                let Err(error) = converse(&process, &outbox, (id, &address), is_same_build, stream).await;
+                let Err(error) = converse(&process, &outbox, (id, &address), stream).await;
                 tracing::warn!("lost coordinator {name}: {error:#}");
                 process.inbox.offer(Note::CoordinatorReset(id));
                 lost.notify_one();
@@ -226,7 +226,6 @@ async fn converse(
     process: &Process,
     outbox: &Outbox,
     coordinator: (CoordinatorId, &str),
-    is_same_build: bool,
     mut stream: Socket,
 ) -> Result<Never> {
     let patience = process.job.settings.silence * GIVE_UP_SILENCES;
@@ -236,7 +235,7 @@ async fn converse(
     let (reader, writer) = tokio::io::split(stream);
     tokio::select! {
         ended = take_orders(process, outbox, coordinator, BufReader::new(reader)) => ended,
-        ended = send_reports(process, outbox, coordinator.0, is_same_build, writer) => ended,
+        ended = send_reports(process, outbox, coordinator.0, writer) => ended,
     }
 }
 
@@ -307,7 +306,6 @@ async fn send_reports(
     process: &Process,
     outbox: &Outbox,
     to: CoordinatorId,
-    is_same_build: bool,
     mut writer: WriteHalf<Socket>,
 ) -> Result<Never> {
     let (mut reports, mut news) = (outbox.report.subscribe(), outbox.news.subscribe());
@@ -342,35 +340,11 @@ async fn send_reports(
         let change = async { while reports.changed().await.is_ok() && !is_urgent(&reports.borrow()) {} };
         tokio::select! {
             _ = timeout(heartbeat, change) => {}
-            said = news.recv(), if leader == to => mentioned = said.ok().and_then(|it| fit_for(is_same_build, it)),
+            said = news.recv(), if leader == to => mentioned = said.ok(),
             said = last_words.recv() => mentioned = said.ok(),
         }
         if leader != to {
             news = news.resubscribe();
         }
-    }
-}
-
-/// A leader of another build may know nothing of tallies.
-fn fit_for(is_same_build: bool, mut news: FromWorker) -> Option<FromWorker> {
-    if let FromWorker::StoreReach(StoreReach(brokers)) = &mut news {
-        brokers.retain(|(_, reach)| is_same_build || !matches!(reach, Reach::LostAloneFor(_)));
-    }
-    (is_same_build || !matches!(news, FromWorker::Tallies(_))).then_some(news)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use tarn_protocol::message::Broker;
-
-    #[test]
-    fn a_leader_of_another_build_is_told_of_a_lost_broker_and_of_no_tally() {
-        let said = [(Broker::Any, Reach::Lost), (Broker::Any, Reach::LostAloneFor(Duration::from_secs(1)))];
-        let hearing = |count| FromWorker::StoreReach(StoreReach(said[..count].to_vec()));
-        assert_eq!(wire::encode(&fit_for(true, hearing(2)).unwrap()), wire::encode(&hearing(2)));
-        assert_eq!(wire::encode(&fit_for(false, hearing(2)).unwrap()), wire::encode(&hearing(1)));
-        let tallies = || FromWorker::Tallies(Default::default());
-        assert!(fit_for(true, tallies()).is_some() && fit_for(false, tallies()).is_none());
     }
 }

@@ -1,0 +1,119 @@
+//! Jobs that releases of Tarn have saved go on under this build, with every answer right.
+//!
+//! `tests/saved` has a folder of fixtures for each stored format. If one of these tests fails, this build would lose or
+//! misread users' state. Never make the fixtures again to get past that: see "Stored bytes" in `CONTRIBUTING.md`.
+
+mod making;
+mod model;
+mod site;
+
+use crate::servers::run;
+use crate::*;
+use site::{Build, Layout, Site, Stores};
+use tarn_connectors::local::{ControlClient, Limits, Store, serve};
+use tarn_connectors::transport::Transport;
+use tarn_connectors::{ControlStore, Stored};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved");
+
+/// Calls `test` with each stored format that has fixtures, and their folder.
+fn for_each_format(test: impl Fn(u32, &Path) + Sync) {
+    let folders = Vec::from_iter(std::fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path()));
+    assert!(!folders.is_empty());
+    let format_of = |folder: &Path| folder.file_name().unwrap().to_str().unwrap().parse().unwrap();
+    std::thread::scope(|scope| folders.iter().for_each(|folder| drop(scope.spawn(|| test(format_of(folder), folder)))));
+}
+
+fn unpack(folder: &Path, name: &str, to: &Path) {
+    let archive = folder.join(format!("{name}.tar.xz"));
+    run(Command::new("tar").args(["--extract", "--no-same-owner", "-f"]).arg(archive).arg("-C").arg(to));
+}
+
+fn restore<'a>(folder: &Path, name: &str, layout: Layout<'a>) -> Site<'a> {
+    let site = Site::new(layout);
+    unpack(folder, name, site.dir.path());
+    site
+}
+
+fn assert_goes_on(site: &Site, flags: &str) {
+    site.finish(&Build::this(), site.start(&Build::this(), flags));
+}
+
+#[test]
+fn a_job_with_its_state_in_memory_goes_on() {
+    for_each_format(|_, folder| assert_goes_on(&restore(folder, "memory", Layout::Memory), ""));
+}
+
+#[test]
+fn so_does_one_with_its_state_on_disk() {
+    for_each_format(|_, folder| assert_goes_on(&restore(folder, "disk", Layout::Disk), ""));
+}
+
+#[test]
+fn so_does_one_that_is_rescaled_and_has_only_its_checkpoint() {
+    for_each_format(|_, folder| {
+        let site = restore(folder, "disk", Layout::Disk);
+        ["worker-1", "worker-2"].iter().for_each(|it| std::fs::remove_dir_all(site.dir.path().join(it)).unwrap());
+        assert_goes_on(&site, "--parallelism 3");
+    });
+}
+
+#[test]
+fn so_do_jobs_in_kafka_etcd_and_postgres_with_either_sink() {
+    for_each_format(|_, folder| {
+        let stores = Stores::start(|kind, dir| {
+            if kind != "postgres" {
+                unpack(folder, &format!("{kind}-server"), dir);
+            }
+        });
+        run(stores.psql().arg("-f").arg(folder.join("postgres.sql")));
+        std::thread::scope(|scope| {
+            scope.spawn(|| assert_goes_on(&restore(folder, "kafka", Layout::Kafka(&stores)), ""));
+            assert_goes_on(&restore(folder, "transactional", Layout::Transactional(&stores)), "");
+        });
+    });
+}
+
+/// Every file of the job's checkpoints, and its control record.
+fn contents_of(site: &Site) -> (String, Stored) {
+    let sums =
+        run(Command::new("sh").args(["-c", "find checkpoints -type f | sort | xargs cksum"]).current_dir(&site.dir));
+    let limits = Limits { partitions: 1, backlog_messages: 1, disk_reserve_bytes: 0, queue_bytes: 1 << 20 };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let control = ControlClient::new(listener.local_addr().unwrap(), Transport::PLAIN, "saved");
+        tokio::spawn(serve(listener, Transport::PLAIN, Store::open(&site.dir.path().join("log"), limits).unwrap()));
+        (sums, control.read().await.unwrap())
+    })
+}
+
+/// The fixture `memory` is this very job after the step that the refusal names.
+#[test]
+fn a_job_that_was_killed_goes_on_in_its_own_format_and_is_otherwise_refused_unchanged() {
+    for_each_format(|format, folder| {
+        let site = restore(folder, "killed", Layout::Memory);
+        if format == tarn_protocol::wire::STORED_FORMAT {
+            return assert_goes_on(&site, "");
+        }
+        let (before, job_file) = (contents_of(&site), site.dir.path().join("job.json"));
+        let remembered = std::fs::read(&job_file).unwrap();
+        assert_refused(
+            &mut site.command(&Build::this(), ""),
+            "have it run with the build that saved it, run `tarn stop`",
+        );
+        assert_eq!((contents_of(&site), std::fs::read(&job_file).unwrap()), (before, remembered));
+    });
+}
+
+#[test]
+fn a_job_goes_on_though_every_process_is_killed_again_and_again_as_it_opens() {
+    for_each_format(|_, folder| {
+        let site = restore(folder, "memory", Layout::Memory);
+        // From before the coordinators have started, through their race to migrate, and into the reshaping.
+        for delay_ms in [0, 5, 10, 20, 30, 45, 60, 80, 120, 200, 400, 800] {
+            let _launcher = Launcher::start_as(&site.dir, &mut site.command(&Build::this(), ""));
+            std::thread::sleep(Duration::from_millis(delay_ms));
+        }
+        assert_goes_on(&site, "");
+    });
+}

@@ -1,0 +1,53 @@
+use super::*;
+use tarn_fuzz::Fuzz;
+
+/// A record of format 19 in which every field but the plan is zero or empty.
+fn saved(format: u32, plan: &str, progress: &Progress) -> Stored {
+    let assignment = wire::encode(&([0u8; 4], plan, [0u8; 20]));
+    let assignment = [b"tarn", &wire::encode(&format)[..], &assignment].concat().into();
+    Stored { version: 1, assignment, progress: wire::encode(progress) }
+}
+
+#[test]
+fn only_a_stopped_job_may_go_on_and_any_other_is_told_the_step() {
+    let check = |progress| require_stop(&preview(&saved(19, "{}", &progress)).unwrap()).map_err(|it| it.0);
+    assert_eq!(check(Progress { phase: JobPhase::Stopped, ..Progress::default() }), Ok(()));
+    for (progress, words) in [
+        (Progress::default(), "ended without a stop"),
+        (Progress { phase: JobPhase::Stopping, ..Progress::default() }, "ended without a stop"),
+        (Progress { cancelled: true, ..Progress::default() }, "was cancelled"),
+        (Progress { halt: Some("why".into()), ..Progress::default() }, "has failed"),
+        (Progress { phase: JobPhase::Reshaping, halt: Some("why".into()), ..Progress::default() }, "has failed"),
+    ] {
+        let refusal = check(progress).unwrap_err();
+        assert!(refusal.contains(words) && refusal.contains("run `tarn stop`"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_plan_keeps_the_format_that_its_state_is_in() {
+    let plan_of = |plan| preview(&saved(19, plan, &Progress::default())).unwrap().assignment.job.clone();
+    assert_eq!(plan_of("{}"), r#"{"saved_in_format":19}"#);
+    assert_eq!(plan_of(r#"{"saved_in_format":7}"#), r#"{"saved_in_format":7}"#);
+}
+
+#[test]
+fn formats_that_are_too_old_or_too_new_are_refused() {
+    let refusal = |format| preview(&saved(format, "{}", &Progress::default())).unwrap_err().to_string();
+    assert!(refusal(OLDEST_FORMAT - 1).contains("no release migrates that format"));
+    assert!(refusal(wire::STORED_FORMAT + 1).contains("cannot go back"));
+}
+
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn records_of_format_19() {
+        let example = saved(19, "{}", &Progress::default());
+        let (header, packet) = example.assignment.split_at(b"tarn".len() + wire::encode(&19u32).len());
+        Fuzz::new("records of format 19").examples([&packet[wire::HEADER_BYTES..]]).run(|contents| {
+            let assignment = [header, &crate::fuzz::packet(contents)].concat().into();
+            preview(&Stored { assignment, ..example.clone() }).is_ok()
+        });
+    }
+}
