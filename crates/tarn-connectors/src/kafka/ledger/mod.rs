@@ -4,6 +4,7 @@
 
 mod pairs;
 mod parts;
+mod time;
 
 pub use pairs::Pairs;
 
