@@ -24,10 +24,15 @@ use kafka_protocol::messages::{
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use tokio::time::{Instant, timeout};
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
 
 /// How a broker refuses a request that bears a tripped wire.
 pub(super) const REFUSAL: ResponseError = ResponseError::InvalidProducerIdMapping;
+
+/// A broker usually hears of new partitions within this time of the controller's answer. A takeover is waiting, so it is
+/// asked more often than a call is repeated.
+const NEWS_PATIENCE: Duration = Duration::from_millis(100);
 
 /// What all the wires of one job have in common.
 #[derive(PartialEq)]
@@ -187,7 +192,7 @@ impl Client {
     ) -> Attempt<()> {
         let seen = self.trips.0.lock().entry(broker.id).or_default().clone();
         let mut seen = seen.lock().await;
-        let mut has_asked_controller = false;
+        let mut created_at: Option<Instant> = None;
         while !seen.as_ref().is_some_and(|(tripped, asked_at)| tripped == wire && *asked_at >= since) {
             if !self.is_member(broker) {
                 return Err(Failure::Stale(format!("the Kafka broker {} has left the cluster", broker.address)));
@@ -198,11 +203,18 @@ impl Client {
             if partitions / 2 > wire.index {
                 self.metadata.write().update(response);
                 *seen = Some((wire.clone(), asked_at));
-            } else if std::mem::replace(&mut has_asked_controller, true) {
-                return Err(Failure::Stale(format!("{} has yet to hear of a trip of {}", broker.address, wire.topic)));
+            } else if let Some(waited) = created_at.map(|at| at.elapsed()) {
+                if waited > NEWS_PATIENCE {
+                    return Err(Failure::Stale(format!(
+                        "{} has yet to hear of a trip of {}",
+                        broker.address, wire.topic
+                    )));
+                }
+                sleep(waited / 8).await;
             } else {
                 let is_creator = self.create_partitions_of(wire, broker, partitions > 0).await?;
                 *has_created.lock() |= is_creator;
+                created_at = Some(Instant::now());
             }
         }
         Ok(())
