@@ -11,23 +11,21 @@ SINKS ?= idempotent transactional
 # The cluster cases need root, and fail without it unless SKIP_CLUSTER=1 is given.
 FAULTS := target/release/tarn-bench faults $(if $(filter 1,$(SKIP_CLUSTER)),--skip-cluster)
 
-.PHONY: wheel test-python build test lint demo bench faults audit fuzz sim known-issues
+.PHONY: wheel test-python build test quick lint lint-rust demo bench faults audit fuzz sim known-issues
 .NOTPARALLEL:
 
 # Leaves tarn, kestrel and tarn-bench in target/release.
 build:
 	$(CARGO) build $(WHOLE)
 
-test: lint build
-	scripts/servers install
-	$(CARGO) test $(WHOLE)
-	$(CARGO) test $(WHOLE) --test cli a_new_project_builds -- --ignored
-	$(CHECKED) test $(WHOLE) --lib --bins fuzz::
-	$(CHECKED) test $(WHOLE) --test seeds --test scenarios
-	$(FAULTS) --short
-	$(FAULTS) --sink transactional kill-through-kafka
-	$(MAKE) test-python
-	$(MAKE) known-issues
+# Everything that a change must pass.
+test:
+	@SKIP_CLUSTER=$(SKIP_CLUSTER) scripts/with-tools scripts/python plain .ci/everything.py
+
+# Takes a change in the protocol to its unit tests, its scenarios and a few seeds. It compiles incrementally.
+quick:
+	$(CARGO) test --locked -p tarn-protocol -p tarn-sim --lib --bins --test scenarios -- --quiet $(ARGS)
+	$(CARGO) run --locked -p tarn-sim -- run --seeds 100
 
 # Expects each bug that is still open to show, with its own symptom.
 known-issues: build
@@ -40,12 +38,15 @@ wheel: build
 # Tests the wheel as a user would have it: installed, and away from the sources.
 test-python: wheel
 	scripts/servers install kafka kcat postgres registry
-	$(CARGO) clippy --release --locked -p tarn-python --features python -- -D warnings
+	scripts/python lint
 	scripts/python test
 
-lint:
+lint: lint-rust
+	scripts/python lint
+
+lint-rust:
 	$(CARGO) fmt --all --check
-	$(CARGO) clippy $(WHOLE) --all-targets -- -D warnings
+	$(CARGO) clippy $(WHOLE) --features tarn-python/python --all-targets -- -D warnings
 	RUSTDOCFLAGS='-D warnings' $(CARGO) doc $(WHOLE) --no-deps
 
 # Kills a worker under load, and checks that nothing was lost or doubled.

@@ -1,0 +1,92 @@
+"""Runs commands side by side, each on cores of its own, and reports how they went."""
+
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+LOGS = ROOT / "target/ci"
+CORES = sorted(os.sched_getaffinity(0))
+# Far more than any step takes on two cores. A step that hangs then fails, and its log is shown.
+TIMEOUT = ["timeout", "--verbose", "--foreground", "--kill-after=10s", "60m"]
+# The shell stays as the namespace's first process, to reap orphans. When it ends, so does every process of the step.
+NAMESPACES = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+NAMESPACES += ["bash", "-c", 'ip link set lo up && "$@"; exit', "init"]
+# How the logs of Rust's tests, pytest and the fault suite end.
+CLOSING_LINE = re.compile(r'^(?:test result: |\d+ passed|\{"passed":).*', re.MULTILINE)
+# Cargo's account of each file that it has built, which is not for people.
+CARGO_MESSAGE = re.compile(r'^\{"reason":.*\n', re.MULTILINE)
+
+
+@dataclass
+class Step:
+    name: str
+    command: list[str]
+    # How many cores it has to itself. A step with none runs on all of them.
+    cores: int = 0
+    # Whether it has network and process namespaces of its own, which takes root.
+    is_isolated: bool = False
+    folder: Path = ROOT
+    variables: dict[str, str] = field(default_factory=dict)
+
+    @property
+    def log(self) -> Path:
+        return LOGS / f"{self.name.replace('/', '.')}.log"
+
+
+class Run:
+    """A step that has been started."""
+
+    def __init__(self, step: Step, cores: list[int]) -> None:
+        self.step, self.cores, self.began = step, cores, time.monotonic()
+        self.scratch = Path(tempfile.mkdtemp(prefix="tarn-"))
+        # PostgreSQL runs as a user of its own.
+        self.scratch.chmod(0o755)
+        variables = {**os.environ, **step.variables, "TMPDIR": str(self.scratch)}
+        command = ["taskset", "--cpu-list", ",".join(map(str, cores or CORES))]
+        if step.is_isolated:
+            command += NAMESPACES
+            variables = {name: value for name, value in variables.items() if not name.lower().endswith("_proxy")}
+        command += TIMEOUT + step.command
+        with step.log.open("w") as log:
+            self.process = subprocess.Popen(
+                command, cwd=step.folder, env=variables, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+
+    def finish(self, exit_code: int, processor_s: float) -> str:
+        """Prints the step's closing lines, or its whole log if it has failed. Gives its row for the table."""
+        self.process.returncode = exit_code
+        shutil.rmtree(self.scratch, ignore_errors=True)
+        verdict, seconds = "FAILED" if exit_code else "ok", time.monotonic() - self.began
+        row = f"{verdict:7}{self.step.name:34}{seconds:4.0f} s on {len(self.cores or CORES):2} cores"
+        row += f", {processor_s:4.0f} s of processor time"
+        log = CARGO_MESSAGE.sub("", self.step.log.read_text(errors="replace"))
+        print(row, *([log, f"exit code {exit_code}"] if exit_code else CLOSING_LINE.findall(log)), sep="\n", flush=True)
+        return row
+
+
+@dataclass
+class Runner:
+    rows: list[str] = field(default_factory=list)
+    failed: list[str] = field(default_factory=list)
+
+    def run(self, steps: list[Step]) -> None:
+        """Starts the steps in order, each as soon as enough cores are free, and waits for them all."""
+        LOGS.mkdir(parents=True, exist_ok=True)
+        waiting, free = list(steps), list(CORES)
+        running: dict[int, Run] = {}
+        while waiting or running:
+            while waiting and (count := min(waiting[0].cores, len(CORES))) <= len(free):
+                run, free = Run(waiting.pop(0), free[:count]), free[count:]
+                running[run.process.pid] = run
+            pid, status, usage = os.wait4(-1, 0)
+            run = running.pop(pid)
+            free = sorted(free + run.cores)
+            self.rows.append(run.finish(os.waitstatus_to_exitcode(status), usage.ru_utime + usage.ru_stime))
+            if status:
+                self.failed.append(run.step.name)
