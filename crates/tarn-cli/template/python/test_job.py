@@ -1,7 +1,10 @@
+from collections.abc import Callable
+
 from job import Count, Visit, job
+from tarn.testing import TestRun
 
 
-def test_a_count_outlives_a_crash(tarn_run):
+def test_a_count_outlives_a_crash(tarn_run: Callable[..., TestRun]) -> None:
     run = tarn_run(job)
     run.send("visits", Visit("home"))
     run.step()
