@@ -1,0 +1,36 @@
+//! What a worker needs from its surroundings: a network, its tasks' code and state, and the durable stores.
+//!
+//! No call may block. One that starts slow work says which [`Event`] ends it. The driver keeps trying until that work
+//! succeeds or its role is retired, and calls [`Worker::halt`](crate::worker::Worker::halt) if it never can.
+
+mod checkpointing;
+mod committing;
+mod event;
+mod logging;
+mod replication;
+mod scheduling;
+mod stepping;
+
+pub use checkpointing::Checkpointing;
+pub use committing::Committing;
+pub use event::Event;
+pub use logging::Logging;
+pub use replication::{Changed, Replication};
+pub use scheduling::Scheduling;
+pub use stepping::{Offer, StepResult, Stepping};
+
+use crate::message::Message;
+use crate::{TaskId, TraceEvent, WorkerId};
+use std::time::Duration;
+
+/// All that a worker asks of its surroundings. No method has a default, so the simulator must answer each.
+pub trait Driver: Stepping + Replication + Checkpointing + Committing + Logging + Scheduling {
+    /// Sends a message, or loses it.
+    fn send(&mut self, to: WorkerId, message: Message);
+
+    /// Notes that something happened to a task.
+    fn mark(&mut self, task: TaskId, mark: TraceEvent);
+
+    /// Notes that a step's output has been committed, this long after the step.
+    fn note_commit_delay(&mut self, delay: Duration);
+}

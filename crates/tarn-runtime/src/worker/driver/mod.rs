@@ -1,0 +1,238 @@
+//! The protocol's [`Driver`] in a real process: each call goes to the part that does that work.
+
+mod checkpointing;
+mod committing;
+mod logging;
+mod replication;
+mod scheduling;
+mod stepping;
+
+use super::Process;
+use super::checkpoint::uploads::Uploads;
+use super::checkpoint::{local_copies, store_io};
+use super::intake::Intake;
+use super::metrics::gauges::Gauges;
+use super::net::coordinator_client::CoordinatorClient;
+use super::net::links::Links;
+use super::net::sent_log_files::{Archive, Request};
+use super::replica::broadcast_cache::Mirrors;
+use super::replica::{Replica, Startup};
+use super::sink::Sink;
+use super::task::TaskRunner;
+use crate::job::Instance;
+use crate::net::{FromWorker, Phase};
+use crate::threads::BackgroundTask;
+use crate::worker::schedule::{Scheduler, Work};
+use bytes::Bytes;
+use futures::FutureExt;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tarn_protocol::message::{Body, Message, Piece, TaskMessage, ToStandby};
+use tarn_protocol::worker::{Backpressure, Driver};
+use tarn_protocol::{Assignment, Role, TaskId, TraceEvent, WorkerId};
+use tarn_state::State;
+
+pub(crate) struct WorkerDriver {
+    pub process: Arc<Process>,
+    /// Known from the first assignment on, and so before any role.
+    pub instance: Option<Instance>,
+    /// The latest that it has been shown.
+    pub assignment: Arc<Assignment>,
+    /// Those of its roles, and the states that were set aside when others ended.
+    pub replicas: BTreeMap<Role, Replica>,
+    pub mirrors: Mirrors,
+    pub scheduler: Scheduler,
+    pub links: Links,
+    pub coordinators: CoordinatorClient,
+    pub intake: Intake,
+    pub archive: Archive,
+    pub gauges: Gauges,
+    pub uploads: Uploads,
+    pub ledger_writes: Vec<BackgroundTask>,
+    /// Primaries that could not start in this round, and why. The inbox may be full, and this thread cannot wait for it.
+    pub failed_starts: Vec<(Role, String)>,
+    /// Whether so many changes wait for a cut, as when the control store is away, that no more may be made.
+    pub needs_cut: bool,
+    /// Whether the disk has no room for more of its standbys' changes.
+    pub lacks_room: bool,
+    /// Whether a checkpoint may be the last for a long time, and outlive the workers' disks.
+    pub is_shutting_down: bool,
+}
+
+const NOT_STARTED: &str = "the task's stages could not be started";
+
+impl WorkerDriver {
+    fn instance(&self) -> Instance {
+        self.instance.clone().expect("roles come with an assignment")
+    }
+
+    fn replica(&mut self, role: Role) -> &mut Replica {
+        self.replicas.get_mut(&role).expect("the protocol speaks only of roles that it has begun")
+    }
+
+    fn at_work(&mut self, role: Role) -> Option<(&mut TaskRunner, &mut State)> {
+        self.replica(role).at_work()
+    }
+
+    fn primary_of(&self, task: TaskId) -> Option<Role> {
+        self.replicas.keys().rfind(|role| role.task == task).copied()
+    }
+
+    fn begin_standby(&mut self, standby: Role, replica: Replica) {
+        let job = &self.process.job;
+        let mirror = job.program.mirror(job.topology.locate(standby.task).0);
+        self.replicas.insert(standby, Replica { mirror, ..replica });
+    }
+
+    /// Ends all that a role does, and gives what is left: its state, with the complete changes that are yet to be applied,
+    /// and the rows that it had decoded.
+    fn end(&mut self, role: Role) -> Option<Replica> {
+        if let Some(replica) = self.replicas.get_mut(&role) {
+            replica.end_loan();
+            // A stop ends the role a moment after the stopping point's cut is complete.
+            replica.apply_to_checkpoint(self.scheduler.deadline(Work::Recover));
+            self.take_standbys_snapshots();
+        }
+        let replica = self.replicas.remove(&role)?;
+        self.process.snapshots.release(role.task, None);
+        self.archive.request(Request::Retire(role));
+        let Replica { mut state, mut pending_changes, stale_bytes, startup, mirror, .. } = replica;
+        if let Some(state) = state.as_mut().filter(|_| startup.is_running()) {
+            // The frames that it has read ahead for are now its successor's, and nobody wants its changes.
+            state.pass(usize::MAX);
+            state.cut(false);
+        }
+        pending_changes.forget_incomplete();
+        let mirror = mirror.or_else(|| startup.into_runner()?.into_mirror());
+        Some(Replica { state, stale_bytes, mirror, ..Replica::with(pending_changes) })
+    }
+
+    /// Takes the snapshots that standbys have begun on reaching a checkpoint's cut.
+    pub fn take_standbys_snapshots(&mut self) {
+        for (role, replica) in &mut self.replicas {
+            if let Some((tick, snapshot)) = replica.reached_checkpoint.take() {
+                let id = local_copies::id_in(&self.assignment, tick, role.task);
+                let keeping =
+                    store_io::keep_locally(self.process.clone(), id, false, snapshot.ready().boxed().shared());
+                self.uploads.start_keeping(role.task, BackgroundTask::start(&self.process.bulk, keeping));
+            }
+        }
+    }
+
+    /// Whether the disks are keeping up with this task.
+    fn may_step(&mut self, role: Role) -> bool {
+        let is_log_behind = self.archive.is_behind();
+        let replica = self.replica(role);
+        replica.startup.is_running() && replica.offer_step(is_log_behind)
+    }
+
+    /// Does a slice of a new primary's start.
+    fn try_to_start(&mut self, primary: Role) {
+        if let Err(reason) = self.start_until(primary, self.scheduler.deadline(Work::Recover)) {
+            self.failed_starts.push((primary, reason));
+        }
+        let replica = &self.replicas[&primary];
+        self.scheduler.note_backlog(
+            matches!(replica.startup, Startup::Loading(_)) || replica.is_mirror_behind() && replica.is_up_to_date(),
+        );
+    }
+
+    /// Applies and decodes what the primary's standby self had left, and then has its stages load.
+    fn start_until(&mut self, primary: Role, deadline: Instant) -> Result<(), String> {
+        let replica = self.replicas.get_mut(&primary).expect("a primary starts once its state is here");
+        replica.apply_until(deadline);
+        let memo = if let Startup::Applying(memo) = &replica.startup { Some(memo.clone()) } else { None };
+        if let Some(memo) = memo.filter(|_| replica.is_up_to_date())
+            && self.mirrors.follow_until(primary.task, replica, &memo, deadline)
+        {
+            replica.startup = Startup::Passive;
+            let (process, instance) = (self.process.clone(), self.instance());
+            let replica = self.replica(primary);
+            let mirror = replica.mirror.take();
+            let state = replica.state.as_mut().expect("a primary starts once its state is here");
+            let mut stages = TaskRunner::start(&process, &instance, primary, &memo, &replica.repairs, state)?;
+            mirror.into_iter().for_each(|mirror| stages.use_mirror(mirror));
+            replica.startup = Startup::Loading(stages);
+        }
+        self.replica(primary).load_until(deadline)
+    }
+
+    /// Only a cut makes this room, so a replay, which takes none, does not wait for it.
+    fn may_step_live(&mut self, role: Role) -> bool {
+        self.may_step(role) && self.backpressure().is_none()
+    }
+
+    /// What keeps all of this worker's primaries from taking live steps.
+    pub fn backpressure(&self) -> Option<Backpressure> {
+        if self.archive.is_full() || self.process.disk_space.is_full() {
+            Some(Backpressure::Disk)
+        } else {
+            self.needs_cut.then_some(Backpressure::Cuts)
+        }
+    }
+
+    fn sink(&mut self, role: Role) -> &mut Sink {
+        let (process, instance) = (self.process.clone(), self.instance());
+        self.replica(role).sink.get_or_insert_with(|| Sink::start(&process, instance, role))
+    }
+
+    /// Sorts the bytes of a message into those of the job and those spent on recovery.
+    fn count(&self, message: &Message, size_bytes: usize) {
+        let counters = &self.process.counters;
+        let (mut payload, mut decisions) = (0, 0);
+        match message {
+            Message::Task(task_message) if self.links.is_relaying(task_message) => {
+                return counters.relayed_bytes.add(size_bytes);
+            }
+            Message::Task(TaskMessage { body: Body::Frames(frames), .. }) => {
+                payload = frames.payloads.iter().map(Bytes::len).sum();
+                decisions = frames.carried.as_ref().map_or(0, |steps| steps.size_bytes());
+                counters.decision_bytes_carried.add(decisions);
+            }
+            Message::Task(TaskMessage { body: Body::ToStandby(ToStandby::Steps { steps, .. }), .. }) => {
+                decisions = steps.size_bytes();
+                counters.decision_bytes_to_standbys.add(decisions);
+            }
+            Message::Task(TaskMessage { body: Body::ToStandby(ToStandby::Pieces { pieces, .. }), .. }) => {
+                payload = pieces.iter().map(Piece::size_bytes).sum();
+                counters.state_bytes.add(payload);
+            }
+            _ => {}
+        }
+        counters.decision_bytes.add(decisions);
+        counters.overhead_bytes.add(size_bytes.saturating_sub(payload + decisions));
+    }
+}
+
+impl Driver for WorkerDriver {
+    fn send(&mut self, to: WorkerId, message: Message) {
+        let size_bytes = self.links.send(to, &message);
+        self.count(&message, size_bytes);
+    }
+
+    fn mark(&mut self, task: TaskId, mark: TraceEvent) {
+        let phase = match mark {
+            TraceEvent::Fenced => return self.process.counters.refused_messages.add(1),
+            TraceEvent::OverruledInLedger => return self.process.counters.refused_ledger_logs.add(1),
+            TraceEvent::Resent => return self.process.counters.resends.add(1),
+            TraceEvent::CheckFailed => return tracing::warn!("task {task} lost decisions that a consumer relies on"),
+            TraceEvent::Returned => return self.process.counters.returned_standbys.add(1),
+            TraceEvent::TooStale => {
+                return tracing::info!("task {task}'s new standby is too stale, and copies the state");
+            }
+            TraceEvent::Settled => Phase::Gathered,
+            TraceEvent::WentLive => Phase::Replayed,
+            TraceEvent::FirstCommit => Phase::FirstCommit,
+            _ => return,
+        };
+        tracing::debug!("task {task}: {phase:?}");
+        self.primary_of(task)
+            .into_iter()
+            .for_each(|role| self.coordinators.mention(FromWorker::Reached(role.since, phase)));
+    }
+
+    fn note_commit_delay(&mut self, delay: Duration) {
+        self.gauges.commit_delays.record(delay);
+    }
+}

@@ -1,0 +1,278 @@
+//! The worker's main loop. A round takes in what has arrived, lets each task step, and writes each link once.
+//!
+//! Packets cost far more than bytes. So a round that did any work is not followed by another until the flush interval
+//! has passed, unless there is a backlog: at any rate, a link gets at most one write in that time. A large worker
+//! also keeps a pacer (`schedule/pacer.rs`).
+
+use super::Process;
+use super::driver::WorkerDriver;
+use super::health::load_meter::Meter;
+use super::inbox::{Note, WAKER};
+use super::intake::Intake;
+use super::metrics::gauges::Gauges;
+use super::metrics::readings;
+use super::net::coordinator_client::CoordinatorClient;
+use super::net::links::Links;
+use super::net::sent_log_files::Archive;
+use super::replica::Replica;
+use super::replica::queries::Queries;
+use super::schedule::Scheduler;
+use super::schedule::maintenance::Maintenance;
+use super::schedule::memory_limit::{Headroom, resident_bytes};
+use crate::admission::upgrade;
+use crate::stores::Stores;
+use crate::threads::{die, exit};
+use anyhow::{Result, ensure};
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+use tarn_protocol::message::Order;
+use tarn_protocol::worker::Event;
+use tarn_protocol::{Record, Role, Time, Worker};
+
+struct EventLoop {
+    process: Arc<Process>,
+    worker: Worker,
+    driver: WorkerDriver,
+    meter: Meter,
+    maintenance: Maintenance,
+    headroom: Headroom,
+    queries: Queries,
+    is_exiting: bool,
+    is_dismissed: bool,
+}
+
+pub(crate) fn run(
+    process: Arc<Process>,
+    mut poll: mio::Poll,
+    notes: Receiver<Note>,
+    coordinators: CoordinatorClient,
+) -> Result<()> {
+    let driver = WorkerDriver {
+        links: Links::new(process.clone(), poll.registry().try_clone()?),
+        archive: Archive::start(process.clone())?,
+        gauges: Gauges::start(),
+        process: process.clone(),
+        instance: None,
+        assignment: Arc::default(),
+        replicas: Default::default(),
+        mirrors: Default::default(),
+        coordinators,
+        uploads: Default::default(),
+        intake: Intake::new(notes),
+        scheduler: Scheduler::new(&process.job.settings, Instant::now()),
+        ledger_writes: Vec::new(),
+        failed_starts: Vec::new(),
+        needs_cut: false,
+        lacks_room: false,
+        is_shutting_down: false,
+    };
+    let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
+    let meter = Meter::start();
+    let (maintenance, headroom) = (Maintenance::default(), Headroom::new(process.job.settings.memory_bytes));
+    let queries = Queries::default();
+    let mut event_loop = EventLoop {
+        process,
+        worker,
+        driver,
+        meter,
+        maintenance,
+        headroom,
+        queries,
+        is_exiting: false,
+        is_dismissed: false,
+    };
+    event_loop.review_leftovers();
+    let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
+    loop {
+        match event_loop.meter.wait(wait, || poll.poll(&mut events, Some(wait))) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => die(error),
+            _ => {}
+        }
+        let (started, now) = (Instant::now(), event_loop.process.clock.now());
+        event_loop.process.inbox.start_round();
+        event_loop.process.activity.note_progress();
+        for note in event_loop.driver.intake.take_notes() {
+            event_loop.take(note).unwrap_or_else(|error| die(error));
+        }
+        for (peer, message) in event_loop.driver.intake.take_kept_messages() {
+            event_loop.worker.on_message(now, &mut event_loop.driver, peer, message);
+        }
+        for event in events.iter().filter(|event| event.token() != WAKER) {
+            event_loop.driver.links.on_ready(event, &mut messages);
+            messages
+                .drain(..)
+                .for_each(|(peer, message)| event_loop.worker.on_message(now, &mut event_loop.driver, peer, message));
+        }
+        wait = event_loop.finish(started, now);
+        if event_loop.is_exiting && event_loop.worker.may_exit(now) && !event_loop.driver.uploads.is_keeping() {
+            exit("it was asked to");
+        }
+        if event_loop.is_dismissed && !event_loop.driver.uploads.is_keeping() {
+            upgrade::make_way(&event_loop.process.job);
+        }
+    }
+}
+
+impl EventLoop {
+    fn take(&mut self, note: Note) -> Result<()> {
+        if let Note::Order(Order::Assign(record)) | Note::Done(Event::OwnerRead(_, record)) = &note {
+            self.prepare_for(record)?;
+        }
+        let EventLoop { worker, driver, .. } = self;
+        let now = driver.process.clock.now();
+        match note {
+            Note::Order(order) => worker.on_order(now, driver, order),
+            Note::CoordinatorReset(coordinator) => worker.on_coordinator_reset(coordinator),
+            Note::Connected { peer, stream, dialed } => driver.links.on_connected(peer, stream, dialed),
+            Note::Loaded(role, state) => {
+                if let Some(replica) = driver.replicas.get_mut(&role) {
+                    replica.state = Some(*state);
+                }
+            }
+            Note::LedgerScanned(role, pages) => {
+                if let Some(replica) = driver.replicas.get_mut(&role) {
+                    replica.ledger_pages = Some(pages.into());
+                }
+            }
+            Note::Borrow(borrower) => self.queries.waiting.push(borrower),
+            Note::Done(event) => worker.on_event(now, driver, event),
+            Note::Halt(role, reason) => worker.halt(role, reason),
+            Note::Dismissed => self.is_dismissed = true,
+            Note::Leave { then_exit } => {
+                worker.leave(now);
+                self.is_exiting |= then_exit;
+            }
+        }
+        Ok(())
+    }
+
+    /// Readies the stores and the links for a record that the protocol is about to read.
+    fn prepare_for(&mut self, record: &Record) -> Result<()> {
+        let Process { job, stores, .. } = &*self.process;
+        let id = record.assignment.instance;
+        ensure!(record.assignment.job == job.description, "another version of the job has taken over");
+        let known = self.worker.record();
+        let is_same_history =
+            if record.version > known.version { record.descends_from(known.claim()) } else { !known.disowns(record) };
+        ensure!(
+            known.version == 0 || is_same_history,
+            "the control store has been restored from a backup, and has lost records that this worker acted on"
+        );
+        let generation = record.assignment.generation();
+        // Whatever got it evicted may have silently cut its connections, and each would take a timeout to show that.
+        let is_member = |record: &Record| record.assignment.member(self.process.me.id).is_some();
+        let is_evicted = record.version > known.version && is_member(known) && !is_member(record);
+        if is_evicted {
+            job.control.reconnect();
+            job.store_check.doubt();
+            self.process.clock.note_absence();
+            self.driver.links.close_all();
+        }
+        if self.driver.instance.as_ref().is_none_or(|old| old.id == id && (is_evicted || old.generation < generation)) {
+            let Stores { output, kafka, .. } =
+                self.driver.instance.insert(job.instance_of(&record.assignment)?).stores.clone();
+            // If it fails, the first sink here only starts more slowly.
+            stores.spawn(async move { output.warm_up().await });
+            if let Some(kafka) = kafka {
+                self.driver.coordinators.watch_brokers(&self.process, kafka);
+            }
+            self.driver.coordinators.watch_stores(&self.process, id)?;
+        }
+        let is_same = self.driver.instance.as_ref().is_some_and(|instance| instance.id == id);
+        ensure!(is_same, "the control store now holds another run of this job");
+        if record.assignment.epoch > self.driver.assignment.epoch {
+            self.driver.assignment = record.assignment.clone();
+        }
+        self.driver.links.follow(&record.assignment);
+        let (links, primaries) = self.driver.links.size();
+        let mut fetch_interval = self.driver.scheduler.resize(links, primaries);
+        if let Some(kafka) = self.driver.instance.as_ref().and_then(|instance| instance.stores.kafka.as_ref()) {
+            // It paces a broker's partitions together.
+            kafka.set_fetch_interval(std::mem::take(&mut fetch_interval));
+        }
+        *self.process.fetch_interval.lock() = fetch_interval;
+        Ok(())
+    }
+
+    /// Does the round's work. Returns how long the next may wait for something to happen.
+    fn finish(&mut self, started: Instant, heard_until: Time) -> Duration {
+        self.tell_of_local_copies();
+        let EventLoop { process, worker, driver, .. } = self;
+        driver.is_shutting_down = worker.record().progress.is_shutting_down();
+        driver.scheduler.begin_steps(started, worker.record().progress.phase.awaits_checkpoint());
+        let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
+        let round = driver.scheduler.end_steps(started, has_more);
+        driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
+        let writes = driver.links.flush(driver.scheduler.take_turn_to_write(round, worker.awaits_standbys()));
+        // However long this round has taken, nobody's silence is known of beyond its start.
+        driver.coordinators.report(worker, heard_until);
+        process.counters.rounds.add(1);
+        let next_round = driver.scheduler.begin_background(round, writes, self.meter.crowding());
+        let has_chores = self.do_background_work(started);
+        // Spare time is not all for maintenance: the worker's other threads, and other workers, may share the core.
+        if let Some(next_round) = next_round
+            && !self.driver.replicas.values().any(Replica::is_pressing)
+        {
+            let pause = next_round.saturating_duration_since(Instant::now());
+            self.meter.wait(pause, || std::thread::sleep(pause));
+        }
+        if round.is_busy || has_chores {
+            return Duration::ZERO;
+        }
+        let timers = self.driver.replicas.values().filter_map(|replica| replica.startup.running()?.next_timer_us());
+        let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
+        self.driver.scheduler.idle_wait(
+            round,
+            until_timer.map(Duration::from_micros),
+            self.driver.links.has_unwritten(),
+        )
+    }
+
+    /// The work that no record waits for. Returns whether there is more.
+    fn do_background_work(&mut self, started: Instant) -> bool {
+        let EventLoop { process, worker, driver, maintenance, headroom, .. } = self;
+        let memo_of = |role| worker.applied_memo(role).map(|memo| &memo[..]);
+        let lacks_memory = || headroom.is_overdrawn(resident_bytes().unwrap_or(0));
+        let has_more = maintenance.run(driver.replicas.values_mut().collect(), &driver.scheduler)
+            | driver.mirrors.tend(&mut driver.replicas, memo_of, &driver.scheduler, lacks_memory)
+            | driver.uploads.maintain(&process.leftovers);
+        driver.take_standbys_snapshots();
+        let caught_up: Vec<Role> = driver
+            .replicas
+            .iter_mut()
+            .filter_map(|(role, it)| it.take_news_of_joining(started).then_some(*role))
+            .collect();
+        let uncut_bytes = driver.replicas.values().filter_map(|replica| Some(replica.state.as_ref()?.uncut_bytes()));
+        driver.needs_cut = uncut_bytes.sum::<usize>() >= process.job.uncut_bytes_max();
+        let stranded_bytes = driver.replicas.values().map(|replica| replica.pending_changes.stranded_bytes()).sum();
+        driver.lacks_room = process.disk_space.lacks_room(stranded_bytes);
+        caught_up.into_iter().for_each(|role| worker.on_event(process.clock.now(), driver, Event::CaughtUp(role)));
+        let backpressure = driver.backpressure();
+        driver.gauges.sample(started, worker, &driver.replicas, backpressure);
+        if self.meter.elapsed() >= process.job.settings.silence / 2 {
+            readings::take(process, worker, driver, &mut self.meter, headroom);
+            self.review_leftovers();
+            self.process.local.review(&self.worker, &self.process.pool, &self.process.bulk);
+        }
+        has_more | self.queries.tend(&self.worker, &mut self.driver.replicas)
+    }
+
+    /// They may be needed until this worker is a member of a job that has all its standbys, and its own have joined.
+    fn review_leftovers(&mut self) {
+        let EventLoop { process, worker, driver, .. } = self;
+        let record = worker.record();
+        let is_whole = record.assignment.member(process.me.id).is_some()
+            && record.is_protected(process.job.settings.tolerate as usize)
+            && record.assignment.tasks.iter().filter_map(|it| it.seat(process.me.id)).all(|it| it.listed.is_some());
+        let tasks = process.leftovers.review(!is_whole && !process.disk_space.is_short());
+        worker.on_event(process.clock.now(), driver, Event::Leftovers(tasks));
+    }
+
+    fn tell_of_local_copies(&mut self) {
+        if let Some(copies) = self.process.local.take_news() {
+            self.worker.on_event(self.process.clock.now(), &mut self.driver, Event::LocalCopies(copies));
+        }
+    }
+}
