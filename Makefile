@@ -27,9 +27,9 @@ quick:
 	$(CARGO) test --locked -p tarn-protocol -p tarn-sim --lib --bins --test scenarios -- --quiet $(ARGS)
 	$(CARGO) run --locked -p tarn-sim -- run --seeds 100
 
-# Expects each bug that is still open to show, with its own symptom.
-known-issues: build
-	SKIP_CLUSTER=$(SKIP_CLUSTER) known-issues/run $(ARGS)
+# Expects each bug that is still open to show, with its own symptom. `make test` runs these among the other tests.
+known-issues:
+	$(CARGO) test $(WHOLE) --no-fail-fast known_issues:: -- $(ARGS)
 
 # Leaves in dist/ one wheel for Python 3.11 and later, which has the tarn command in it.
 wheel: build

@@ -6,32 +6,42 @@ The two stages never overlap, and no two suites share a core, because Tarn right
 
 import json
 import os
+import subprocess
 import sys
 import time
-import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
-from steps import CORES, ROOT, Runner, Step
+from steps import CARGO_MESSAGE, CORES, ROOT, Runner, Step
 
 # Without root there are no namespaces either, and the suites take turns.
 SKIP_CLUSTER = os.environ.get("SKIP_CLUSTER") == "1"
 WHOLE = ["--release", "--workspace", "--locked"]
-JSON = ["--message-format=json-render-diagnostics"]
-# These run only with overflow checks, as do all unit tests.
-SIMULATOR = "tarn-sim"
-# The suites that take longest, in the order in which they start, with their cores. Any other follows, on the default.
+# The tests of these packages are built only with overflow checks, as are all unit tests.
+CHECKED_PACKAGES = {"tarn", "tarn-sim"}
+# The suites that take longest, in the order in which they start, with their cores. All others follow, on the default.
 LONG_SUITES = {
     "tarn-cli/cli": 12,
     "faults": 12,
     "tarn-connectors/kafka": 8,
-    "new-project": 8,
-    "python": 8,
-    "tarn-cli/slow": 8,
-    "tarn-sim/seeds": 8,
+    "new-project": 4,
+    "tarn-sim/seeds": 4,
+    "python": 4,
     "tarn-bench/watching": 4,
+    "tarn-state/state": 4,
+    "tarn-cli/slow": 8,
 }
 DEFAULT_CORES = 4
+
+METADATA = json.loads(subprocess.check_output(["cargo", "metadata", "--no-deps", "--format-version=1"], cwd=ROOT))
+PACKAGES = {package["id"]: package for package in METADATA["packages"]}
+
+
+def test_flags(is_checked: bool) -> list[str]:
+    """Names the integration tests of one of the two builds, and has Cargo say where it leaves each program."""
+    packages = [package for package in PACKAGES.values() if (package["name"] in CHECKED_PACKAGES) == is_checked]
+    tests = [target["name"] for package in packages for target in package["targets"] if target["kind"] == ["test"]]
+    return ["--message-format=json-render-diagnostics", *(f"--test={name}" for name in tests)]
 
 
 def target_folder(name: str) -> dict[str, str]:
@@ -40,11 +50,11 @@ def target_folder(name: str) -> dict[str, str]:
 
 
 # The release build has the longest chain of crates, so the others yield to it.
-RELEASE = Step("build", ["cargo", "build", *WHOLE, *JSON, "--bins", "--examples", "--test=*"])
+RELEASE = Step("build", ["cargo", "build", *WHOLE, "--bins", "--examples", *test_flags(is_checked=False)])
 CHECKED = Step(
     "build-checked",
-    ["nice", "cargo", "--config=.cargo/overflow-checks.toml", "test", "--no-run", *WHOLE, *JSON, "--lib", "--bins"]
-    + [f"--test={path.stem}" for path in (ROOT / "crates" / SIMULATOR / "tests").iterdir()],
+    ["nice", "cargo", "--config=.cargo/overflow-checks.toml", "test", "--no-run", *WHOLE, "--lib", "--bins"]
+    + test_flags(is_checked=True),
     variables=target_folder("checked"),
 )
 EXTENSION = Step("build-python", ["nice", "scripts/python", "extension"], variables=target_folder("wheel"))
@@ -54,14 +64,12 @@ LINT = Step("lint-rust", ["nice", "make", "lint-rust"], variables=target_folder(
 
 def test_programs(build: Step) -> Iterator[Step]:
     """Gives a step for each test program that Cargo says it has built."""
-    for line in build.log.read_text(errors="replace").splitlines():
-        artifact = json.loads(line) if line.startswith('{"reason":"compiler-artifact"') else None
-        if artifact and artifact["profile"]["test"]:
-            folder, target = Path(artifact["manifest_path"]).parent, artifact["target"]
-            package = tomllib.loads((folder / "Cargo.toml").read_text())["package"]["name"]
+    for message in map(json.loads, CARGO_MESSAGE.findall(build.log.read_text(errors="replace"))):
+        if message["reason"] == "compiler-artifact" and message["profile"]["test"]:
+            package, target = PACKAGES[message["package_id"]], message["target"]
             name = target["name"] if target["kind"] == ["test"] else f"{target['kind'][0]}-{target['name']}"
-            if build is CHECKED or package != SIMULATOR:
-                yield Step(f"{package}/{name}", [artifact["executable"]], folder=folder)
+            folder = Path(package["manifest_path"]).parent
+            yield Step(f"{package['name']}/{name}", [message["executable"]], folder=folder)
 
 
 def suites() -> list[Step]:
@@ -76,7 +84,6 @@ def suites() -> list[Step]:
         Step("faults-transactional", [*faults, "--sink=transactional", "kill-through-kafka"]),
         Step("python", ["scripts/python", "test"]),
         Step("lint-python", ["scripts/python", "lint"]),
-        Step("known-issues", ["known-issues/run"]),
     ]
     for step in steps:
         step.cores = len(CORES) if SKIP_CLUSTER else LONG_SUITES.get(step.name, DEFAULT_CORES)

@@ -14,9 +14,9 @@ LOGS = ROOT / "target/ci"
 CORES = sorted(os.sched_getaffinity(0))
 # Far more than any step takes on two cores. A step that hangs then fails, and its log is shown.
 TIMEOUT = ["timeout", "--verbose", "--foreground", "--kill-after=10s", "60m"]
-# The shell stays as the namespace's first process, to reap orphans. When it ends, so does every process of the step.
+# The shell stands in for init: it reaps orphans, from another session. When it ends, so does every process of the step.
 NAMESPACES = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
-NAMESPACES += ["bash", "-c", 'ip link set lo up && "$@"; exit', "init"]
+NAMESPACES += ["bash", "-c", 'ip link set lo up && setsid --wait "$@"; exit', "init"]
 # How the logs of Rust's tests, pytest and the fault suite end.
 CLOSING_LINE = re.compile(r'^(?:test result: |\d+ passed|\{"passed":).*', re.MULTILINE)
 # Cargo's account of each file that it has built, which is not for people.
@@ -80,13 +80,18 @@ class Runner:
         LOGS.mkdir(parents=True, exist_ok=True)
         waiting, free = list(steps), list(CORES)
         running: dict[int, Run] = {}
-        while waiting or running:
-            while waiting and (count := min(waiting[0].cores, len(CORES))) <= len(free):
-                run, free = Run(waiting.pop(0), free[:count]), free[count:]
-                running[run.process.pid] = run
-            pid, status, usage = os.wait4(-1, 0)
-            run = running.pop(pid)
-            free = sorted(free + run.cores)
-            self.rows.append(run.finish(os.waitstatus_to_exitcode(status), usage.ru_utime + usage.ru_stime))
-            if status:
-                self.failed.append(run.step.name)
+        try:
+            while waiting or running:
+                while waiting and (count := min(waiting[0].cores, len(CORES))) <= len(free):
+                    run, free = Run(waiting.pop(0), free[:count]), free[count:]
+                    running[run.process.pid] = run
+                pid, status, usage = os.wait4(-1, 0)
+                run = running.pop(pid)
+                free = sorted(free + run.cores)
+                self.rows.append(run.finish(os.waitstatus_to_exitcode(status), usage.ru_utime + usage.ru_stime))
+                if status:
+                    self.failed.append(run.step.name)
+        finally:
+            # Ctrl-C does not reach a step in another session.
+            for run in running.values():
+                run.process.kill()
