@@ -22,6 +22,8 @@ use tarn_connectors::{Output, Result, Writer};
 const HELD: &str = "held back";
 /// The first request that has these is held back too, but its writer's connection is closed, and its repetitions pass.
 const REPEATED: &str = "repeated value";
+/// The first request that has these arrives, but its answer is lost. Its repetitions are held back.
+const UNCONFIRMED: &str = "unconfirmed value";
 
 /// A lone broker with two folders for logs, which clients reach through a proxy.
 struct Network {
@@ -39,6 +41,7 @@ struct Proxy {
     is_lax: AtomicBool,
     /// Loses every request to create a topic or partitions.
     lacks_controller: AtomicBool,
+    has_lost_answer: AtomicBool,
     /// The request, and the open connection on which the broker is to get it.
     held: Mutex<Option<(Vec<u8>, TcpStream)>>,
 }
@@ -52,7 +55,10 @@ impl Proxy {
                 |key: ApiKey| request[5] == key as u8,
                 |value: &str| request.windows(value.len()).any(|bytes| bytes == value.as_bytes()),
             );
-            if has(HELD) {
+            if has(UNCONFIRMED) && !self.has_lost_answer.swap(true, SeqCst) {
+                broker.write_all(&request)?;
+                return read_frame(&mut broker).map(drop);
+            } else if has(HELD) || has(UNCONFIRMED) {
                 self.held.lock().unwrap().get_or_insert((request, broker));
                 // Its writer would trip the wire itself, if it learned that no answer will come.
                 return read_frame(&mut client).map(drop);
@@ -237,6 +243,24 @@ async fn a_late_batch_that_its_own_writer_has_repeated_is_refused_by_a_partition
         }
         network.assert_refused(&job, change);
     }
+}
+
+/// The partition could forget the first attempt while a repeat was held up.
+#[tokio::test]
+async fn a_batch_whose_answer_was_lost_is_found_and_not_sent_again() {
+    let network = Network::start();
+    let job = network.new_job();
+    let mut writer = write(&job.claim().await, 0..1, false).await;
+    writer.commit(&[frame(0, b"key", [UNCONFIRMED])], position(2)).await.unwrap();
+    tokio::select! {
+        written = await_written(&mut writer, 2) => written.unwrap(),
+        () = eventually("the batch is found", async || network.proxy.is_holding().then_some(())) => {
+            panic!("the batch was sent again")
+        }
+    }
+    writer.commit(&[frame(0, b"key", ["next"])], position(3)).await.unwrap();
+    await_written(&mut writer, 3).await.unwrap();
+    assert_eq!(job.outsider.consume(job.output(0), "%s"), ["0", UNCONFIRMED, "next"]);
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion};
 use parking_lot::Mutex;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 use tarn_connectors::{Output, Result, Writer, partition_of};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -27,8 +27,10 @@ const PRODUCE: u8 = 0;
 const FETCH: u8 = 1;
 /// A request with this in it is never answered.
 const UNANSWERED: &str = "unanswered value";
-/// A request with this in it is answered as one whose replicas were too slow, if it is shared, and otherwise never.
+/// A request with this in it is answered as one whose replicas were too slow. Once each partition has had one, it is
+/// never answered.
 const TIMED_OUT: &str = "timed-out value";
+const UNACKNOWLEDGED_PARTITIONS: u32 = 64;
 
 #[derive(Clone, Copy)]
 enum Pace {
@@ -52,6 +54,8 @@ struct Proxy {
     /// Whether the broker itself has been slow to answer. Kafka may then drop it for a while, and what was under way goes
     /// again, so the fetches show nothing.
     has_stalled: AtomicBool,
+    /// How many batches have had the value that times out.
+    timed_out: AtomicU32,
 }
 
 impl Proxy {
@@ -63,8 +67,8 @@ impl Proxy {
         let listener = TcpListener::bind((broker.ip(), 0)).await.unwrap();
         let address = listener.local_addr().unwrap();
         let (pace, busy_until) = (Pace::Prompt.into(), Instant::now().into());
-        let (held, fetches, has_stalled) = Default::default();
-        let proxy = Arc::new(Proxy { broker, address, pace, busy_until, held, fetches, has_stalled });
+        let (held, fetches, has_stalled, timed_out) = Default::default();
+        let proxy = Arc::new(Proxy { broker, address, pace, busy_until, held, fetches, has_stalled, timed_out });
         let serving = proxy.clone();
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
@@ -79,7 +83,8 @@ impl Proxy {
         loop {
             let request = read_frame(&mut client).await?;
             let count = |value: &str| request.windows(value.len()).filter(|bytes| *bytes == value.as_bytes()).count();
-            if count(UNANSWERED) > 0 || count(TIMED_OUT) == 1 {
+            let timed_out = self.timed_out.fetch_add(count(TIMED_OUT) as u32, Ordering::Relaxed);
+            if count(UNANSWERED) > 0 || count(TIMED_OUT) > 0 && timed_out >= UNACKNOWLEDGED_PARTITIONS {
                 self.held.send_modify(|count| *count += 1);
                 let closed = client.read_u8().await;
                 self.held.send_modify(|count| *count -= 1);
@@ -94,7 +99,7 @@ impl Proxy {
             let mut response = read_frame(&mut broker).await?;
             self.has_stalled.fetch_or(asked_at.elapsed() >= TRUSTED_FOR, Ordering::Relaxed);
             redirect(&mut response, self.broker, self.address);
-            if count(TIMED_OUT) > 1 {
+            if count(TIMED_OUT) > 0 {
                 response = rewrite(response, request[7].into(), |answer: &mut ProduceResponse| {
                     let results = answer.responses.iter_mut().flat_map(|topic| &mut topic.partition_responses);
                     results.for_each(|result| result.error_code = ResponseError::RequestTimedOut.code());
@@ -292,9 +297,9 @@ async fn a_sink_whose_answers_all_take_seconds_writes_all_the_same_without_being
     assert_eq!(written(), ["before after", "first"]);
 }
 
-/// Commits a value that is never acknowledged to many partitions, until the sink gives up.
-async fn assert_few_connections_wait(value: &str) {
-    const PARTITIONS: u32 = 64;
+/// Commits a value that is never acknowledged to many partitions, until the sink has found it there or gives up.
+async fn commit_with_few_connections(value: &str) -> Result<()> {
+    const PARTITIONS: u32 = UNACKNOWLEDGED_PARTITIONS;
     const CONNECTIONS_MAX: usize = 16;
     let (proxy, job) = Proxy::start(PARTITIONS).await;
     let kafka = job.claim().await;
@@ -305,23 +310,16 @@ async fn assert_few_connections_wait(value: &str) {
         count = async { *held.wait_for(|count| *count > CONNECTIONS_MAX).await.unwrap() } => {
             panic!("{count} connections were waiting at one broker")
         }
-        ended = timeout(PATIENCE, commit(&mut writer, to_each_of(PARTITIONS, value), 1)) => assert!(ended.unwrap().is_err()),
+        ended = timeout(PATIENCE, commit(&mut writer, to_each_of(PARTITIONS, value), 1)) => ended.unwrap(),
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn batches_that_a_broker_is_slow_to_answer_do_not_each_take_a_connection() {
-    assert_few_connections_wait(UNANSWERED).await;
+    assert!(commit_with_few_connections(UNANSWERED).await.is_err());
 }
 
-mod known_issues {
-    use super::*;
-
-    /// kafka-37: when a broker says that a shared request has timed out, each of its batches goes again alone, and nothing
-    /// bounds how many a process has at one broker. They should take turns there, or go again together.
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    #[should_panic(expected = "connections were waiting at one broker")]
-    async fn batches_whose_replicas_are_slow_do_not_each_take_a_connection() {
-        assert_few_connections_wait(TIMED_OUT).await;
-    }
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batches_whose_shared_request_timed_out_do_not_each_take_a_connection() {
+    assert_eq!(commit_with_few_connections(TIMED_OUT).await, Ok(()));
 }

@@ -1,9 +1,15 @@
 //! Sending one batch of output until its partition has it, or until it needs another [wire](super::wires).
+//!
+//! A partition recognises a repeat only while it remembers the first attempt, and it may forget while the repeat is on its
+//! way. So a batch whose attempt has failed is looked for, and is sent again only if the partition does not have it.
 
 use super::lease::Lease;
+use super::search::find_last;
 use super::wires::{Wire, Wires};
 use crate::kafka::client::{APPEND_PATIENCE, Client, Deadline, Partition, Sent};
 use crate::kafka::receipts::Receipt;
+use crate::kafka::records::RecordBatch;
+use crate::kafka::usage;
 use crate::{Error, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -13,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 /// No partition loses a batch, and is ready to take the next, in less.
 const RECEIPT_TRUSTED_FOR: Duration = Duration::from_secs(3);
+const PAUSE_MAX: Duration = Duration::from_millis(100);
 
 /// Until when a batch that is sent or looked for now need not be looked for again.
 pub(super) fn trust_from_now() -> Deadline {
@@ -36,20 +43,18 @@ pub(super) struct Delivery {
 pub(super) struct History {
     receipt_trusted_until: Deadline,
     first_sent_at: Option<Instant>,
-    /// Whether an attempt has failed that the partition may have taken all the same.
-    is_in_doubt: bool,
 }
 
 pub(super) enum Delivered {
     /// With the batch's offset, if Kafka told it, and until when its receipt is trusted.
     Appended(Option<u64>, Deadline),
-    /// The wire is tripped, and no attempt that bore it can still be accepted.
+    /// The wire is tripped, and the partition does not have the batch.
     NeedsWire,
 }
 
 impl History {
     pub fn new(receipt_trusted_until: Deadline) -> Mutex<History> {
-        Mutex::new(History { receipt_trusted_until, first_sent_at: None, is_in_doubt: false })
+        Mutex::new(History { receipt_trusted_until, first_sent_at: None })
     }
 }
 
@@ -58,24 +63,56 @@ impl Delivery {
         // However long this takes, it uses up none of the time for which the batch is tried.
         self.check_receipt().await?;
         let first_sent_at = *self.history.lock().first_sent_at.get_or_insert_with(Instant::now);
-        let may_send = |is_repeat| async move {
-            self.history.lock().is_in_doubt |= is_repeat;
-            self.check_receipt().await?;
-            self.check_floor().await?;
-            lease.deadline()
-        };
-        let (trusted_until, tripwire) = (trust_from_now(), wires.tripwire(wire));
-        match self.client.append_once(&self.partition, &self.batch, self.count, Some(&tripwire), may_send).await? {
-            Sent::Appended(offset) => Ok(Delivered::Appended(offset, trusted_until)),
-            Sent::Tripped => Ok(Delivered::NeedsWire),
-            Sent::Unanswered(why) if first_sent_at.elapsed() >= APPEND_PATIENCE => Err(Error::Unavailable(why)),
-            Sent::Unanswered(why) => {
-                tracing::debug!("tripping a wire: {why}");
-                self.history.lock().is_in_doubt = true;
+        let (may_send, tripwire) =
+            (|| async { self.check_receipt().await.and_then(|()| lease.deadline()) }, wires.tripwire(wire));
+        loop {
+            let trusted_until = trust_from_now();
+            let sent = self.client.append_once(&self.partition, &self.batch, self.count, Some(&tripwire), may_send);
+            let (why, is_unanswered) = match sent.await? {
+                Sent::Appended(offset) => return Ok(Delivered::Appended(offset, trusted_until)),
+                Sent::Tripped => return Ok(Delivered::NeedsWire),
+                Sent::Failed(why) => (why, false),
+                Sent::Unanswered(why) => (why, true),
+            };
+            if first_sent_at.elapsed() >= APPEND_PATIENCE {
+                return Err(Error::Unavailable(why));
+            }
+            tracing::debug!("looking for a batch: {why}");
+            if is_unanswered {
                 sleep(wire.pause_before_trip()).await;
                 patiently(|| wires.trip(wire, std::slice::from_ref(&self.partition))).await?;
-                Ok(Delivered::NeedsWire)
             }
+            match patiently(|| self.find()).await.map_err(doubt)? {
+                Some(offset) => return Ok(Delivered::Appended(Some(offset), trusted_until)),
+                None if is_unanswered => return Ok(Delivered::NeedsWire),
+                None => sleep((first_sent_at.elapsed() / 4).min(PAUSE_MAX)).await,
+            }
+            usage::Total::Retries.add(1);
+        }
+    }
+
+    /// Where the partition has the batch, if it has. No attempt may be on its way any more.
+    async fn find(&self) -> Result<Option<u64>> {
+        let (client, partition) = (&*self.client, &self.partition);
+        // The leader may have been deposed unawares, or the topic created again.
+        client.reach().await?;
+        let end = client.log_end(partition).await?;
+        if end < self.floor {
+            return Err(Error::Fatal(format!("{partition} seems to have been cut back")));
+        }
+        // All that the leader has appended must be replicated before it can be read. This waits a little for that.
+        if end > self.floor
+            && client.read_uncommitted(partition, end - 1).await?.is_some_and(|it| it.batches.is_empty())
+        {
+            return Err(Error::Unavailable(format!("{partition} is waiting for its replicas")));
+        }
+        let pick = |batch: &RecordBatch, buffer: &[u8]| {
+            Ok(batch.is_copy_of(buffer, &self.batch).then_some(batch.offsets.start))
+        };
+        let last = find_last(client, partition, self.floor..end, pick).await?;
+        match last.found {
+            None if last.has_gap => Err(Error::Fatal(format!("{partition} was emptied while a batch was in doubt"))),
+            found => Ok(found),
         }
     }
 
@@ -85,15 +122,6 @@ impl Delivery {
         if let Some(receipt) = self.receipt.filter(|_| is_due) {
             patiently(|| receipt.find(&self.client, &self.partition)).await.map_err(doubt)?;
             self.history.lock().receipt_trusted_until = trust_from_now();
-        }
-        Ok(())
-    }
-
-    /// A partition recognises a repeat only while it remembers the first attempt, which it may not once that is deleted.
-    async fn check_floor(&self) -> Result<()> {
-        let is_in_doubt = self.history.lock().is_in_doubt;
-        if is_in_doubt && patiently(|| self.client.first_offset(&self.partition)).await? > self.floor {
-            return Err(Error::Unavailable(format!("{} was emptied while a batch was in doubt", self.partition)));
         }
         Ok(())
     }
@@ -110,7 +138,7 @@ async fn patiently<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Re
     }
 }
 
-/// Only an open can tell whether the sink still has what Kafka has lost.
+/// Only an open can tell whether the sink can do without what Kafka has lost or deleted.
 fn doubt(error: Error) -> Error {
     Error::Unavailable(error.to_string())
 }

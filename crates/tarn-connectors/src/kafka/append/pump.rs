@@ -403,7 +403,7 @@ impl Pump {
         let (client, partition, lease) = (self.to.client.clone(), self.to.bookmarks.clone(), self.to.lease);
         let trusted_until = delivery::trust_from_now();
         self.requests.push(Box::pin(async move {
-            let may_send = |_| async {
+            let may_send = || async {
                 // Kafka has been away, and may have come back with less. The sink can mend that until this is recorded.
                 if trusted_until.has_passed() {
                     delivery::doubt_if_lost(news.check(&client, None).await)?;

@@ -31,7 +31,7 @@ pub(super) async fn await_marker(
     let (began, mut is_at_end) = (Instant::now(), false);
     while !is_at_end || began.elapsed() < MARKER_PATIENCE {
         let Some(fetched) = client.read_uncommitted(partition, offset).await? else {
-            return Err(Error::Unavailable(format!("{partition} changed while a sink was being opened")));
+            return Err(Error::Unavailable(format!("{partition} changed while a sink was searching it")));
         };
         for batch in fetched.batches.iter().filter(|batch| batch.producer_id == producer_id) {
             if batch.producer_epoch > epoch {
@@ -70,7 +70,7 @@ pub(super) async fn find_last<T>(
                 floor = floor.max(client.first_offset(partition).await?);
                 (offset, has_gap_here) = (floor, true);
                 if floor <= start {
-                    return Err(Error::Unavailable(format!("{partition} changed while a sink was being opened")));
+                    return Err(Error::Unavailable(format!("{partition} changed while a sink was searching it")));
                 }
                 continue;
             };

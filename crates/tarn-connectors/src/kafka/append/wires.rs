@@ -6,7 +6,8 @@
 //! 1. A writer sends a wire only once Kafka has taken a bookmark that names it. So a fenced writer can get no other wire.
 //! 2. An open trips the wires that the last bookmark names, and only then reads its markers back. A marker that is still
 //!    there shows that its partition forgot nothing before the trip.
-//! 3. A writer trips the wire of a request that went unanswered, before it sends the batch again.
+//! 3. A writer trips the wire of a request that went unanswered, before it [looks](super::delivery) whether the partition
+//!    has the batch.
 //!
 //! All sinks use the lowest wire that is not tripped, so one trip serves every sink of a lost worker or of a rollback. Each
 //! of the other sinks has a request refused, names the next wire in a bookmark, and goes on.

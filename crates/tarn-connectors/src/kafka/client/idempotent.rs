@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep_until};
 /// those that follow within this time go together.
 const REQUEST_SPACING: Duration = Duration::from_millis(2);
 /// A broker answers once every partition of a request is replicated, or at the request's timeout. So one that is shared
-/// has a short timeout, and a batch that fails goes again alone.
+/// has a short timeout.
 const SHARED_TIMEOUT: Duration = Duration::from_millis(500);
 const REQUEST_BYTES_FULL: usize = 8 << 20;
 /// Long enough for Kafka to replace a failed broker, since giving up makes all of the sink's partitions wait.
@@ -32,9 +32,11 @@ pub const APPEND_PATIENCE: Duration = Duration::from_secs(30);
 pub enum Sent {
     /// With its offset, if Kafka told it.
     Appended(Option<u64>),
-    /// The last attempt was refused for its wire.
+    /// The batch was refused for its wire.
     Tripped,
-    /// The last attempt, which bore a wire, may still arrive. This says why it was given up.
+    /// A batch that bore a wire failed for this reason, and its partition may have taken it all the same.
+    Failed(String),
+    /// A batch that bore a wire was given up for this reason, and may still arrive.
     Unanswered(String),
 }
 
@@ -60,27 +62,30 @@ struct Waiting {
 }
 
 impl Client {
-    /// Sends a batch of `count` messages, unchanged, until Kafka has it or its wire is spent. Kafka takes it once only.
-    /// `may_send` is awaited before each attempt. It is told whether that is a repeat, and says by when it must be made.
+    /// Sends a batch of `count` messages until Kafka has it, which takes it once only. A batch that bears a wire is not
+    /// sent again if its partition may have it, since that partition may forget. `may_send` is awaited before each
+    /// attempt, and says by when that must be made.
     pub async fn append_once<F: Future<Output = Result<Deadline>>>(
         self: &Arc<Client>,
         partition: &Partition,
         batch: &Bytes,
         count: i32,
         wire: Option<&Tripwire>,
-        may_send: impl Fn(bool) -> F,
+        may_send: impl Fn() -> F,
     ) -> Result<Sent> {
         let (began, mut attempts, mut is_repeat) = (Instant::now(), Attempts::new(), false);
         loop {
             let attempt = async {
-                let deadline = may_send(is_repeat).await.map_err(Failure::Final)?;
+                let deadline = may_send().await.map_err(Failure::Final)?;
                 let broker = self.route(partition).await?.broker;
-                let answer = match std::mem::replace(&mut is_repeat, true) {
+                // A repeat goes alone, so that a wait for its replicas holds up no other batch.
+                let answer = match std::mem::replace(&mut is_repeat, wire.is_none()) {
                     false => self.share_request(broker, partition, batch, wire, deadline).await?,
                     true => self.send_batches(&broker, &[(partition, batch)], wire, deadline).await?,
                 };
-                match answer {
-                    Ok(response) => self.outcome(&response, partition, batch, count, wire),
+                match answer.map(|response| self.outcome(&response, partition, batch, count, wire)) {
+                    Ok(Err(Failure::Stale(why))) if wire.is_some() => Ok(Sent::Failed(why)),
+                    Ok(outcome) => outcome,
                     Err(why) => Ok(Sent::Unanswered(why)),
                 }
             };

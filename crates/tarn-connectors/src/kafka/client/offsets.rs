@@ -1,6 +1,7 @@
 //! Asking where partitions begin and end.
 
 use super::failure::{Attempt, check, only};
+use super::gather::Gatherings;
 use super::metadata::Broker;
 use super::{Client, Partition};
 use crate::Result;
@@ -9,6 +10,17 @@ use kafka_protocol::messages::ListOffsetsRequest;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use std::collections::BTreeMap;
 
+/// In place of a replica's id. A consumer is told only of what is replicated, and a debugger of the leader's whole log.
+const CONSUMER: i32 = -1;
+const DEBUGGER: i32 = -2;
+
+/// The questions about single partitions that may share a request, each with the epoch of its partition's leader.
+#[derive(Default)]
+pub(super) struct GatheredOffsets {
+    local_starts: Gatherings<i32, u64>,
+    log_ends: Gatherings<i32, u64>,
+}
+
 /// A place in a partition.
 #[derive(Clone, Copy)]
 pub(super) enum End {
@@ -16,6 +28,8 @@ pub(super) enum End {
     /// The first offset on the leader's own disk. Anything before it is in a remote tier, or has been deleted.
     EarliestLocal,
     Latest,
+    /// The end of the leader's log, replicated or not.
+    Appended,
     /// Where the oldest open transaction begins, or else `Latest`.
     Stable,
     /// The first message before `Stable` with this timestamp or a later one. If there is none, the answer is `u64::MAX`.
@@ -27,9 +41,13 @@ impl End {
         match self {
             End::Earliest => -2,
             End::EarliestLocal => -4,
-            End::Latest | End::Stable => -1,
+            End::Latest | End::Appended | End::Stable => -1,
             End::Time(time_ms) => time_ms.try_into().unwrap_or(i64::MAX),
         }
+    }
+
+    fn replica_id(self) -> i32 {
+        if matches!(self, End::Appended) { DEBUGGER } else { CONSUMER }
     }
 
     fn isolation_level(self) -> i8 {
@@ -52,15 +70,29 @@ impl Client {
 
     /// Whether the leader can give this offset without asking a remote tier, unless it lies beyond the end.
     pub(super) async fn is_local(&self, partition: &Partition, offset: u64) -> Attempt<bool> {
+        Ok(self.gathered_offset(&self.gathered_offsets.local_starts, partition, End::EarliestLocal).await? <= offset)
+    }
+
+    /// The offset after the last that the leader has appended, whether or not that is replicated.
+    pub async fn log_end(&self, partition: &Partition) -> Result<u64> {
+        self.retry(|| self.gathered_offset(&self.gathered_offsets.log_ends, partition, End::Appended)).await
+    }
+
+    async fn gathered_offset(
+        &self,
+        gatherings: &Gatherings<i32, u64>,
+        partition: &Partition,
+        end: End,
+    ) -> Attempt<u64> {
         let route = self.route(partition).await?;
         let send = |asked: Vec<(Partition, i32)>| {
             let broker = &route.broker;
             async move {
                 let questions = Vec::from_iter(asked.iter().map(|(partition, epoch)| (partition, *epoch)));
-                self.answers(broker, &questions, End::EarliestLocal).await
+                self.answers(broker, &questions, end).await
             }
         };
-        Ok(self.gathered_local_starts.ask(&route.broker, partition, route.leader_epoch, send).await? <= offset)
+        gatherings.ask(&route.broker, partition, route.leader_epoch, send).await
     }
 
     /// [`Client::end_offset`] for many, with one request to each leader. Those of one topic must be next to each other.
@@ -126,7 +158,7 @@ impl Client {
             topic.with_partitions(questions.iter().map(wanted).collect())
         };
         let topics = questions.chunk_by(|a, b| a.0.topic == b.0.topic).map(topic).collect();
-        let request = ListOffsetsRequest::default().with_replica_id((-1).into()).with_topics(topics);
+        let request = ListOffsetsRequest::default().with_replica_id(end.replica_id().into()).with_topics(topics);
         let request = request.with_isolation_level(end.isolation_level());
         let response = self.send(broker, &request).await?;
 

@@ -117,6 +117,12 @@ impl RecordBatch {
         Ok(batches)
     }
 
+    /// Whether it has the producer, the epoch and the first sequence number of a batch that was sent.
+    pub fn is_copy_of(&self, buffer: &[u8], sent: &[u8]) -> bool {
+        const STAMP: Range<usize> = HEADER_BYTES - 18..HEADER_BYTES - 4;
+        self.kind == Kind::Plain && buffer[self.body.start - HEADER_BYTES..][STAMP] == sent[STAMP]
+    }
+
     /// Whether a fetched buffer begins with a batch that the broker has not cut short.
     pub fn begins_whole(buffer: &[u8]) -> bool {
         places(buffer).next().is_some()
