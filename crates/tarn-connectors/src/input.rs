@@ -89,8 +89,8 @@ pub trait Reader: Send {
         }
     }
 
-    /// Like [`next`](Self::next), but gives `None` as soon as the store has answered that it has nothing more. A healthy
-    /// store does that about twice a second, or more often.
+    /// Like [`next`](Self::next), but gives `None` as soon as the store has answered that nothing more can be read. A
+    /// healthy store does that about twice a second, or more often.
     async fn poll(&mut self) -> Result<Option<Batch>>;
 
     /// Asks for batches of about this size from now on. What was written as one batch may still come whole.
@@ -98,6 +98,11 @@ pub trait Reader: Send {
 
     /// Whether the store's last answer showed that it has more, so that the next [`poll`](Self::poll) will not wait.
     fn is_behind(&self) -> bool {
+        false
+    }
+
+    /// Whether the store's last answer showed that it has more, which cannot be read until an open transaction ends.
+    fn is_held_by_transaction(&self) -> bool {
         false
     }
 }

@@ -29,6 +29,8 @@ pub struct KafkaReader {
     fetched_at: Option<Instant>,
     /// Whether the last fetch brought all that there was.
     is_caught_up: bool,
+    /// Whether it showed more, which an open transaction keeps from being read.
+    has_open_transaction: bool,
     witness: Option<Witness>,
     /// Whether the witness was last looked for by a fetch that brought something. An open transaction can hide what has
     /// taken its place, but then hides what follows too.
@@ -49,6 +51,7 @@ impl KafkaReader {
             fetching: None,
             fetched_at: None,
             is_caught_up: false,
+            has_open_transaction: false,
             witness: from.landmark.witness,
             is_proven: false,
             batch_bytes: FOLLOW_BYTES_MAX as usize,
@@ -95,6 +98,7 @@ impl Reader for KafkaReader {
             let has_waited = self.is_caught_up;
             self.is_caught_up = fetched.as_ref().is_ok_and(|(fetched, _)| fetched.is_caught_up);
             let (fetched, is_proven) = fetched?;
+            self.has_open_transaction = fetched.has_open_transaction;
             (self.backlog, self.fetched_at, self.is_proven) = (Backlog::new(fetched), Some(Instant::now()), is_proven);
             if has_waited && self.is_caught_up && self.backlog.batches.is_empty() {
                 return Ok(None);
@@ -115,6 +119,10 @@ impl Reader for KafkaReader {
 
     fn is_behind(&self) -> bool {
         !self.is_caught_up || !self.backlog.batches.is_empty()
+    }
+
+    fn is_held_by_transaction(&self) -> bool {
+        self.has_open_transaction && !self.is_behind()
     }
 }
 

@@ -96,6 +96,25 @@ async fn open_transactions_are_waited_for_and_aborted_ones_are_skipped() {
 }
 
 #[tokio::test]
+async fn a_reader_says_for_as_long_as_it_is_so_that_a_transaction_holds_its_partition() {
+    let job = Job::new().await;
+    job.outsider.create_topic(job.output(0), 1, &[]);
+    let kafka = job.claim().await;
+    let mut reader = kafka.read(job.output(0), 0, 0);
+    assert!(reader.poll().await.unwrap().is_none() && !reader.is_held_by_transaction());
+
+    leave_transaction_open(&kafka, role(0, 1)).await;
+    // After the first answer, the broker leaves the partition out of its session's answers.
+    for _ in 0..3 {
+        assert!(reader.poll().await.unwrap().is_none() && reader.is_held_by_transaction());
+    }
+
+    kafka.open(role(0, 2)).await.unwrap();
+    assert!(reader.next().await.unwrap().is_empty() && !reader.is_held_by_transaction());
+    assert!(reader.poll().await.unwrap().is_none() && !reader.is_held_by_transaction());
+}
+
+#[tokio::test]
 async fn gaps_that_compaction_left_are_skipped() {
     let configs = [("cleanup.policy", "compact"), ("segment.ms", "1"), ("min.cleanable.dirty.ratio", "0")];
     let (job, kafka, topic) = start(&configs).await;

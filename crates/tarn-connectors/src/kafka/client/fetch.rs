@@ -45,6 +45,8 @@ pub struct Fetched {
     pub aborted: Vec<AbortedTransaction>,
     /// Whether the partition had nothing more that is committed.
     pub is_caught_up: bool,
+    /// Whether it had more than that, which may not be read until an open transaction ends.
+    pub has_open_transaction: bool,
 }
 
 /// Where a scan stops.
@@ -120,9 +122,8 @@ impl Client {
         };
         let data = match may_share.then(|| self.join_fetch(&route, &wanted)).flatten() {
             Some(answer) => answer.await?,
-            None => Some(self.fetch_alone(partition, &route, wanted, Isolation::Committed, wait_ms).await?),
+            None => self.fetch_alone(partition, &route, wanted, Isolation::Committed, wait_ms).await?,
         };
-        let Some(data) = data else { return Ok((Fetched { is_caught_up: true, ..Fetched::default() }, turn)) };
         let Some(fetched) = unpack(data, partition, place.offset)? else {
             return Err(self.out_of_range(partition, place).await?);
         };
@@ -407,7 +408,9 @@ fn unpack(data: PartitionData, partition: &Partition, offset: u64) -> Attempt<Op
     let buffer = data.records.unwrap_or_default();
     let batches = RecordBatch::split(&buffer).map_err(|why| Failure::Suspect(partition.unreadable(offset, why)))?;
     let is_caught_up = batches.last().map_or(offset, |batch| batch.offsets.end) as i64 >= data.last_stable_offset;
-    Ok(Some(Fetched { buffer, batches, aborted: data.aborted_transactions.unwrap_or_default(), is_caught_up }))
+    let has_open_transaction = data.high_watermark > data.last_stable_offset;
+    let aborted = data.aborted_transactions.unwrap_or_default();
+    Ok(Some(Fetched { buffer, batches, aborted, is_caught_up, has_open_transaction }))
 }
 
 fn end_of_unreadable(data: &PartitionData) -> Option<u64> {

@@ -5,7 +5,7 @@
 //! Two groups become one as soon as they gather at the same time.
 
 use super::Client;
-use super::failure::{Attempt, Failure, check};
+use super::failure::{Attempt, Failure, check, only};
 use super::fetch::{LONG_POLL_MS, QUIET_METADATA_AGE};
 use super::metadata::{Broker, Route};
 use crate::kafka::usage::Traffic;
@@ -29,8 +29,7 @@ const RESPONSE_BYTES_MAX: i32 = 8 << 20;
 
 /// A topic's id, and a partition's index.
 type Key = (Uuid, i32);
-/// A broker leaves out a partition that has no news.
-type Answer = Attempt<Option<PartitionData>>;
+type Answer = Attempt<PartitionData>;
 
 #[derive(Default)]
 pub struct SharedFetches {
@@ -89,18 +88,19 @@ impl Client {
         // After a failure there is no telling what the session holds, so it is left for the broker to evict.
         let mut news = response.and_then(|response| {
             check(response.error_code, format_args!("read from {}", broker.address))?;
-            let mut brokers = self.shared_fetches.brokers.lock();
-            brokers.entry(broker.address.clone()).or_default().sessions.extend(session.after(&response));
             // A broker empties an answer that would exceed a quota. That must not pass for having no news.
-            if response.responses.is_empty() && response.throttle_time_ms > 0 {
-                return Err(Failure::Stale(Traffic::Fetch.describe_throttle()));
-            }
-            Ok(by_partition(response))
+            let is_throttled = response.responses.is_empty() && response.throttle_time_ms > 0;
+            let (session_id, mut news) = (response.session_id, by_partition(response));
+            session.complete(&mut news);
+            let mut brokers = self.shared_fetches.brokers.lock();
+            brokers.entry(broker.address.clone()).or_default().sessions.extend(session.next(session_id));
+            if is_throttled { Err(Failure::Stale(Traffic::Fetch.describe_throttle())) } else { Ok(news) }
         });
         let has_records = |data: &PartitionData| data.records.as_ref().is_some_and(|records| !records.is_empty());
         let is_quiet = news.as_ref().is_ok_and(|news| !news.values().any(has_records));
         for (key, reader) in readers {
-            let _ = reader.send(news.as_mut().map(|news| news.remove(&key)).map_err(|failure| failure.clone()));
+            let answer = news.as_mut().map_err(|failure| failure.clone()).and_then(|news| only(news.remove(&key)));
+            let _ = reader.send(answer);
         }
         if is_quiet {
             let _ = self.refresh_if_older(QUIET_METADATA_AGE).await;
@@ -127,6 +127,8 @@ struct Session {
     id: i32,
     epoch: i32,
     partitions: BTreeMap<Key, FetchPartition>,
+    /// Each partition's high watermark and last stable offset, as the broker last gave them.
+    ends: HashMap<Key, (i64, i64)>,
 }
 
 impl Session {
@@ -153,9 +155,21 @@ impl Session {
             .with_forgotten_topics_data(forgotten.collect())
     }
 
+    /// Adds the partitions that the broker has left out because nothing about them has changed. Their readers still need
+    /// to know whether a transaction is open there.
+    fn complete(&mut self, news: &mut HashMap<Key, PartitionData>) {
+        self.ends.retain(|key, _| self.partitions.contains_key(key));
+        self.ends.extend(news.iter().map(|(key, data)| (*key, (data.high_watermark, data.last_stable_offset))));
+        for (key, &(high_watermark, last_stable_offset)) in &self.ends {
+            news.entry(*key).or_insert_with(|| {
+                PartitionData::default().with_high_watermark(high_watermark).with_last_stable_offset(last_stable_offset)
+            });
+        }
+    }
+
     /// The session for the next request, unless the broker has no room for one.
-    fn after(self, response: &FetchResponse) -> Option<Session> {
+    fn next(self, id: i32) -> Option<Session> {
         let epoch = self.epoch.checked_add(1).unwrap_or(1);
-        (response.session_id != 0).then_some(Session { id: response.session_id, epoch, ..self })
+        (id != 0).then_some(Session { id, epoch, ..self })
     }
 }
