@@ -35,6 +35,10 @@ pub trait Brokers: Send + Sync {
 
     /// Whether the record of what the sinks have committed is gone.
     async fn has_lost_positions(&self) -> Result<bool>;
+
+    /// A warning for each way in which the settings of `inputs`, the outputs or the job's own topics let one broker's
+    /// failure lose messages. The words follow a process's name.
+    async fn unsafe_topics(&self, inputs: &[String]) -> Result<Vec<String>>;
 }
 
 /// What a new generation leaves behind.

@@ -14,6 +14,7 @@ mod append;
 mod claim;
 mod claim_store;
 mod client;
+mod durability;
 mod floors;
 mod inheritance;
 mod input;
@@ -181,5 +182,9 @@ impl crate::Brokers for Kafka {
 
     async fn has_lost_positions(&self) -> Result<bool> {
         Kafka::has_lost_positions(self).await
+    }
+
+    async fn unsafe_topics(&self, inputs: &[String]) -> Result<Vec<String>> {
+        Kafka::unsafe_topics(self, inputs).await
     }
 }

@@ -19,6 +19,7 @@ mod pairs;
 mod requests;
 mod security;
 mod slow;
+mod topics;
 mod torn;
 
 use conformance::Clients;

@@ -91,13 +91,23 @@ impl Outsider {
     }
 
     pub fn create_topic(&self, topic: &str, partitions: i32, configs: &[(&'static str, &'static str)]) {
+        self.create_replicated(topic, partitions, -1, configs);
+    }
+
+    pub fn create_replicated(
+        &self,
+        topic: &str,
+        partitions: i32,
+        replicas: i16,
+        configs: &[(&'static str, &'static str)],
+    ) {
         let config = |&(name, value): &(&'static str, &'static str)| {
             CreatableTopicConfig::default().with_name(name.into()).with_value(Some(value.into()))
         };
         let creatable = CreatableTopic::default()
             .with_name(name(topic))
             .with_num_partitions(partitions)
-            .with_replication_factor(-1)
+            .with_replication_factor(replicas)
             .with_configs(configs.iter().map(config).collect());
         assert_eq!(self.call(CreateTopicsRequest::default().with_topics(vec![creatable]), 5).topics[0].error_code, 0);
         self.await_partitions(topic, partitions as usize);

@@ -22,11 +22,11 @@ mod sasl;
 mod settings;
 mod shared_fetch;
 mod tls;
+mod topics;
 mod transaction;
 mod turns;
 mod watch;
 
-pub use admin::TopicSettings;
 pub use deadline::Deadline;
 pub use fetch::{FOLLOW_BYTES_MAX, Fetched, Place, ScanEnd, Scanned, Search};
 pub use metadata::{Partition, Topic};
@@ -34,6 +34,7 @@ pub use oauth::{OidcClient, TokenSource, Tokens};
 pub use produce::{Appended, Outbox};
 pub use sasl::{Credentials, Login, Mechanism};
 pub use tls::Tls;
+pub use topics::{IN_SYNC_MIN, TopicSettings, UNCLEAN_ELECTIONS, in_sync_wanted};
 pub use transaction::Producer;
 
 use super::Options;

@@ -1,0 +1,42 @@
+//! The topics that a job creates, and its warnings about those that it finds.
+
+use crate::Job;
+use crate::servers::Servers;
+
+#[tokio::test]
+async fn outputs_are_created_as_safe_as_the_ledger_and_unsafe_topics_are_named() {
+    // These are Kafka's own defaults.
+    let defaults = ["--set", "default.replication.factor=1", "--set", "min.insync.replicas=1"];
+    let servers = Servers::start("kafka", &[&["--count", "3", "--heap", "256m"], &defaults[..]].concat());
+    for sink in ["idempotent", "transactional"] {
+        let job = Job { options: vec![("sink", sink)], ..Job::on(&servers.endpoints) };
+        let kafka = job.claim().await;
+        let described = job.outsider.tool("TopicCommand", &["--describe", "--topic", job.output(0)]);
+        assert!(
+            described.contains("ReplicationFactor: 3") && described.contains("min.insync.replicas=2"),
+            "{described}"
+        );
+        assert_eq!(kafka.unsafe_topics(&["missing".to_owned()]).await, Ok(Vec::new()));
+    }
+
+    // A job that was first started with one broker of the three has such topics too.
+    let mut job = Job { options: vec![("replication.factor", "1")], ..Job::on(&servers.endpoints) };
+    job.outsider.create_replicated("lone", 1, 1, &[]);
+    job.outsider.create_replicated("hasty", 1, 3, &[]);
+    let unclean = [("min.insync.replicas", "2"), ("unclean.leader.election.enable", "true")];
+    job.outsider.create_replicated(job.output(0), 1, 3, &unclean);
+    let inputs = ["lone", "hasty"].map(str::to_owned);
+    let warnings = job.claim().await.unsafe_topics(&inputs).await.unwrap();
+    assert!(warnings.iter().all(|warning| !warning.contains("fewer than")), "the user asked for one: {warnings:?}");
+
+    job.options.clear();
+    let warnings = job.process().unsafe_topics(&inputs).await.unwrap();
+    let expected = [
+        format!("{:?}, \"lone\" have fewer than 3 replicas", job.output(1)),
+        format!("{:?}, \"tarn-{}-pins\" have fewer than 3 replicas", job.own_topic("ledger"), job.identity.name),
+        "topic \"hasty\" has min.insync.replicas=1".to_owned(),
+        format!("topic {:?} has unclean.leader.election.enable=true", job.output(0)),
+    ];
+    assert_eq!(warnings.len(), expected.len(), "{warnings:?}");
+    warnings.iter().zip(expected).for_each(|(warning, words)| assert!(warning.contains(&words), "{warning}"));
+}
