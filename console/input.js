@@ -31,9 +31,10 @@ function partitions(vertices) {
   if (all.length === 0) return aside("No source is live.");
   const isCut = all.length > PARTITIONS_SHOWN;
   if (all.length > PARTITIONS_IN_SIGHT) all.sort((a, b) => b.isSlowest - a.isSlowest || b.lag - a.lag);
-  const condition = ({ idle, quiet, isSlowest }) => [
+  const condition = ({ idle, quiet, held_by_transaction, isSlowest }) => [
     isSlowest && html("span.tag", { is: quiet && "warn" }, "lowest"),
     (idle || quiet) && html("span.tag", idle ? "idle" : "quiet"),
+    held_by_transaction && html("span.tag", "open transaction"),
   ];
   const ofEventTime = { "Watermark, in UTC": (it) => (it.watermark_us === null ? "–" : [watermark(it), condition(it)]) };
   const columns = {

@@ -118,7 +118,10 @@ fn print_vertex(out: &mut impl Write, vertex: &VertexStatus) -> io::Result<()> {
             write!(out, " ({lag} in partition {partition})")?;
         }
     }
-    writeln!(out)?;
+    match vertex.partitions.iter().filter(|it| it.held_by_transaction).count() {
+        0 => writeln!(out)?,
+        held => writeln!(out, ", {} held by an open transaction", counted(held as u64, "partition"))?,
+    }
     // An untimed source counts as idle, and never has a watermark.
     let timed = vertex.event_time.iter().filter(|it| it.watermark_us.is_some() || !it.idle);
     for StageTime { stage, watermark_us, idle, late_records } in timed {

@@ -20,10 +20,12 @@ pub(crate) struct TaskPosition {
     pub event_time: EventProgress,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PartitionPosition {
     pub offset: u64,
     pub is_quiet: bool,
+    /// See [`PartitionStatus::held_by_transaction`].
+    pub is_held: bool,
 }
 
 /// One partition of a source's stream.
@@ -39,6 +41,9 @@ pub struct PartitionStatus {
     pub lag: Option<u64>,
     /// Whether it has been read to its end, and has had nothing new for five seconds.
     pub quiet: bool,
+    /// Whether it has messages that cannot be read until an open transaction ends. It is then neither quiet nor idle.
+    #[serde(default)]
+    pub held_by_transaction: bool,
     /// For a timed source, its watermark in microseconds since 1970, which is 0 until it has had a record.
     pub watermark_us: Option<u64>,
     /// Whether the watermark has stopped waiting for it.
@@ -71,20 +76,23 @@ impl VertexStatus {
     /// Takes what its live tasks have said, each with its index, and where its stream's partitions end.
     pub(crate) fn add_positions(&mut self, tasks: &[(u32, &TaskPosition)], ends: &[u64]) {
         for (task, TaskPosition { partitions, event_time }) in tasks {
-            self.partitions.extend(partitions.iter().map(|(&partition, &PartitionPosition { offset, is_quiet })| {
-                let lag = ends.get(partition as usize).map(|end| end.saturating_sub(offset));
-                let watermark = event_time.partitions.get(&partition);
-                let (watermark_us, idle) = (watermark.map(|it| it.time_us), watermark.is_some_and(|it| it.is_idle));
-                PartitionStatus {
-                    partition,
-                    task: *task,
-                    offset,
-                    lag,
-                    quiet: is_quiet && lag == Some(0),
-                    watermark_us,
-                    idle,
-                }
-            }));
+            self.partitions.extend(partitions.iter().map(
+                |(&partition, &PartitionPosition { offset, is_quiet, is_held })| {
+                    let lag = ends.get(partition as usize).map(|end| end.saturating_sub(offset));
+                    let watermark = event_time.partitions.get(&partition);
+                    let (watermark_us, idle) = (watermark.map(|it| it.time_us), watermark.is_some_and(|it| it.is_idle));
+                    PartitionStatus {
+                        partition,
+                        task: *task,
+                        offset,
+                        lag,
+                        quiet: is_quiet && lag == Some(0),
+                        held_by_transaction: is_held,
+                        watermark_us,
+                        idle,
+                    }
+                },
+            ));
         }
         self.partitions.sort_by_key(|it| it.partition);
         // A sum over some of them would be wrong, and a counter that dipped would seem to have started again.
@@ -149,33 +157,44 @@ pub(crate) fn find_slowest_partitions(vertices: &mut [VertexStatus]) {
     }
 }
 
-/// A warning for each source whose quiet partitions keep stages waiting, though other partitions have gone far ahead.
+/// A warning for each source whose partitions keep stages waiting because they are quiet or a transaction holds them, though
+/// other partitions have gone far ahead.
 ///
 /// The words hold no figure that changes as the job runs, so that `tarn run` prints each once.
 pub(crate) fn stalled_watermarks(vertices: &[VertexStatus]) -> Vec<String> {
-    let mut stalls = BTreeMap::<(&str, &str), BTreeSet<u32>>::new();
+    let mut stalls = BTreeMap::<(&str, &str, bool), BTreeSet<u32>>::new();
     for id in (0..vertices.len()).filter(|id| vertices[*id].outline.awaits_watermark) {
         let feeders = feeders(vertices, id);
         let highest_us = feeders.iter().map(|it| it.watermark_us).max().unwrap_or(0);
         let is_stalled = |it: &&Feeder| {
             let is_behind = highest_us - it.watermark_us >= STALLED_BEHIND_US || it.watermark_us == 0 && highest_us > 0;
-            is_behind && it.partition.quiet && !it.partition.idle && !it.source.outline.has_idle_timeout
+            let stays_quiet = it.partition.quiet && !it.source.outline.has_idle_timeout;
+            is_behind && !it.partition.idle && (stays_quiet || it.partition.held_by_transaction)
         };
         if slowest(&feeders).filter(is_stalled).is_some() {
             for Feeder { source, stream, partition, .. } in feeders.iter().filter(is_stalled) {
-                stalls.entry((&source.stages[0], stream)).or_default().insert(partition.partition);
+                stalls
+                    .entry((&source.stages[0], stream, partition.held_by_transaction))
+                    .or_default()
+                    .insert(partition.partition);
             }
         }
     }
-    let describe = |((source, stream), partitions): (_, BTreeSet<u32>)| {
+    let describe = |((source, stream, is_held), partitions): (_, BTreeSet<u32>)| {
         let mut numbers = Vec::from_iter(partitions.iter().take(PARTITIONS_NAMED_MAX).map(u32::to_string));
         numbers.extend((partitions.len() > PARTITIONS_NAMED_MAX).then(|| "and more".to_owned()));
         let (noun, has, holds) =
             if partitions.len() == 1 { ("partition", "has", "holds") } else { ("partitions", "have", "hold") };
+        let numbers = numbers.join(", ");
+        if is_held {
+            return format!(
+                "{noun} {numbers} of \"{stream}\" {has} an open transaction and {holds} back the watermark, so windows \
+                 and sorts wait. Have its producer commit more often, or abort the transaction if that producer is gone"
+            );
+        }
         format!(
-            "{noun} {} of \"{stream}\" {has} no new messages and {holds} back the watermark, so windows and sorts wait. \
-             Write to every partition, or give source \"{source}\" an idle timeout with Watermarks::idle_after",
-            numbers.join(", "),
+            "{noun} {numbers} of \"{stream}\" {has} no new messages and {holds} back the watermark, so windows and sorts wait. \
+             Write to every partition, or give source \"{source}\" an idle timeout with Watermarks::idle_after"
         )
     };
     stalls.into_iter().map(describe).collect()

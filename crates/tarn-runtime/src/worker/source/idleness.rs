@@ -1,7 +1,8 @@
 //! How long a partition has had nothing to read.
 //!
 //! Only its store can say so. While that does not answer, the partition may have any backlog, and its producers may be
-//! held up too. If that time counted, the watermark would pass records that are in order.
+//! held up too. If that time counted, the watermark would pass records that are in order. For the same reason no time
+//! counts while an open transaction keeps messages from being read.
 
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -12,22 +13,40 @@ use tokio::time::Instant;
 /// A healthy store answers well within this, so one answer vouches for no more.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 
-/// For how long the store has kept answering that it has nothing more, if that was its last answer.
+/// What the store's last answers have said of a partition.
 #[derive(Clone, Default)]
-pub(crate) struct Quiet(Arc<Mutex<Option<Duration>>>);
+pub(crate) struct Quiet(Arc<Mutex<Answers>>);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Answers {
+    /// The last had messages or was an error, or there has been none.
+    #[default]
+    Other,
+    NothingMoreFor(Duration),
+    HeldByTransaction,
+}
 
 impl Quiet {
     /// Waits for the reader's next answer, and counts it.
     pub async fn poll(&self, reader: &mut dyn Reader) -> Result<Option<Batch>> {
         let asked_at = Instant::now();
-        let (outcome, mut quiet) = (reader.poll().await, self.0.lock());
-        let longer = quiet.unwrap_or_default() + asked_at.elapsed().min(ANSWER_TIME_MAX);
-        *quiet = matches!(outcome, Ok(None)).then_some(longer);
+        let (outcome, mut answers) = (reader.poll().await, self.0.lock());
+        let waited = asked_at.elapsed().min(ANSWER_TIME_MAX);
+        *answers = match (&outcome, *answers) {
+            (Ok(_), _) if reader.is_held_by_transaction() => Answers::HeldByTransaction,
+            (Ok(None), Answers::NothingMoreFor(before)) => Answers::NothingMoreFor(before + waited),
+            (Ok(None), _) => Answers::NothingMoreFor(waited),
+            _ => Answers::Other,
+        };
         outcome
     }
 
     pub fn has_lasted(&self, time: Duration) -> bool {
-        self.0.lock().is_some_and(|quiet| quiet >= time)
+        matches!(*self.0.lock(), Answers::NothingMoreFor(quiet) if quiet >= time)
+    }
+
+    pub fn is_held_by_transaction(&self) -> bool {
+        *self.0.lock() == Answers::HeldByTransaction
     }
 }
 
@@ -42,6 +61,28 @@ mod tests {
     impl Reader for Store {
         fn poll<'a: 'b, 'b>(&'a mut self) -> Pin<Box<dyn Future<Output = Result<Option<Batch>>> + Send + 'b>> {
             Box::pin(async { Ok(self.0.recv().await.expect("the test goes on")) })
+        }
+    }
+
+    /// It never has anything to read, and says whether a transaction is the reason.
+    struct Empty(bool);
+
+    impl Reader for Empty {
+        fn poll<'a: 'b, 'b>(&'a mut self) -> Pin<Box<dyn Future<Output = Result<Option<Batch>>> + Send + 'b>> {
+            Box::pin(async { Ok(None) })
+        }
+
+        fn is_held_by_transaction(&self) -> bool {
+            self.0
+        }
+    }
+
+    #[tokio::test]
+    async fn a_partition_is_not_quiet_while_a_transaction_is_open_in_it() {
+        let quiet = Quiet::default();
+        for is_open in [false, true, true, false] {
+            quiet.poll(&mut Empty(is_open)).await.unwrap();
+            assert_eq!((quiet.has_lasted(Duration::ZERO), quiet.is_held_by_transaction()), (!is_open, is_open));
         }
     }
 

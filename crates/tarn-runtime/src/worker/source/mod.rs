@@ -208,9 +208,13 @@ impl Source {
 
     /// Its partitions for the status, once it knows them.
     pub fn partition_positions(&self) -> Option<BTreeMap<u32, PartitionPosition>> {
-        let of = |it: &Partition| PartitionPosition { offset: it.position, is_quiet: it.has_waited(QUIET_AFTER) };
+        let of = |it: &Partition| PartitionPosition {
+            offset: it.position,
+            is_quiet: it.has_waited(QUIET_AFTER),
+            is_held: it.feed.quiet.is_held_by_transaction(),
+        };
         let awaited =
-            self.awaited.iter().map(|(number, at)| (*number, PartitionPosition { offset: *at, is_quiet: false }));
+            self.awaited.iter().map(|(number, at)| (*number, PartitionPosition { offset: *at, ..Default::default() }));
         let all = awaited.chain(self.partitions.iter().map(|(number, partition)| (*number, of(partition))));
         (self.has_found || !self.partitions.is_empty()).then(|| all.collect())
     }
