@@ -268,7 +268,7 @@ class RiskService:
 
 def kestrel(arguments: argparse.Namespace) -> tarn.Job:
     prefix, risk = arguments.prefix, RiskService(arguments.risk)
-    job = tarn.Job(f"{prefix}kestrel")
+    job = tarn.Job(f"{prefix}kestrel", key_encoding="little-endian")
     job.on_start(risk.start)
     payments, bad_payments = job.source_with_rejects(f"{prefix}payments", Payments(), name="decode")
     flags, bad_flags = job.source_with_rejects(f"{prefix}flags", Flags(), name="decode-flags")

@@ -12,7 +12,7 @@ from tarn._ambient import unchecked
 from tarn._errors import NotRepeatable
 from tarn._native import PlanError
 from tarn.context import Context, ListState, MapState, Timer, ValueState
-from tarn.formats import Changelog, Format, Json, Raw, Text, WithMetadata
+from tarn.formats import Changelog, Format, Json, KafkaKey, Raw, Text, WithMetadata
 from tarn.job import Job, main
 from tarn.lookups import NOT_ASKED, TIMED_OUT, Http, Refusal, Request, Unanswered
 from tarn.models import Model
@@ -33,6 +33,7 @@ __all__ = [
     "Job",
     "Joined",
     "Json",
+    "KafkaKey",
     "ListState",
     "MapState",
     "Model",

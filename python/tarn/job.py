@@ -11,7 +11,7 @@ import sys
 from collections.abc import Callable, Iterable, Mapping
 from datetime import datetime
 from pathlib import Path
-from typing import Any, NoReturn, TypeVar
+from typing import Any, Literal, NoReturn, TypeVar
 
 import msgspec
 from tarn import _ambient, _classes, _hints, _json, _native, _process, _sources, _vetting
@@ -34,10 +34,22 @@ class Job:
     Raise `version` whenever a stage would give other output or keep other state than before.
 
     With `dead_letters`, a record on which a stage raises an exception is written to that stream, once, and its key's
-    state is as if it had never come. Without, such a record stops the job.
+    state is as if it had never come. Without, such a record stops the job. So does a message that its stream can never
+    accept, such as one that is too large.
+
+    `key_encoding` chooses the bytes of the keys that sinks write. With `"kafka"` they are those of Kafka's standard
+    serializers. With `"little-endian"` an integer is eight little-endian bytes, and anything but text and bytes is JSON.
+    The default is the first, except that a job which was first started by a release that had only the second keeps that.
     """
 
-    def __init__(self, name: str, *, version: int = 0, dead_letters: str | None = None) -> None:
+    def __init__(
+        self,
+        name: str,
+        *,
+        version: int = 0,
+        dead_letters: str | None = None,
+        key_encoding: Literal["kafka", "little-endian"] | None = None,
+    ) -> None:
         self.name, self.version, self.dead_letters = name, version, dead_letters
         # The engine's job can be run only once, so this keeps the calls that make one. Each may use earlier results.
         self._calls: list[Callable[[_native.Job, list[Any]], Any]] = []
@@ -53,6 +65,8 @@ class Job:
         self._on_start: list[Callable[[], Any]] = []
         # The modules whose code describes it.
         self._authors = {_sources.caller()}
+        if key_encoding is not None:
+            self._add(lambda job, _: job.key_encoding(key_encoding))
 
     def source(
         self,

@@ -146,7 +146,7 @@ def test_each_stage_has_its_own_copy_and_keys_are_written_plainly(tarn_run: Star
     run = tarn_run(forked)
     run.send("in", Sale("a", 258))
     assert (run.take("spoiled"), run.take("sales", Sale)) == ([0], [Sale("a", 258)])
-    assert run.take_messages("by-number")[0].key == (258).to_bytes(8, "little")
+    assert run.take_messages("by-number")[0].key == (258).to_bytes(8, "big")
     assert run.take_messages("by-pair")[0].key == b'["a",258]'
 
 

@@ -27,6 +27,12 @@ impl<'a> Message<'a> {
         Message { key, value, is_tombstone: false, headers: Headers(&[]), timestamp_ms: None }
     }
 
+    /// The bytes of its key, value and headers together.
+    #[inline]
+    pub fn size_bytes(&self) -> usize {
+        self.key.map_or(0, <[u8]>::len) + self.value.len() + self.headers.0.len()
+    }
+
     /// The value, or `None` for a tombstone.
     #[inline]
     pub fn nullable_value(&self) -> Option<&'a [u8]> {

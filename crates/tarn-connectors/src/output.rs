@@ -1,7 +1,7 @@
 //! Output: fenced writers, whose every commit records how far its sink has come.
 
 use crate::local::packed;
-use crate::{Message, Result};
+use crate::{Limits, Message, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,11 @@ pub trait Output: Send + Sync {
         }
         let (writer, position) = self.open(sink).await?;
         Ok(Some(Position { count: writer.partial().map_or(position.count, |partial| partial.end), ..position }))
+    }
+
+    /// What each output stream can never accept, by its [`StreamId`]. Its owner may change that at any time.
+    async fn limits(&self) -> Result<Vec<Limits>> {
+        Ok(Vec::new())
     }
 
     /// Makes connections and learns whatever else a later `open` or `commit` would wait for. It fences nobody.

@@ -1,8 +1,8 @@
 //! Formats. The engine handles keys, headers, tombstones and schema registries, and Python turns payloads into objects.
 
 use crate::function::{Function, OrFail, python};
+use crate::helper;
 use crate::record::Record;
-use crate::{helper, keys};
 use bytes::{Buf, BufMut};
 use prost::DecodeError;
 use prost::encoding::{DecodeContext, WireType};
@@ -234,12 +234,7 @@ pub struct Writing(pub Format);
 
 impl Encode<Record> for Writing {
     fn encode(&self, record: &Record, draft: &mut Draft) -> Result<(), Error> {
-        python(|py| {
-            if let Some(key) = keys::in_message(py, draft.message().key.unwrap_or_default()).or_reason(py)? {
-                draft.set_key(Some(&key));
-            }
-            self.0.encode(&record.open(py).unbind(), draft)
-        })
+        python(|py| self.0.encode(&record.open(py).unbind(), draft))
     }
 
     fn for_task(&self, stream: &str, schemas: &mut Schemas) -> Option<Writing> {

@@ -15,7 +15,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 use tarn::interpreter::{Interpreter, Occasion, fail_job};
-use tarn::{OAuthToken, Watermarks};
+use tarn::{KeyEncoding, OAuthToken, Watermarks};
 use tarn_runtime::{Arguments, Command, REFUSED_EXIT_CODE};
 
 pyo3::create_exception!(tarn, PlanError, PyException, "What is wrong with the description of a job.");
@@ -46,6 +46,10 @@ impl Interpreter for CPython {
             Ok((keys::encode(&key)?, RawValue::from_string(json).map_err(invalid)?))
         };
         python(|py| parse(py).map_err(|error| error.to_string()))
+    }
+
+    fn message_key<'a>(&self, key: &'a [u8], encoding: KeyEncoding, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+        keys::in_message(key, encoding, buffer)
     }
 
     fn check_key(&self, key: &[u8]) -> Result<(), String> {
@@ -111,6 +115,15 @@ impl Job {
         let watermarks = idle_after.into_iter().fold(Watermarks::lagging(lag), Watermarks::idle_after);
         let watermarks = ahead_max.into_iter().fold(watermarks, Watermarks::ahead_at_most);
         self.0.timed_source(name, stream, Reading(format.clone(), Some(Arc::new(time_of))), watermarks).into()
+    }
+
+    fn key_encoding(&self, name: &str) -> PyResult<()> {
+        self.0.key_encoding(match name {
+            "kafka" => KeyEncoding::Kafka,
+            "little-endian" => KeyEncoding::LittleEndian,
+            _ => return Err(invalid(format!("key_encoding is {name:?}, but must be \"kafka\" or \"little-endian\""))),
+        });
+        Ok(())
     }
 
     fn starting_offsets(&self, stage: &str, offsets: &str) -> PyResult<()> {

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tarn_connectors::{Message, StartingOffsets, StreamId, Table, TokenProvider};
+use tarn_connectors::{Limits, Message, StartingOffsets, StreamId, Table, TokenProvider};
 use tarn_protocol::{Topology, Vertex, VertexId, Watermark, Watermarks};
 use tarn_state::State;
 
@@ -458,9 +458,33 @@ pub struct StepInput<'a> {
     pub is_sampled: bool,
     /// How many timers each stage may fire, if that is fewer than it would by itself. It may be 0.
     pub timers_max: Option<u32>,
+    /// What each output stream can never accept, by its [`StreamId`]. One that is not listed has no limits.
+    pub limits: &'a [Limits],
+    /// The encoding of keys that this instance of the job has, unless its code chooses.
+    pub key_encoding: KeyEncoding,
     /// To be called between two records if the [round is long](LongRound), with the time that the task has ever waited for
     /// its disk. It changes nothing that the step makes.
     pub keep_alive: Option<&'a dyn Fn(Duration)>,
+}
+
+/// The bytes that a record's key has in a message. They decide its partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum KeyEncoding {
+    /// As Kafka's standard serializers write it: text and bytes as they are, a number in its own width and big-endian, a
+    /// `Uuid` as text, and `()` or `None` as null. A newtype or a `Some` is written as what it holds.
+    ///
+    /// Kafka has no serializer for any other type, such as a tuple, so that is as in `LittleEndian`.
+    #[default]
+    Kafka,
+    /// A `String` or a `Vec<u8>` as it is, and anything else in Tarn's compact form, in which numbers are little-endian.
+    LittleEndian,
+}
+
+impl KeyEncoding {
+    /// That of a job which was first started in this stored format.
+    pub fn of_first_format(format: u32) -> KeyEncoding {
+        if format <= 19 { KeyEncoding::LittleEndian } else { KeyEncoding::Kafka }
+    }
 }
 
 /// A source's message, with its place in the stream.

@@ -12,12 +12,15 @@ use serde_json::value::{RawValue, to_raw_value};
 use std::collections::BTreeMap;
 use tarn_connectors::{Message, Written};
 use tarn_runtime::program::LongRound;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A longer record is truncated. With the next two, it keeps a letter far below the megabyte that Kafka takes by default.
 const RECORD_BYTES_MAX: usize = 256 << 10;
 /// What is shown of such a record, and of a message's key or value. In JSON one byte may become six.
 pub(crate) const SHOWN_BYTES_MAX: usize = 16 << 10;
 const REASON_BYTES_MAX: usize = 4 << 10;
+/// A letter is cut no shorter than this in each of its parts, to fit a stream that takes less than Kafka's default.
+const PART_BYTES_MIN: usize = 64;
 /// As deep as `serde_json` reads.
 const DEPTH_MAX: usize = 128;
 
@@ -34,7 +37,8 @@ pub struct DeadLetter {
     /// For a source it is `{stream, partition, offset, key, value}`. The last two are text if they are UTF-8, and
     /// otherwise lists of bytes. If either is over 16 KiB it is cut short, and the record also has `"truncated": true`.
     ///
-    /// Any other record whose JSON is over 256 KiB becomes `{"truncated": true, "start": "..."}`.
+    /// Any other record whose JSON is over 256 KiB becomes `{"truncated": true, "start": "..."}`. So does any
+    /// record whose letter would be too large for the dead letters' stream.
     pub record: serde_json::Value,
 }
 
@@ -44,6 +48,21 @@ struct Outgoing<'a> {
     stage: &'a str,
     reason: String,
     record: Box<RawValue>,
+}
+
+impl<'a> Outgoing<'a> {
+    /// A letter that has at most `part_bytes` of the reason, and as much of the record.
+    fn within(stage: &'a str, reason: &str, record: &RawValue, part_bytes: usize) -> Outgoing<'a> {
+        let reason = match reason.floor_char_boundary(REASON_BYTES_MAX.min(part_bytes)) {
+            end if end < reason.len() => format!("{}... (truncated)", &reason[..end]),
+            _ => reason.to_owned(),
+        };
+        let record = match record.get().as_bytes() {
+            json if json.len() > part_bytes => truncated(&json[..part_bytes.min(SHOWN_BYTES_MAX)]),
+            _ => record.to_owned(),
+        };
+        Outgoing { stage, reason, record }
+    }
 }
 
 /// A record's tag, perhaps with something more.
@@ -143,25 +162,37 @@ impl Step<'_> {
             };
             self.rows.undo();
             output.truncate(output_len);
-            self.write_dead_letter(key, reason, show(&record));
+            self.write_dead_letter(key, reason, show(&record))?;
         }
         self.rows.end_undo();
         Ok(())
     }
 
+    /// Writes the letter whole if its stream accepts that, and otherwise with half as much of each part until it does.
     #[cold]
-    fn write_dead_letter(&mut self, key: KeyId, reason: &str, record: Box<RawValue>) {
-        let reason = match reason.floor_char_boundary(REASON_BYTES_MAX) {
-            end if end < reason.len() => format!("{}... (truncated)", &reason[..end]),
-            _ => reason.to_owned(),
-        };
-        let letter = Outgoing { stage: self.stage, reason, record };
-        let value = serde_json::to_vec(&letter).expect("it holds only text and JSON");
-        let key = self.keys.bytes(key);
-        let message = Message::new((!key.is_empty()).then(|| &key[..key.len().min(SHOWN_BYTES_MAX)]), &value);
+    fn write_dead_letter(&mut self, key: KeyId, reason: &str, record: Box<RawValue>) -> Result<()> {
         let stream = self.dead_letters.expect("a record is kept at hand only for a dead letter");
-        Written { stream, message }.append(&mut self.output.sink);
+        let key = Some(self.keys.bytes(key)).filter(|key| !key.is_empty());
+        let key = key.and_then(|key| self.message_keys.of(key, self.input.key_encoding)).map(<[u8]>::to_vec);
+        let needs_key = self.input.limits.get(usize::from(stream)).is_some_and(|limits| limits.needs_key);
+        let mut part_bytes = RECORD_BYTES_MAX;
+        loop {
+            let letter = Outgoing::within(self.stage, reason, &record, part_bytes);
+            let value = serde_json::to_vec(&letter).expect("it holds only text and JSON");
+            // Under one key for all, compaction would keep only the last letter.
+            let made_up = (needs_key && key.is_none()).then(|| format!("{:016x}", xxh3_64(&value)));
+            let key = key.as_ref().map(|key| &key[..key.len().min(SHOWN_BYTES_MAX).min(part_bytes)]);
+            let message = Message::new(key.or(made_up.as_ref().map(String::as_bytes)), &value);
+            match self.refusal(stream, message) {
+                None => break Written { stream, message }.append(&mut self.output.sink),
+                Some(_) if part_bytes > PART_BYTES_MIN => part_bytes /= 2,
+                Some(refusal) => {
+                    return Err(Fault::new(format!("{reason}; and its dead letter cannot be written: {refusal}")));
+                }
+            }
+        }
         self.letter_count += 1;
+        Ok(())
     }
 }
 
@@ -202,13 +233,16 @@ pub(crate) fn shown(record: &impl Serialize) -> Box<RawValue> {
     let json = &json.get_ref()[..json.position() as usize];
     let shown = match written {
         Ok(()) => serde_json::from_slice(json).and_then(|json| sorted(json, DEPTH_MAX)),
-        Err(error) if error.is_io() => {
-            let start = String::from_utf8_lossy(&json[..SHOWN_BYTES_MAX]);
-            to_raw_value(&serde_json::json!({"truncated": true, "start": start}))
-        }
+        Err(error) if error.is_io() => Ok(truncated(&json[..SHOWN_BYTES_MAX])),
         Err(error) => Err(error),
     };
     shown.unwrap_or_default()
+}
+
+/// Stands for a record of which only the start of its JSON is shown.
+fn truncated(start: &[u8]) -> Box<RawValue> {
+    let shown = serde_json::json!({"truncated": true, "start": String::from_utf8_lossy(start)});
+    to_raw_value(&shown).expect("it holds only text")
 }
 
 /// Puts each object's fields in order, since a replay must give the same letter for a record that has a hash map.
@@ -231,6 +265,43 @@ fn sorted(json: &RawValue, depth_left: usize) -> serde_json::Result<Box<RawValue
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Job;
+    use crate::format::Raw;
+    use crate::task::workbench::{Bench, nothing};
+    use tarn_connectors::{Limits, SizeLimit};
+    use tarn_runtime::program::{Failure, Fetched, StepInput, StepOutput};
+
+    /// The key and value of the one message that a job with dead letters writes when it copies `value`.
+    fn copy(value: &[u8], limits: &[Limits; 2]) -> Result<(Option<Vec<u8>>, DeadLetter), Failure> {
+        let job = Job::new("copy");
+        job.dead_letters("failed");
+        job.source::<Vec<u8>>("read", "in", Raw).sink("out", Raw);
+        let bench = Bench::of(job);
+        let (mut state, mut output, message) = (bench.state(), StepOutput::default(), Message::new(None, value));
+        let messages = &[Fetched { partition: 0, offset: 0, message, is_truncated: false }];
+        bench.task(0, &[], &mut state)?.run(StepInput { messages, limits, ..nothing() }, &mut state, &mut output)?;
+        let mut frame = &output.sink[..];
+        let Written { stream, message } = Written::take(&mut frame).unwrap();
+        assert_eq!((stream, frame, limits[1].refusal(message, 0)), (1, &[][..], None));
+        Ok((message.key.map(<[u8]>::to_vec), serde_json::from_slice(message.value).unwrap()))
+    }
+
+    #[test]
+    fn a_letter_is_made_to_fit_its_stream() {
+        let within = |bytes| Limits { size: SizeLimit::Bytes(bytes), ..Limits::default() };
+        let (key, whole) = copy(&[7; 2000], &[within(1999), Limits::default()]).unwrap();
+        assert!(key.is_none() && whole.reason.contains("2000 bytes is too large") && whole.record[1999] == 7);
+
+        let (_, short) = copy(&[7; 2000], &[within(1999), within(1000)]).unwrap();
+        assert!(short.reason == whole.reason && short.record["truncated"] == true, "{short:?}");
+
+        let compacted = Limits { needs_key: true, ..Limits::default() };
+        let [one, other] = [1, 2].map(|byte| copy(&[byte], &[compacted.clone(), compacted.clone()]).unwrap());
+        assert!(one.0.is_some() && one.0 != other.0 && one.1.reason.contains("no key"));
+
+        let failure = copy(&[7; 2000], &[within(1999), within(50)]).unwrap_err().to_string();
+        assert!(failure.contains("2000 bytes is too large") && failure.contains("dead letter cannot be"), "{failure}");
+    }
 
     #[test]
     fn a_letters_record_has_its_numbers_as_they_were_and_its_fields_in_order() {

@@ -71,6 +71,11 @@ impl<T: Data> Feed<T> {
         graph.links.pass(&self, arrival.port);
         graph.paths.pass(&self, arrival.port);
         let Feed { port: departure, route, stage } = self;
+        match &route {
+            Route::NewKey(_, form) => graph.vertices[vertex.0].key_form = form.clone(),
+            Route::SameKey => graph.vertices[vertex.0].key_form = graph.vertices[from.0].key_form.clone(),
+            Route::Forward | Route::Broadcast => {}
+        }
         let records = shape_with::<T>(&graph.succession.samples);
         let (port, edges) = (arrival.port, &mut graph.vertices[vertex.0].edges_in);
         let edge = edges.iter().filter(|edge| edge.from == from).count();

@@ -7,6 +7,7 @@ use crate::encoding::{
 use crate::format::Schemas;
 use crate::interpreter::Interpreter;
 use crate::loading::{LoadOrder, Turn};
+use crate::message_keys::{KeyEncoding, KeyForm};
 use crate::operators::Operator;
 use crate::operators::broadcast::AnyReplica;
 use crate::operators::shuffle::Inlet;
@@ -47,6 +48,7 @@ pub(crate) struct Graph {
     pub outputs: Vec<String>,
     pub succession: Succession,
     pub dead_letters: Option<String>,
+    pub key_encoding: Option<KeyEncoding>,
     /// For the records after each stage, what must hold if they can become dead letters.
     pub letter_checks: Vec<(String, TypeCheck)>,
     pub load_order: LoadOrder,
@@ -80,6 +82,8 @@ pub(crate) struct Vertex {
     pub parallelism: Option<u32>,
     pub sink: bool,
     pub table: Option<Table>,
+    /// That of the keys with which records come to it.
+    pub key_form: KeyForm,
     pub has_lookup: bool,
     /// For a timed source.
     pub watermarks: Option<Watermarks>,

@@ -8,7 +8,7 @@ use crate::flow::Feed;
 use crate::graph::Label;
 use crate::operators::stateless::FlatMap;
 use crate::succession::DEFAULT_OF;
-use crate::{Job, Stream};
+use crate::{Job, KeyEncoding, Stream};
 use serde_json::value::RawValue;
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -23,6 +23,9 @@ pub trait Interpreter: Send + Sync + 'static {
 
     /// For `tarn state`: the bytes of the key that was given as JSON, and the key as it was understood.
     fn parse_key(&self, stage: &str, given: &RawValue) -> Result<(Vec<u8>, Box<RawValue>), String>;
+
+    /// What a message has for this key: the key itself, what this has put in `buffer`, or `None` for null.
+    fn message_key<'a>(&self, key: &'a [u8], encoding: KeyEncoding, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]>;
 
     /// In an upgrade: fails if the job has a collection of this name, and could not read this key or element of it.
     fn check_element(&self, collection: &str, element: &[u8]) -> Result<(), String>;

@@ -111,6 +111,14 @@ impl Job {
         self.graph.borrow_mut().dead_letters = Some(stream.to_owned());
     }
 
+    /// Chooses the bytes of the keys that sinks and dead letters write.
+    ///
+    /// Without this call they are [`KeyEncoding::Kafka`](crate::KeyEncoding::Kafka), except that a job which was first
+    /// started by a release that had only little-endian keys keeps those. A change moves keys to other partitions.
+    pub fn key_encoding(&self, encoding: crate::KeyEncoding) {
+        self.graph.borrow_mut().key_encoding = Some(encoding);
+    }
+
     fn add_source<T: Data>(
         &self,
         name: &str,

@@ -3,6 +3,7 @@
 use crate::context::Context;
 use crate::fault::Result;
 use crate::lineage::Lineage;
+use crate::message_keys::MessageKeys;
 use crate::operators::timers::STEP_TIMERS_MAX;
 use crate::rows::Rows;
 use crate::spot_check::SpotChecks;
@@ -27,6 +28,7 @@ pub(crate) struct Step<'a> {
     pub output: &'a mut StepOutput,
     pub rows: Rows<'a>,
     pub keys: &'a mut Keys,
+    pub message_keys: &'a mut MessageKeys,
     pub random: Xoshiro256PlusPlus,
     /// That of the running operator's input. One that holds records back lowers it for the operators that it feeds.
     pub watermark: Watermark,

@@ -6,7 +6,8 @@ use crate::fault::{Fault, Result};
 use crate::flow::{Feed, Flow, meeting_place};
 use crate::format::Encode;
 use crate::graph::{Graph, Label, Port, Wiring};
-use crate::operators::shuffle::Route;
+use crate::message_keys::KeyForm;
+use crate::operators::shuffle::{KeyOf, Route};
 use crate::operators::sink::Sink;
 use crate::operators::stateless::{FlatMap, Split};
 use crate::operators::{Operator, Pipes};
@@ -111,13 +112,14 @@ impl<T: Data, K: 'static> Stream<T, K> {
     ///
     /// Records that come from the same task keep their order. Those from different tasks are taken as they arrive.
     pub fn key_by<J: Data>(self, key_of: impl Fn(&T) -> J + Send + Sync + 'static) -> Stream<T, J> {
-        let route = Route::NewKey(match is_doubtful::<J>() {
+        let key_of: KeyOf<T> = match is_doubtful::<J>() {
             false => Arc::new(move |record, bytes| encode_key(&key_of(record), bytes)),
             true => Arc::new(move |record, bytes| {
                 let key = key_of(record);
                 encode_key(&key, bytes).and_then(|()| read_back::<J>(&key, bytes).map_err(Fault::blame_record))
             }),
-        });
+        };
+        let route = Route::NewKey(key_of, KeyForm::of::<J>());
         self.graph.borrow_mut().check_stored::<J>("the key after", &self.flow.feeds()[0].stage);
         let feeds = self.flow.feeds().into_iter().map(|feed| Feed { route: route.clone(), ..feed });
         Stream::new(&self.graph, feeds.collect())
@@ -197,7 +199,11 @@ impl<T: Data, K: 'static> Stream<T, K> {
         self
     }
 
-    /// Writes each record to `stream`, exactly once. Its message has the record's key, unless `format` sets another.
+    /// Writes each record to `stream`, exactly once. Its message has the record's key, in the job's
+    /// [`KeyEncoding`](crate::KeyEncoding), unless `format` sets another.
+    ///
+    /// A message that the stream can never accept, such as one that is too large, is a
+    /// [dead letter](crate::Job::dead_letters), or else stops the job.
     pub fn sink(self, stream: &str, format: impl Encode<T>) {
         self.add_sink(stream, format, None);
     }

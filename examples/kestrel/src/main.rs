@@ -15,7 +15,7 @@ use risk::RiskService;
 use std::process::ExitCode;
 use std::time::Duration;
 use tarn::format::Raw;
-use tarn::{Job, Lookup};
+use tarn::{Job, KeyEncoding, Lookup};
 use words::Words;
 
 /// Scores card payments through twelve stages
@@ -52,6 +52,7 @@ fn kestrel(arguments: Arguments) -> Job {
 
     let job = Job::new(named("kestrel"));
     job.per_process_argument("--risk");
+    job.key_encoding(KeyEncoding::LittleEndian);
     job.version(job_version);
     (1..=job_version).for_each(|since| job.migrate("velocity", since, |card: stages::Card| card));
     let (payments, bad_payments) = job.source_with_rejects("decode", &named("payments"), Words);

@@ -1,6 +1,6 @@
 //! Input and stages that would stop a job, or hold it up for ever. Each must work, or be named and have a way out.
 
-use crate::servers::{Broker, run, script};
+use crate::servers::{Broker, run};
 use crate::stalls::Stalls;
 use crate::*;
 use serde_json::json;
@@ -148,21 +148,12 @@ fn without_dead_letters_such_a_message_fails_the_job_with_the_way_out() {
 }
 
 #[test]
-fn a_dead_letter_always_fits_its_topic_and_other_output_says_how_to_make_it_fit() {
+fn a_dead_letter_always_fits_its_topic() {
     let dir = TempDir::new().unwrap();
-    let (kafka, launcher) = start_on_kafka(&dir, "--dead-letters");
+    let (kafka, _launcher) = start_on_kafka(&dir, "--dead-letters");
     produce(&kafka, &[], &[&vec![0xff; 300_000]]);
     let record = await_count(1, || kafka.read("failed"))[0]["record"].take();
     assert_eq!([&record["offset"], &record["truncated"], &record["value"][0]], [&json!(0), &json!(true), &json!(255)]);
-
-    kafka.send("in", &orders("swell", 2_000_000..2_000_001));
-    await_failure(&launcher, &["too large for topic \"out\"", "raise the topic's max.message.bytes"]);
-    let change = "--alter --entity-type topics --entity-name out --add-config max.message.bytes=3000000";
-    let command = format!("tool ConfigCommand --bootstrap-server {} {change}", kafka.0.endpoints);
-    script(&Vec::from_iter(command.split(' ')));
-    drop(launcher);
-    let _resumed = start(&dir, &format!("--kafka {}", kafka.0.endpoints), "--dead-letters");
-    assert_numbers(2_000_000..2_000_001, || kafka.read("out"));
 }
 
 /// Checks that the lines that `reader` prints have each number below `count` once, after `before`.

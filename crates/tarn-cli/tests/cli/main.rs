@@ -26,6 +26,7 @@ mod messages;
 mod operations;
 mod people;
 mod record_recovery;
+mod refusals;
 mod resuming;
 mod rows;
 mod security;

@@ -22,6 +22,7 @@ mod inquest;
 mod intent;
 mod lag;
 mod ledger;
+mod limits;
 mod options;
 mod output;
 mod pins;
@@ -35,6 +36,7 @@ pub mod usage;
 
 pub use crate::Renewal;
 pub use append::POSITION_HEADER;
+pub use limits::BatchLimit;
 pub use options::Options;
 
 use crate::{Error, JobIdentity, Result};

@@ -76,6 +76,10 @@ impl Output for Kafka {
         Ok((Box::new(writer), position))
     }
 
+    async fn limits(&self) -> Result<Vec<crate::Limits>> {
+        self.read_limits().await
+    }
+
     async fn warm_up(&self) -> Result<()> {
         self.client.keep_warm();
         let outputs = self.output_pins().await?;

@@ -221,6 +221,11 @@ impl Output for Client {
         Ok((Box::new(SinkWriter { connection, job, task: sink.task, opening, is_spent: false }), position))
     }
 
+    async fn limits(&self) -> Result<Vec<crate::Limits>> {
+        let size = crate::SizeLimit::Bytes(super::wire::OUTPUT_BYTES_MAX);
+        Ok(vec![crate::Limits { size, ..Default::default() }; self.job.outputs.len()])
+    }
+
     async fn warm_up(&self) -> Result<()> {
         for stream in &self.job.outputs {
             call!(self.output, Request::Partitions { stream: stream.clone() }, Reply::Partitions(_) => ())?;

@@ -18,6 +18,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 pub const MAGIC: [u8; 4] = *b"TRN1";
 const HEADER_BYTES: usize = 12;
 const PAYLOAD_BYTES_MAX: usize = 512 << 20;
+/// The largest message that a sink may write. It leaves room for the other messages of its commit.
+pub const OUTPUT_BYTES_MAX: usize = PAYLOAD_BYTES_MAX - (32 << 20);
 /// The most that is allocated on a header's word alone. Beyond it the buffer grows as bytes arrive.
 const TRUSTED_BYTES_MAX: usize = 4 << 20;
 

@@ -14,7 +14,7 @@ pub use crate::Table;
 pub use claim::Claims;
 pub use server::Server;
 
-use crate::{JobIdentity, Output, Position, Result, Writer};
+use crate::{JobIdentity, Limits, Output, Position, Result, Writer};
 use async_trait::async_trait;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -58,6 +58,10 @@ impl Output for WithTables {
             true => server::in_time(sink::read_position(&self.server, self.job.instance, sink.task)).await.map(Some),
             false => self.streams.former_position(sink, false).await,
         }
+    }
+
+    async fn limits(&self) -> Result<Vec<Limits>> {
+        self.streams.limits().await
     }
 
     async fn warm_up(&self) -> Result<()> {

@@ -11,6 +11,7 @@ mod append;
 mod faults;
 mod input;
 mod late;
+mod limits;
 mod losses;
 mod measure;
 mod output;

@@ -187,6 +187,7 @@ impl EventLoop {
         if self.driver.instance.as_ref().is_none_or(|old| old.id == id && (is_evicted || old.generation < generation)) {
             let Stores { output, kafka, .. } =
                 self.driver.instance.insert(job.instance_of(&record.assignment)?).stores.clone();
+            self.process.output_limits.follow(&self.process, output.clone());
             // If it fails, the first sink here only starts more slowly.
             stores.spawn(async move { output.warm_up().await });
             if let Some(kafka) = kafka {

@@ -177,7 +177,7 @@ fn unfit<T>(verb: &str, error: &dyn Display) -> Fault {
 
 /// Text and bytes are keys as they are, with no length in front. So they go to the task whose number is that of their
 /// partition, and come out of a sink as a reader expects them.
-fn is_plain_key<K: 'static>() -> bool {
+pub(crate) fn is_plain_key<K: 'static>() -> bool {
     [TypeId::of::<String>(), TypeId::of::<Vec<u8>>()].contains(&TypeId::of::<K>())
 }
 

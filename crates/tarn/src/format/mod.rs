@@ -48,11 +48,13 @@ use tarn_connectors::RESERVED_HEADER;
 
 mod changelog;
 mod envelope;
+mod kafka_key;
 mod message;
 mod rejected;
 
 pub use changelog::Changelog;
 pub use envelope::{Envelope, WithMetadata};
+pub use kafka_key::KafkaKey;
 pub use message::{Header, Message, RawMessage};
 pub use rejected::Rejected;
 
@@ -94,7 +96,7 @@ pub trait Encode<T>: Send + Sync + 'static {
 
 /// A message that is being written. It starts with an empty value, and with the record's key if the stream is keyed.
 ///
-/// A key that is text or bytes is there as it is, and a number as its little-endian bytes.
+/// The key is there in the job's [`KeyEncoding`](crate::KeyEncoding).
 #[derive(Default)]
 pub struct Draft {
     has_key: bool,

@@ -12,6 +12,7 @@ use crate::encoding::{
 use crate::fault::{Fault, Result};
 use crate::graph::Wiring;
 use crate::lineage::Lineage;
+use crate::message_keys::KeyForm;
 use crate::pipe::{Pipe, Rank, Reader, Tag};
 use crate::rank;
 use crate::step::Step;
@@ -23,7 +24,7 @@ use tarn_protocol::VertexId;
 use tarn_runtime::program::StepOutput;
 
 /// Replaces a buffer's contents with a record's encoded key.
-type KeyOf<T> = Arc<dyn Fn(&T, &mut Vec<u8>) -> Result<()> + Send + Sync>;
+pub(crate) type KeyOf<T> = Arc<dyn Fn(&T, &mut Vec<u8>) -> Result<()> + Send + Sync>;
 
 /// Which task of the next vertex a record goes to.
 #[derive(Clone)]
@@ -33,7 +34,7 @@ pub(crate) enum Route<T> {
     /// That of the key which it has.
     SameKey,
     /// That of a new key.
-    NewKey(KeyOf<T>),
+    NewKey(KeyOf<T>, KeyForm),
     /// Every task.
     Broadcast,
 }
@@ -44,7 +45,7 @@ impl<T> Route<T> {
     }
 
     pub fn is_keyed(&self) -> bool {
-        matches!(self, Route::SameKey | Route::NewKey(_))
+        matches!(self, Route::SameKey | Route::NewKey(..))
     }
 
     /// The route of the records that come of this one's.
@@ -123,7 +124,7 @@ impl<T: Data> Operator for Exit<T> {
         let records = batch.as_slice().iter().map(|(tag, record)| (*tag, record));
         step.attempt_borrowed(records, &mut (), |step, (), tag, record| {
             if step.wants_spot_check()
-                && let Route::NewKey(key_of) = &self.route
+                && let Route::NewKey(key_of, _) = &self.route
             {
                 let (key_of, record) = (key_of.clone(), record.clone());
                 step.spot_check(tag.key, move |sandbox| {
@@ -136,7 +137,7 @@ impl<T: Data> Operator for Exit<T> {
             }
             let key = match &self.route {
                 Route::Forward | Route::SameKey => step.keys.bytes(tag.key),
-                Route::NewKey(key_of) => {
+                Route::NewKey(key_of, _) => {
                     key_of(record, &mut self.key)?;
                     &self.key
                 }

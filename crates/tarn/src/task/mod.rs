@@ -18,6 +18,7 @@ use crate::graph::{Label, Wiring};
 use crate::interpreter::{Interpreter, Occasion, within};
 use crate::lineage::Lineage;
 use crate::loading::LoadedBefore;
+use crate::message_keys::MessageKeys;
 use crate::operators::shuffle::Entry;
 use crate::operators::{Operator, Portion, Restore};
 use crate::pipe::AnyPipe;
@@ -44,6 +45,7 @@ pub(crate) struct Task {
     members: Vec<Member>,
     slots: Slots,
     keys: Keys,
+    message_keys: MessageKeys,
     stage_count: usize,
     /// Keeps the random words of two tasks apart, even if they are given the same seed.
     salt: u64,
@@ -127,6 +129,7 @@ impl Task {
             members,
             slots: Slots::default(),
             keys: Keys::default(),
+            message_keys: MessageKeys::new(vertex.key_form.clone(), graph.key_encoding, graph.interpreter.clone()),
             stage_count: stages.len(),
             salt,
             portion: Portion {
@@ -381,6 +384,7 @@ impl Stages for Task {
             output,
             rows,
             keys,
+            message_keys: &mut self.message_keys,
             random,
             watermark,
             horizon_us: u64::MAX,

@@ -1,8 +1,10 @@
 //! Keys, headers, timestamps and tombstones.
 
-use tarn::format::{Envelope, Header, Json, Raw, RawMessage, WithMetadata};
+use serde::{Deserialize, Serialize};
+use std::fmt::Debug;
+use tarn::format::{Decode, Envelope, Header, Json, KafkaKey, Message, Raw, RawMessage, WithMetadata};
 use tarn::testing::TestRun;
-use tarn::{Job, StartingOffsets};
+use tarn::{Data, Job, KeyEncoding, StartingOffsets};
 
 #[test]
 fn a_whole_message_comes_through_crashes_and_rollbacks() {
@@ -57,4 +59,60 @@ fn only_a_source_has_starting_offsets() {
     job.source::<u8>("read", "in", Json).sink("out", Json);
     job.starting_offsets("in", StartingOffsets::Latest);
     assert!(job.build().err().unwrap().to_string().contains("\"in\" has starting offsets but is no source"));
+}
+
+/// The keys of a message and of a dead letter whose records have this key, after a stage that keeps state for it.
+fn keys_written<K: Data + Send + Sync>(key: K, encoding: Option<KeyEncoding>) -> Option<Vec<u8>> {
+    let job = Job::new("keys");
+    job.dead_letters("failed");
+    encoding.into_iter().for_each(|encoding| job.key_encoding(encoding));
+    job.source("read", "in", Json)
+        .key_by(move |_: &u8| key.clone())
+        .map_with_state("share", |people, _: &mut u8, _| 12 / people)
+        .sink("out", Json);
+    let mut run = TestRun::new(job, 2).unwrap();
+    crate::send(&mut run, "in", [0, 1]);
+    run.step().unwrap();
+    let [message, letter] = ["out", "failed"].map(|stream| run.take(stream).remove(0).key);
+    assert_eq!(message, letter);
+    message
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Id<T>(T);
+
+#[track_caller]
+fn assert_standard<K: Data + Send + Sync + PartialEq + Debug>(key: K, bytes: &[u8]) {
+    assert_eq!(keys_written(key.clone(), None).as_deref(), Some(bytes));
+    assert_eq!(Decode::<K>::decode(&KafkaKey, Message::new(None, bytes)).unwrap(), key);
+}
+
+#[test]
+fn keys_are_written_and_read_back_as_kafkas_serializers_write_them() {
+    assert_standard(42u64, &[0, 0, 0, 0, 0, 0, 0, 42]);
+    assert_standard(-2i32, &[0xff, 0xff, 0xff, 0xfe]);
+    assert_standard(258i16, &[1, 2]);
+    assert_standard(1.5f32, &[0x3f, 0xc0, 0, 0]);
+    assert_standard(-2.0f64, &[0xc0, 0, 0, 0, 0, 0, 0, 0]);
+    assert_standard(true, &[1]);
+    assert_standard("größe".to_owned(), "größe".as_bytes());
+    assert_standard(Box::<str>::from("quay"), b"quay");
+    assert_standard(vec![1u8, 2], &[1, 2]);
+    assert_standard(bytes::Bytes::from_static(b"\xff\0"), b"\xff\0");
+    assert_standard(uuid::Uuid::from_u128(0xab << 120 | 1), b"ab000000-0000-0000-0000-000000000001");
+    assert_standard(Id(Some(Id(7u32))), &[0, 0, 0, 7]);
+    assert_standard(Id("quay".to_owned()), b"quay");
+    assert_standard(Some(vec![3u8]), &[3]);
+    assert_eq!([keys_written((), None), keys_written(None::<u64>, None)], [None, None]);
+    // Kafka has no serializer for these.
+    assert_standard((1u16, 2u8), &[1, 0, 2]);
+    assert_standard(vec![1u16], &[1, 0, 0, 0, 0, 0, 0, 0, 1, 0]);
+
+    let error = Decode::<i64>::decode(&KafkaKey, Message::new(None, &[0, 0, 0, 42])).unwrap_err();
+    assert!(error.to_string().contains("4 bytes are not what Kafka's serializers write for the type i64"), "{error}");
+}
+
+#[test]
+fn a_job_can_ask_for_little_endian_keys() {
+    assert_eq!(keys_written(258u64, Some(KeyEncoding::LittleEndian)).unwrap(), [2, 1, 0, 0, 0, 0, 0, 0]);
 }

@@ -11,7 +11,7 @@ use tarn_protocol::Tick;
 use tokio::time::Instant;
 
 /// Room that a batch keeps for its header.
-const HEADER_BYTES_MAX: usize = 64;
+pub(in crate::kafka) const HEADER_BYTES_MAX: usize = 64;
 
 /// How far a partition is on its way into the bookmark. Only a listed one may be written.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -26,6 +26,7 @@ mod pump;
 mod search;
 mod writer;
 
+pub(super) use lane::HEADER_BYTES_MAX;
 pub(super) use lease::Expiries;
 pub(super) use open::read_bookmark;
 

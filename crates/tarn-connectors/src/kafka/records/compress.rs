@@ -1,9 +1,10 @@
 //! Compressing the batches of a job's output.
 
+use serde::{Deserialize, Serialize};
 use std::io::Write;
 
 /// A codec, numbered as in a batch's attributes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Compression {
     #[default]
     None = 0,

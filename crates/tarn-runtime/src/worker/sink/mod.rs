@@ -1,5 +1,6 @@
 //! Carries out a sink's calls to the output and control stores, one at a time, as the protocol asks for them (rule 4).
 
+pub(crate) mod limits;
 pub(crate) mod samples;
 
 use super::Process;

@@ -7,12 +7,14 @@ pub(crate) mod state_check;
 use super::Process;
 use super::net::connection::PACKET_BYTES_MAX;
 use super::schedule::step_budget::{Budget, STEP_BYTES_MAX};
+use super::sink::limits::LoggedLimits;
 use super::source::starting_offsets::{Began, Starting};
 use super::source::{Positions, Read, Source};
 use crate::job::Instance;
 use crate::net::Ban;
 use crate::program::{
-    BroadcastCache, EventTime, Failure, PlannedVertex, Share, StageMarker, Stages, StepInput, StepOutput, TaskSetting,
+    BroadcastCache, EventTime, Failure, KeyEncoding, PlannedVertex, Share, StageMarker, Stages, StepInput, StepOutput,
+    TaskSetting,
 };
 use crate::retry::warn_while_kept;
 use crate::status::TaskPosition;
@@ -25,7 +27,7 @@ use state_check::StateCheck;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tarn_connectors::Written;
+use tarn_connectors::{Limits, Written};
 use tarn_protocol::worker::{Backpressure, Changed, Offer, StepResult};
 use tarn_protocol::{Reliance, Repairs, Role, TaskId, Tick, VertexId, Watermark};
 use tarn_state::State;
@@ -60,6 +62,8 @@ struct Decisions<'a> {
     /// Its [`StepInput::timers_max`], a power of two, as the number of its bits, which takes one byte. Zero stands for no
     /// limit, and [`NO_TIMERS`] for a limit of zero.
     timers_bits: u8,
+    /// See [`LoggedLimits`].
+    limits: Option<Vec<Limits>>,
 }
 
 /// More decisions, which follow the [`Decisions`] of a task that goes by event time.
@@ -102,6 +106,8 @@ pub(crate) struct TaskRunner {
     output: StepOutput,
     budget: Budget,
     parts: Parts,
+    limits: LoggedLimits,
+    key_encoding: KeyEncoding,
     /// Those of the last step.
     clock_us: u64,
     seed: u64,
@@ -160,6 +166,8 @@ impl TaskRunner {
         Ok(TaskRunner {
             budget: Budget::new(Instant::now(), source.is_some(), primaries),
             parts: Parts::new(memo.begun),
+            limits: LoggedLimits::new(planned.shape.sink),
+            key_encoding: KeyEncoding::of_first_format(20),
             process: process.clone(),
             vertex,
             timing: stages.event_time().map(|event_time| (event_time, Timing::default())),
@@ -245,7 +253,11 @@ impl TaskRunner {
     }
 
     pub fn next_timer_us(&self) -> Option<u64> {
-        self.firable_us().filter(|_| self.is_live && self.stages.can_step())
+        self.firable_us().filter(|_| self.is_live && self.can_step())
+    }
+
+    fn can_step(&self) -> bool {
+        self.stages.can_step() && self.limits.is_ready(&self.process.output_limits)
     }
 
     pub fn watermark(&self) -> Option<Watermark> {
@@ -300,7 +312,7 @@ impl TaskRunner {
             self.last_step = LastStep::Neither;
         }
         self.awaits_loading = watermarks.loaded().unwrap_or(0) < self.stages.awaited_turn();
-        if !self.stages.can_step() || is_stopping && !has_frames && !self.stages.has_answers() {
+        if !self.can_step() || is_stopping && !has_frames && !self.stages.has_answers() {
             return None;
         }
         self.source.iter_mut().for_each(|source| source.fail_at_damage(&offer));
@@ -333,8 +345,8 @@ impl TaskRunner {
             true => NO_TIMERS,
             false => self.budget.timers(now).map_or(0, |most| most.ilog2() as u8 + 1),
         };
-        let choices =
-            Decisions { elapsed_us, seed, reads, answers: &self.stages.take_answers(), part_bytes, timers_bits };
+        let (answers, limits) = (&self.stages.take_answers(), self.limits.choose(&self.process.output_limits));
+        let choices = Decisions { elapsed_us, seed, reads, answers, part_bytes, timers_bits, limits };
         let encoded =
             timing.map_or_else(|| postcard::to_stdvec(&choices), |timing| postcard::to_stdvec(&(&choices, timing)));
         Some(encoded.expect("choices can always be encoded").into())
@@ -384,7 +396,8 @@ impl TaskRunner {
         answer_pings: &dyn Fn(),
     ) -> Result<StepResult, String> {
         check_ban(&self.process, self.stage_names())?;
-        let (Decisions { elapsed_us, seed, reads, answers, part_bytes, timers_bits }, timing) = decode(choices)?;
+        let (Decisions { elapsed_us, seed, reads, answers, part_bytes, timers_bits, limits }, timing) =
+            decode(choices)?;
         let (started, reads_before) = (Instant::now(), state.reads());
         self.clock_us = self.clock_us.wrapping_add_signed(elapsed_us);
         (self.seed, self.secret) =
@@ -423,6 +436,8 @@ impl TaskRunner {
             watermark: timing.watermark,
             is_sampled: self.is_live && self.sampling.is_due(started),
             timers_max,
+            limits: self.limits.for_step(limits),
+            key_encoding: self.key_encoding,
             keep_alive: Some(&keep_alive),
         };
         let outcome = self.stages.run(input, state, &mut self.output);
@@ -517,6 +532,7 @@ impl TaskRunner {
 
     pub fn cut(&mut self, state: &mut State, wanted: bool) -> Result<Changed, String> {
         let memo = self.memo(state)?;
+        self.limits.note_cut();
         let chunks = state.cut(wanted);
         Ok(Changed { chunks, keys: state.take_changed_keys(), memo })
     }

@@ -1,0 +1,104 @@
+//! The [`Limits`] that an output topic's settings put on each message.
+
+use super::Kafka;
+use super::append::HEADER_BYTES_MAX;
+use super::client::Topic;
+use super::records::{BatchBuilder, Compression};
+use crate::{Limits, Message, Result, SizeLimit};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+const CLEANUP: &str = "cleanup.policy";
+const COMPRESSION: &str = "compression.type";
+const BATCH_SIZES: [&str; 2] = ["max.message.bytes", "segment.bytes"];
+const TIMESTAMP_TYPE: &str = "message.timestamp.type";
+const BEFORE: &str = "message.timestamp.before.max.ms";
+const AFTER: &str = "message.timestamp.after.max.ms";
+
+/// For a message that its topic would take but for the sink's header. Every client reads it, and it finds those few bytes in
+/// nearly anything that is not compressed already.
+pub(super) const LAST_RESORT: Compression = Compression::Gzip;
+/// A batch's and a record's own bytes are fewer than this.
+const OVERHEAD_BYTES_MAX: usize = 128;
+/// A codec makes random bytes larger, and a broker's differs from Tarn's, by less than one part in this many.
+const CODEC_SLACK_PARTS: usize = 128;
+
+/// How large a batch of one message may be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchLimit {
+    bytes_max: usize,
+    /// The most that the sink's header adds.
+    header_bytes: usize,
+    sent_as: Compression,
+    /// The topic's own codec, if it has one. The limit then holds for both.
+    stored_as: Option<Compression>,
+}
+
+impl BatchLimit {
+    #[inline]
+    pub(crate) fn refusal(&self, message: Message<'_>) -> Option<String> {
+        let size_bytes = message.size_bytes() + self.header_bytes + OVERHEAD_BYTES_MAX;
+        let is_small = size_bytes + size_bytes / CODEC_SLACK_PARTS <= self.bytes_max;
+        (!is_small && !self.fits(message)).then(|| {
+            format!(
+                "a message of {} bytes is too large, since the topic takes at most {} with a batch around it; raise the \
+                 topic's max.message.bytes",
+                message.size_bytes(),
+                self.bytes_max
+            )
+        })
+    }
+
+    #[cold]
+    fn fits(&self, message: Message<'_>) -> bool {
+        let size_as = |codec| {
+            let mut batch = BatchBuilder::new();
+            batch.push(message);
+            batch.compressed(codec).finish(None, 0).len()
+        };
+        let fits = |size_bytes: usize| size_bytes + self.header_bytes <= self.bytes_max;
+        let fits_packed = |codec| {
+            let size_bytes = size_as(codec);
+            fits(size_bytes + size_bytes / CODEC_SLACK_PARTS)
+        };
+        let plain_bytes = size_as(Compression::None);
+        let can_be_sent = fits(plain_bytes)
+            || match self.sent_as {
+                Compression::None => plain_bytes <= self.bytes_max && fits_packed(LAST_RESORT),
+                codec => fits_packed(codec),
+            };
+        let can_be_stored = |codec| if codec == Compression::None { fits(plain_bytes) } else { fits_packed(codec) };
+        can_be_sent && self.stored_as.is_none_or(can_be_stored)
+    }
+}
+
+impl Kafka {
+    /// See [`Output::limits`](crate::Output::limits). A topic whose settings the job may not read has none.
+    pub(super) async fn read_limits(&self) -> Result<Vec<Limits>> {
+        let read = async |name: &String| {
+            let names = [CLEANUP, COMPRESSION, BATCH_SIZES[0], BATCH_SIZES[1], TIMESTAMP_TYPE, BEFORE, AFTER];
+            Ok(self.limits_in(&self.client.topic_settings(&Topic::named(name), &names).await?.unwrap_or_default()))
+        };
+        try_join_all(self.job.outputs.iter().map(read)).await
+    }
+
+    fn limits_in(&self, settings: &BTreeMap<String, String>) -> Limits {
+        let text = |name: &str| settings.get(name).map_or("", String::as_str);
+        // A topic that stamps messages itself ignores their timestamps.
+        let checks_times = text(TIMESTAMP_TYPE) == "CreateTime";
+        let time_ms = |name| text(name).parse().ok().filter(|limit_ms| checks_times && *limit_ms < i64::MAX as u64);
+        let batch = BATCH_SIZES.iter().filter_map(|name| text(name).parse().ok()).min().map(|bytes_max| BatchLimit {
+            bytes_max,
+            header_bytes: if self.is_transactional { 0 } else { HEADER_BYTES_MAX },
+            sent_as: self.client.compression(),
+            stored_as: Compression::named(&text(COMPRESSION).replace("uncompressed", "none")),
+        });
+        Limits {
+            needs_key: text(CLEANUP).contains("compact"),
+            behind_ms_max: time_ms(BEFORE),
+            ahead_ms_max: time_ms(AFTER),
+            size: batch.map_or(SizeLimit::Unknown, SizeLimit::Batch),
+        }
+    }
+}
