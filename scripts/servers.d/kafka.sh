@@ -95,12 +95,16 @@ kafka_launch() {
         done
     fi
     kafka_properties "$1" > server.properties
+    if grep -q =ManagedPolicy server.properties; then
+        java -m jdk.compiler/com.sun.tools.javac.Main -proc:none -d classes \
+            -cp "$kafka_jars/kafka-clients-$kafka_version.jar" "$scripts/servers.d/ManagedPolicy.java"
+    fi
     if [ ! -f data/meta.properties ]; then
         kafka_tool kafka.tools.StorageTool format -t dGFybi10ZXN0LWthZmthMA -c server.properties "${users[@]}" >> log 2>&1
         # The tool does not sync, and a broker whose power is cut before the kernel does will never start again.
         sync data data/*
     fi
-    launch java "-Xmx$heap" -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -cp "$kafka_jars/*" \
+    launch java "-Xmx$heap" -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -cp "$kafka_jars/*:classes" \
         -Dorg.slf4j.simpleLogger.showDateTime=true -Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS \
         -Dorg.slf4j.simpleLogger.defaultLogLevel=warn -Dorg.slf4j.simpleLogger.log.kafka.server.KafkaRaftServer=info \
         kafka.Kafka server.properties

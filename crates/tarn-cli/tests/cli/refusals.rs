@@ -34,7 +34,7 @@ fn a_refused_message_is_one_dead_letter_though_a_replay_finds_other_limits() {
     kafka.create_topic("out", 1);
     set_limit(&kafka, 20_000);
     // Every replay starts at the one checkpoint.
-    let flags = format!("--kafka {} --workers 3 --cut-interval 1h --checkpoint-interval 1h", kafka.0.endpoints);
+    let flags = format!("--kafka {} --cut-interval 1h --checkpoint-interval 1h", kafka.0.endpoints);
     let dir = TempDir::new().unwrap();
     let launcher = start(&dir, &flags, "--dead-letters");
     swell(&kafka, 30_000..30_002);
@@ -58,6 +58,7 @@ fn a_refused_message_is_one_dead_letter_though_a_replay_finds_other_limits() {
     let key_task = |task: &Value| task["role"] == "primary" && task["vertex"] == 1 && task["records"] != 0;
     let (_, victims) = launcher.kill_workers(is_protected, key_task);
     eventually("a standby has taken over", || are_gone(&victims, &launcher.await_state("running")).then_some(()));
+    assert_ne!(launcher.status()["takeovers"], 0);
     swell(&kafka, 2..3);
     let [mut written, mut refused] = before;
     written.push(2);

@@ -2,7 +2,7 @@
 
 use super::Kafka;
 use super::append::HEADER_BYTES_MAX;
-use super::client::Topic;
+use super::client::{Client, Topic};
 use super::records::{BatchBuilder, Compression};
 use crate::{Limits, Message, Result, SizeLimit};
 use futures::future::try_join_all;
@@ -18,7 +18,7 @@ const AFTER: &str = "message.timestamp.after.max.ms";
 
 /// For a message that its topic would take but for the sink's header. Every client reads it, and it finds those few bytes in
 /// nearly anything that is not compressed already.
-pub(super) const LAST_RESORT: Compression = Compression::Gzip;
+const LAST_RESORT: Compression = Compression::Gzip;
 /// A batch's and a record's own bytes are fewer than this.
 const OVERHEAD_BYTES_MAX: usize = 128;
 /// A codec makes random bytes larger, and a broker's differs from Tarn's, by less than one part in this many.
@@ -73,14 +73,38 @@ impl BatchLimit {
     }
 }
 
+impl Client {
+    /// Has a batch with the sink's header compressed as the job asks, or else if only that header makes it too large.
+    pub(super) fn compressed_for(&self, topic: &Topic, batch: BatchBuilder) -> BatchBuilder {
+        let bytes_max = self.batch_limits.read().as_ref().and_then(|limits| limits.get(topic.name.as_str()).copied());
+        let excess_bytes = bytes_max.map_or(0, |bytes_max| batch.size_bytes().saturating_sub(bytes_max));
+        batch.compressed(match self.compression() {
+            Compression::None if (1..=HEADER_BYTES_MAX).contains(&excess_bytes) => LAST_RESORT,
+            chosen => chosen,
+        })
+    }
+}
+
 impl Kafka {
     /// See [`Output::limits`](crate::Output::limits). A topic whose settings the job may not read has none.
     pub(super) async fn read_limits(&self) -> Result<Vec<Limits>> {
-        let read = async |name: &String| {
+        let read = async |name: &String| -> Result<Limits> {
             let names = [CLEANUP, COMPRESSION, BATCH_SIZES[0], BATCH_SIZES[1], TIMESTAMP_TYPE, BEFORE, AFTER];
             Ok(self.limits_in(&self.client.topic_settings(&Topic::named(name), &names).await?.unwrap_or_default()))
         };
-        try_join_all(self.job.outputs.iter().map(read)).await
+        let limits: Vec<Limits> = try_join_all(self.job.outputs.iter().map(read)).await?;
+        let batch_limits = self.job.outputs.iter().zip(&limits).filter_map(|(name, limits)| match &limits.size {
+            SizeLimit::Batch(batch) => Some((name.clone(), batch.bytes_max)),
+            _ => None,
+        });
+        *self.client.batch_limits.write() = Some(batch_limits.collect());
+        Ok(limits)
+    }
+
+    /// Makes sure that a sink's first batch can be [compressed to fit](Client::compressed_for).
+    pub(super) async fn read_limits_once(&self) -> Result<()> {
+        let is_known = self.client.batch_limits.read().is_some();
+        if is_known { Ok(()) } else { self.read_limits().await.map(drop) }
     }
 
     fn limits_in(&self, settings: &BTreeMap<String, String>) -> Limits {

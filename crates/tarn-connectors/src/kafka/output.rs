@@ -39,6 +39,7 @@ impl Output for Kafka {
     async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {
         let _turn = self.opens.acquire().await;
         if !self.is_transactional {
+            self.read_limits_once().await?;
             return self.open_appending(sink.task).await;
         }
         let (outputs, positions) =

@@ -1,7 +1,11 @@
 //! The topics that a job creates, and its warnings about those that it finds.
 
 use crate::Job;
-use crate::servers::Servers;
+use crate::conformance::streams::{claim_new, commit, role};
+use crate::servers::{Servers, assert_fatal, settled};
+use bytes::Bytes;
+use tarn_connectors::{Ledger, Output};
+use tarn_protocol::TaskId;
 
 #[tokio::test]
 async fn outputs_are_created_as_safe_as_the_ledger_and_unsafe_topics_are_named() {
@@ -39,4 +43,24 @@ async fn outputs_are_created_as_safe_as_the_ledger_and_unsafe_topics_are_named()
     ];
     assert_eq!(warnings.len(), expected.len(), "{warnings:?}");
     warnings.iter().zip(expected).for_each(|(warning, words)| assert!(warning.contains(&words), "{warning}"));
+}
+
+#[tokio::test]
+async fn topics_are_created_with_as_much_as_a_managed_service_allows() {
+    let policy = "create.topic.policy.class.name=ManagedPolicy";
+    // With one replica, two brokers are enough for a ledger whose replicas Tarn places.
+    let settings = ["--set", policy, "--set", "default.replication.factor=1", "--set", "min.insync.replicas=1"];
+    let servers = Servers::start("kafka", &[&["--count", "2", "--heap", "256m"], &settings[..]].concat());
+    let mut job = Job { options: vec![("replication.factor", "1")], ..Job::on(&servers.endpoints) };
+    let kafka = job.claim().await;
+    let entry = Bytes::from(vec![7; 3 << 20]);
+    kafka.append(&[(TaskId(0), entry.clone())]).await.unwrap();
+    assert!(Ledger::read(&kafka, TaskId(0)).await.unwrap() == [entry]);
+    commit(&mut settled(async || kafka.open(role(0, 1)).await).await.unwrap().0, "value", 1).await.unwrap();
+    let described = job.outsider.tool("TopicCommand", &["--describe", "--topic", &job.own_topic("bookmarks")]);
+    let kept = ["cleanup.policy=compact", "retention.ms=-1", "max.message.bytes=8388608", "segment.bytes=67108864"];
+    assert!(kept.iter().all(|setting| described.contains(setting)), "{described}");
+
+    job.identity.name = "forbidden".to_owned();
+    assert_fatal(claim_new(&job.process()).await, "this name is not allowed");
 }

@@ -256,7 +256,8 @@ impl Pump {
             async move { clearance.obtain().await }
         };
         let clearing = may_send();
-        let appending = self.append(partition, batch.compressed(self.to.client.compression()), sequence, may_send)?;
+        let batch = self.to.client.compressed_for(&partition.topic, batch);
+        let appending = self.append(partition, batch, sequence, may_send)?;
         let place = move |offset| (Receipt { offset, producer }, offset + count as u64);
         self.requests.push(Box::pin(async move {
             // However long this takes, it uses up none of the time for which the batch is tried, nor of what it earns.

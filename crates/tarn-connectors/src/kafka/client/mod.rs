@@ -49,6 +49,7 @@ use parking_lot::{Mutex, RwLock};
 use pool::Pool;
 use produce::BrokerClock;
 use shared_fetch::SharedFetches;
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -76,6 +77,8 @@ pub struct Client {
     turn: AtomicUsize,
     /// Lowered when a topic turns out to have a smaller limit than Kafka's default.
     batch_bytes_max: AtomicUsize,
+    /// By name, the largest batch that each output took when its settings were last read.
+    pub batch_limits: RwLock<Option<HashMap<String, usize>>>,
     clock: Mutex<BrokerClock>,
     shared_requests: idempotent::SharedRequests,
     latency: Mutex<Latency>,
@@ -96,6 +99,7 @@ impl Client {
             refreshed_at: tokio::sync::Mutex::default(),
             turn: AtomicUsize::new(std::process::id() as usize),
             batch_bytes_max: AtomicUsize::new(produce::BATCH_BYTES_MAX),
+            batch_limits: RwLock::default(),
             clock: Mutex::new(BrokerClock::new()),
             shared_requests: Default::default(),
             latency: Mutex::default(),

@@ -51,10 +51,14 @@ impl BatchBuilder {
         self.count
     }
 
+    /// Its size if it is not compressed.
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Whether it would still be within `size_bytes_max` with `message` added.
     pub fn has_room(&self, message: Message<'_>, size_bytes_max: usize) -> bool {
-        let size_bytes = message.key.map_or(0, <[u8]>::len) + message.value.len() + message.headers.encoded().len();
-        self.bytes.len() + size_bytes + RECORD_OVERHEAD_BYTES_MAX <= size_bytes_max
+        self.bytes.len() + message.size_bytes() + RECORD_OVERHEAD_BYTES_MAX <= size_bytes_max
     }
 
     pub fn push(&mut self, message: Message<'_>) {
