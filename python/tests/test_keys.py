@@ -1,6 +1,7 @@
 """The bytes that keys have in messages."""
 
 import enum
+from functools import partial
 from typing import Any, Literal
 from uuid import UUID
 
@@ -9,7 +10,7 @@ import tarn
 from support import Start
 
 
-class Currency(str, enum.Enum):
+class Currency(enum.StrEnum):
     EUR = "eur"
 
 
@@ -40,7 +41,7 @@ def test_messages_and_dead_letters_have_the_keys_of_kafkas_serializers(tarn_run:
 
 
 def test_a_job_can_ask_for_little_endian_keys(tarn_run: Start) -> None:
-    run = tarn_run(lambda: keyed("little-endian"))
+    run = tarn_run(partial(keyed, "little-endian"))
     for index, expected in [(0, (42).to_bytes(8, "little")), (2, b"-2.0"), (len(STANDARD), b"null")]:
         run.send("in", (index, 1))
         assert run.take_messages("out")[0].key == expected

@@ -5,6 +5,7 @@ import org.apache.kafka.server.policy.CreateTopicPolicy;
 /** Refuses new topics for the reasons that managed services have. Use --set create.topic.policy.class.name=ManagedPolicy. */
 public class ManagedPolicy implements CreateTopicPolicy {
     public void validate(RequestMetadata topic) {
+        if (topic.topic().startsWith("__")) return;
         Map<String, String> settings = topic.configs();
         refuseIf(Long.parseLong(settings.getOrDefault("max.message.bytes", "0")) > 8 << 20, "max.message.bytes");
         refuseIf(Long.parseLong(settings.getOrDefault("segment.bytes", "1073741824")) < 50 << 20, "segment.bytes");

@@ -31,7 +31,7 @@ kafka_tool_class() {
 }
 
 kafka_tool() {
-    java -XX:TieredStopAtLevel=1 -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp "$kafka_jars/*" "$@"
+    java -XX:TieredStopAtLevel=1 -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp "$kafka_jars/*${plugins:-}" "$@"
 }
 
 kafka_properties() {
@@ -87,7 +87,7 @@ END
 }
 
 kafka_launch() {
-    local users=() user bits
+    local users=() user bits plugins=''
     if $secure; then
         certify >> log 2>&1
         for user in admin guest; do
@@ -98,13 +98,14 @@ kafka_launch() {
     if grep -q =ManagedPolicy server.properties; then
         java -m jdk.compiler/com.sun.tools.javac.Main -proc:none -d classes \
             -cp "$kafka_jars/kafka-clients-$kafka_version.jar" "$scripts/servers.d/ManagedPolicy.java"
+        plugins=:classes
     fi
     if [ ! -f data/meta.properties ]; then
         kafka_tool kafka.tools.StorageTool format -t dGFybi10ZXN0LWthZmthMA -c server.properties "${users[@]}" >> log 2>&1
         # The tool does not sync, and a broker whose power is cut before the kernel does will never start again.
         sync data data/*
     fi
-    launch java "-Xmx$heap" -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -cp "$kafka_jars/*:classes" \
+    launch java "-Xmx$heap" -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -cp "$kafka_jars/*$plugins" \
         -Dorg.slf4j.simpleLogger.showDateTime=true -Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS \
         -Dorg.slf4j.simpleLogger.defaultLogLevel=warn -Dorg.slf4j.simpleLogger.log.kafka.server.KafkaRaftServer=info \
         kafka.Kafka server.properties

@@ -100,3 +100,31 @@ fn without_dead_letters_it_fails_the_job_which_resumes_with_them_or_with_a_highe
     let letters = eventually("there is a letter", || Some(kafka.read("failed")).filter(|it| !it.is_empty()));
     assert!(letters.len() == 1 && letters[0]["record"]["truncated"] == true);
 }
+
+/// Bugs that are still open. Each test asserts the right behaviour, and is expected to fail.
+mod known_issues {
+    use super::*;
+
+    /// kafka-40: a step has passed the message, and its frame cannot be changed.
+    #[test]
+    #[should_panic(expected = "the job has failed")]
+    fn a_message_that_was_made_before_its_topic_was_tightened_is_a_dead_letter() {
+        let (kafka, dir) = (Broker::with_topic("in", 1), TempDir::new().unwrap());
+        let launcher = start(&dir, &format!("--kafka {}", kafka.0.endpoints), "--dead-letters");
+        swell(&kafka, 2_000_000..2_000_001);
+        await_outcomes(&kafka, 1);
+        let change_topic = |words: &str| {
+            let command = format!("tool TopicCommand --bootstrap-server {} --topic out {words}", kafka.0.endpoints);
+            script(&Vec::from_iter(command.split(' ')));
+        };
+        // The message waits in the sink for as long as there is no topic.
+        change_topic("--delete");
+        swell(&kafka, 30_000..30_001);
+        eventually("it is read", || (launcher.status()["vertices"][0]["partitions"][0]["offset"] == 2).then_some(()));
+        change_topic("--create --config max.message.bytes=20000");
+        eventually("it is a dead letter", || {
+            assert_ne!(launcher.status()["state"], "failed", "the job has failed");
+            (kafka.read("failed").len() == 2).then_some(())
+        });
+    }
+}

@@ -11,9 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::{Limits, Output};
 
-/// How often each worker asks, for every so many workers that the job has.
-const INTERVAL: Duration = Duration::from_secs(1);
-const WORKERS_PER_INTERVAL: u32 = 100;
+/// How often each worker asks, for every so many workers that the job has. A message that breaks a limit which its worker
+/// has yet to hear of fails the job (`journal/bugs/kafka-40-topic-tightened-under-a-message.md`).
+const INTERVAL: Duration = Duration::from_millis(250);
+const WORKERS_PER_INTERVAL: u32 = 25;
 
 /// The store's last answer to this worker. It asks even while it has only standbys, so that no takeover waits for that.
 #[derive(Default)]

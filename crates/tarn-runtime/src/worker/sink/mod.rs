@@ -200,7 +200,8 @@ impl Caller {
         if written * sinks >= SPREAD_APPENDS_MIN.max(4 * partitions) {
             retry::warn_for_good(format!(
                 "must spread each commit over many partitions of topic {topic:?}, which multiplies the brokers' work; key the \
-                 messages as the last key_by does, and give the topic a multiple of {sinks} partitions"
+                 messages as the last key_by does, by text or by bytes such as a number's big-endian ones, and give the \
+                 topic a multiple of {sinks} partitions"
             ));
         }
     }
