@@ -28,8 +28,10 @@ mod operations;
 mod people;
 mod record_recovery;
 mod refusals;
+mod releases;
 mod resuming;
 mod rows;
+mod saved;
 mod security;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;
