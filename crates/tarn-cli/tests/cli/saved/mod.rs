@@ -58,6 +58,16 @@ fn so_does_one_that_is_rescaled_and_has_only_its_checkpoint() {
     });
 }
 
+/// Its messages must keep the bytes of their keys, which a new job would write otherwise.
+#[test]
+fn so_does_one_that_is_stopped_and_reshaped_once_more() {
+    for_each_format(|_, folder| {
+        let site = restore(folder, "memory", Layout::Memory);
+        site.start(&Build::this(), "").end("stop");
+        assert_goes_on(&site, "--parallelism 3");
+    });
+}
+
 #[test]
 fn so_do_jobs_in_kafka_etcd_and_postgres_with_either_sink() {
     for_each_format(|_, folder| {

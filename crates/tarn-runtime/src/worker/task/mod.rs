@@ -188,7 +188,7 @@ impl TaskRunner {
             budget: Budget::new(Instant::now(), source.is_some(), primaries),
             parts: Parts::new(memo.begun),
             limits: LoggedLimits::new(planned.shape.sink),
-            key_encoding: KeyEncoding::of_first_format(20),
+            key_encoding: KeyEncoding::of_first_format(instance.first_format),
             process: process.clone(),
             vertex,
             timing: stages.event_time().map(|event_time| (event_time, Timing::default())),
