@@ -20,6 +20,7 @@ mod pairs;
 mod requests;
 mod security;
 mod slow;
+mod tiered;
 mod topics;
 mod torn;
 
