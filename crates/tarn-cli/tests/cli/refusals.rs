@@ -37,6 +37,7 @@ fn a_refused_message_is_one_dead_letter_though_a_replay_finds_other_limits() {
     let flags = format!("--kafka {} --cut-interval 1h --checkpoint-interval 1h", kafka.0.endpoints);
     let dir = TempDir::new().unwrap();
     let launcher = start(&dir, &flags, "--dead-letters");
+    launcher.await_state("running");
     swell(&kafka, 30_000..30_002);
     await_outcomes(&kafka, 2);
     outcome(&mut launcher.tarn("checkpoint"), "").unwrap();
@@ -111,6 +112,7 @@ mod known_issues {
     fn a_message_that_was_made_before_its_topic_was_tightened_is_a_dead_letter() {
         let (kafka, dir) = (Broker::with_topic("in", 1), TempDir::new().unwrap());
         let launcher = start(&dir, &format!("--kafka {}", kafka.0.endpoints), "--dead-letters");
+        launcher.await_state("running");
         swell(&kafka, 2_000_000..2_000_001);
         await_outcomes(&kafka, 1);
         let change_topic = |words: &str| {
