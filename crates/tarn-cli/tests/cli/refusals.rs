@@ -114,7 +114,7 @@ mod known_issues {
         let launcher = start(&dir, &format!("--kafka {}", kafka.0.endpoints), "--dead-letters");
         launcher.await_state("running");
         swell(&kafka, 2_000_000..2_000_001);
-        await_outcomes(&kafka, 1);
+        eventually("it is a dead letter", || (kafka.read("failed").len() == 1).then_some(()));
         let change_topic = |words: &str| {
             let command = format!("tool TopicCommand --bootstrap-server {} --topic out {words}", kafka.0.endpoints);
             script(&Vec::from_iter(command.split(' ')));
@@ -124,7 +124,7 @@ mod known_issues {
         swell(&kafka, 30_000..30_001);
         eventually("it is read", || (launcher.status()["vertices"][0]["partitions"][0]["offset"] == 2).then_some(()));
         change_topic("--create --config max.message.bytes=20000");
-        eventually("it is a dead letter", || {
+        eventually("that is one too", || {
             assert_ne!(launcher.status()["state"], "failed", "the job has failed");
             (kafka.read("failed").len() == 2).then_some(())
         });
