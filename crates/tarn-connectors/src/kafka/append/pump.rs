@@ -273,7 +273,7 @@ impl Pump {
                 client: self.to.client.clone(),
                 partition: lane.partition.clone().with_topic_id(lane.topic_id),
                 count: batch.count(),
-                batch: self.finish(batch.compressed(self.to.client.compression()), sequence)?,
+                batch: self.finish(self.to.client.compressed_for(&lane.partition.topic, batch), sequence)?,
                 floor: lane.floor,
                 receipt: lane.receipt,
                 history: History::new(lane.receipt_trusted_until),
