@@ -27,6 +27,7 @@ mod messages;
 mod operations;
 mod people;
 mod record_recovery;
+mod refusals;
 mod releases;
 mod resuming;
 mod rows;
