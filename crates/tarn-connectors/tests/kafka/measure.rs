@@ -1,4 +1,4 @@
-//! The figures in `journal/kafka-client.md`. It asserts nothing about speed, and runs only when asked:
+//! The figures in `journal/kafka-client.md` and `journal/tripwires.md`. It asserts nothing about speed, and runs only when asked:
 //!
 //! ```text
 //! TARN_KAFKA=$(scripts/servers start kafka) cargo test --release --test kafka -- --ignored --nocapture figures
@@ -8,9 +8,11 @@ use crate::conformance::streams::{frame, position, role};
 use crate::output::leave_transaction_open;
 use crate::{Job, read};
 use bytes::Bytes;
+use futures::future::join_all;
+use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
 use tarn_connectors::kafka::Kafka;
-use tarn_connectors::{Input, Ledger, Output};
+use tarn_connectors::{Input, Ledger, Output, Writer};
 use tarn_protocol::TaskId;
 
 const BEAT: Duration = Duration::from_millis(10);
@@ -41,6 +43,71 @@ async fn figures() {
     takeovers(&job, &kafka).await;
     ledger(&kafka).await;
     wide(&job.brokers).await;
+}
+
+/// What one sink's takeover costs it, and the job's other sinks.
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn figures_of_the_default_sink() {
+    const OTHERS: u32 = 63;
+    let job =
+        Job { options: Vec::new(), ..Job::on(&std::env::var("TARN_KAFKA").expect("TARN_KAFKA names the brokers")) };
+    job.outsider.create_topic(job.output(0), OTHERS as i32 + 1, &[]);
+    let (kafka, standby) = (job.claim().await, job.process());
+    standby.warm_up().await.unwrap();
+    let mut writer = kafka.open(role(0, 1)).await.unwrap().0;
+    for what in ["commit, to warm the brokers", "commit 10, 1 partition, back to back"] {
+        let mut samples = Samples::new();
+        for _ in 0..1500 {
+            samples.time(append(&mut writer, 0)).await;
+        }
+        samples.print(what);
+    }
+
+    let (longest, is_over) = (RefCell::new(Duration::ZERO), Cell::new(false));
+    let others = join_all((1..=OTHERS).map(async |task| {
+        let mut writer = kafka.open(role(task, 1)).await.unwrap().0;
+        while !is_over.get() {
+            let began = Instant::now();
+            append(&mut writer, task).await;
+            longest.replace_with(|longest| began.elapsed().max(*longest));
+            tokio::time::sleep(BEAT).await;
+        }
+    }));
+    let take_over = async {
+        let (mut takeovers, mut calm, mut disturbed) = (Samples::new(), Samples::new(), Samples::new());
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        for _ in 0..30 {
+            longest.take();
+            tokio::time::sleep(20 * BEAT).await;
+            calm.walls.push(longest.take());
+            let window = tokio::time::sleep(20 * BEAT);
+            drop(writer);
+            let resume = async {
+                let mut writer = standby.open(role(0, 2)).await.unwrap().0;
+                append(&mut writer, 0).await;
+                writer
+            };
+            writer = takeovers.time(resume).await;
+            window.await;
+            disturbed.walls.push(longest.take());
+        }
+        is_over.set(true);
+        takeovers.print("open and first commit");
+        calm.print("63 other sinks' worst commit in 200 calm ms");
+        disturbed.print("the same, in 200 ms with a takeover");
+    };
+    tokio::join!(others, take_over);
+}
+
+/// Commits ten messages to the task's own partition, and waits until Kafka has them.
+async fn append(writer: &mut Box<dyn Writer>, task: u32) {
+    let key = (0u32..).map(u32::to_be_bytes).find(|key| tarn_connectors::partition_of(key, 64) == task).unwrap();
+    let count = writer.partial().unwrap().end + 1;
+    writer.commit(&[frame(0, &key, [[7; 200]; 10])], position(count)).await.unwrap();
+    while writer.partial().unwrap().start < count {
+        writer.flush(count, false).await.unwrap();
+    }
 }
 
 fn verdicts(count: u64) -> Bytes {
