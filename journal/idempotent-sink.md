@@ -32,6 +32,9 @@ stops a zombie from reaching any partition that the successor does not know of. 
 a minute leaves the list, and a stopping sink empties it, so an idle or stopped job depends on no retention. The bookmark costs one append a second
 for each busy sink, off the records' way; only a partition's first message waits for it.
 
+The header's value was five varints at first. Past the first 127 frames those are not UTF-8, and in an earlier trial 252 and 269 of 400 lines from `kcat -J` were not JSON. It is now the same numbers in decimal, with dots between, which takes about
+twice the bytes, once in each batch. Base64 would be shorter, but nobody could read it. The old form is still read, and needs no tag: five varints hold exactly five bytes below 128, and the text has at least nine.
+
 ## Partitions advance alone
 
 With one commit at a time, one frozen broker would hold up every partition of a sink. So the protocol now lets a store confirm fewer frames than it was
@@ -44,7 +47,7 @@ floor, and not by the count.
 A partition forgets a producer after a day, and the fence with it. With expiries of 4 and 8 s the probe doubled up to 1,983 messages, with no error. A lease
 of a quarter of the expiry leaves only the moment between reading the clock and writing. That too can be closed: the batch's timestamp comes from the same
 reading, and `message.timestamp.before.max.ms` makes the broker refuse it. A test holds a batch in a frozen broker's socket for longer than the expiry, and it is
-refused. Tarn sets that on topics that it creates. [A later check](bugs/kafka-4-forgotten-fence.md) covers the others, and partitions that are emptied.
+refused. Tarn sets that on topics that it creates. [Tripwires](tripwires.md) cover partitions that are emptied, moved or created again.
 
 ## Wrong guesses
 

@@ -134,7 +134,7 @@ fewer frames than they had been given, and 6,464 opens met a later one's fence. 
 | PartialTarget | 0 | 126 |
 | OwnerRecheck | 10 | 7 |
 
-It does not model retention, a partition that forgets a producer, `tarn recover`, or a partition that loses batches which it had confirmed.
+Partitions that forget a producer came with [tripwires](tripwires.md#in-the-simulator). It does not model retention, `tarn recover`, or a partition that loses batches which it had confirmed.
 
 ## Not covered
 

@@ -1,5 +1,7 @@
 # kafka-32: a replaced worker's late batch was accepted by an output that had been created again
 
+**Ended** on every release by [tripwires](../tripwires.md). Output names its topic by name again, since a wire has no id. The rest of this page is how things stood before.
+
 **Showed.** A proxy held back a writer's batch. Its successor wrote that frame and stopped, and the output was deleted and created again. The batch then arrived, and a reader of the new topic got it.
 
 **Cause.** A write named its topic, and a new topic knows of no fence. The writer compared the topic's id only before it sent the batch.

@@ -1,5 +1,7 @@
 # kafka-36: sinks swamped a slow broker with fetches, and were then opened again for its slowness
 
+[Tripwires](../tripwires.md) have since replaced the clearances, and with them the turns and the warning that this page describes.
+
 **Showed.** In [wide-4](wide-4-slow-fencing.md)'s job, with no fault and on very crowded cores, sinks failed 525 times in 135 s. 421 of those were *Kafka is too slow to confirm that this
 sink may write*. Each failure means an open, which puts a marker in every partition that the sink has listed. Nothing was doubled.
 

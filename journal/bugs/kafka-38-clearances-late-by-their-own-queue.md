@@ -1,5 +1,7 @@
 # kafka-38: the fetches that clear batches could keep each other late until the lease ended
 
+[Tripwires](../tripwires.md) have since replaced the clearances, and with them the turns and the warning that this page describes.
+
 **Showed.** In the review of [kafka-36](kafka-36-clearances-swamp-a-slow-broker.md). One sink wrote 64 quiet partitions of a broker that served a fetch in 150 ms, one at a time. Its commit was not through after four minutes.
 
 **Cause.** 32 fetches at once then queue for 4.8 s. Each answer was too late, and its fetch went straight back, so the queue never shrank. Many workers can do the same to a quicker broker.

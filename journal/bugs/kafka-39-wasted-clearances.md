@@ -1,5 +1,7 @@
 # kafka-39: at a slow broker most fetches that should clear batches were wasted, and output all but stopped
 
+**Ended.** [Tripwires](../tripwires.md) replaced the clearances, and the fetches that one sink makes at once [share a request](../tripwires.md#fewer-fetches). The rest of this page is how things stood before.
+
 **Showed.** In [the check of the promises](../../bench/results/promises.md), with real processes: three workers, four outputs of 48 partitions, 40 inputs a second, and a broker that served a fetch in 40 ms, one at a time.
 After a takeover almost nothing came out until the broker was prompt again, 55 to 125 s later, three times of three. Nothing was lost or doubled.
 

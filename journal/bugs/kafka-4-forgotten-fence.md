@@ -1,5 +1,7 @@
 # kafka-4: a replaced worker's batch was accepted once its partition had forgotten the fence
 
+**Ended** by [tripwires](../tripwires.md), which replaced the clearance. The rest of this page is how things stood before. Its argument holds for a *batch*, and overlooked that a broker can refuse a whole *request*.
+
 **Showed.** A writer was paused and replaced, the partition was emptied, and its broker restarted. The writer woke, and a reader got its batch a second time.
 On a topic that the user made, the same could follow a pause of half a day.
 

@@ -161,7 +161,7 @@ async fn an_answer_with_no_records_is_not_taken_for_the_end_of_a_partition() {
     *proxy.tier.lock() = Tier::Slow;
     let kafka = job.process();
     let recover = async {
-        eventually("the search has been made again and again", async || (proxy.reads.load(SeqCst) > 6).then_some(()))
+        eventually("the search has been made again and again", async || (proxy.reads.load(SeqCst) > 16).then_some(()))
             .await;
         *proxy.tier.lock() = Tier::Unused;
     };
