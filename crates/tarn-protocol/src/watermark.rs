@@ -14,24 +14,39 @@ pub struct Watermark {
     pub is_idle: bool,
     /// Where sources take turns to be loaded: the stream has passed on all that those of lower turns held at first.
     pub loaded: u8,
+    /// The *read mark*: the stream has passed on all that its sources had read by this time of the job's clock. It is 0
+    /// unless a later stage needs to know that a record is no longer on its way.
+    pub read_us: u64,
 }
 
 impl Watermark {
     /// That of a stream which nothing ever waits for.
-    pub const ABSENT: Watermark = Watermark { time_us: 0, is_idle: true, loaded: Watermark::ALL_LOADED };
+    pub const ABSENT: Watermark =
+        Watermark { time_us: 0, is_idle: true, loaded: Watermark::ALL_LOADED, read_us: u64::MAX };
 
     /// Higher than any source's turn.
     pub const ALL_LOADED: u8 = u8::MAX;
 
     /// That of a stream which is not idle.
     pub fn at(time_us: u64) -> Watermark {
-        Watermark { time_us, is_idle: false, loaded: 0 }
+        Watermark { time_us, is_idle: false, loaded: 0, read_us: 0 }
     }
 
     /// That of two streams together. If both are idle, neither waits for the other.
     pub fn beside(self, other: Watermark) -> Watermark {
         let rank = |one: &Watermark| (one.is_idle, if one.is_idle { !one.time_us } else { one.time_us });
-        Watermark { loaded: self.loaded.min(other.loaded), ..std::cmp::min_by_key(self, other, rank) }
+        let Watermark { time_us, is_idle, .. } = std::cmp::min_by_key(self, other, rank);
+        Watermark { time_us, is_idle, ..self.lower(other) }
+    }
+
+    /// That of two streams that follow the same input. One that is idle further back has only not caught up yet.
+    pub fn lower(self, other: Watermark) -> Watermark {
+        Watermark {
+            time_us: self.time_us.min(other.time_us),
+            is_idle: self.is_idle && other.is_idle,
+            loaded: self.loaded.min(other.loaded),
+            read_us: self.read_us.min(other.read_us),
+        }
     }
 }
 
@@ -71,12 +86,7 @@ impl Watermarks {
         match self.0.binary_search_by_key(&new.vertex, |entry| entry.vertex) {
             Err(index) => self.0.insert(index, new),
             Ok(index) if new.is_source => self.0[index].watermark = self.0[index].watermark.beside(new.watermark),
-            // These tasks all follow the same inputs. One that is idle further back has only not caught up yet.
-            Ok(index) => {
-                let Watermark { time_us, is_idle, loaded } = &mut self.0[index].watermark;
-                (*time_us, *is_idle) = (new.watermark.time_us.min(*time_us), new.watermark.is_idle && *is_idle);
-                *loaded = new.watermark.loaded.min(*loaded);
-            }
+            Ok(index) => self.0[index].watermark = self.0[index].watermark.lower(new.watermark),
         }
     }
 

@@ -8,11 +8,13 @@ use crate::flow::{Feed, Flow};
 use crate::graph::Vertex;
 use crate::operators::broadcast::{BroadcastState, WithBroadcast, empty_replica};
 use crate::operators::shuffle::Route;
+use crate::operators::table::JoinTable;
 use crate::stream::Stream;
 use crate::succession::STATE;
 use either::Either;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 /// A map that every task of a stage has a whole copy of. See [`Stream::process_with_broadcast`].
 #[must_use = "broadcast state goes nowhere until a stage is given it"]
@@ -25,7 +27,8 @@ impl<B: Data + Ord, V: Data, K: 'static> Stream<(B, Option<V>), K> {
     /// Makes broadcast state, under a stage's name of its own, of a changelog: each record sets a key's value, or with
     /// `None` deletes it.
     ///
-    /// All copies end up the same if each key's changes come from one partition. They are kept in memory.
+    /// A key's changes count in the order that [`join_table`](Stream::join_table) describes, so all copies end up the same.
+    /// They are kept in memory.
     pub fn broadcast(self, name: &str) -> Broadcast<B, V> {
         let feeds = self.flow.feeds().into_iter().map(|feed| Feed { route: Route::Broadcast, ..feed });
         Broadcast { name: name.to_owned(), changes: Stream::new(&self.graph, feeds.collect()) }
@@ -38,6 +41,9 @@ impl<T: Data, K: Data> Stream<T, K> {
     ///
     /// The table's sources are [loaded](Self::load_first) before this stream's start, unless they are timed or feed this
     /// stream too. After that a change counts from when it arrives, and makes no output itself.
+    ///
+    /// Within a partition, a key's last change wins. If a key is in several partitions of one stream, the one with its
+    /// newest message timestamp wins. For that, a deletion is remembered for an hour, and until the load has ended.
     ///
     /// ```
     /// # use tarn::{Job, format::Json, testing::TestRun};
@@ -70,13 +76,9 @@ impl<T: Data, K: Data> Stream<T, K> {
     ) -> Stream<U, K> {
         let table = table.key_by(|(key, _)| key.clone());
         let both = self.meet(name, table);
-        both.process(name, move |arrival, value: &mut Option<V>, _| match arrival {
-            Either::Left(record) => Some(join(record, value.as_ref())),
-            Either::Right((_, new)) => {
-                *value = new;
-                None
-            }
-        })
+        both.note_keyed_values::<Option<V>>(name);
+        let join = Arc::new(join);
+        both.add_stage(name, move |input, output, wiring| JoinTable::new(input, output, join.clone(), wiring))
     }
 
     /// Like [`process`](Self::process), and also shows `on_record` the broadcast state.
@@ -118,7 +120,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         self.graph.borrow_mut().note_type::<(B, V)>(&broadcast.name, STATE);
         self.graph.borrow_mut().replicas.insert(broadcast.name.clone(), empty_replica::<B, V>);
         self.meet(&broadcast.name, broadcast.changes)
-            .add_stage(&broadcast.name, |input, output, _| BroadcastState::new(input, output))
+            .add_stage(&broadcast.name, |input, output, wiring| BroadcastState::new(input, output, wiring))
             .process(name, move |WithBroadcast { record, map }, state, cx| {
                 map.read(|map| on_record(record, state, map, cx))
             })
@@ -139,6 +141,7 @@ impl<T: Data, K: Data> Stream<T, K> {
             records = Flow::new(vec![records]).place_in(graph, vertex);
         }
         let changes = Flow::new(feeds).place_in(graph, records.port.vertex);
+        graph.ports.changelogs.insert(changes.port.number);
         Stream::new(&self.graph, vec![records.merge(graph, changes, Either::Left, Either::Right)])
     }
 }

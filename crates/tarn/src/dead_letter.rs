@@ -9,6 +9,7 @@ use crate::pipe::{Tag, Writer};
 use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
+use std::any::Any;
 use std::collections::BTreeMap;
 use tarn_connectors::{Message, Written};
 use tarn_runtime::program::LongRound;
@@ -99,7 +100,7 @@ impl Step<'_> {
         output: &mut O,
         work: impl FnMut(&mut Self, &mut O, X, T) -> Result<()>,
     ) -> Result<()> {
-        self.attempt_showing(records, output, shown_rightly, work)
+        self.attempt_showing(records, output, shown_rightly, |record| record, work)
     }
 
     /// The same for records that stay where they are.
@@ -110,16 +111,17 @@ impl Step<'_> {
         output: &mut O,
         work: impl FnMut(&mut Self, &mut O, X, &'r T) -> Result<()>,
     ) -> Result<()> {
-        self.attempt_showing(records, output, |record| shown_rightly(*record), work)
+        self.attempt_showing(records, output, |record| shown_rightly(*record), |record| *record, work)
     }
 
-    /// The same for anything that `show` can put in a dead letter.
+    /// The same for anything that `show` can put in a dead letter. `as_record` gives what the job's functions know it as.
     #[inline]
     pub fn attempt_showing<T: Clone, X: Tagged, O: Retract>(
         &mut self,
         records: impl IntoIterator<Item = (X, T)>,
         output: &mut O,
         show: impl Fn(&T) -> Box<RawValue>,
+        as_record: impl Fn(&T) -> &dyn Any,
         mut work: impl FnMut(&mut Self, &mut O, X, T) -> Result<()>,
     ) -> Result<()> {
         self.start_sampling();
@@ -144,6 +146,7 @@ impl Step<'_> {
             self.rows.undo();
             output.truncate(output_len);
             self.write_dead_letter(key, reason, show(&record));
+            self.notifier.note_failure(self, key, as_record(&record));
         }
         self.rows.end_undo();
         Ok(())

@@ -70,13 +70,20 @@ impl<T: Data> Feed<T> {
         let arrival = Feed { port: graph.add_port(vertex), route: self.route.onward(), stage: self.stage.clone() };
         graph.links.pass(&self, arrival.port);
         graph.paths.pass(&self, arrival.port);
+        graph.ports.link(&self, arrival.port);
         let Feed { port: departure, route, stage } = self;
         let records = shape_with::<T>(&graph.succession.samples);
         let (port, edges) = (arrival.port, &mut graph.vertices[vertex.0].edges_in);
         let edge = edges.iter().filter(|edge| edge.from == from).count();
-        edges.push(Edge { from, records, inlet: Box::new(move |wiring| Box::new(wiring.writer(port))) });
+        edges.push(Edge {
+            from,
+            port: port.number,
+            records,
+            inlet: Box::new(move |wiring| Box::new(wiring.writer(port))),
+        });
         graph.add_node(from, Label::After(stage), move |wiring| {
-            Exit::new(wiring.reader(departure), route.clone(), wiring, wiring.graph.renumbered[vertex.0], edge)
+            wiring.destinations.push(port.number);
+            Exit::new(wiring.reader(departure), route.clone(), wiring, port, edge)
         });
         arrival
     }
@@ -94,6 +101,8 @@ impl<T: Data> Feed<T> {
         graph.links.pass(&right, port);
         graph.paths.pass(&self, port);
         graph.paths.pass(&right, port);
+        graph.ports.link(&self, port);
+        graph.ports.link(&right, port);
         let (left, right) = (self.port, right.port);
         graph.add_node(port.vertex, Label::After(self.stage.clone()), move |wiring| Merge {
             left: wiring.reader(left),

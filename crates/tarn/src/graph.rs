@@ -5,6 +5,7 @@ use crate::encoding::{
     Data, FOLLOWS_HASH_ORDER, Finding, UNEVEN, finding, follows_hash_order, shape_of_key, shape_with,
 };
 use crate::format::Schemas;
+use crate::gaps::Gaps;
 use crate::interpreter::Interpreter;
 use crate::loading::{LoadOrder, Turn};
 use crate::operators::Operator;
@@ -12,6 +13,7 @@ use crate::operators::broadcast::AnyReplica;
 use crate::operators::shuffle::Inlet;
 use crate::outline::StageLinks;
 use crate::pipe::{AnyPipe, Pipe, Reader};
+use crate::ports::Ports;
 use crate::queryable::View;
 use crate::succession::{KEY, Kept, Succession};
 use crate::task::{Replicas, Task};
@@ -71,6 +73,8 @@ pub(crate) struct Graph {
     pub replicas: BTreeMap<String, fn() -> Box<dyn AnyReplica>>,
     pub links: StageLinks,
     pub paths: Paths,
+    pub ports: Ports,
+    pub gaps: Gaps,
     port_count: usize,
 }
 
@@ -97,6 +101,8 @@ pub(crate) struct Vertex {
 /// Brings one stream from an earlier vertex.
 pub(crate) struct Edge {
     pub from: VertexId,
+    /// The number of the port at which it ends.
+    pub port: usize,
     pub inlet: Recipe<dyn Inlet>,
     pub records: Shape,
 }
@@ -339,7 +345,9 @@ impl Program for Graph {
     }
 
     fn has_watermarks(&self, vertex: VertexId) -> bool {
-        !self.load_order.is_empty() || self.onward_from(vertex).skip(1).any(|later| later.reads_watermark)
+        !self.load_order.is_empty()
+            || self.onward_from(vertex).skip(1).any(|later| later.reads_watermark)
+            || self.mark_readers().any(|reader| reader != vertex && self.reaches(vertex, reader))
     }
 
     fn starting_offsets(&self, stage: &str) -> StartingOffsets {
@@ -388,6 +396,7 @@ impl Program for Graph {
             pipes: BTreeMap::new(),
             written: Vec::new(),
             read: Vec::new(),
+            destinations: Vec::new(),
         }))
     }
 }
@@ -401,6 +410,8 @@ pub(crate) struct Wiring<'a> {
     /// The pipes of the operator that is being made.
     pub written: Vec<Rc<dyn AnyPipe>>,
     pub read: Vec<Rc<dyn AnyPipe>>,
+    /// The numbers of the ports that its records go to, in this task or the next.
+    pub destinations: Vec<usize>,
 }
 
 impl Wiring<'_> {
@@ -412,12 +423,19 @@ impl Wiring<'_> {
     pub fn follows_event_time(&self) -> bool {
         !self.graph.load_order.is_empty()
             || self.graph.onward_from(self.setting.vertex).any(|vertex| vertex.reads_watermark)
+            || self.follows_read_mark()
+    }
+
+    /// Whether one of this task's stages, or any after them, goes by the [read mark](tarn_protocol::Watermark::read_us).
+    pub fn follows_read_mark(&self) -> bool {
+        self.graph.mark_readers().any(|reader| self.graph.reaches(self.setting.vertex, reader))
     }
 
     pub fn writer<T: Data>(&mut self, port: Port<T>) -> Rc<Pipe<T>> {
         let pipe = Pipe::new();
         self.pipes.insert(port.number, pipe.clone());
         self.written.push(pipe.clone());
+        self.destinations.push(port.number);
         pipe
     }
 

@@ -108,6 +108,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
         let (input, output) = (feed.port, graph.add_port(feed.port.vertex));
         graph.links.pass(&feed, output);
         graph.paths.pass(&feed, output);
+        graph.ports.link(&feed, output);
         let map = Arc::new(move |record: T, _: &mut Context<K>| Ok([convert(record)]));
         graph.add_node(input.vertex, Label::After(feed.stage.clone()), move |wiring| FlatMap {
             input: wiring.reader(input),

@@ -82,7 +82,9 @@ impl Job {
         stream: &str,
         format: impl Decode<T>,
     ) -> (Stream<T>, Stream<Rejected>) {
-        self.add_source(name, stream, format, true, None)
+        let (records, rejects) = self.add_source(name, stream, format, true, None);
+        records.note_diversion(&rejects);
+        (records, rejects)
     }
 
     /// Has a record on which any stage fails or panics written to `stream` as a [`DeadLetter`](crate::DeadLetter),

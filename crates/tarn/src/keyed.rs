@@ -100,20 +100,26 @@ impl<T: Data, K: Data> Stream<T, K> {
         on_record: impl Fn(T, &mut S, &mut TimerContext<K>) -> Result<I> + Send + Sync + 'static,
         on_timer: impl Fn(&mut S, &mut TimerContext<K>) -> J + Send + Sync + 'static,
     ) -> Stream<U, K> {
+        self.note_keyed_values::<S>(name);
+        let mut graph = self.graph.borrow_mut();
+        let vertex = self.flow.place(&mut graph).port.vertex;
+        let is_timed = graph.has_timed_source(vertex);
+        graph.vertices[vertex.0].reads_watermark |= is_timed;
+        drop(graph);
+        let functions = Arc::new((on_record, on_timer));
+        self.add_stage(name, move |input, output, wiring| {
+            Stateful::new(input, output, functions.clone(), wiring, is_timed)
+        })
+    }
+
+    /// Says that a stage keeps an `S` for each key.
+    pub(crate) fn note_keyed_values<S: Data + Default>(&self, name: &str) {
+        self.show_state(name, stateful::show::<S>);
         let mut graph = self.graph.borrow_mut();
         graph.note_state(name, KEYED_VALUES);
         graph.note_key::<K>(name);
         graph.note_type::<S>(name, STATE);
         graph.succession.note_default::<S>(name);
-        let vertex = self.flow.place(&mut graph).port.vertex;
-        let is_timed = graph.has_timed_source(vertex);
-        graph.vertices[vertex.0].reads_watermark |= is_timed;
-        drop(graph);
-        self.show_state(name, stateful::show::<S>);
-        let functions = Arc::new((on_record, on_timer));
-        self.add_stage(name, move |input, output, wiring| {
-            Stateful::new(input, output, functions.clone(), wiring, is_timed)
-        })
     }
 
     /// Asks a service about each record for which `ask` gives a request, and has `finish` combine record and outcome.
@@ -178,6 +184,11 @@ impl<T: Data, K: Data> Stream<T, K> {
     /// This restores an order that another `key_by` has upset. A record waits, in state, until all that should come
     /// before it have come. One whose number has been seen before is released too: nothing is dropped.
     ///
+    /// It does not wait for a record that Tarn has taken out on the way: a [dead letter](crate::Job::dead_letters), a
+    /// reject or a late record. If that record is still a `T`, with no stateful stage ahead of it, its number is passed
+    /// over at once. Otherwise its key's records wait only for what the sources have read by five seconds after they came.
+    /// If its key cannot be told either, that holds for all keys from then on.
+    ///
     /// ```
     /// # use tarn::{Job, format::Json, testing::TestRun};
     /// let job = Job::new("pages");
@@ -197,7 +208,12 @@ impl<T: Data, K: Data> Stream<T, K> {
         self.graph.borrow_mut().note_type::<T>(name, WAITING);
         self.show_state(name, move |it| reorder::show::<T>(it, first));
         let number_of = Arc::new(number_of);
-        self.add_stage(name, move |input, output, _| Reorder::new(input, output, first, number_of.clone()))
-            .in_new_order()
+        let (id, own_number_of) = (self.graph.borrow().gaps.reorder_count(), number_of.clone());
+        let ordered = self.add_stage(name, move |input, output, wiring| {
+            let id = Some(id).filter(|id| wiring.graph.may_make_gaps(*id));
+            Reorder::new(input, output, first, own_number_of.clone(), id)
+        });
+        ordered.graph.borrow_mut().note_reorder(ordered.flow.feeds()[0].port, move |record| number_of(record));
+        ordered.in_new_order()
     }
 }

@@ -55,6 +55,7 @@ mod flow;
 pub mod format;
 #[cfg(test)]
 mod fuzz;
+mod gaps;
 mod graph;
 pub mod http;
 pub mod interpreter;
@@ -68,6 +69,7 @@ mod migration;
 mod operators;
 mod outline;
 mod pipe;
+mod ports;
 mod queryable;
 mod rank;
 mod rows;

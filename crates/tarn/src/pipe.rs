@@ -47,6 +47,9 @@ pub(crate) trait AnyPipe: Any {
 
     /// The watermark that comes after the batch.
     fn watermark(&self) -> &Cell<Watermark>;
+
+    /// Shows `visit` each record of the batch, with its key.
+    fn for_each(&self, visit: &mut dyn FnMut(KeyId, &dyn Any));
 }
 
 impl<T: Data> AnyPipe for Pipe<T> {
@@ -62,6 +65,10 @@ impl<T: Data> AnyPipe for Pipe<T> {
 
     fn watermark(&self) -> &Cell<Watermark> {
         &self.watermark
+    }
+
+    fn for_each(&self, visit: &mut dyn FnMut(KeyId, &dyn Any)) {
+        self.batch.borrow().iter().for_each(|(tag, record)| visit(tag.key, record));
     }
 }
 

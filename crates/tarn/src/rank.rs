@@ -37,6 +37,12 @@ impl Rank {
         Rank::of((index + 1).min((u64::MAX >> INPUT_BITS) - 1) << INPUT_BITS, INPUT_BITS)
     }
 
+    /// The index of the step's input that the record comes of, if it comes of one.
+    #[inline]
+    pub fn input(self) -> Option<usize> {
+        ((self.start() >> INPUT_BITS) as usize).checked_sub(1)
+    }
+
     const fn of(start: u64, bits: u32) -> Rank {
         Rank(start | 1 << (bits - 1))
     }

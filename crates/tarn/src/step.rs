@@ -2,7 +2,9 @@
 
 use crate::context::Context;
 use crate::fault::Result;
+use crate::gaps::{Notices, Notifier};
 use crate::lineage::Lineage;
+use crate::operators::stamps::Stamps;
 use crate::operators::timers::STEP_TIMERS_MAX;
 use crate::rows::Rows;
 use crate::spot_check::SpotChecks;
@@ -40,6 +42,10 @@ pub(crate) struct Step<'a> {
     pub checks: &'a mut SpotChecks,
     /// If its records have no lineages, the last that it has made up.
     pub made_up_lineage: Option<Lineage>,
+    /// That of the running operator.
+    pub notifier: &'a Notifier,
+    pub notices: Notices,
+    pub stamps: Stamps,
 }
 
 impl Step<'_> {

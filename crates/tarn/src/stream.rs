@@ -298,6 +298,12 @@ impl<T: Data, K: 'static> Stream<T, K> {
         (self.after(graph, &feed, name, output), self.after(graph, &feed, name, side))
     }
 
+    /// Says that the stage which made this stream takes some records out of it, into `side`.
+    pub(crate) fn note_diversion<V: Data>(&self, side: &Stream<V, K>) {
+        let (results, side) = (self.flow.feeds()[0].port, side.flow.feeds()[0].port);
+        self.graph.borrow_mut().gaps.diversions.insert(results.number, side.number);
+    }
+
     /// Says that the stage which made this stream gives records an order of its own.
     pub(crate) fn in_new_order(self) -> Self {
         self.graph.borrow_mut().paths.note_new_order(&self.flow.feeds()[0]);
@@ -307,6 +313,8 @@ impl<T: Data, K: 'static> Stream<T, K> {
     /// The stream that `stage` makes at `port` out of `input`.
     fn after<U: Data>(&self, graph: &mut Graph, input: &Feed<T>, stage: &str, port: Port<U>) -> Stream<U, K> {
         graph.paths.pass(input, port);
+        graph.ports.link(input, port);
+        graph.ports.stateful.extend(graph.succession.state.contains_key(stage).then_some(port.number));
         Stream::new(&self.graph, vec![Feed { port, route: input.route.onward(), stage: stage.to_owned() }])
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 const MICROS_MAX: u64 = 1 << 60;
 
 /// As much as Kafka lets a message's timestamp be ahead of a broker's clock.
-const AHEAD_MAX: Duration = Duration::from_secs(3600);
+pub(crate) const AHEAD_MAX: Duration = Duration::from_secs(3600);
 
 /// A record that says when it happened. Windows and interval joins go by this time.
 ///

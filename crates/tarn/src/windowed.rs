@@ -197,6 +197,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         graph.mistakes.extend(mistakes.map(|mistake| format!("in stage \"{name}\" {mistake}")));
         drop(graph);
         let (results, late) = self.add_forked_stage(name, recipe);
+        results.note_diversion(&late);
         (results.in_new_order(), late.in_new_order())
     }
 }

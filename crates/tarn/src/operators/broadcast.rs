@@ -4,10 +4,13 @@
 //! and a cut writes only those that have changed. A standby decodes those as they come, so that a takeover finds the copy
 //! ready. A primary that has no such copy decodes all its rows in slices, between its worker's rounds.
 
+use super::stamps::{Winner, Winners};
+use super::timers::{Purpose, Timers};
 use super::versions::Version;
 use super::{Bequest, ENGINE_SLOT, Operator, Restore};
-use crate::encoding::{Data, decode, encode_as, fingerprint};
+use crate::encoding::{Data, decode, encode_as, encode_key, fingerprint};
 use crate::fault::{Fault, Result};
+use crate::graph::Wiring;
 use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
 use either::Either;
@@ -42,6 +45,9 @@ pub(crate) struct BroadcastState<T, B, V> {
     /// The rows that it has yet to decode after a restore.
     unloaded: Range<usize>,
     has_inherited: bool,
+    winners: Winners,
+    /// The winners that it has inherited, with their keys, until the next cut writes them.
+    inherited: Vec<(Vec<u8>, Option<Winner>)>,
 }
 
 struct Replica<B, V> {
@@ -89,8 +95,10 @@ impl<B, V> Default for Replica<B, V> {
 }
 
 impl<T, B, V> BroadcastState<T, B, V> {
-    pub fn new(input: Reader<Arrival<T, B, V>>, output: Rc<Pipe<WithBroadcast<T, B, V>>>) -> Self {
-        BroadcastState { input, output, copy: Replica::default(), unloaded: 0..0, has_inherited: false }
+    pub fn new(input: Reader<Arrival<T, B, V>>, output: Rc<Pipe<WithBroadcast<T, B, V>>>, wiring: &Wiring<'_>) -> Self {
+        let (copy, inherited) = Default::default();
+        let winners = Winners::new(wiring, |slot, key| [b"\xffstamp", &[slot][..], key].concat());
+        BroadcastState { input, output, copy, unloaded: 0..0, has_inherited: false, winners, inherited }
     }
 }
 
@@ -178,7 +186,7 @@ impl<B: Data + Ord, V: Data> AnyReplica for Replica<B, V> {
         }
         // A former primary may have left the map with an older version. Until it is read, every change would be kept.
         self.map.read(|_| ());
-        let (count, held) = (stored_numbers(memo)?.end, self.keys.len());
+        let (count, held) = (open_memo(memo)?.0.end, self.keys.len());
         // An entry can move to another row, so every changed one is taken out before any is read.
         if !self.changed.is_empty() {
             let numbers = Vec::from_iter(std::iter::from_fn(|| self.changed.pop_first()).take(entries));
@@ -227,9 +235,10 @@ fn rows(slot: u8, numbers: Range<usize>, state: &mut State) -> Result<Vec<Row>> 
     Ok(rows)
 }
 
-/// The numbers of the rows that a stage had filled at the cut that gave `memo`.
-fn stored_numbers(memo: &[u8]) -> Result<Range<usize>> {
-    Ok(0..if memo.is_empty() { 0 } else { postcard::from_bytes(memo)? })
+/// The numbers of the rows that a stage had filled at the cut that gave `memo`, and its purges' part of that.
+fn open_memo(memo: &[u8]) -> Result<(Range<usize>, &[u8])> {
+    let (count, purges) = if memo.is_empty() { (0, memo) } else { postcard::take_from_bytes(memo)? };
+    Ok((0..count, purges))
 }
 
 /// Takes a slice off the front of `numbers`, and decodes the entries that a stage with `slot` stored there.
@@ -242,9 +251,14 @@ fn read_slice<B: Data, V: Data>(slot: u8, numbers: &mut Range<usize>, state: &mu
 
 impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let mut output = self.output.write();
-        for (tag, arrival) in self.input.read() {
+        let (arrivals, mut output, mut key) = (self.input.read(), self.output.write(), Vec::new());
+        let count = arrivals.len();
+        for (tag, arrival) in arrivals {
             if let Either::Right(change) = &arrival {
+                encode_key(&change.0, &mut key)?;
+                if !self.winners.admit(step, &key, tag, change.1.is_none())? {
+                    continue;
+                }
                 step.rows.note_kept(&[], fingerprint::of_value(change));
             }
             match arrival {
@@ -253,13 +267,13 @@ impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
                 Either::Right((key, None)) => self.copy.remove(&key),
             }
         }
-        Ok(())
+        self.winners.purge(step, count)
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        self.copy.slot = from.slots.claim(from.stage)?;
-        self.unloaded = stored_numbers(from.memo)?;
-        Ok(())
+        let (numbers, purges) = open_memo(from.memo)?;
+        (self.copy.slot, self.unloaded) = (from.slots.claim(from.stage)?, numbers);
+        self.winners.restore(self.copy.slot, purges)
     }
 
     fn load_slice(&mut self, state: &mut State) -> Result<bool> {
@@ -288,17 +302,44 @@ impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
         if std::mem::replace(&mut self.has_inherited, true) {
             return Ok(());
         }
-        let mut numbers = stored_numbers(from.memo)?;
+        let ((mut numbers, purges), mut keys) = (open_memo(from.memo)?, Vec::new());
+        self.winners.purges.inherit(
+            Timers::restore(from.former_slot, Purpose::Purges, purges)?,
+            from.state,
+            |_, key| {
+                keys.push(key.to_vec());
+                Some(key.to_vec())
+            },
+        )?;
         while !numbers.is_empty() {
             for (key, value) in read_slice(from.former_slot, &mut numbers, from.state)? {
+                let mut bytes = Vec::new();
+                encode_key(&key, &mut bytes)?;
+                keys.push(bytes);
                 self.copy.insert(key, value);
             }
+        }
+        for key in keys {
+            let winner = self.winners.read(from.former_slot, from.state, &key)?;
+            self.inherited.push((key, winner));
         }
         Ok(())
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         self.copy.store(state)?;
-        Ok(if self.copy.keys.is_empty() { Vec::new() } else { postcard::to_stdvec(&self.copy.keys.len())? })
+        std::mem::take(&mut self.inherited)
+            .into_iter()
+            .try_for_each(|(key, it)| self.winners.write(state, &key, it))?;
+        let (count, purges) = (self.copy.keys.len(), self.winners.purges.cut(state)?);
+        Ok(if count == 0 && purges.is_empty() { Vec::new() } else { [postcard::to_stdvec(&count)?, purges].concat() })
+    }
+
+    fn timer_bytes(&self) -> usize {
+        self.winners.purges.size_bytes()
+    }
+
+    fn next_timer_us(&self) -> Option<u64> {
+        self.winners.next_timer_us()
     }
 }

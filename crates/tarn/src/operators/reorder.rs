@@ -3,14 +3,17 @@
 //! Most records wait for far less than a cut interval. So a line that has any stays decoded, and is written only when
 //! it is empty again, at a cut, or when the lines have grown large. Then all but its front is *shelved*, in a row for each
 //! number: in overload a hot key may have a hundred thousand waiting, and no step or cut can afford to rewrite them all.
+//!
+//! It does not wait for the records that Tarn has taken out of its stream. [`Losses`] knows of those.
 
+use super::losses::{Losses, Lost};
 use super::values::Slot;
-use super::{ENGINE_SLOT, Operator, Restore};
+use super::{Bequest, ENGINE_SLOT, Operator, Restore};
 use crate::collections::chain::chain_name;
 use crate::encoding::{Data, as_stored, decode, encode, fingerprint};
 use crate::fault::{Result, catch};
 use crate::lineage::Lineage;
-use crate::pipe::{Pipe, Reader, Tag};
+use crate::pipe::{Pipe, Rank, Reader, Tag, Writer};
 use crate::queryable::Inspection;
 use crate::rows::{Rows, Watch};
 use crate::step::{KeyBytes, Resolved, Step};
@@ -25,6 +28,8 @@ use tarn_state::{Row, State};
 const DECODED_BYTES_MAX: usize = 4 << 20;
 /// How many records are written with their line.
 const FRONT_RECORDS: usize = 8;
+/// A record that is further ahead than this has a mistaken number. To pass over the gap would leave its key no order.
+const GAP_MAX: u64 = 1 << 20;
 
 pub(crate) struct Reorder<T, F> {
     input: Reader<T>,
@@ -37,6 +42,7 @@ struct Lines<T> {
     first: u64,
     slot: Slot,
     shelves: Shelves,
+    losses: Losses,
     /// Those that are newer than their rows. Each has a record waiting.
     decoded: HashMap<KeyBytes, Line<T>>,
     decoded_bytes: usize,
@@ -67,9 +73,11 @@ impl<T> Default for Line<T> {
 }
 
 impl<T, F> Reorder<T, F> {
-    pub fn new(input: Reader<T>, output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>) -> Self {
-        let (slot, shelves, decoded, decoded_bytes, buffer) = Default::default();
-        Reorder { input, output, number_of, lines: Lines { first, slot, shelves, decoded, decoded_bytes, buffer } }
+    /// `id` is what notices call it, if it may get any.
+    pub fn new(input: Reader<T>, output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>, id: Option<usize>) -> Self {
+        let ((slot, shelves, decoded, decoded_bytes, buffer), losses) = (Default::default(), Losses::new(id));
+        let lines = Lines { first, slot, shelves, losses, decoded, decoded_bytes, buffer };
+        Reorder { input, output, number_of, lines }
     }
 }
 
@@ -77,7 +85,9 @@ impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let (lines, number_of) = (&mut self.lines, &*self.number_of);
         step.resolve_keys()?;
-        step.attempt_each(self.input.read(), &mut self.output.write(), |step, output, tag, record| {
+        let (records, mut output) = (self.input.read(), self.output.write());
+        let record_count = records.len();
+        step.attempt_each(records, &mut output, |step, output, tag, record| {
             let lineage = step.lineage_to_store(tag.lineage);
             let (key, Resolved { row, upcoming, .. }) = (step.keys.bytes(tag.key), step.keys.resolved(tag.key));
             step.rows.prefetch(upcoming);
@@ -94,14 +104,36 @@ impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
                 }
                 lines.decoded_bytes += lines.buffer.len();
                 step.rows.note_kept(key, fingerprint::of_value(&record));
+                lines.losses.note_waiting(step.input.clock_us, key, number);
             } else {
                 line.pass(number);
                 output.push(tag, record);
                 let shelf = |number| lines.shelves.take(step.rows.unwatched(), key, number);
                 line.release(shelf, |lineage, other| output.push(Tag { lineage, ..tag }, other))?;
             }
+            if lines.losses.knows_keys() && line.is_waiting() {
+                let (state, leave) = (step.rows.unwatched(), |lineage, it| output.push(Tag { lineage, ..tag }, it));
+                lines.pass_gaps(state, key, &mut line, |_, _| None, leave)?;
+            }
             lines.put_back(&mut step.rows, key, row, line)
         })?;
+        for (key, number) in lines.losses.take_notices(step) {
+            lines.visit(step, &key, &mut output, |lost, next| {
+                lost.add(number, next);
+                None
+            })?;
+        }
+        for overdue in lines.losses.take_overdue(step, record_count)? {
+            let (suspects_all, mut waits) = (lines.losses.suspects_all(), false);
+            lines.visit(step, &overdue.key, &mut output, |lost, next| {
+                let gives_up = (suspects_all || lost.has_unknown) && overdue.number.saturating_sub(next) <= GAP_MAX;
+                waits = overdue.number > next && !gives_up;
+                gives_up.then_some(overdue.number)
+            })?;
+            if waits {
+                lines.losses.look_again(step.input.clock_us, overdue);
+            }
+        }
         if lines.decoded_bytes > DECODED_BYTES_MAX {
             lines.write_all(step.rows.unwatched())?;
         }
@@ -109,25 +141,84 @@ impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        self.lines.write_all(state).map(|()| Vec::new())
+        self.lines.write_all(state)?;
+        self.lines.losses.cut(state)
     }
 
     fn check_value(&self, _: &[u8], value: &[u8]) -> Result<()> {
         Slot::check_record::<Line<T>>(value)
     }
 
-    fn check_entry(&self, _: &[u8], shelf: &[u8]) -> Result<()> {
-        Slot::check_record::<Vec<(Lineage, T)>>(shelf)
+    fn check_entry(&self, row_key: &[u8], shelf: &[u8]) -> Result<()> {
+        if Losses::has_row(row_key) { Ok(()) } else { Slot::check_record::<Vec<(Lineage, T)>>(shelf) }
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let slot = from.slots.claim(from.stage)?;
         (self.lines.slot, self.lines.shelves) = (Slot::new::<Line<T>>(slot)?, Shelves { slot });
-        Ok(())
+        self.lines.losses.restore(slot, from.memo)
+    }
+
+    fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
+        self.lines.losses.inherit(from)
+    }
+
+    fn timer_bytes(&self) -> usize {
+        self.lines.losses.timer_bytes()
+    }
+
+    fn next_timer_us(&self) -> Option<u64> {
+        self.lines.losses.next_timer_us()
     }
 }
 
 impl<T: Data> Lines<T> {
+    /// Does [`pass_gaps`](Self::pass_gaps) for a key that has no record at hand.
+    fn visit(
+        &mut self,
+        step: &mut Step<'_>,
+        key: &[u8],
+        output: &mut Writer<'_, T>,
+        decide: impl FnOnce(&mut Lost, u64) -> Option<u64>,
+    ) -> Result<()> {
+        let row = step.rows.resolve(key)?;
+        let (mut line, mut id) = (self.take(&step.rows, key, row)?, None);
+        self.pass_gaps(step.rows.unwatched(), key, &mut line, decide, |lineage, record| {
+            let key = *id.get_or_insert_with(|| step.keys.add(key));
+            output.push(Tag { rank: Rank::FIRST, key, lineage }, record);
+        })?;
+        self.put_back(&mut step.rows, key, row, line)
+    }
+
+    /// Passes over the numbers that the key is known to have lost, and gives `leave` the records that this frees.
+    ///
+    /// First `decide` is shown what it has lost, and whose turn it is. If that gives a waiting record's number, all that
+    /// are missing before it are passed over too.
+    fn pass_gaps(
+        &mut self,
+        state: &mut State,
+        key: &[u8],
+        line: &mut Line<T>,
+        decide: impl FnOnce(&mut Lost, u64) -> Option<u64>,
+        mut leave: impl FnMut(Lineage, T),
+    ) -> Result<()> {
+        let mut lost = self.losses.of_key(state, key)?;
+        let until = decide(&mut lost, line.next).unwrap_or(0);
+        loop {
+            let turn = line.next;
+            if lost.take(turn) {
+                line.pass(turn);
+            } else if turn < until {
+                // Only trying the shelves can tell which numbers they have.
+                let front = line.waiting.front().filter(|_| line.shelved == 0);
+                line.next = front.map_or(turn + 1, |(number, ..)| *number);
+            } else {
+                return self.losses.store(state, key, &lost);
+            }
+            line.release(|number| self.shelves.take(state, key, number), &mut leave)?;
+        }
+    }
+
     #[inline]
     fn take(&mut self, rows: &Rows<'_>, key: &[u8], row: Row) -> Result<Line<T>> {
         if let Some(line) = self.decoded.remove(key) {
@@ -141,7 +232,7 @@ impl<T: Data> Lines<T> {
 
     #[inline]
     fn put_back(&mut self, rows: &mut Rows<'_>, key: &[u8], row: Row, line: Line<T>) -> Result<()> {
-        if line.waiting.is_empty() && line.shelved == 0 {
+        if !line.is_waiting() {
             return self.slot.store(rows, row, &line);
         }
         self.decoded.insert(KeyBytes::from_slice(key), line);
@@ -228,6 +319,11 @@ impl<T> Line<T> {
                 return Ok(());
             }
         }
+    }
+
+    #[inline]
+    fn is_waiting(&self) -> bool {
+        !self.waiting.is_empty() || self.shelved > 0
     }
 
     fn pass(&mut self, number: u64) {

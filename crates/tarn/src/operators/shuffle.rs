@@ -2,15 +2,18 @@
 //!
 //! A frame is a run of `key, record`, each after its length. Only where several edges join the same two vertices does
 //! each also have `edge, rank` in front, from which the receiver restores the order that they had across edges.
-//! And only on the way to a lookup does each have its lineage behind.
+//! And only on the way to a lookup does each have its lineage behind. On the way to a table or to broadcast state, a
+//! record starts with its [stamp](super::stamps). A [`Notice`] is laid out as a record whose key is [`NO_KEY`].
 
 use super::Operator;
+use super::stamps::Stamper;
 use crate::encoding::{
     Data, decode_or_escape, encode_checked, encode_measured, is_doubtful, measure, put_field, put_number, repeatably,
     take_field, take_number,
 };
 use crate::fault::{Fault, Result};
-use crate::graph::Wiring;
+use crate::gaps::Notice;
+use crate::graph::{Port, Wiring};
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Reader, Tag};
 use crate::rank;
@@ -21,6 +24,9 @@ use std::sync::Arc;
 use tarn_connectors::partition_of;
 use tarn_protocol::VertexId;
 use tarn_runtime::program::StepOutput;
+
+/// An empty key, with its length in two bytes. A record's key never has that.
+const NO_KEY: &[u8] = &[0x80, 0];
 
 /// Replaces a buffer's contents with a record's encoded key.
 type KeyOf<T> = Arc<dyn Fn(&T, &mut Vec<u8>) -> Result<()> + Send + Sync>;
@@ -62,6 +68,10 @@ pub(crate) struct Exit<T> {
     /// Whether each record must be seen to survive its encoding.
     is_doubtful: bool,
     key: Vec<u8>,
+    /// If its records are a changelog's.
+    stamper: Option<Stamper>,
+    /// The reorders that it takes notices to, and for each whether that is in the next vertex.
+    reorders: BTreeMap<usize, bool>,
 }
 
 /// The channels of one edge, and how records are laid out in them.
@@ -70,6 +80,8 @@ struct Channels {
     edge: Option<u64>,
     sends_lineage: bool,
     first: usize,
+    /// That of the record at hand, encoded, if records have one.
+    stamp: Vec<u8>,
 }
 
 impl Channels {
@@ -82,7 +94,10 @@ impl Channels {
             put_number(tag.rank.place(), frame);
         }
         put_field(key, frame);
-        put_number(measure.size_bytes as u64, frame);
+        put_number((self.stamp.len() + measure.size_bytes) as u64, frame);
+        if !self.stamp.is_empty() {
+            frame.extend(&self.stamp);
+        }
         repeatably(record, || encode_measured(record, measure, frame))??;
         if self.sends_lineage {
             frame.extend_from_slice(&tag.lineage.0.to_le_bytes());
@@ -94,10 +109,26 @@ impl Channels {
     fn put_in_all<T: Data>(&self, output: &mut StepOutput, consumers: u32, tag: Tag, record: &T) -> Result<()> {
         (0..consumers).try_for_each(|consumer| self.put(output, consumer, &[], tag, record))
     }
+
+    #[cold]
+    fn put_notice(&self, output: &mut StepOutput, consumer: u32, notice: &Notice) -> Result<()> {
+        let frame = output.channel(self.first + consumer as usize);
+        if let Some(edge) = self.edge {
+            put_number(edge, frame);
+            put_number(0, frame);
+        }
+        frame.extend(NO_KEY);
+        put_field(&postcard::to_stdvec(notice)?, frame);
+        if self.sends_lineage {
+            frame.extend(Lineage::default().0.to_le_bytes());
+        }
+        Ok(())
+    }
 }
 
 impl<T: Data> Exit<T> {
-    pub fn new(input: Reader<T>, route: Route<T>, wiring: &Wiring<'_>, to: VertexId, edge: usize) -> Self {
+    pub fn new(input: Reader<T>, route: Route<T>, wiring: &Wiring<'_>, arrival: Port<T>, edge: usize) -> Self {
+        let to = wiring.graph.renumbered[arrival.vertex.0];
         let (from, planned) = (wiring.setting.vertex, &wiring.setting.plan.vertices);
         let edges = wiring.graph.vertices[to.0].edges_in.iter().filter(|edge| edge.from == from).count();
         let earlier = planned[..to.0].iter().filter(|vertex| vertex.shape.upstreams.contains(&from));
@@ -108,12 +139,28 @@ impl<T: Data> Exit<T> {
                 edge: (edges > 1).then_some(edge as u64),
                 sends_lineage: wiring.graph.leads_to_lookup(to),
                 first: earlier.map(|vertex| vertex.shape.parallelism as usize).sum(),
+                stamp: Vec::new(),
             },
             consumers: planned[to.0].shape.parallelism,
             own_index: wiring.setting.index,
             is_doubtful: is_doubtful::<T>(),
             key: Vec::new(),
+            stamper: wiring.graph.ports.carries_changelog(arrival.number).then(|| Stamper::new(wiring)),
+            reorders: wiring.graph.reorders_after(arrival),
         }
+    }
+
+    fn send_notices(&self, step: &mut Step<'_>) -> Result<()> {
+        for notice in step.notices.take(|reorder| self.reorders.contains_key(&reorder)) {
+            let only = |consumer| consumer..consumer + 1;
+            let mut consumers = match (self.reorders[&notice.reorder], &notice.record) {
+                (false, _) => only(self.own_index % self.consumers),
+                (true, Some((key, _))) => only(partition_of(key, self.consumers)),
+                (true, None) => 0..self.consumers,
+            };
+            consumers.try_for_each(|consumer| self.channels.put_notice(step.output, consumer, &notice))?;
+        }
+        Ok(())
     }
 }
 
@@ -134,6 +181,9 @@ impl<T: Data> Operator for Exit<T> {
             if self.is_doubtful {
                 encode_checked(record, &mut Vec::new()).map_err(Fault::blame_record)?;
             }
+            if let Some(stamper) = &self.stamper {
+                stamper.encode(step, tag, &mut self.channels.stamp)?;
+            }
             let key = match &self.route {
                 Route::Forward | Route::SameKey => step.keys.bytes(tag.key),
                 Route::NewKey(key_of) => {
@@ -145,7 +195,9 @@ impl<T: Data> Operator for Exit<T> {
             let consumer =
                 if self.route.is_keyed() { partition_of(key, self.consumers) } else { self.own_index % self.consumers };
             self.channels.put(step.output, consumer, key, tag, record)
-        })
+        })?;
+        drop(batch);
+        self.send_notices(step)
     }
 }
 
@@ -173,6 +225,8 @@ pub(crate) struct Entry {
     /// How many records the last step had.
     last_count: usize,
     gets_lineage: bool,
+    /// The inlets whose records start with a stamp.
+    stamped: Vec<usize>,
 }
 
 /// One record of a frame.
@@ -180,27 +234,33 @@ struct Packed<'a> {
     key: &'a [u8],
     record: &'a [u8],
     lineage: Lineage,
+    is_notice: bool,
 }
 
 /// An inlet's records in one step, not yet decoded.
 type Arrivals<'a> = Vec<(Tag, &'a [u8])>;
 
 impl<'a> Packed<'a> {
-    /// Counts it as the step's next record.
+    /// Adds it to `arrivals`, as the step's next record.
     #[inline(always)]
-    fn arrive(self, step: &mut Step<'_>) -> (Tag, &'a [u8]) {
+    fn arrive(self, step: &mut Step<'_>, arrivals: &mut Arrivals<'a>) -> Option<()> {
+        if self.is_notice {
+            return step.notices.receive(self.record);
+        }
         let rank = Rank::of_input(step.output.records);
         step.output.records += 1;
-        (Tag { rank, key: step.keys.add(self.key), lineage: self.lineage }, self.record)
+        arrivals.push((Tag { rank, key: step.keys.add(self.key), lineage: self.lineage }, self.record));
+        Some(())
     }
 }
 
 impl Entry {
     pub fn new(wiring: &mut Wiring<'_>) -> Entry {
-        let mut entry =
-            Entry { last_count: 0, inlets: Vec::new(), edges: BTreeMap::new(), gets_lineage: wiring.keeps_lineage() };
+        let (inlets, edges, stamped) = Default::default();
+        let mut entry = Entry { last_count: 0, inlets, edges, gets_lineage: wiring.keeps_lineage(), stamped };
         for edge in &wiring.graph.vertices[wiring.setting.vertex.0].edges_in {
             entry.edges.entry(edge.from).or_default().push(entry.inlets.len());
+            entry.stamped.extend(wiring.graph.ports.carries_changelog(edge.port).then_some(entry.inlets.len()));
             entry.inlets.push((edge.inlet)(wiring));
         }
         entry
@@ -218,7 +278,7 @@ impl Entry {
         let (inlets, frame) = (self.edges.get(&from)?, &mut frame);
         if let [inlet] = inlets[..] {
             while !frame.is_empty() {
-                arrivals[inlet].push(self.take(frame)?.arrive(step));
+                self.take(frame)?.arrive(step, &mut arrivals[inlet])?;
             }
             return Some(true);
         }
@@ -231,7 +291,7 @@ impl Entry {
         let is_ordered = records.is_sorted_by(|(place, inlet, _), (next_place, next_inlet, _)| {
             !rank::is_spent(*place) || place != next_place || inlet == next_inlet
         });
-        records.into_iter().for_each(|(_, inlet, packed)| arrivals[inlet].push(packed.arrive(step)));
+        records.into_iter().try_for_each(|(_, inlet, packed)| packed.arrive(step, &mut arrivals[inlet]))?;
         Some(is_ordered)
     }
 
@@ -248,7 +308,8 @@ impl Entry {
 
     #[inline(always)]
     fn take<'a>(&self, frame: &mut &'a [u8]) -> Option<Packed<'a>> {
-        let mut packed = Packed { key: take_field(frame)?, record: take_field(frame)?, lineage: Lineage::default() };
+        let (is_notice, lineage) = (frame.starts_with(NO_KEY), Lineage::default());
+        let mut packed = Packed { key: take_field(frame)?, record: take_field(frame)?, lineage, is_notice };
         if self.gets_lineage {
             packed.lineage = Lineage(u64::from_le_bytes(*frame.split_off(..size_of::<u64>())?.first_chunk()?));
         }
@@ -299,12 +360,23 @@ impl Operator for Entry {
             match self.unpack(step, from, frame, &mut arrivals) {
                 Some(true) => {}
                 Some(false) => return Err(rank::order_lost()),
-                None => return Err(Fault::new("it got a frame that it cannot read; run one binary on every worker")),
+                None => return Err(unreadable()),
             }
+        }
+        for &inlet in &self.stamped {
+            arrivals[inlet]
+                .iter_mut()
+                .try_for_each(|(tag, record)| step.stamps.take(*tag, record))
+                .ok_or_else(unreadable)?;
         }
         self.last_count = step.output.records as usize;
         self.inlets.iter().zip(&arrivals).try_for_each(|(inlet, arrivals)| inlet.fill(arrivals))
     }
+}
+
+#[cold]
+fn unreadable() -> Fault {
+    Fault::new("it got a frame that it cannot read; run one binary on every worker")
 }
 
 /// Brings a frame into the processor's cache, many lines at once. Unpacking it would wait for one record at a time.

@@ -5,13 +5,14 @@
 
 use super::deadlines::Deadlines;
 use super::values::Slot;
-use super::{Bequest, Operator, Pipes, Restore};
+use super::{Bequest, ENGINE_SLOT, Operator, Pipes, Restore};
 use crate::encoding::{Data, decode, encode_checked, fingerprint};
 use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Reader, Tag};
 use crate::step::Step;
-use crate::time::{Timed, time_of};
+use crate::time::{AHEAD_MAX, Timed, micros, time_of};
+use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 use std::sync::Arc;
 use tarn_state::{Row, State};
@@ -49,6 +50,14 @@ pub(super) struct Peers<T, E> {
     pub key: Vec<u8>,
     pub time_us: u64,
     pub records: Vec<(Tag, T, E)>,
+}
+
+/// The last read mark that has passed, and the next, which waits until event time has reached `until_us`.
+#[derive(Default, Serialize, Deserialize)]
+struct Marks {
+    passed_us: u64,
+    held_us: u64,
+    until_us: u64,
 }
 
 /// The start of a waiting record's row. Only the first of the peers keeps their count up to date.
@@ -121,6 +130,24 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
             let peers = self.take(step, key, u64::from_be_bytes(*time))?;
             released(step, peers)?;
         }
+        if step.watermark.read_us > 0 { self.hold_read_mark(step) } else { Ok(()) }
+    }
+
+    /// Lets a [read mark](tarn_protocol::Watermark::read_us) pass only once the records that came before it have left.
+    fn hold_read_mark(&mut self, step: &mut Step<'_>) -> Result<()> {
+        let row = step.rows.resolve(&[b"\xffmark", &[self.slot][..]].concat())?;
+        if self.deadlines.timers.next_us().is_none() {
+            step.rows.unwatched().clear(row, ENGINE_SLOT);
+            return Ok(());
+        }
+        let mut marks: Marks = step.rows.get(row, ENGINE_SLOT).map_or(Ok(Marks::default()), postcard::from_bytes)?;
+        if marks.until_us <= self.deadlines.passed_us() {
+            // A record from the far future must not hold the mark until its time comes.
+            let until_us = self.deadlines.timers.latest_us.min(step.input.clock_us + micros(AHEAD_MAX));
+            marks = Marks { passed_us: marks.held_us, held_us: step.watermark.read_us, until_us };
+            step.rows.unwatched().set(row, ENGINE_SLOT, &postcard::to_stdvec(&marks)?);
+        }
+        step.watermark.read_us = marks.passed_us;
         Ok(())
     }
 

@@ -41,7 +41,19 @@ pub(crate) struct Source<T, F> {
 }
 
 /// Its partitions, whether its turn has come, and which partitions are dormant.
-type Memo = (Option<BTreeMap<u32, Watermark>>, bool, BTreeSet<u32>);
+type Memo = (Option<BTreeMap<u32, StoredWatermark>>, bool, BTreeSet<u32>);
+
+/// A partition's has no read mark.
+type StoredWatermark = (u64, bool, u8);
+
+fn stored(partitions: &BTreeMap<u32, Watermark>) -> BTreeMap<u32, StoredWatermark> {
+    partitions.iter().map(|(partition, it)| (*partition, (it.time_us, it.is_idle, it.loaded))).collect()
+}
+
+fn restored(partitions: BTreeMap<u32, StoredWatermark>) -> BTreeMap<u32, Watermark> {
+    let watermark = |(time_us, is_idle, loaded)| Watermark { time_us, is_idle, loaded, read_us: 0 };
+    partitions.into_iter().map(|(partition, it)| (partition, watermark(it))).collect()
+}
 
 pub(crate) type WatermarkOf<T> = Arc<dyn Fn(&T) -> u64 + Send + Sync>;
 
@@ -63,53 +75,60 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
             let lineage = origin.message(fetched.partition, fetched.offset);
             (Tag { rank: Rank::of_input(index), key, lineage }, Arrival { stream: &self.stream, fetched })
         });
-        step.attempt_showing(arrivals, &mut (), dead_letter::shown, |step, (), tag, Arrival { stream, fetched }| {
-            let &Fetched { partition, offset, .. } = fetched;
-            let message = Message::at(partition, offset, fetched.message);
-            if step.wants_spot_check() && !fetched.is_truncated {
-                let (format, mut copy) = (self.format.clone(), Vec::new());
-                packed::append(&mut copy, fetched.message);
-                step.spot_check(tag.key, move |sandbox| {
-                    let stored = packed::take(&mut &copy[..]).expect("it was just packed");
-                    sandbox.emit(format.decode(Message::at(partition, offset, stored)));
-                    Ok(())
-                })?;
-            }
-            match if fetched.is_truncated { Err(too_large(fetched)) } else { self.format.decode(message) } {
-                Ok(record) => {
-                    if let (Some(watermark_of), Some(partitions)) = (&self.watermark_of, &mut self.partitions) {
-                        let watermark = partitions.entry(fetched.partition).or_default();
-                        if !(self.pacing.hands_over && watermark.loaded == Watermark::ALL_LOADED) {
-                            let time_us = watermark_of(&record);
-                            if time_us <= step.input.clock_us.saturating_add(self.ahead_max_us) {
-                                watermark.time_us = watermark.time_us.max(time_us);
-                                self.pacing.count(partition, time_us);
-                            } else {
-                                step.output.far_future = Some((partition, offset));
+        step.attempt_showing(
+            arrivals,
+            &mut (),
+            dead_letter::shown,
+            |_| &Undecoded,
+            |step, (), tag, Arrival { stream, fetched }| {
+                let &Fetched { partition, offset, .. } = fetched;
+                let message = Message::at(partition, offset, fetched.message);
+                if step.wants_spot_check() && !fetched.is_truncated {
+                    let (format, mut copy) = (self.format.clone(), Vec::new());
+                    packed::append(&mut copy, fetched.message);
+                    step.spot_check(tag.key, move |sandbox| {
+                        let stored = packed::take(&mut &copy[..]).expect("it was just packed");
+                        sandbox.emit(format.decode(Message::at(partition, offset, stored)));
+                        Ok(())
+                    })?;
+                }
+                match if fetched.is_truncated { Err(too_large(fetched)) } else { self.format.decode(message) } {
+                    Ok(record) => {
+                        if let (Some(watermark_of), Some(partitions)) = (&self.watermark_of, &mut self.partitions) {
+                            let watermark = partitions.entry(fetched.partition).or_default();
+                            if !(self.pacing.hands_over && watermark.loaded == Watermark::ALL_LOADED) {
+                                let time_us = watermark_of(&record);
+                                if time_us <= step.input.clock_us.saturating_add(self.ahead_max_us) {
+                                    watermark.time_us = watermark.time_us.max(time_us);
+                                    self.pacing.count(partition, time_us);
+                                } else {
+                                    step.output.far_future = Some((partition, offset));
+                                }
                             }
                         }
+                        records.push(tag, record);
                     }
-                    records.push(tag, record);
+                    Err(error) if self.keeps_rejects => {
+                        let (reason, is_truncated) = (error.to_string(), fetched.is_truncated);
+                        rejects
+                            .push(tag, Rejected { message: message.into(), reason, partition, offset, is_truncated });
+                    }
+                    Err(error) => return Err(undecodable(stream, message, &error)),
                 }
-                Err(error) if self.keeps_rejects => {
-                    let (reason, is_truncated) = (error.to_string(), fetched.is_truncated);
-                    rejects.push(tag, Rejected { message: message.into(), reason, partition, offset, is_truncated });
-                }
-                Err(error) => return Err(undecodable(stream, message, &error)),
-            }
-            Ok(())
-        })?;
+                Ok(())
+            },
+        )?;
         step.output.records = messages.len() as u64;
         drop((records, rejects));
         shares.into_iter().for_each(|shares| self.note_loaded(shares));
-        step.watermark = self.watermark();
+        step.watermark = Watermark { read_us: self.pacing.mark(step.input.clock_us), ..self.watermark() };
         Ok(())
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let (partitions, has_started, dormant) =
             if from.memo.is_empty() { Memo::default() } else { postcard::from_bytes(from.memo)? };
-        (self.partitions, self.dormant) = (partitions, dormant);
+        (self.partitions, self.dormant) = (partitions.map(restored), dormant);
         self.pacing.has_started |= has_started;
         Ok(())
     }
@@ -117,7 +136,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     /// It waits for its turn again, since the new job may have more to load.
     fn inherit(&mut self, Bequest { memo, portion, .. }: Bequest<'_>) -> Result<()> {
         let (former, _, dormant): Memo = postcard::from_bytes(memo)?;
-        for (partition, watermark) in former.into_iter().flatten() {
+        for (partition, watermark) in former.into_iter().flat_map(restored) {
             if (self.watermark_of.is_some() || self.pacing.turn.is_awaited)
                 && partition % portion.parallelism == portion.index
             {
@@ -138,8 +157,12 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
 
     fn cut(&mut self, _: &mut State) -> Result<Vec<u8>> {
         let has_memo = self.partitions.is_some() || self.pacing.turn.number > 0;
-        let memo = (&self.partitions, self.pacing.has_started, &self.dormant);
+        let memo = (self.partitions.as_ref().map(stored), self.pacing.has_started, &self.dormant);
         Ok(if has_memo { postcard::to_stdvec(&memo)? } else { Vec::new() })
+    }
+
+    fn next_timer_us(&self) -> Option<u64> {
+        self.pacing.next_mark_us
     }
 
     fn pace(&mut self, all: &Watermarks) -> Pace {
@@ -187,6 +210,9 @@ impl<T, F> Source<T, F> {
         Watermark { loaded, ..if self.watermark_of.is_some() { of_partitions } else { Watermark::ABSENT } }
     }
 }
+
+/// Stands for a message that has not become a record.
+struct Undecoded;
 
 /// A message as its dead letter would show it.
 #[derive(Clone, Copy)]

@@ -14,6 +14,7 @@ pub(crate) use slots::Slots;
 use crate::dead_letter::LetterWarnings;
 use crate::fault::{Result, blame};
 use crate::format::Schemas;
+use crate::gaps::Notifier;
 use crate::graph::{Label, Wiring};
 use crate::interpreter::{Interpreter, Occasion, within};
 use crate::lineage::Lineage;
@@ -78,6 +79,7 @@ struct Member {
     watermark: Watermark,
     late_records: u64,
     letters: LetterWarnings,
+    notifier: Notifier,
 }
 
 /// What a cut holds beside state. Everything in it goes by a stage's name.
@@ -185,6 +187,7 @@ impl Member {
             watermark,
             late_records: 0,
             letters,
+            notifier: Notifier::new(wiring.graph, &std::mem::take(&mut wiring.destinations)),
         }
     }
 
@@ -376,6 +379,7 @@ impl Stages for Task {
         let (rows, keys, dead_letters) = (Rows::new(state, &mut self.watch), &mut self.keys, self.dead_letters);
         let (watermark, checks) = (input.watermark, &mut self.checks);
         let made_up_lineage = (!self.keeps_lineage).then_some(Lineage(input.seed ^ self.salt));
+        let no_notifier = Notifier::default();
         let mut step = Step {
             input,
             output,
@@ -389,17 +393,31 @@ impl Stages for Task {
             letter_count: 0,
             checks,
             made_up_lineage,
+            notifier: &no_notifier,
+            notices: Default::default(),
+            stamps: Default::default(),
         };
         if input.is_sampled {
             blame(self.members[0].label.stage(), || step.finish_trials(|stage| StageMarker::of(stage).enter()))?;
         }
         let mut rest = &mut self.members[..];
         while let Some((member, later)) = rest.split_first_mut() {
-            let Member { label, marker, operator, inputs, outputs, followers, watermark, late_records, letters } =
-                member;
+            let Member {
+                label,
+                marker,
+                operator,
+                inputs,
+                outputs,
+                followers,
+                watermark,
+                late_records,
+                letters,
+                notifier,
+            } = member;
             marker.enter();
-            step.stage = label.stage();
-            step.watermark = inputs.iter().map(|pipe| pipe.watermark().get()).reduce(lower).unwrap_or(input.watermark);
+            (step.stage, step.notifier) = (label.stage(), notifier);
+            step.watermark =
+                inputs.iter().map(|pipe| pipe.watermark().get()).reduce(Watermark::lower).unwrap_or(input.watermark);
             step.horizon_us = u64::MAX;
             for &follower in &*followers {
                 let (Member { label, operator, .. }, until_us) = (&mut later[follower], step.watermark.time_us);
@@ -408,6 +426,7 @@ impl Stages for Task {
             }
             blame(label.stage(), || {
                 operator.run(&mut step)?;
+                step.notifier.note_diverted(&mut step, outputs);
                 if let Label::Stage(_) = label {
                     add_witness(&mut step, outputs, &mut self.scratch);
                     step.output.kept.push(step.rows.take_kept());
@@ -422,7 +441,8 @@ impl Stages for Task {
         }
         // Nothing that a replay could lack may be carried into the next step.
         step.rows.take_kept();
-        self.watermark = self.watermark.and_then(|_| self.members.iter().map(|member| member.watermark).reduce(lower));
+        self.watermark =
+            self.watermark.and_then(|_| self.members.iter().map(|member| member.watermark).reduce(Watermark::lower));
         output.witnesses.resize(output.witnesses.len().max(self.stage_count), 0);
         Ok(())
     }
@@ -443,12 +463,6 @@ impl Stages for Task {
         }
         blame(self.first_stage(), || Ok(postcard::to_stdvec(&memo)?))
     }
-}
-
-/// The watermark of two branches of one task together. They follow the same input, so one is idle only if both are.
-fn lower(one: Watermark, other: Watermark) -> Watermark {
-    let (time_us, loaded) = (one.time_us.min(other.time_us), one.loaded.min(other.loaded));
-    Watermark { time_us, is_idle: one.is_idle && other.is_idle, loaded }
 }
 
 /// One byte from a sample of what a stage emitted or, under scrutiny, a whole hash of all that it did.

@@ -6,6 +6,7 @@ mod dead_letters;
 mod encoding;
 mod event_time;
 mod field_names;
+mod gaps;
 mod graphs;
 mod hash_order;
 mod http;

@@ -67,7 +67,89 @@ fn check_changes(seed: u64, rounds: &[Vec<Change>]) -> Outcome {
     }
     send_changes(&mut run, "changes", &Vec::from_iter((0..KEYS).map(|key| (key, None))));
     run.step()?;
+    assert_deletions_are_forgotten(run)
+}
+
+fn assert_deletions_are_forgotten(mut run: TestRun) -> Outcome {
+    run.advance(Duration::from_secs(3600));
+    run.step()?;
     assert_eq!(run.rows()?, 0);
+    Ok(())
+}
+
+/// A change, the message key that decides its partition, and its timestamp.
+type Written = (Change, u8, u64);
+
+/// The source has three partitions whatever the job's parallelism is.
+fn scattered_job() -> Job {
+    let job = Job::new("test");
+    let table = job.source::<Change>("read-changes", "changes", Json).parallelism(3);
+    let detour = table.clone().key_by(|change| change.0 % 2).flat_map("detour", |change, _| [change, change]);
+    keys(&job)
+        .join_table("join", detour, |key, value| (key, value.copied()))
+        .process_with_broadcast("show", table.broadcast("all"), |(key, value), (): &mut (), all, _| {
+            Some((key, value, all.get(&key).copied()))
+        })
+        .sink("out", Json);
+    job
+}
+
+fn send_written(run: &mut TestRun, (change, message_key, timestamp_ms): Written) {
+    let (key, value) = (Some(vec![message_key]), serde_json::to_vec(&change).unwrap());
+    run.send_message("changes", &RawMessage { key, value, timestamp_ms: Some(timestamp_ms), ..RawMessage::default() });
+}
+
+fn check_scattered(seed: u64, rounds: &[Vec<Written>]) -> Outcome {
+    let mut run = TestRun::with_faults(scattered_job(), 2, seed)?;
+    // For each key and partition: the highest timestamp, and the last value.
+    let mut model = BTreeMap::<(u8, u32), (u64, Option<u32>)>::new();
+    let mut serial = 0;
+    for (index, round) in rounds.iter().enumerate() {
+        for &((key, value), message_key, timestamp_ms) in round {
+            // No two are equal.
+            serial += 1;
+            let timestamp_ms = 100 * timestamp_ms + serial;
+            send_written(&mut run, ((key, value), message_key, timestamp_ms));
+            let entry = model.entry((key, tarn_connectors::partition_of(&[message_key], 3))).or_default();
+            *entry = (entry.0.max(timestamp_ms), value);
+        }
+        run.step()?;
+        send(&mut run, "in", 0..KEYS);
+        run.step()?;
+        let newest = |key| {
+            let partitions = model.range((key, 0)..(key + 1, 0));
+            partitions.max_by_key(|(_, (timestamp_ms, _))| *timestamp_ms).and_then(|(_, it)| it.1)
+        };
+        let mut out = take::<(u8, Option<u32>, Option<u32>)>(&mut run, "out");
+        out.sort();
+        assert_eq!(out, Vec::from_iter((0..KEYS).map(|key| (key, newest(key), newest(key)))));
+        run.advance(Duration::from_secs(60));
+        if index % 2 == 1 {
+            run = run.restart_as(scattered_job(), [3, 3, 1][index / 2 % 3])?;
+        }
+    }
+    (0..KEYS).for_each(|key| send_written(&mut run, ((key, None), 0, 10_000)));
+    run.step()?;
+    assert_deletions_are_forgotten(run)
+}
+
+#[test]
+fn timestamps_do_not_decide_between_what_a_stateful_stage_gives() -> Outcome {
+    let job = Job::new("test");
+    let changes = job.source::<Change>("read-changes", "changes", Json).key_by(|change| change.0);
+    let counts = changes.map_with_state("count", |(key, _), count: &mut u32, _| {
+        *count += 1;
+        (key, Some(*count))
+    });
+    keys(&job).join_table("join", counts, |_, count| count.copied()).sink("out", Json);
+    let mut run = TestRun::with_faults(job, 3, 0)?;
+    for message_key in 0..9 {
+        send_written(&mut run, ((1, None), message_key, 100 - u64::from(message_key)));
+        run.step()?;
+    }
+    send(&mut run, "in", [1]);
+    run.step()?;
+    assert_eq!(run.take_text("out"), ["9"]);
     Ok(())
 }
 
@@ -80,6 +162,17 @@ proptest! {
         rounds in prop::collection::vec(prop::collection::vec((0..KEYS, any::<Option<u32>>()), 0..12), 1..10),
     ) {
         check_changes(seed, &rounds).unwrap();
+    }
+
+    #[test]
+    fn of_a_keys_partitions_the_one_with_its_newest_entry_wins_and_there_the_last_entry(
+        seed: u64,
+        rounds in prop::collection::vec(
+            prop::collection::vec(((0..KEYS / 2, any::<Option<u32>>()), 0..8u8, 1..20u64), 0..8),
+            1..8,
+        ),
+    ) {
+        check_scattered(seed, &rounds).unwrap();
     }
 }
 

@@ -1,0 +1,188 @@
+//! Decides between a changelog's entries for one key, when they come from different partitions.
+//!
+//! Within a partition the later entry wins, whatever its timestamp. Of two partitions, the one with the key's highest
+//! timestamp wins. So the result does not depend on how the partitions raced, and all copies of broadcast state agree.
+//!
+//! For that each entry travels with a [`Stamp`], and each key keeps the winner's in a row. A deleted key keeps its stamp
+//! for a while too, since an older value may still be unread in another partition.
+
+use super::ENGINE_SLOT;
+use super::timers::{Purpose, Timers};
+use crate::fault::Result;
+use crate::graph::Wiring;
+use crate::lineage::Lineage;
+use crate::pipe::Tag;
+use crate::step::Step;
+use serde::{Deserialize, Serialize};
+use tarn_state::{Row, State};
+
+/// How long a deletion is remembered once it has been read, and so how far one partition's reader may be behind another's.
+/// It is never forgotten while the changelog is being loaded.
+const DELETION_KEPT_US: u64 = 3600 * 1_000_000;
+
+/// Where and when a changelog's entry was written.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    /// 0 if that is unknown.
+    timestamp_ms: u64,
+    /// A hash of the stream's name. Timestamps decide only within one stream, since another may be a copy that was made later.
+    stream: u32,
+    partition: u32,
+    /// It decides between equal timestamps, as the partition does after it.
+    offset: u64,
+}
+
+impl Stamp {
+    /// The stamp that a key has after an entry with this one, unless that entry loses to the `former`.
+    fn after(self, former: Stamp) -> Option<Stamp> {
+        let [own, other] = [self, former].map(|it| (it.timestamp_ms, it.offset, it.partition));
+        if own > other || self.stream != former.stream {
+            Some(self)
+        } else {
+            (self.partition == former.partition || self.timestamp_ms == 0).then_some(former)
+        }
+    }
+}
+
+/// The stamps that came in a step's frames, by the index of their records.
+#[derive(Default)]
+pub(crate) struct Stamps(Vec<Stamp>);
+
+impl Stamps {
+    /// Takes the stamp off the front of an encoded record.
+    pub fn take(&mut self, tag: Tag, record: &mut &[u8]) -> Option<()> {
+        let (index, (stamp, rest)) = (tag.rank.input()?, postcard::take_from_bytes(record).ok()?);
+        self.0.resize(self.0.len().max(index + 1), Stamp::default());
+        (self.0[index], *record) = (stamp, rest);
+        Some(())
+    }
+
+    pub fn of(&self, tag: Tag) -> Stamp {
+        tag.rank.input().and_then(|index| self.0.get(index).copied()).unwrap_or_default()
+    }
+}
+
+/// Finds the stamps of the records that leave a task.
+pub(crate) struct Stamper {
+    /// If the task is a source's.
+    stream: Option<Lineage>,
+}
+
+impl Stamper {
+    pub fn new(wiring: &Wiring<'_>) -> Stamper {
+        let stream = wiring.graph.vertices[wiring.setting.vertex.0].source.as_ref();
+        Stamper { stream: stream.map(|stream| Lineage::of_stream(stream, 0)) }
+    }
+
+    /// Replaces `bytes` with the stamp of the record that has `tag`.
+    pub fn encode(&self, step: &Step<'_>, tag: Tag, bytes: &mut Vec<u8>) -> Result<()> {
+        bytes.clear();
+        Ok(postcard::to_io(&self.stamp_of(step, tag), bytes).map(drop)?)
+    }
+
+    fn stamp_of(&self, step: &Step<'_>, tag: Tag) -> Stamp {
+        let Some(stream) = self.stream else { return step.stamps.of(tag) };
+        tag.rank.input().and_then(|index| step.input.messages.get(index)).map_or_else(Stamp::default, |fetched| Stamp {
+            timestamp_ms: fetched.message.timestamp_ms.unwrap_or(0),
+            stream: stream.child(step.input.origin).0 as u32,
+            partition: fetched.partition,
+            offset: fetched.offset,
+        })
+    }
+}
+
+/// The stamps of one stage's keys.
+pub(super) struct Winners {
+    slot: u8,
+    row_key: RowKey,
+    /// One for each deleted key that has a row.
+    pub purges: Timers,
+    /// The [`loaded`](tarn_protocol::Watermark::loaded) from which on the changelog has been read to its end.
+    loaded_at: u8,
+    /// As of the last step. It only asks for steps, so no memo has it.
+    is_loaded: bool,
+}
+
+/// Names the row of a key, for the stage with a slot.
+type RowKey = fn(u8, &[u8]) -> Vec<u8>;
+
+/// A key's row.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Winner {
+    stamp: Stamp,
+    /// If the entry is a deletion, when it may be forgotten.
+    expires_us: Option<u64>,
+    has_timer: bool,
+}
+
+impl Winners {
+    pub fn new(wiring: &Wiring<'_>, row_key: RowKey) -> Winners {
+        let loaded_at = wiring.graph.last_turn(wiring.setting.vertex);
+        Winners { slot: 0, row_key, purges: Timers::default(), loaded_at, is_loaded: false }
+    }
+
+    /// Whether an entry wins its key, and so must be applied. If so, its stamp is kept.
+    pub fn admit(&mut self, step: &mut Step<'_>, key: &[u8], tag: Tag, is_deletion: bool) -> Result<bool> {
+        let (new, now_us, state) = (step.stamps.of(tag), step.input.clock_us, step.rows.unwatched());
+        let former = self.read(self.slot, state, key)?;
+        if former.is_none() && new.timestamp_ms == 0 {
+            return Ok(true);
+        }
+        let Winner { stamp, has_timer, .. } = former.unwrap_or_default();
+        let Some(stamp) = new.after(stamp) else { return Ok(false) };
+        let expires_us = is_deletion.then_some(now_us + DELETION_KEPT_US);
+        if let Some(expires_us) = expires_us.filter(|_| !has_timer) {
+            self.purges.set(expires_us, key);
+        }
+        self.write(state, key, Some(Winner { stamp, expires_us, has_timer: has_timer || is_deletion }))?;
+        Ok(true)
+    }
+
+    /// Does this step's share of forgetting deletions.
+    pub fn purge(&mut self, step: &mut Step<'_>, set_count: usize) -> Result<()> {
+        self.is_loaded = step.watermark.loaded >= self.loaded_at;
+        let (most, now_us) = (if self.is_loaded { step.timers_max(set_count) } else { 0 }, step.input.clock_us);
+        let (mut due, state) = (Vec::new(), step.rows.unwatched());
+        self.purges.fire(state, now_us, most, |key| due.push(key.to_vec()))?;
+        for key in &due {
+            let Some(winner) = self.read(self.slot, state, key)? else { continue };
+            match winner.expires_us {
+                None => self.write(state, key, Some(Winner { has_timer: false, ..winner }))?,
+                Some(expires_us) if expires_us > now_us => self.purges.set(expires_us, key),
+                Some(_) => self.write(state, key, None)?,
+            }
+        }
+        step.count_timers(due.len());
+        Ok(())
+    }
+
+    pub fn next_timer_us(&self) -> Option<u64> {
+        self.purges.next_us().filter(|_| self.is_loaded || self.loaded_at == 0)
+    }
+
+    pub fn restore(&mut self, slot: u8, purges: &[u8]) -> Result<()> {
+        (self.slot, self.purges) = (slot, Timers::restore(slot, Purpose::Purges, purges)?);
+        Ok(())
+    }
+
+    /// What the stage with `slot` keeps for `key`.
+    pub fn read(&self, slot: u8, state: &mut State, key: &[u8]) -> Result<Option<Winner>> {
+        let row = self.row(slot, state, key)?;
+        Ok(state.get(row, ENGINE_SLOT).map(postcard::from_bytes).transpose()?)
+    }
+
+    pub fn write(&self, state: &mut State, key: &[u8], winner: Option<Winner>) -> Result<()> {
+        let row = self.row(self.slot, state, key)?;
+        match winner {
+            Some(winner) => state.set(row, ENGINE_SLOT, &postcard::to_stdvec(&winner)?),
+            None => state.clear(row, ENGINE_SLOT),
+        }
+        Ok(())
+    }
+
+    fn row(&self, slot: u8, state: &mut State, key: &[u8]) -> Result<Row> {
+        let mut rows = Vec::new();
+        state.resolve(&[&(self.row_key)(slot, key)], &mut rows)?;
+        Ok(rows[0])
+    }
+}
