@@ -39,6 +39,7 @@ impl Output for Kafka {
     async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {
         let _turn = self.opens.acquire().await;
         if !self.is_transactional {
+            self.read_limits_once().await?;
             return self.open_appending(sink.task).await;
         }
         let (outputs, positions) =
@@ -74,6 +75,10 @@ impl Output for Kafka {
             producer: Ok(producer),
         };
         Ok((Box::new(writer), position))
+    }
+
+    async fn limits(&self) -> Result<Vec<crate::Limits>> {
+        self.read_limits().await
     }
 
     async fn warm_up(&self) -> Result<()> {
