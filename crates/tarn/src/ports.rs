@@ -28,7 +28,7 @@ impl Ports {
     /// The records of `feed`, or what comes of them, go on to `port`.
     pub fn link<T: Data, U>(&mut self, feed: &Feed<T>, port: Port<U>) {
         let key_of = match feed.route.clone() {
-            Route::NewKey(key_of) => Some(reading(move |record: &T| {
+            Route::NewKey(key_of, _) => Some(reading(move |record: &T| {
                 let mut key = Vec::new();
                 key_of(record, &mut key).map(|()| key)
             })),
