@@ -1,0 +1,41 @@
+# Telling `reorder` of the gaps that Tarn makes
+
+**The problem.** A job numbers each card's payments, spreads them by another key, and restores their order with `reorder`. One
+payment became a dead letter on the way. In an earlier trial, the 10,000 later payments of that card then never came out, with no
+warning and a lag of 0. `reorder` asks for numbers without gaps, but here Tarn made the gap. A reject and a late record do the same.
+
+**What makes it hard.** The record dies as another type than the `reorder` takes, so in general nothing can compute its key or its
+number. And a failed job is mended by adding dead letters and replaying its log. So turning them on may change no frame and no edge.
+
+| option | why not, or why |
+| --- | --- |
+| A time limit on waiting | A queue, a slow lookup or a failure can hold a sound record for longer than any limit, and its key then comes out in the wrong order |
+| Each record carries a ticket from the stage that numbered it, and a dead letter sends that on | Tarn does not know which stage numbers, so every stateful stage would count for every key. Frames would change when dead letters are added, and the replay would fail. It cannot help input that brings its own numbers |
+| A barrier down every channel after a dead letter | It must start upstream of the failure, and nothing goes upstream |
+| An edge from each stage to the `reorder` | The plan would change when dead letters are added |
+| Try the job's key and number functions on the dead record | Exact and immediate, but only where the type is the same. **Built** |
+| A watermark that says how much of what was read has arrived | Exact for numbers that the job gave, whatever the types. But it cannot tell a lost record from input that is out of order. **Built**, for what the first cannot name |
+
+None of the options that were turned down was built. The reasons come from reading.
+
+**The choice.** A lost record makes a *notice*, with as much as is known: key and number, key alone, or neither. Notices travel in the
+frames, as records with a key that no record can have, so they are logged, replayed and cut like records and need no protocol. A
+named number is passed over. Otherwise the key, or every key, is suspect, and goes by the *read mark*: a source puts its clock in its
+watermark, and lookups and sorts hold that back as they hold records. A waiting record has a timer by the mark. When that fires, whatever
+was numbered earlier has come or is lost. Five seconds are added, for the workers' clocks and for input that is a little out of order.
+
+**Wrong guesses.**
+
+- That one lost record could license one skipped number. A dead record may have stood for many numbers, and the wrong key can spend the licence.
+- That a timer for the front of each line would do. A hot key with a dead letter each second would then fall behind for ever. And which
+  record is at the front depends on when cuts shelved the others, on which nothing may depend.
+- That the functions can be tried on any Python record, since all have one type. `it[1]` means something else two stages earlier, and
+  names a wrong number without failing. So only records whose fields have names are read.
+- That a record's number can be trusted wherever it dies. Before the stage that numbers, the field holds a default. So a number counts
+  only if no stage with state lies ahead, and one that has had its turn makes the key suspect.
+
+**The cost.** A job in which Tarn can take nothing out before a `reorder` has no marks, timers or notices. It compares two bytes for each
+record that it unpacks, and tests a flag for each that waits. Any other steps twice a second while idle, and sets a timer for each record that waits.
+
+**Limits.** Input that is more than five seconds out of order can come out so, once its key is suspect. A stage that changes the field which the last
+`key_by` reads makes the notice name the wrong key. No task can check a key that is not its own, so no remedy was found short of suspecting every key after every dead letter.

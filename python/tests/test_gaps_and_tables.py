@@ -1,0 +1,89 @@
+"""`reorder` after a dead letter, and a changelog whose key is in two partitions."""
+
+import json
+from collections.abc import Mapping
+from functools import partial
+
+import pytest
+import tarn
+from support import Start
+
+
+class Payment(tarn.Record):
+    card: str
+    cents: int
+    n: int = 0
+
+
+class Card(tarn.State):
+    n: int = 0
+
+
+def number(payment: Payment, card: Card) -> Payment:
+    card.n += 1
+    return Payment(payment.card, payment.cents, card.n)
+
+
+def share(payment: Payment) -> Payment:
+    return Payment(payment.card, 100 // payment.cents, payment.n)
+
+
+def shares(way: str) -> tarn.Job:
+    job = tarn.Job("shares", dead_letters="dead")
+    payments = job.source("in", Payment)
+    if way != "input":
+        payments = payments.key_by("card").process(number)
+    if way == "tuples":
+        # The functions at the end would read another key and another number from the dead letter.
+        triples = payments.map(lambda it: (it.n, it.cents, it.card), name="pack").key_by(lambda it: it[1])
+        pairs = triples.map(lambda it: (it[2], it[0], 100 // it[1]), name="share").key_by(lambda it: it[0])
+        pairs.reorder(lambda it: it[1], first=1, name="reorder").map(lambda it: it[:2]).sink("out")
+    else:
+        ordered = payments.key_by("cents").map(share).key_by("card").reorder("n", first=1, name="reorder")
+        ordered.map(lambda it: (it.card, it.n)).sink("out")
+    return job
+
+
+@pytest.mark.parametrize("way", ["records", "tuples"])
+def test_a_dead_letter_holds_no_key_back(tarn_run: Start, way: str) -> None:
+    run = tarn_run(partial(shares, way))
+    run.send("in", *(Payment("a", cents) for cents in [1, 0, 2, 0, 0, 3, 4]))
+    run.advance(10)
+    assert run.take("out") == [["a", 1], ["a", 3], ["a", 6], ["a", 7]]
+    run.restart_as(partial(shares, way), parallelism=3)
+
+
+def test_a_gap_in_the_input_is_still_waited_for(tarn_run: Start) -> None:
+    run = tarn_run(partial(shares, "input"))
+    run.send("in", Payment("a", 1, 2), Payment("b", 1, 2), Payment("a", 0, 1), Payment("b", 0, 3))
+    assert run.take("out") == [["a", 2]]
+    run.restart_as(partial(shares, "input"), parallelism=3)
+    run.advance(3600)
+    assert run.take("out") == []
+    run.send("in", Payment("b", 1, 1), Payment("b", 1, 4))
+    assert run.take("out") == [["b", 1], ["b", 2], ["b", 4]]
+
+
+def look_up(card: str, _: Card, states: Mapping[str, str]) -> str:
+    return states.get(card, "none")
+
+
+def states() -> tarn.Job:
+    job = tarn.Job("states")
+    changes = job.source("states", tuple[str, str | None])
+    cards = job.source("in", str).key_by(lambda it: it)
+    cards.join_table(changes, lambda _, state: state or "none", name="join").sink("joined")
+    cards.process_with_broadcast(changes.broadcast("all"), look_up).sink("shown")
+    return job
+
+
+@pytest.mark.parametrize("newest", ["blocked", None])
+def test_the_newest_entry_wins_when_a_key_is_in_two_partitions(tarn_run: Start, newest: str | None) -> None:
+    run = tarn_run(states)
+    # These two message keys have different partitions.
+    run.send_message("states", json.dumps(["a", newest]).encode(), key="0", timestamp_ms=20)
+    run.step()
+    run.send_message("states", b'["a", "open"]', key="1", timestamp_ms=10)
+    run.step()
+    run.send("in", "a")
+    assert run.take("joined") == run.take("shown") == [newest or "none"]
