@@ -5,6 +5,9 @@
 //! the first cut that it lives to see, and never again; later cuts note only how far it has fired. So a timer crosses
 //! to the standbys once, and a timer with a fixed delay costs an append and no allocation.
 //!
+//! Every cut that follows a new timer makes a run, however few timers it has. So once there are many small runs, the
+//! smallest are merged. A cut visits only the runs that have changed, and so costs the same at any age of the job.
+//!
 //! A restore reads no run. The memo says when each *page* of runs has its first timer, and a page is read when that
 //! timer's turn comes. So a task with timers for a month ahead starts as soon as one with none.
 //!
@@ -16,12 +19,24 @@ use crate::fault::{Fault, Result};
 use crate::step::KeyBytes;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::Range;
 use tarn_state::{Row, State};
 
 /// The size at which a run is closed.
 const RUN_BYTES: usize = 32 * 1024;
+
+/// A run is small if it has less than this left to fire.
+const SMALL_RUN_BYTES: usize = RUN_BYTES / 8;
+
+/// How many small runs are left as they are. At five cuts a second, a timer of a few minutes is never written twice.
+const SMALL_RUNS_MAX: usize = 2048;
+
+/// How many runs a cut merges at a time, or reads in order to merge them.
+const CUT_RUNS: usize = 512;
+
+/// How many rows of free numbers a cut removes.
+const CUT_NUMBERS: usize = 4096;
 
 /// How many numbers of runs make a page.
 const PAGE_RUNS: u32 = 256;
@@ -32,10 +47,6 @@ const VACANT: &[u8] = &[0];
 /// A step fires this many timers at most, and one more for each of its records, so that firing keeps up with setting.
 /// It keeps a step short when a great many timers fall due together. The runtime lowers it for timers that are slow.
 pub(crate) const STEP_TIMERS_MAX: usize = 16_384;
-
-/// How many of the timers that a stage had before a step may fire between that step's sorted records. It allows for
-/// several to each record, so that they do not slow the sort.
-pub(super) const BETWEEN_TIMERS_MAX: usize = 4 * STEP_TIMERS_MAX;
 
 /// Which of a stage's sets of timers.
 #[derive(Clone, Copy)]
@@ -70,17 +81,40 @@ pub(crate) struct Timers {
     open_until_us: u64,
     /// Takes the other new timers, until a cut sorts them into runs.
     strays: BinaryHeap<Reverse<(Turn, KeyBytes)>>,
-    /// By the turn of each one's next timer.
-    closed: BTreeMap<Turn, Run>,
-    /// The pages that have not been read since the restore, by the turn of each one's first timer.
-    unread: BTreeMap<Turn, Range<u32>>,
-    /// The numbers of the stored runs that have fired out since the last cut.
+    /// The closed runs that are new since the last cut or have fired since, by the turn of each one's next timer.
+    changed: BTreeMap<Turn, Run>,
+    /// The other closed runs, in the same way. They are as their rows have them.
+    stored: BTreeMap<Turn, Run>,
+    /// The small ones among those, by how much they have left.
+    small: BTreeSet<(usize, Turn)>,
+    /// The memory of all closed runs.
+    closed_bytes: usize,
+    /// The numbers of the stored runs that have fired out, or been merged, since the last cut.
     spent: Vec<u32>,
     /// The numbers below `counts.runs` whose rows are [`VACANT`].
-    free: Vec<u32>,
+    free: BTreeSet<u32>,
+    /// By each page's number.
+    pages: Vec<Page>,
+    /// The pages that have not been read since the restore, by the turn of each one's first timer.
+    unread: BTreeMap<Turn, Range<u32>>,
+    /// The pages whose runs have changed since the last cut.
+    changed_pages: BTreeSet<usize>,
+    /// The pages that stored format 19 wrote, which merged no runs. Cuts read them in turn, so that theirs are merged too.
+    unmerged_pages: Range<usize>,
 }
 
-/// The stage's part of the memo is this, and then the first turn of each page that has a timer.
+#[derive(Clone, Default)]
+struct Page {
+    /// The turn of its first timer, as of the last cut.
+    first: Option<Turn>,
+    /// The same among the runs that it had at the restore, until those have been read.
+    unread: Option<Turn>,
+    /// The turn of each of its runs that is in [`Timers::stored`].
+    turns: BTreeSet<Turn>,
+}
+
+/// The stage's part of the memo is this, then the first turn of each page that has a timer, and then
+/// [`Timers::unmerged_pages`].
 #[derive(Default, Serialize, Deserialize)]
 struct Counts {
     next_serial: u64,
@@ -118,47 +152,11 @@ impl Timers {
 
     /// The memory that it takes, beside its rows.
     pub fn size_bytes(&self) -> usize {
-        let runs = self.closed.values().chain([&self.open]).map(|run| run.bytes.capacity());
-        runs.sum::<usize>() + self.strays.capacity() * size_of::<(Turn, KeyBytes)>()
+        self.closed_bytes + self.open.bytes.capacity() + self.strays.capacity() * size_of::<(Turn, KeyBytes)>()
     }
 
     pub fn next_us(&self) -> Option<u64> {
         self.next_turns().into_iter().chain([self.next_unread()]).flatten().min().map(|turn| turn.due_us)
-    }
-
-    /// When the timer that comes after the first `count` is due, if that is by `until_us`. None is removed.
-    pub fn due_after(&mut self, state: &mut State, count: usize, until_us: u64) -> Result<Option<u64>> {
-        loop {
-            let found_us = self.due_after_among_read(count, until_us);
-            let unread = self.next_unread().filter(|turn| turn.due_us < found_us.unwrap_or(until_us.saturating_add(1)));
-            match unread.and_then(|turn| self.unread.remove(&turn)) {
-                Some(page) => self.read(page, state)?,
-                None => return Ok(found_us),
-            }
-        }
-    }
-
-    fn due_after_among_read(&mut self, count: usize, until_us: u64) -> Option<u64> {
-        let mut strays = Vec::new();
-        while strays.len() <= count && self.strays.peek().is_some_and(|Reverse((turn, _))| turn.due_us <= until_us) {
-            strays.extend(self.strays.pop());
-        }
-        let mut times_us = Vec::from_iter(strays.iter().map(|Reverse((turn, _))| turn.due_us));
-        self.strays.extend(strays);
-        times_us.extend(self.open.times_us().take_while(|due_us| *due_us <= until_us));
-        let mut earliest = BinaryHeap::from(times_us);
-        let mut runs = self.closed.values();
-        loop {
-            while earliest.len() > count + 1 {
-                earliest.pop();
-            }
-            let (found_us, known) = (earliest.peek().copied().filter(|_| earliest.len() > count), earliest.len());
-            let matters = |due_us: &u64| found_us.map_or(*due_us <= until_us, |found_us| *due_us < found_us);
-            earliest.extend(runs.next().into_iter().flat_map(Run::times_us).take_while(matters));
-            if earliest.len() == known {
-                return found_us;
-            }
-        }
     }
 
     /// Removes the timers that are due by `now_us`, up to `limit` of them, and gives `fired` their keys in order.
@@ -184,12 +182,12 @@ impl Timers {
             } else if stray < closed {
                 self.strays.pop().inspect(|Reverse((turn, key))| fired(turn.due_us, key));
                 limit -= 1;
-            } else if let Some(mut run) = (closed < end).then(|| self.closed.remove(&closed)).flatten() {
-                let next_closed = self.closed.keys().next().map_or(end, |turn| *turn);
+            } else if let Some(mut run) = (closed < end).then(|| self.take_run(closed)).flatten() {
+                let next_closed = self.next_closed().map_or(end, |turn| turn.min(end));
                 run.fire_through(next_closed.min(open).min(stray), &mut limit, &mut fired);
                 self.shelve(run);
-            } else if let Some(page) = unread.and_then(|turn| self.unread.remove(&turn)) {
-                self.read(page, state)?;
+            } else if let Some(turn) = unread {
+                self.read(turn, state)?;
             } else {
                 break;
             }
@@ -209,14 +207,21 @@ impl Timers {
         })
     }
 
-    fn read(&mut self, page: Range<u32>, state: &mut State) -> Result<()> {
-        for number in page {
+    /// Reads the page whose first timer has this turn, unless it has been read.
+    fn read(&mut self, first: Turn, state: &mut State) -> Result<()> {
+        let Some(numbers) = self.unread.remove(&first) else { return Ok(()) };
+        self.page_of(numbers.start).unread = None;
+        for number in numbers {
             match Run::load(self.owner, number, state)? {
                 Some(run) => self.shelve(run),
-                None => self.free.push(number),
+                None => drop(self.free.insert(number)),
             }
         }
         Ok(())
+    }
+
+    fn next_closed(&self) -> Option<Turn> {
+        self.changed.keys().next().into_iter().chain(self.stored.keys().next()).min().copied()
     }
 
     fn next_unread(&self) -> Option<Turn> {
@@ -225,7 +230,7 @@ impl Timers {
 
     fn next_turns(&self) -> [Option<Turn>; 3] {
         let stray = self.strays.peek().map(|Reverse((turn, _))| *turn);
-        [self.open.peek().map(|(turn, ..)| turn), stray, self.closed.keys().next().copied()]
+        [self.open.peek().map(|(turn, ..)| turn), stray, self.next_closed()]
     }
 
     #[inline]
@@ -247,65 +252,130 @@ impl Timers {
     }
 
     fn shelve(&mut self, run: Run) {
-        match run.peek() {
-            Some((turn, ..)) => drop(self.closed.insert(turn, run)),
-            None => self.spent.extend(run.stored.map(|(number, _)| number)),
-        }
+        let Some((turn, ..)) = run.peek() else { return self.spent.extend(run.stored.map(|(number, _)| number)) };
+        self.closed_bytes += run.bytes.capacity();
+        self.changed.insert(turn, run);
+    }
+
+    /// Takes out the closed run whose next timer has this turn.
+    fn take_run(&mut self, turn: Turn) -> Option<Run> {
+        let run = self.changed.remove(&turn).or_else(|| {
+            let run = self.stored.remove(&turn)?;
+            self.small.remove(&(run.left_bytes(), turn));
+            self.page_of(run.stored?.0).turns.remove(&turn);
+            Some(run)
+        })?;
+        self.closed_bytes -= run.bytes.capacity();
+        Some(run)
+    }
+
+    /// The page of the run with this number, to be changed.
+    fn page_of(&mut self, number: u32) -> &mut Page {
+        let page = (number / PAGE_RUNS) as usize;
+        self.changed_pages.insert(page);
+        self.pages.resize(self.pages.len().max(page + 1), Page::default());
+        &mut self.pages[page]
     }
 
     /// Brings the rows up to date, and gives the stage's part of the memo.
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
+        for _ in 0..CUT_RUNS / PAGE_RUNS as usize {
+            let first = self.unmerged_pages.next().and_then(|page| self.pages.get(page)?.unread);
+            first.map_or(Ok(()), |first| self.read(first, state))?;
+        }
+        self.scatter_small_runs();
         self.close();
         while let Some(Reverse((turn, key))) = self.strays.pop() {
             self.append(turn, &key);
         }
         self.close();
+        self.strays.shrink_to_fit();
+        self.store_changes(state)?;
+        self.give_back_numbers(state)?;
+        if self.counts.runs == 0 {
+            // Serials only order the timers that exist together, so with none left they may start again.
+            (self.counts, self.unmerged_pages) = Default::default();
+            return Ok(Vec::new());
+        }
+        let firsts = Vec::from_iter(self.pages.iter().map(|page| page.first));
+        Ok(postcard::to_stdvec(&(&self.counts, firsts, &self.unmerged_pages))?)
+    }
 
+    /// Makes strays of the smallest runs' timers, if there are too many small runs. The cut then sorts those into few.
+    fn scatter_small_runs(&mut self) {
+        let excess = self.small.len().saturating_sub(SMALL_RUNS_MAX);
+        if excess == 0 {
+            return;
+        }
+        let mut scattered_bytes = 0;
+        for count in 0..excess.max(CUT_RUNS) {
+            let (left_bytes, turn) = *self.small.first().expect("more are small than are taken");
+            if count > excess && scattered_bytes + left_bytes > RUN_BYTES {
+                break;
+            }
+            let run = self.take_run(turn).expect("a small run is a stored one");
+            let timers = std::iter::successors(run.peek(), |(.., rest)| Run::first_of(rest));
+            self.strays.extend(timers.map(|(turn, key, _)| Reverse((turn, key.into()))));
+            self.spent.extend(run.stored.map(|(number, _)| number));
+            scattered_bytes += left_bytes;
+        }
+    }
+
+    fn store_changes(&mut self, state: &mut State) -> Result<()> {
         for number in self.spent.drain(..) {
             let timers = Part::Timers.row(self.owner, number, state)?;
             state.set(timers, ENGINE_SLOT, VACANT);
             let fired = Part::FiredBytes.row(self.owner, number, state)?;
             state.clear(fired, ENGINE_SLOT);
-            self.free.push(number);
+            self.free.insert(number);
         }
-        for run in self.closed.values_mut() {
-            run.store(self.owner, state, || {
-                self.free.pop().unwrap_or_else(|| {
+        for (turn, mut run) in std::mem::take(&mut self.changed) {
+            // The lowest numbers are used first, so that the highest can be given back.
+            let number = run.store(self.owner, state, || {
+                self.free.pop_first().unwrap_or_else(|| {
                     self.counts.runs += 1;
                     self.counts.runs - 1
                 })
             })?;
+            self.page_of(number).turns.insert(turn);
+            self.small.extend((run.left_bytes() < SMALL_RUN_BYTES).then_some((run.left_bytes(), turn)));
+            self.stored.insert(turn, run);
         }
-        if self.closed.is_empty() && self.unread.is_empty() {
-            for &number in &self.free {
-                let row = Part::Timers.row(self.owner, number, state)?;
-                state.clear(row, ENGINE_SLOT);
-            }
-            // Serials only order the timers that exist together, so with none left they may start again.
-            (self.counts, self.free) = Default::default();
-            return Ok(Vec::new());
+        for page in std::mem::take(&mut self.changed_pages) {
+            let Page { first, unread, turns } = &mut self.pages[page];
+            *first = turns.first().copied().into_iter().chain(*unread).min();
         }
-        let mut pages: Vec<Option<Turn>> = vec![None; self.counts.runs.div_ceil(PAGE_RUNS) as usize];
-        let read = self.closed.iter().filter_map(|(turn, run)| Some((*turn, run.stored?.0)));
-        for (turn, number) in read.chain(self.unread.iter().map(|(turn, page)| (*turn, page.start))) {
-            let first = &mut pages[(number / PAGE_RUNS) as usize];
-            *first = Some(first.map_or(turn, |first| first.min(turn)));
+        Ok(())
+    }
+
+    /// Removes the rows of the highest numbers, if those are free, so that the memo shrinks when timers become fewer.
+    fn give_back_numbers(&mut self, state: &mut State) -> Result<()> {
+        for _ in 0..CUT_NUMBERS {
+            let Some(number) = self.counts.runs.checked_sub(1).filter(|last| self.free.remove(last)) else { break };
+            let row = Part::Timers.row(self.owner, number, state)?;
+            state.clear(row, ENGINE_SLOT);
+            self.counts.runs = number;
         }
-        Ok(postcard::to_stdvec(&(&self.counts, pages))?)
+        self.pages.truncate(self.counts.runs.div_ceil(PAGE_RUNS) as usize);
+        Ok(())
     }
 
     pub fn restore(slot: u8, purpose: Purpose, memo: &[u8]) -> Result<Timers> {
-        let (counts, pages): (Counts, Vec<Option<Turn>>) =
-            if memo.is_empty() { Default::default() } else { postcard::from_bytes(memo)? };
-        if pages.len() != counts.runs.div_ceil(PAGE_RUNS) as usize {
-            return Err(Fault::new("its stored timers are damaged"));
+        let ((counts, firsts), rest): ((Counts, Vec<Option<Turn>>), _) =
+            if memo.is_empty() { Default::default() } else { postcard::take_from_bytes(memo)? };
+        let unmerged_pages = if rest.is_empty() { 0..firsts.len() } else { postcard::from_bytes(rest)? };
+        let damaged = || Err(Fault::new("its stored timers are damaged"));
+        if firsts.len() != counts.runs.div_ceil(PAGE_RUNS) as usize {
+            return damaged();
         }
-        let mut timers = Timers { owner: [slot, purpose as u8], counts, ..Timers::default() };
-        for (start, first) in (0..timers.counts.runs).step_by(PAGE_RUNS as usize).zip(pages) {
-            let page = start..timers.counts.runs.min(start.saturating_add(PAGE_RUNS));
+        let mut timers = Timers { owner: [slot, purpose as u8], counts, unmerged_pages, ..Timers::default() };
+        for (start, first) in (0..timers.counts.runs).step_by(PAGE_RUNS as usize).zip(firsts) {
+            let numbers = start..timers.counts.runs.min(start.saturating_add(PAGE_RUNS));
+            timers.pages.push(Page { first, unread: first, turns: BTreeSet::new() });
             match first {
-                Some(turn) => drop(timers.unread.insert(turn, page)),
-                None => timers.free.extend(page),
+                Some(turn) if timers.unread.contains_key(&turn) => return damaged(),
+                Some(turn) => drop(timers.unread.insert(turn, numbers)),
+                None => timers.free.extend(numbers),
             }
         }
         Ok(timers)
@@ -319,9 +389,8 @@ impl Run {
         Run::first_of(self.bytes.get(self.fired_bytes..)?)
     }
 
-    /// When each of the timers that are left is due.
-    fn times_us(&self) -> impl Iterator<Item = u64> {
-        std::iter::successors(self.peek(), |(.., rest)| Run::first_of(rest)).map(|(turn, ..)| turn.due_us)
+    fn left_bytes(&self) -> usize {
+        self.bytes.len() - self.fired_bytes
     }
 
     #[inline]
@@ -341,7 +410,8 @@ impl Run {
         }
     }
 
-    fn store(&mut self, owner: Owner, state: &mut State, new_number: impl FnOnce() -> u32) -> Result<()> {
+    /// Gives the number that it is stored under.
+    fn store(&mut self, owner: Owner, state: &mut State, new_number: impl FnOnce() -> u32) -> Result<u32> {
         let (number, stored_fired_bytes) = self.stored.unwrap_or_else(|| (new_number(), 0));
         if self.stored.is_none() {
             let row = Part::Timers.row(owner, number, state)?;
@@ -352,7 +422,7 @@ impl Run {
             state.set(row, ENGINE_SLOT, &postcard::to_stdvec(&self.fired_bytes)?);
         }
         self.stored = Some((number, self.fired_bytes));
-        Ok(())
+        Ok(number)
     }
 
     fn load(owner: Owner, number: u32, state: &mut State) -> Result<Option<Run>> {
@@ -377,3 +447,6 @@ impl Part {
         Ok(rows[0])
     }
 }
+
+#[cfg(test)]
+mod tests;
