@@ -30,7 +30,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         name: &str,
         on_record: impl Fn(T, &mut S, &mut StateContext<K>) -> I + Send + Sync + 'static,
     ) -> Stream<I::Item, K> {
-        self.process_with_timers(name, move |record, state, cx| on_record(record, state, cx), |_, _| None)
+        self.add_stateful(name, false, move |record, state, cx| Ok(on_record(record, state, cx)), |_, _| None)
     }
 
     /// Like [`process`](Self::process), but may fail. That stops the job or makes a
@@ -42,6 +42,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     ) -> Stream<I::Item, K> {
         self.add_stateful(
             name,
+            false,
             move |record, state, cx| on_record(record, state, cx).map_err(Fault::of_record),
             |_, _| None,
         )
@@ -91,12 +92,13 @@ impl<T: Data, K: Data> Stream<T, K> {
         I: IntoIterator<Item = U>,
         J: IntoIterator<Item = U>,
     {
-        self.add_stateful(name, move |record, state, cx| Ok(on_record(record, state, cx)), on_timer)
+        self.add_stateful(name, true, move |record, state, cx| Ok(on_record(record, state, cx)), on_timer)
     }
 
     fn add_stateful<S: Data + Default, U: Data, I: IntoIterator<Item = U>, J: IntoIterator<Item = U>>(
         self,
         name: &str,
+        has_timers: bool,
         on_record: impl Fn(T, &mut S, &mut TimerContext<K>) -> Result<I> + Send + Sync + 'static,
         on_timer: impl Fn(&mut S, &mut TimerContext<K>) -> J + Send + Sync + 'static,
     ) -> Stream<U, K> {
@@ -108,7 +110,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         drop(graph);
         let functions = Arc::new((on_record, on_timer));
         self.add_stage(name, move |input, output, wiring| {
-            Stateful::new(input, output, functions.clone(), wiring, is_timed)
+            Stateful::new(input, output, functions.clone(), wiring, is_timed, has_timers)
         })
     }
 

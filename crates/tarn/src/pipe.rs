@@ -36,8 +36,8 @@ pub(crate) struct Pipe<T> {
     batch: RefCell<Vec<(Tag, T)>>,
     readers: Cell<usize>,
     watermark: Cell<Watermark>,
-    /// Whether a sort writes it, so that its records have just been decoded.
-    pub is_sorted: Cell<bool>,
+    /// The batches of a step's earlier rounds.
+    gathered: RefCell<Vec<(Tag, T)>>,
 }
 
 /// A pipe of any type.
@@ -50,6 +50,12 @@ pub(crate) trait AnyPipe: Any {
 
     /// Shows `visit` each record of the batch, with its key.
     fn for_each(&self, visit: &mut dyn FnMut(KeyId, &dyn Any));
+
+    /// Puts the batch aside after a round, for the readers that take all rounds together.
+    fn gather(&self, rank_offset: u64);
+
+    /// Makes all that has been put aside the batch.
+    fn end_rounds(&self);
 }
 
 impl<T: Data> AnyPipe for Pipe<T> {
@@ -70,12 +76,21 @@ impl<T: Data> AnyPipe for Pipe<T> {
     fn for_each(&self, visit: &mut dyn FnMut(KeyId, &dyn Any)) {
         self.batch.borrow().iter().for_each(|(tag, record)| visit(tag.key, record));
     }
+
+    fn gather(&self, rank_offset: u64) {
+        let raise = |(tag, record): (Tag, T)| (Tag { rank: tag.rank.raised(rank_offset), ..tag }, record);
+        self.gathered.borrow_mut().extend(self.batch.borrow_mut().drain(..).map(raise));
+    }
+
+    fn end_rounds(&self) {
+        self.batch.borrow_mut().append(&mut self.gathered.borrow_mut());
+    }
 }
 
 impl<T> Pipe<T> {
     pub fn new() -> Rc<Pipe<T>> {
-        let (batch, readers, watermark, is_sorted) = Default::default();
-        Rc::new(Pipe { batch, readers, watermark, is_sorted })
+        let (batch, readers, watermark, gathered) = Default::default();
+        Rc::new(Pipe { batch, readers, watermark, gathered })
     }
 
     /// Starts this step's batch.
@@ -136,24 +151,14 @@ pub(crate) struct Reader<T> {
 }
 
 impl<T: Clone> Reader<T> {
-    /// Whether it is the only reader of a sort's output.
-    pub fn is_alone_after_sort(&self) -> bool {
-        self.pipe.is_sorted.get() && self.pipe.readers.get() == 1
-    }
-
     /// This step's batch. The pipe's last reader gets the records themselves, and any other gets clones.
     pub fn read(&mut self) -> Drain<'_, (Tag, T)> {
-        self.fetch().drain(..)
-    }
-
-    /// As [`read`](Self::read), for a reader that changes the batch first. It must then drain it.
-    pub fn fetch(&mut self) -> &mut Vec<(Tag, T)> {
         let mut written = self.pipe.batch.borrow_mut();
         if self.number == self.pipe.readers.get() {
             std::mem::swap(&mut self.batch, &mut written);
         } else {
             self.batch.extend_from_slice(&written);
         }
-        &mut self.batch
+        self.batch.drain(..)
     }
 }

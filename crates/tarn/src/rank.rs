@@ -43,6 +43,12 @@ impl Rank {
         ((self.start() >> INPUT_BITS) as usize).checked_sub(1)
     }
 
+    /// The same range, further on by the [`start`](Self::start) of an input's rank.
+    #[inline]
+    pub fn raised(self, offset: u64) -> Rank {
+        Rank(self.0 + offset)
+    }
+
     const fn of(start: u64, bits: u32) -> Rank {
         Rank(start | 1 << (bits - 1))
     }

@@ -21,6 +21,9 @@ use tarn_state::Row;
 /// How far ahead of a stage its rows are loaded into the processor's cache.
 const PREFETCH_MENTIONS: usize = 8;
 
+/// How many keys a round keeps room for. Emptying a larger table would cost more than the round.
+const ROUND_KEYS: usize = 16;
+
 /// An encoded key that outlives a step. Short ones need no allocation.
 pub(crate) type KeyBytes = SmallVec<[u8; 24]>;
 
@@ -34,8 +37,10 @@ pub(crate) struct Step<'a> {
     pub random: Xoshiro256PlusPlus,
     /// That of the running operator's input. One that holds records back lowers it for the operators that it feeds.
     pub watermark: Watermark,
-    /// The running operator releases nothing that is due after this, until later stages have fired more of their timers.
-    pub horizon_us: u64,
+    /// If later stages fire timers between the running operator's records: when the first of those timers is due.
+    pub horizon_us: Option<u64>,
+    /// What a record's rank must be raised by as it leaves the round, so that it comes after those of earlier rounds.
+    pub rank_offset: u64,
     /// The name of the operator that is running.
     pub stage: &'a str,
     pub dead_letters: Option<StreamId>,
@@ -121,6 +126,8 @@ pub(crate) struct Keys {
     mentions: Vec<Mention>,
     first_mentions: HashMap<Row, u32>,
     repeated_count: u32,
+    /// How many of the `mentions` belong to earlier rounds.
+    round_start: usize,
     /// By mention, as far as any has one: an event time that its records are no earlier than.
     times_us: Vec<u64>,
 }
@@ -129,10 +136,22 @@ impl Keys {
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.spans.clear();
+        self.times_us.clear();
+        self.end_rounds();
+    }
+
+    /// Has stages pass over the keys that have been resolved so far, or else each round would cost more than the last.
+    pub fn begin_round(&mut self) {
+        self.first_mentions.clear();
+        self.first_mentions.shrink_to(ROUND_KEYS);
+        (self.repeated_count, self.round_start) = (0, self.mentions.len());
+    }
+
+    /// Has all keys resolved afresh, for the stages that take the records of all rounds together.
+    pub fn end_rounds(&mut self) {
         self.mentions.clear();
         self.first_mentions.clear();
-        self.repeated_count = 0;
-        self.times_us.clear();
+        (self.repeated_count, self.round_start) = (0, 0);
     }
 
     #[inline]
@@ -198,9 +217,9 @@ impl Keys {
         Resolved { row, repeated, upcoming }
     }
 
-    /// The row of each mention that has been resolved, but for the first `skipped`.
+    /// The row of each mention that has been resolved in this round, but for the first `skipped`.
     pub fn rows_from(&self, skipped: usize) -> impl ExactSizeIterator<Item = Row> + Clone {
-        self.mentions[skipped..].iter().map(|mention| mention.row)
+        self.mentions[self.round_start + skipped..].iter().map(|mention| mention.row)
     }
 
     pub fn repeated_count(&self) -> usize {

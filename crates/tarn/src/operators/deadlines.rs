@@ -65,12 +65,17 @@ impl Deadlines {
     pub fn advance(&mut self, step: &mut Step<'_>, set_count: usize) -> Result<Vec<Vec<u8>>> {
         let mut due = Vec::new();
         self.follow(step);
-        let (watermark_us, most) = (step.watermark.time_us, step.timers_max(set_count));
-        self.timers
-            .fire(step.rows.unwatched(), watermark_us.min(step.horizon_us), most, |key| due.push(key.to_vec()))?;
+        let (until_us, most) = (self.round_end_us(step).unwrap_or(step.watermark.time_us), step.timers_max(set_count));
+        self.timers.fire(step.rows.unwatched(), until_us, most, |key| due.push(key.to_vec()))?;
         step.count_timers(due.len());
         self.wait_or_hold_back(step, true);
         Ok(due)
+    }
+
+    /// If later stages fire timers between its records, the time through which it may fire in this round. That is one
+    /// instant at most, and none while one of theirs is due earlier.
+    pub fn round_end_us(&self, step: &Step<'_>) -> Option<u64> {
+        Some(step.horizon_us?.min(step.watermark.time_us).min(self.timers.next_us().unwrap_or(0)))
     }
 
     /// Ends a step. If the stage `can_wait`, timers that only its own watermark has reached wait for the step's.

@@ -7,7 +7,6 @@ pub(crate) mod batch;
 pub(crate) mod broadcast;
 mod caller;
 mod deadlines;
-mod held;
 mod hold;
 pub(crate) mod join;
 pub(crate) mod lookup;
@@ -140,14 +139,13 @@ pub(crate) trait Operator {
         None
     }
 
-    /// Whether its records bear their event times, so that later stages fire timers between them.
-    fn releases_in_order(&self) -> bool {
-        false
+    fn order(&self) -> Order {
+        Order::Keeps
     }
 
-    /// If it fires timers between records: `until_us`, or an earlier time by which more are due than one step should fire.
-    fn horizon_us(&mut self, _state: &mut State, _until_us: u64) -> Result<Option<u64>> {
-        Ok(None)
+    /// If it [fires](Order::Fires) timers by the watermark, when the first is due.
+    fn next_event_timer_us(&self) -> Option<u64> {
+        None
     }
 
     fn has_answers(&self) -> bool {
@@ -156,6 +154,21 @@ pub(crate) trait Operator {
 
     /// Appends exactly what its next `run` will take off the step's answers.
     fn take_answers(&mut self, _answers: &mut Vec<u8>) {}
+}
+
+/// What an operator does to records that come in the order of their event times.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Order {
+    /// What it makes of each keeps its place.
+    Keeps,
+    /// The same, and it fires event-time timers between them. What it makes of those is in order too.
+    Fires,
+    /// It releases records in that order, however they came.
+    Sorts,
+    /// It gives records in an order of its own.
+    Ends,
+    /// The same, and it holds the watermark back until a service has answered.
+    Waits,
 }
 
 /// The pipes of a stage that has two outputs.

@@ -7,7 +7,7 @@
 use super::sort::{Peers, Sorter, Suffix, damaged, key_of_row, row_key, row_of};
 use super::timers::{Purpose, Timers};
 use super::values::Slot;
-use super::{Bequest, Operator, Pipes, Restore};
+use super::{Bequest, Operator, Order, Pipes, Restore};
 use crate::collections::allowance::Allowance;
 use crate::encoding::{Data, decode, encode_checked};
 use crate::fault::Result;
@@ -221,8 +221,8 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
         Ok(postcard::to_stdvec(&(self.sorter.deadlines.cut(state)?, self.queues.purges.cut(state)?))?)
     }
 
-    fn releases_in_order(&self) -> bool {
-        true
+    fn order(&self) -> Order {
+        Order::Sorts
     }
 
     fn timer_bytes(&self) -> usize {

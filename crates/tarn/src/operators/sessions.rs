@@ -3,7 +3,7 @@
 use super::deadlines::Deadlines;
 use super::values::Values;
 use super::windows::OpenWindow;
-use super::{Bequest, Operator, Pipes, Restore};
+use super::{Bequest, Operator, Order, Pipes, Restore};
 use crate::encoding::{Data, decode, decode_key};
 use crate::fault::Result;
 use crate::lineage::Lineage;
@@ -129,6 +129,10 @@ where
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         self.deadlines.cut(state)
+    }
+
+    fn order(&self) -> Order {
+        Order::Ends
     }
 
     fn timer_bytes(&self) -> usize {

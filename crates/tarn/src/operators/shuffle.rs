@@ -185,6 +185,7 @@ impl<T: Data> Operator for Exit<T> {
             if let Some(stamper) = &self.stamper {
                 stamper.encode(step, tag, &mut self.channels.stamp)?;
             }
+            let tag = Tag { rank: tag.rank.raised(step.rank_offset), ..tag };
             let key = match &self.route {
                 Route::Forward | Route::SameKey => step.keys.bytes(tag.key),
                 Route::NewKey(key_of, _) => {

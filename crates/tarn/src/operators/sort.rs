@@ -5,7 +5,7 @@
 
 use super::deadlines::Deadlines;
 use super::values::Slot;
-use super::{Bequest, ENGINE_SLOT, Operator, Pipes, Restore};
+use super::{Bequest, ENGINE_SLOT, Operator, Order, Pipes, Restore};
 use crate::encoding::{Data, decode, encode_checked, fingerprint};
 use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
@@ -197,7 +197,6 @@ pub(crate) struct Sort<T, O, F> {
 
 impl<T: Data + Timed, O: Data, F> Sort<T, O, F> {
     pub fn new(pipes: Pipes<T, T, T>, tie_break: Arc<F>) -> Self {
-        pipes.output.is_sorted.set(true);
         Sort { pipes, tie_break, sorter: Sorter::new() }
     }
 }
@@ -233,8 +232,8 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
         self.sorter.deadlines.cut(state)
     }
 
-    fn releases_in_order(&self) -> bool {
-        true
+    fn order(&self) -> Order {
+        Order::Sorts
     }
 
     fn timer_bytes(&self) -> usize {

@@ -1,10 +1,9 @@
 //! A stage with a value for each key, and collections and timers.
 
 use super::deadlines::Deadlines;
-use super::held::Held;
-use super::timers::{BETWEEN_TIMERS_MAX, Purpose, Timers};
+use super::timers::{Purpose, STEP_TIMERS_MAX, Timers};
 use super::values::Values;
-use super::{Bequest, Operator, Restore};
+use super::{Bequest, Operator, Order, Restore};
 use crate::collections::{Catalog, Purges, Store, catalog, chain};
 use crate::context::{Context, StateContext, Timer, TimerContext};
 use crate::encoding::{Data, decode, fingerprint};
@@ -30,7 +29,8 @@ pub(crate) struct Stateful<T, U, K, S, F, G> {
     functions: Arc<(F, G)>,
     memory: Memory<K, S>,
     due: Due,
-    held: Held,
+    /// Whether the job gave it a function for timers.
+    has_timers: bool,
     interpreter: Option<Arc<dyn Interpreter>>,
 }
 
@@ -38,7 +38,6 @@ pub(crate) struct Stateful<T, U, K, S, F, G> {
 type Due = Vec<((Tag, Timer), ())>;
 
 /// Its timers by the clock, its purges, its watermark and timers by that, and the shapes of its collections.
-/// The records that it holds come after this.
 type Memo<'a> = (&'a [u8], &'a [u8], &'a [u8], Vec<catalog::Entry>);
 
 /// All that the stage keeps.
@@ -64,12 +63,13 @@ impl<T, U, K, S: Data + Default, F, G> Stateful<T, U, K, S, F, G> {
         functions: Arc<(F, G)>,
         wiring: &Wiring<'_>,
         is_timed: bool,
+        has_timers: bool,
     ) -> Self {
         let (slot, values, timers, new_timers, purges, catalog, key) = Default::default();
         let (deadlines, keeps_lineage) = (is_timed.then(Deadlines::default), wiring.keeps_lineage());
         let memory = Memory { slot, values, timers, deadlines, keeps_lineage, new_timers, purges, catalog, key };
-        let (due, held) = Default::default();
-        Stateful { input, output, functions, memory, due, held, interpreter: wiring.graph.interpreter.clone() }
+        let (due, interpreter) = (Vec::new(), wiring.graph.interpreter.clone());
+        Stateful { input, output, functions, memory, due, has_timers, interpreter }
     }
 }
 
@@ -232,12 +232,9 @@ where
 {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let ((on_record, _), memory) = (&*self.functions, &mut self.memory);
-        let may_hold = self.input.is_alone_after_sort();
-        let (batch, mut output) = (self.input.fetch(), self.output.write());
-        self.held.resume(step, batch)?;
-        let mut allowed = if may_hold { BETWEEN_TIMERS_MAX + batch.len() } else { usize::MAX };
-        let mut records = batch.drain(..);
-        let most = step.timers_max(records.len());
+        let (mut records, mut output) = (self.input.read(), self.output.write());
+        let (most, has_records) = (step.timers_max(records.len()), records.len() > 0);
+        let mut between_max = STEP_TIMERS_MAX + records.len();
         memory.take_due(step, most, &mut self.due)?;
         step.count_timers(self.due.len());
         memory.fire(step, &mut self.due, &self.functions, &mut output)?;
@@ -246,15 +243,12 @@ where
         let is_sampled = step.input.is_sampled;
         while records.len() > 0 {
             // Sorted records bring the watermark with them, and each comes after the timers that are due by its time.
-            // Those are not counted, so if they are slow, it is the sort that is told to release less.
+            // Those that it had before this round have fired already, so these are only the ones that its records set.
             let time_us = times_us.first().map(|time_us| step.watermark.time_us.min(*time_us));
             if let Some((time_us @ 1.., deadlines)) = time_us.zip(memory.deadlines.as_mut()) {
                 deadlines.watermark_us = deadlines.watermark_us.max(time_us);
-                allowed -= memory.fire_overdue(step, time_us, allowed, &mut self.due, &self.functions, &mut output)?;
-                if memory.overdue_us().is_some_and(|due_us| due_us <= time_us) {
-                    self.held = Held::new(step, records.as_slice(), times_us)?;
-                    break;
-                }
+                between_max -=
+                    memory.fire_overdue(step, time_us, between_max, &mut self.due, &self.functions, &mut output)?;
             }
             times_us.split_off_first();
             let next = records.by_ref().take(if time_us.is_some() { 1 } else { usize::MAX });
@@ -272,27 +266,23 @@ where
         }
         step.input.is_sampled = is_sampled;
         // The step's watermark comes after its records.
-        if self.held.is_empty() {
-            memory.deadlines.iter_mut().for_each(|deadlines| _ = deadlines.follow(step));
-            let count =
-                memory.fire_overdue(step, step.horizon_us, most, &mut self.due, &self.functions, &mut output)?;
+        memory.deadlines.iter_mut().for_each(|deadlines| _ = deadlines.follow(step));
+        let round_end_us = memory.deadlines.as_ref().and_then(|deadlines| deadlines.round_end_us(step));
+        // What later stages make of this round's records may set timers that are due before its own.
+        if !has_records || round_end_us.is_none() {
+            let until_us = round_end_us.unwrap_or(u64::MAX);
+            let count = memory.fire_overdue(step, until_us, most, &mut self.due, &self.functions, &mut output)?;
             step.count_timers(count);
         }
-        let has_horizon = step.horizon_us < u64::MAX;
-        memory.deadlines.iter_mut().for_each(|deadlines| deadlines.wait_or_hold_back(step, has_horizon));
+        memory.deadlines.iter_mut().for_each(|deadlines| deadlines.wait_or_hold_back(step, round_end_us.is_some()));
         memory.values.end_step(&mut step.rows)?;
         memory.purges.end_step(&mut step.rows, step.input.clock_us)
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let (slot, memory) = (from.slots.claim(from.stage)?, &mut self.memory);
-        let ((timers, purges, deadlines, shapes), held): (Memo, &[u8]) =
-            if from.memo.is_empty() { Default::default() } else { postcard::take_from_bytes(from.memo)? };
-        self.held = Held::restore(held)?;
-        // The plan vouches only for the sort's type, and mended code may have put a stage in between.
-        if !self.held.is_empty() && !self.input.is_alone_after_sort() {
-            return Err(Fault::new("it holds a sort's records, but no longer reads that sort alone; put it back"));
-        }
+        let (timers, purges, deadlines, shapes): Memo =
+            if from.memo.is_empty() { Default::default() } else { postcard::from_bytes(from.memo)? };
         (memory.slot, memory.values) =
             (slot, Values::migrating(Migration::of(from.stage, from.slots, from.succession))?);
         memory.catalog = Catalog::new(from.succession);
@@ -347,33 +337,15 @@ where
         let timers = (self.memory.timers.cut(state)?, self.memory.purges.timers.cut(state)?, deadlines);
         let shapes = &self.memory.catalog.entries;
         let is_empty = timers == Default::default() && shapes.is_empty();
-        Ok(if is_empty { Vec::new() } else { [postcard::to_stdvec(&(timers, shapes))?, self.held.cut()?].concat() })
+        Ok(if is_empty { Vec::new() } else { postcard::to_stdvec(&(timers, shapes))? })
     }
 
-    fn releases_in_order(&self) -> bool {
-        self.memory.deadlines.is_some()
+    fn order(&self) -> Order {
+        if self.has_timers && self.memory.deadlines.is_some() { Order::Fires } else { Order::Keeps }
     }
 
-    fn horizon_us(&mut self, state: &mut State, until_us: u64) -> Result<Option<u64>> {
-        let Some(deadlines) = &mut self.memory.deadlines else { return Ok(None) };
-        if !self.held.is_empty() {
-            return Ok(Some(0));
-        }
-        // It fires timers between records only as far as the step's watermark, which may have gone back.
-        Ok(deadlines.timers.due_after(state, BETWEEN_TIMERS_MAX, until_us)?.or(Some(until_us)))
-    }
-
-    fn has_room(&self) -> bool {
-        self.held.is_empty()
-    }
-
-    /// Like records that wait in a lookup, those that it holds must be finished before the job stops.
-    fn awaits_answers(&self) -> bool {
-        !self.held.is_empty()
-    }
-
-    fn has_answers(&self) -> bool {
-        !self.held.is_empty()
+    fn next_event_timer_us(&self) -> Option<u64> {
+        self.memory.deadlines.as_ref()?.timers.next_us()
     }
 
     fn timer_bytes(&self) -> usize {

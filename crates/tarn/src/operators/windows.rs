@@ -2,7 +2,7 @@
 
 use super::deadlines::Deadlines;
 use super::values::Values;
-use super::{Bequest, Operator, Pipes, Restore};
+use super::{Bequest, Operator, Order, Pipes, Restore};
 use crate::encoding::{Data, decode, decode_key};
 use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
@@ -135,6 +135,10 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> O
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         self.deadlines.cut(state)
+    }
+
+    fn order(&self) -> Order {
+        Order::Ends
     }
 
     fn timer_bytes(&self) -> usize {

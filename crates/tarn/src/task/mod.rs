@@ -2,6 +2,7 @@
 
 mod inheritance;
 mod mirror;
+mod rounds;
 mod slots;
 #[cfg(test)]
 mod tests;
@@ -22,16 +23,15 @@ use crate::loading::LoadedBefore;
 use crate::message_keys::MessageKeys;
 use crate::operators::shuffle::Entry;
 use crate::operators::{Operator, Portion, Restore};
-use crate::pipe::AnyPipe;
 use crate::rows::{Rows, Watch};
 use crate::spot_check::SpotChecks;
 use crate::step::{Keys, Step};
 use crate::succession::Succession;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::SeedableRng;
+use rounds::Circuit;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::StreamId;
 use tarn_protocol::{VertexId, Watermark, Watermarks};
@@ -44,6 +44,9 @@ use tarn_state::State;
 pub(crate) struct Task {
     /// Each after those that feed it.
     members: Vec<Member>,
+    circuit: Circuit,
+    /// How much of each stage's witness a step gives.
+    witness_bytes: usize,
     slots: Slots,
     keys: Keys,
     message_keys: MessageKeys,
@@ -71,17 +74,14 @@ pub(crate) struct Task {
 
 struct Member {
     label: Label,
-    marker: StageMarker,
     operator: Box<dyn Operator>,
-    inputs: Vec<Rc<dyn AnyPipe>>,
-    outputs: Vec<Rc<dyn AnyPipe>>,
-    /// If it releases records in order, the members that they reach, counted from the one after it.
-    followers: Vec<usize>,
     /// That of its output after the last step.
     watermark: Watermark,
     late_records: u64,
     letters: LetterWarnings,
-    notifier: Notifier,
+    /// For a stage, its [`StepOutput::witnesses`] and [`StepOutput::kept`] so far in this step.
+    witness: u64,
+    kept: u32,
 }
 
 /// What a cut holds beside state. Everything in it goes by a stage's name.
@@ -109,26 +109,23 @@ impl Task {
     pub fn new(mut wiring: Wiring<'_>) -> Task {
         let vertex = &wiring.graph.vertices[wiring.setting.vertex.0];
         let stages = wiring.setting.plan.vertices[wiring.setting.vertex.0].stages.clone();
-        let mut members = Vec::new();
+        let (mut members, mut circuit) = (Vec::new(), Circuit::default());
         if !vertex.edges_in.is_empty() {
             let operator = Box::new(Entry::new(&mut wiring));
             let label = Label::After(stages.first().cloned().unwrap_or_default());
-            members.push(Member::new(label, operator, &mut wiring));
+            members.push(Member::new(label, operator, &mut circuit, &mut wiring));
         }
         for node in &vertex.nodes {
             let operator = (node.operator)(&mut wiring);
-            members.push(Member::new(node.label.clone(), operator, &mut wiring));
-        }
-        for index in 0..members.len() {
-            if members[index].operator.releases_in_order() {
-                members[index].followers = members[index].reached_among(&members[index + 1..]);
-            }
+            members.push(Member::new(node.label.clone(), operator, &mut circuit, &mut wiring));
         }
         let salt = (wiring.setting.vertex.0 as u64) << 48 | u64::from(wiring.setting.index) << 32;
         let is_awaited = wiring.graph.has_watermarks(wiring.setting.vertex);
         let (graph, idle_after) = (wiring.graph, vertex.watermarks.and_then(|watermarks| watermarks.idle_after));
         Task {
             members,
+            circuit,
+            witness_bytes: if graph.is_scrutinized { size_of::<u64>() } else { 1 },
             slots: Slots::default(),
             keys: Keys::default(),
             message_keys: MessageKeys::new(vertex.key_form.clone(), graph.key_encoding, graph.interpreter.clone()),
@@ -177,33 +174,11 @@ impl Task {
 }
 
 impl Member {
-    fn new(label: Label, operator: Box<dyn Operator>, wiring: &mut Wiring<'_>) -> Member {
-        let (marker, outputs) = (StageMarker::of(label.stage()), std::mem::take(&mut wiring.written));
-        let (watermark, letters) = (Watermark::default(), LetterWarnings::default());
-        Member {
-            label,
-            marker,
-            operator,
-            inputs: std::mem::take(&mut wiring.read),
-            outputs,
-            followers: Vec::new(),
-            watermark,
-            late_records: 0,
-            letters,
-            notifier: Notifier::new(wiring.graph, &std::mem::take(&mut wiring.destinations)),
-        }
-    }
-
-    /// The indices of those of `later` that its output leads to.
-    fn reached_among(&self, later: &[Member]) -> Vec<usize> {
-        let (mut pipes, mut reached) = (Vec::from_iter(&self.outputs), Vec::new());
-        for (index, member) in later.iter().enumerate() {
-            if member.inputs.iter().any(|input| pipes.iter().any(|pipe| Rc::ptr_eq(pipe, input))) {
-                pipes.extend(&member.outputs);
-                reached.push(index);
-            }
-        }
-        reached
+    fn new(label: Label, operator: Box<dyn Operator>, circuit: &mut Circuit, wiring: &mut Wiring<'_>) -> Member {
+        let (watermark, late_records, letters, witness, kept) = Default::default();
+        let member = Member { label, operator, watermark, late_records, letters, witness, kept };
+        circuit.add(&member, wiring);
+        member
     }
 
     fn is_stage(&self) -> bool {
@@ -391,7 +366,8 @@ impl Stages for Task {
             message_keys: &mut self.message_keys,
             random,
             watermark,
-            horizon_us: u64::MAX,
+            horizon_us: None,
+            rank_offset: 0,
             stage: "",
             dead_letters,
             letter_count: 0,
@@ -404,49 +380,15 @@ impl Stages for Task {
         if input.is_sampled {
             blame(self.members[0].label.stage(), || step.finish_trials(|stage| StageMarker::of(stage).enter()))?;
         }
-        let mut rest = &mut self.members[..];
-        while let Some((member, later)) = rest.split_first_mut() {
-            let Member {
-                label,
-                marker,
-                operator,
-                inputs,
-                outputs,
-                followers,
-                watermark,
-                late_records,
-                letters,
-                notifier,
-            } = member;
-            marker.enter();
-            (step.stage, step.notifier) = (label.stage(), notifier);
-            step.watermark =
-                inputs.iter().map(|pipe| pipe.watermark().get()).reduce(Watermark::lower).unwrap_or(input.watermark);
-            step.horizon_us = u64::MAX;
-            for &follower in &*followers {
-                let (Member { label, operator, .. }, until_us) = (&mut later[follower], step.watermark.time_us);
-                let horizon_us = blame(label.stage(), || operator.horizon_us(step.rows.unwatched(), until_us))?;
-                step.horizon_us = step.horizon_us.min(horizon_us.unwrap_or(u64::MAX));
-            }
-            blame(label.stage(), || {
-                operator.run(&mut step)?;
-                step.notifier.note_diverted(&mut step, outputs);
-                if let Label::Stage(_) = label {
-                    add_witness(&mut step, outputs, &mut self.scratch);
-                    step.output.kept.push(step.rows.take_kept());
-                }
-                Ok(())
-            })?;
-            *watermark = step.watermark;
-            outputs.iter().for_each(|pipe| pipe.watermark().set(step.watermark));
-            *late_records += std::mem::take(&mut step.output.late_records);
-            letters.add(label.stage(), std::mem::take(&mut step.letter_count));
-            rest = later;
-        }
+        self.circuit.run(&mut self.members, &mut step, &mut self.scratch)?;
         // Nothing that a replay could lack may be carried into the next step.
         step.rows.take_kept();
         self.watermark =
             self.watermark.and_then(|_| self.members.iter().map(|member| member.watermark).reduce(Watermark::lower));
+        for Member { witness, kept, .. } in self.members.iter_mut().filter(|member| member.is_stage()) {
+            output.witnesses.extend_from_slice(&std::mem::take(witness).to_le_bytes()[..self.witness_bytes]);
+            output.kept.push(std::mem::take(kept));
+        }
         output.witnesses.resize(output.witnesses.len().max(self.stage_count), 0);
         Ok(())
     }
@@ -467,13 +409,4 @@ impl Stages for Task {
         }
         blame(self.first_stage(), || Ok(postcard::to_stdvec(&memo)?))
     }
-}
-
-/// One byte from a sample of what a stage emitted or, under scrutiny, a whole hash of all that it did.
-fn add_witness(step: &mut Step<'_>, outputs: &[Rc<dyn AnyPipe>], scratch: &mut Vec<u8>) {
-    let written = step.rows.take_digest();
-    let (sample_count, witness_bytes) = if written.is_some() { (usize::MAX, size_of::<u64>()) } else { (1, 1) };
-    let hashes = outputs.iter().map(|pipe| pipe.witness(sample_count, scratch));
-    let hash = hashes.fold(written.unwrap_or(0), |all, one| all.rotate_left(1) ^ one);
-    step.output.witnesses.extend_from_slice(&hash.to_le_bytes()[..witness_bytes]);
 }

@@ -613,19 +613,76 @@ fn records_that_come_after_a_great_many_timers_keep_their_order_beside_another_b
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
-
-    /// operators-19: only a stage that alone reads a sort's output can hold records. In any other, the timers that a step
-    /// sets, and that are due before its last sorted record, all fire in it. Their output is in memory together.
-    #[test]
-    #[should_panic(expected = "timers fired in one step")]
-    fn timers_of_a_stage_that_is_not_next_to_the_sort_fire_a_share_in_each_step() {
+#[test]
+fn timers_fire_a_share_in_each_step_and_in_order_wherever_their_stage_is() -> Outcome {
+    type Between = fn(Stream<Payment, u8>) -> Stream<Payment, u8>;
+    let ways: [Between; 4] = [
+        |sorted| sorted.map("relay", |it, _| it),
+        |sorted| {
+            sorted.clone().sink("aside", Json);
+            sorted
+        },
+        |sorted| sorted.rolling("roll", [us(5)], |_| 1).0.map("unwrap", |it, _| it.record),
+        // This stage gives the second payment when a timer fires.
+        |sorted| {
+            let delay = |payment: Payment, (): &mut (), cx: &mut tarn::TimerContext<u8>| {
+                cx.set_event_timer_at_us(TICKS + 1);
+                (payment.at == 0).then_some(payment)
+            };
+            let first = sorted.filter("first", |payment, _| payment.at == 0);
+            first.process_with_timers("delay", delay, |(), _| Some(at(TICKS)))
+        },
+    ];
+    for (index, way) in ways.into_iter().enumerate() {
         let job = Job::new("test");
-        ticking(sorted_payments(&job).map("relay", |it, _| it)).sink("out", Json);
-        let mut run = TestRun::new(job, 1).unwrap();
+        ticking(way(sorted_payments(&job))).sink("out", Json);
+        let (mut run, mut out) = (TestRun::new(job, 1)?, Vec::new());
         send(&mut run, "in", [0, TICKS, 2 * TICKS].map(at));
-        run.step().unwrap();
-        assert!(run.written("out") < TICKS as usize, "{TICKS} timers fired in one step");
+        for _ in 0..5 {
+            run.step()?;
+            assert!(run.written("out") < 90_000, "way {index}: {} timers fired in one step", run.written("out"));
+            out.extend(take::<(u64, bool)>(&mut run, "out"));
+            run.cut().and_then(|_| run.crash())?;
+        }
+        let ticks = (1..=TICKS).map(|due_us| (due_us, false));
+        assert!(out.into_iter().eq([(0, true)].into_iter().chain(ticks).chain([(TICKS, true)])), "way {index}");
     }
+    Ok(())
+}
+
+fn passing(sorted: Stream<Payment, u8>) -> Stream<Payment, u8> {
+    sorted.process_with_timers("pass", |payment, (): &mut (), _| Some(payment), |(), _| None)
+}
+
+#[test]
+fn the_stages_after_the_last_with_timers_get_all_of_a_steps_records_together() -> Outcome {
+    let job = Job::new("test");
+    let counted = passing(sorted_payments(&job)).map_with_state("count", |_, count: &mut u64, _| {
+        *count += 1;
+        *count
+    });
+    let sized = |counts: &[u64], _: &mut tarn::Context<_>| Ok(counts.iter().map(|it| (*it, counts.len())).collect());
+    counted.map_batch("size", tarn::BatchSize::Step, sized).sink("out", Json);
+    let mut run = TestRun::with_faults(job, 1, 0)?;
+    send(&mut run, "in", (0..100).chain([1000]).map(at));
+    run.step()?;
+    assert_eq!(take::<(u64, usize)>(&mut run, "out"), Vec::from_iter((1..=100).map(|count| (count, 100))));
+    Ok(())
+}
+
+#[test]
+fn sorted_records_keep_their_order_across_a_shuffle_that_is_described_before_the_timers() -> Outcome {
+    let job = Job::new("test");
+    let (even, odd) = sorted_payments(&job).split("parity", |it, _| match it.at % 2 {
+        0 => tarn::Either::Left(it),
+        _ => tarn::Either::Right(it),
+    });
+    let thrice = even.clone().flat_map("thrice", |it, _| [it; 3]);
+    thrice.key_by(|_| ()).union(odd.key_by(|_| ())).map("time", |it, _| it.at).sink("out", Json);
+    passing(even).sink("aside", Json);
+    let mut run = TestRun::new(job, 1)?;
+    send(&mut run, "in", (0..4).chain([1000]).map(at));
+    run.step()?;
+    assert_eq!(take::<u64>(&mut run, "out"), [0, 0, 0, 1, 2, 2, 2, 3]);
+    Ok(())
 }

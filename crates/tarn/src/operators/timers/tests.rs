@@ -130,7 +130,10 @@ fn the_cost_of_a_cut_over_two_weeks_with_a_timer_of_one_week_in_each() {
         }
         if [1, 24, 7 * 24, 14 * 24].contains(&hour) {
             let (each, runs) = (began.elapsed() / HOUR_CUTS as u32, subject.timers.counts.runs);
-            println!("hour {hour}: {each:?} and {} bytes a cut, {runs} runs, memo {memo_bytes}", sent_bytes / HOUR_CUTS);
+            println!(
+                "hour {hour}: {each:?} and {} bytes a cut, {runs} runs, memo {memo_bytes}",
+                sent_bytes / HOUR_CUTS
+            );
         }
     }
 }

@@ -1,0 +1,177 @@
+//! Runs a task's operators through one step.
+//!
+//! Most tasks run each operator once. But an event-time timer after a sort fires between the sorted records, and may set
+//! any number of others that are due before the next record. So the operators from such a sort to the last such stage run
+//! in *rounds*. In each round the sort releases one instant, and only once its *followers* have fired the timers that are
+//! due before that. A stage with timers is such a *gate* too, if it has followers. So a step can end between any two timers,
+//! and no stage ever holds records. The operators after the last follower run once, on all that the rounds gave.
+
+use super::Member;
+use crate::fault::blame;
+use crate::gaps::Notifier;
+use crate::graph::Wiring;
+use crate::operators::Order;
+use crate::operators::timers::STEP_TIMERS_MAX;
+use crate::pipe::{AnyPipe, Rank};
+use crate::step::Step;
+use std::ops::Range;
+use std::rc::Rc;
+use tarn_protocol::Watermark;
+use tarn_runtime::program::{Failure, StageMarker};
+
+/// How many timers a step's rounds may fire together. Each sorted record has one, and may cause several more.
+const ROUNDS_TIMERS_MAX: usize = 4 * STEP_TIMERS_MAX;
+
+/// How the operators of a task are joined up. It has a place for each [`Member`], in the same order.
+#[derive(Default)]
+pub(super) struct Circuit {
+    places: Vec<Place>,
+    /// The members that run in rounds.
+    repeated: Range<usize>,
+}
+
+struct Place {
+    stage: String,
+    marker: StageMarker,
+    order: Order,
+    inputs: Pipes,
+    outputs: Pipes,
+    notifier: Notifier,
+    followers: Vec<usize>,
+}
+
+type Pipes = Vec<Rc<dyn AnyPipe>>;
+
+impl Circuit {
+    /// Adds the member that `wiring` has just made.
+    pub fn add(&mut self, member: &Member, wiring: &mut Wiring<'_>) {
+        self.places.push(Place {
+            stage: member.label.stage().to_owned(),
+            marker: StageMarker::of(member.label.stage()),
+            order: member.operator.order(),
+            inputs: std::mem::take(&mut wiring.read),
+            outputs: std::mem::take(&mut wiring.written),
+            notifier: Notifier::new(wiring.graph, &std::mem::take(&mut wiring.destinations)),
+            followers: Vec::new(),
+        });
+        let last = self.places.len() - 1;
+        for gate in 0..last {
+            if self.is_follower(last, gate) {
+                self.places[gate].followers.push(last);
+                self.repeated = if self.repeated.is_empty() { gate } else { gate.min(self.repeated.start) }..last + 1;
+            }
+        }
+    }
+
+    /// Whether the member at `index` fires timers between the records that `gate` gives it in order.
+    fn is_follower(&self, index: usize, gate: usize) -> bool {
+        let (follower, gate_place) = (&self.places[index], &self.places[gate]);
+        if follower.order != Order::Fires || !matches!(gate_place.order, Order::Sorts | Order::Fires) {
+            return false;
+        }
+        // A lookup on another branch would hold its timers back, and so the gate, for as long as the service takes.
+        let (mut ordered, mut waiting) = (gate_place.outputs.clone(), Pipes::new());
+        for place in self.places[..index].iter().filter(|place| !std::ptr::eq(*place, gate_place)) {
+            if place.order == Order::Waits || place.reads(&waiting) {
+                waiting.extend_from_slice(&place.outputs);
+            } else if matches!(place.order, Order::Keeps | Order::Fires) && place.reads(&ordered) {
+                ordered.extend_from_slice(&place.outputs);
+            }
+        }
+        follower.reads(&ordered)
+    }
+
+    pub fn run<'a>(
+        &'a self,
+        members: &mut [Member],
+        step: &mut Step<'a>,
+        scratch: &mut Vec<u8>,
+    ) -> Result<(), Failure> {
+        let Range { start, end } = self.repeated;
+        self.run_round(0..start, members, step, scratch)?;
+        if start < end {
+            self.run_rounds(members, step, scratch)?;
+        }
+        self.run_round(end..members.len(), members, step, scratch)
+    }
+
+    fn run_rounds<'a>(
+        &'a self,
+        members: &mut [Member],
+        step: &mut Step<'a>,
+        scratch: &mut Vec<u8>,
+    ) -> Result<(), Failure> {
+        let later_inputs = || self.places[self.repeated.end..].iter().flat_map(|place| &place.inputs);
+        let timers_before = std::mem::take(&mut step.output.timers);
+        self.run_round(self.repeated.clone(), members, step, scratch)?;
+        later_inputs().for_each(|pipe| pipe.gather(0));
+
+        // Only the first round has the step's input, its answers among them.
+        let (input, records) = (step.input, step.output.records);
+        let most = input.timers_max.map_or(ROUNDS_TIMERS_MAX + 2 * records as usize, |most| most as usize);
+        let (mut fired, mut round) = (step.output.timers, 0);
+        (step.input.answers, step.input.is_sampled) = (&[], false);
+        // The first round may have only stored records, but after any other in which nothing fired, nothing will.
+        while fired < most && (round == 0 || step.output.timers > 0) {
+            step.keys.begin_round();
+            (step.output.timers, step.input.timers_max) = (0, Some((most - fired) as u32));
+            step.rank_offset = Rank::of_input(records + round).start();
+            self.run_round(self.repeated.clone(), members, step, scratch)?;
+            later_inputs().for_each(|pipe| pipe.gather(step.rank_offset));
+            (fired, round) = (fired + step.output.timers, round + 1);
+        }
+        (step.input, step.rank_offset, step.output.timers) = (input, 0, fired.max(timers_before));
+        step.keys.end_rounds();
+        later_inputs().for_each(|pipe| pipe.end_rounds());
+        Ok(())
+    }
+
+    fn run_round<'a>(
+        &'a self,
+        indices: Range<usize>,
+        members: &mut [Member],
+        step: &mut Step<'a>,
+        scratch: &mut Vec<u8>,
+    ) -> Result<(), Failure> {
+        for index in indices {
+            let Place { stage, marker, inputs, outputs, notifier, followers, .. } = &self.places[index];
+            let due_us = |follower: &usize| members[*follower].operator.next_event_timer_us().unwrap_or(u64::MAX);
+            step.horizon_us = followers.iter().map(due_us).min();
+            let watermarks = inputs.iter().map(|pipe| pipe.watermark().get());
+            step.watermark = watermarks.reduce(Watermark::lower).unwrap_or(step.input.watermark);
+            (step.stage, step.notifier) = (stage, notifier);
+            marker.enter();
+            let member = &mut members[index];
+            blame(stage, || {
+                member.operator.run(step)?;
+                notifier.note_diverted(step, outputs);
+                if member.is_stage() {
+                    member.witness = witness(member.witness, step, outputs, scratch);
+                    member.kept = member.kept.wrapping_add(step.rows.take_kept());
+                }
+                Ok(())
+            })?;
+            member.watermark = step.watermark;
+            outputs.iter().for_each(|pipe| pipe.watermark().set(step.watermark));
+            member.late_records += std::mem::take(&mut step.output.late_records);
+            member.letters.add(stage, std::mem::take(&mut step.letter_count));
+        }
+        Ok(())
+    }
+}
+
+impl Place {
+    fn reads(&self, pipes: &Pipes) -> bool {
+        self.inputs.iter().any(|input| pipes.iter().any(|pipe| Rc::ptr_eq(pipe, input)))
+    }
+}
+
+/// A hash of a sample of what a stage has emitted in this step or, under scrutiny, of all that it has done.
+fn witness(earlier: u64, step: &mut Step<'_>, outputs: &Pipes, scratch: &mut Vec<u8>) -> u64 {
+    let (start, sample_count) = match step.rows.take_digest() {
+        Some(written) => (earlier.rotate_left(1) ^ written, usize::MAX),
+        None if earlier == 0 => (0, 1),
+        None => return earlier,
+    };
+    outputs.iter().fold(start, |all, pipe| all.rotate_left(1) ^ pipe.witness(sample_count, scratch))
+}
