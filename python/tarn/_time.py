@@ -1,6 +1,6 @@
 """Python's times and durations, and the engine's microseconds since 1970."""
 
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime, timedelta, tzinfo
 
 Duration = timedelta | float
 """A `timedelta`, or a number of seconds."""
@@ -26,3 +26,15 @@ def to_micros(time: Time) -> int:
 
 def from_micros(time_us: int) -> datetime:
     return EPOCH + timedelta(microseconds=time_us)
+
+
+def zone_name(zone: tzinfo | str | None) -> str | None:
+    """What the engine knows a time zone by."""
+    if zone is None or isinstance(zone, str):
+        return zone
+    # The name is the `key` of a ZoneInfo, and the `zone` of one from pytz.
+    if isinstance(name := getattr(zone, "key", None) or getattr(zone, "zone", None), str):
+        return name
+    if isinstance(zone, tzinfo) and zone.utcoffset(None) is not None:
+        return EPOCH.astimezone(zone).strftime("%z")
+    raise ValueError(f'the time zone {zone!r} has no name; give one that has, such as ZoneInfo("Europe/Copenhagen")')

@@ -188,10 +188,12 @@ impl Stream {
         name: &str,
         length: Duration,
         step: Duration,
+        time_zone: Option<&str>,
         initial: Bound<'_, PyAny>,
         fold: Function,
     ) -> PyResult<WithLate> {
-        crate::timed::window(self.keyed()?, name, tarn::Windows::sliding(length, step), &initial, fold)
+        let windows = time_zone.into_iter().fold(tarn::Windows::sliding(length, step), tarn::Windows::time_zone);
+        crate::timed::window(self.keyed()?, name, windows, &initial, fold)
     }
 
     fn session_window(

@@ -84,6 +84,7 @@ mod table;
 mod task;
 pub mod testing;
 mod time;
+mod wall_clock;
 mod windowed;
 
 pub use batched::BatchSize;

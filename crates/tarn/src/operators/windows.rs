@@ -1,4 +1,6 @@
 //! Tumbling and sliding windows. Each key has a row for each open window, under the key and the window's end.
+//!
+//! That end is a reading of the windows' [clock](crate::wall_clock), since two may end at one instant when it jumps.
 
 use super::deadlines::Deadlines;
 use super::values::Values;
@@ -39,7 +41,8 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> F
         step.attempt_each(self.pipes.input.read(), &mut self.pipes.side.write(), |step, late, tag, record| {
             let time_us = time_of(&record);
             let (mut ends, first_place) = (self.windows.ends_around(time_us).peekable(), places.len());
-            if ends.peek().is_some_and(|end_us| *end_us <= self.deadlines.watermark_of(step, tag.key)) {
+            let closed_us = self.windows.clock().reading_at(self.deadlines.watermark_of(step, tag.key));
+            if ends.peek().is_some_and(|end_us| *end_us <= closed_us) {
                 step.count_late();
                 late.push(tag, record);
                 return Ok(());
@@ -70,7 +73,7 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> F
                 }
                 self.values.update(&mut step.rows, step.keys.resolved(key), |value| {
                     if value.is_none() {
-                        self.deadlines.timers.set(end_us, step.keys.bytes(key));
+                        self.deadlines.timers.set(self.windows.clock().time_of(end_us), step.keys.bytes(key));
                     }
                     (self.fold)(value.get_or_insert_default(), record);
                     Ok(())
@@ -92,7 +95,7 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> F
                 // There is none if the record that opened the window became a dead letter.
                 let Some(value) = value.take() else { return Ok(()) };
                 let tag = Tag { rank: Rank::FIRST, key: step.keys.add(key), lineage: Lineage::of_window(key, end_us) };
-                let start_us = end_us.saturating_sub(self.windows.length_us);
+                let [start_us, end_us] = self.windows.bounds(end_us);
                 output.push(tag, Window { key: decode_key(key)?, start_us, end_us, value });
                 Ok(())
             })?;
@@ -159,11 +162,16 @@ pub(super) struct OpenWindow<A> {
 }
 
 /// Shows the key's open windows. Each has a timer at its end, so it looks for those that end among the stage's timers.
-pub(crate) fn show<A: Data>(it: &mut Inspection<'_>, Windows { length_us, step_us }: Windows) -> Result<()> {
+pub(crate) fn show<A: Data>(it: &mut Inspection<'_>, windows: Windows) -> Result<()> {
     let (due, mut open) = (Deadlines::show(it)?, Vec::new());
-    for end_us in it.probes(due.into_iter().flat_map(|due| due.step_by(step_us as usize))) {
+    let ends_us = due.and_then(|due| {
+        let first_us = windows.ends_around(due.start().saturating_sub(1)).next()?;
+        Some((first_us..=windows.clock().reading_at(*due.end())).step_by(windows.step_us as usize))
+    });
+    for end_us in it.probes(ends_us.into_iter().flatten()) {
         let value = it.value::<Option<A>>(&[it.key, &end_us.to_be_bytes()].concat())?.flatten();
-        open.extend(value.map(|value| OpenWindow { start_us: end_us.saturating_sub(length_us), end_us, value }));
+        let [start_us, end_us] = windows.bounds(end_us);
+        open.extend(value.map(|value| OpenWindow { start_us, end_us, value }));
         if open.len() > it.limit {
             break;
         }

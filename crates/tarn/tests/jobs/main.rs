@@ -22,6 +22,7 @@ mod shapes;
 mod sorted;
 mod state;
 mod tables;
+mod time_zones;
 mod timers;
 
 use serde::Serialize;
