@@ -26,7 +26,9 @@ impl Timed for Moment {
 
 fn job() -> Job {
     let job = Job::new("fuzz");
-    let moments = job.timed_source::<Moment>("read", "in", Json, Watermarks::lagging(SPAN)).key_by(|_| 0u8);
+    let read = job.timed_source::<Moment>("read", "in", Json, Watermarks::lagging(SPAN));
+    let (moments, deletions) = (read.clone().key_by(|_| 0u8), read.map("delete", |_, _| (0u8, None::<u8>)));
+    moments.clone().join_table("table", deletions, |_, value| value.copied()).sink("values", Json);
     let count = |count: &mut u8, _: &Moment| *count = count.wrapping_add(1);
     let collected = moments.clone().process_with_timers(
         "collect",
@@ -43,7 +45,7 @@ fn job() -> Job {
     moments.clone().window("window", Windows::tumbling(SPAN), count).0.sink("windows", Json);
     moments.clone().session_window("session", SPAN, count, |_, _| ()).0.sink("sessions", Json);
     moments.clone().interval_join("join", moments.clone(), SPAN, SPAN).0.sink("pairs", Json);
-    moments.clone().sort_by_time("sort", |_| ()).0.sink("sorted", Json);
+    moments.clone().sort_by_time("sort", |_| ()).0.reorder("gaps", 0, |moment| moment.0).sink("sorted", Json);
     moments.clone().rolling("roll", [SPAN], |_| 1).0.sink("rolled", Json);
     moments.reorder("reorder", 19, |moment| moment.0).sink("in-order", Json);
     job
@@ -112,11 +114,20 @@ fn rows() {
 }
 
 #[test]
+fn stamps_and_notices() {
+    let bench = Bench::of(job());
+    // On the first edge, and for the first reorder: the key 0 has lost the number 7.
+    let notice = vec![0, 0, 0x80, 0, 6, 0, 1, 1, 0, 1, 7];
+    let fuzz = Fuzz::new("frames with stamps and notices").examples([bench.frame(b"20"), notice]);
+    bench.run(fuzz, |frame, state| go_on(&bench, &[], state, frame, 100).is_ok());
+}
+
+#[test]
 fn legacies() {
     let bench = Bench::of(job());
     let (sound, heirs) = (
         Sound::new(&bench),
-        ["collect", "window", "session", "join", "sort", "roll", "reorder"].map(String::from).into(),
+        ["collect", "window", "session", "join", "sort", "roll", "reorder", "table", "gaps"].map(String::from).into(),
     );
     bench.run(Fuzz::new("the same, inherited from a stopped job").examples(sound.examples()), |input, left| {
         let (memo, mut state) = (sound.forge(input, left), bench.state());

@@ -101,10 +101,6 @@ impl<K, S: Data + Default> Memory<K, S> {
         self.deadlines.as_ref().map_or(0, |deadlines| deadlines.watermark_of(step, tag.key))
     }
 
-    fn overdue_us(&self) -> Option<u64> {
-        self.deadlines.as_ref()?.overdue_us()
-    }
-
     /// Keeps what a call that succeeded has done.
     #[inline(always)]
     fn close(&mut self, step: &mut Step<'_>, tag: Tag) -> Result<()> {

@@ -53,7 +53,7 @@ impl Bench {
     pub fn frame_from(&self, origin: u64, value: &[u8]) -> Vec<u8> {
         let (mut state, mut output) =
             (self.state(), StepOutput { channels: vec![Vec::new()], ..StepOutput::default() });
-        let message = tarn_connectors::Message::new(None, value);
+        let message = tarn_connectors::Message { timestamp_ms: Some(1), ..tarn_connectors::Message::new(None, value) };
         let input = StepInput {
             messages: &[Fetched { partition: 0, offset: 0, message, is_truncated: false }],
             origin,

@@ -15,6 +15,8 @@ const HOUR: Duration = Duration::from_secs(3600);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const QUARTER_US: u64 = QUARTER.as_micros() as u64;
 
+type Count = Window<(), u64>;
+
 #[derive(Clone, Serialize, Deserialize)]
 struct At(u64);
 
@@ -38,7 +40,7 @@ fn time_us(text: &str) -> u64 {
 }
 
 /// Sends a record in each quarter of an hour, for some days from `start`. Gives their times, and the windows.
-fn count(windows: Windows, start: &str, days: u64) -> Result<(Vec<u64>, Vec<Window<(), u64>>), tarn::Error> {
+fn count(windows: Windows, start: &str, days: u64) -> Result<(Vec<u64>, Vec<Count>), tarn::Error> {
     let times_us = Vec::from_iter((0..days * 96).map(|index| time_us(start) + index * QUARTER_US));
     let mut run = TestRun::with_faults(job(windows), 1, 0)?;
     for (index, times_us) in times_us.chunks(61).enumerate() {
@@ -51,7 +53,7 @@ fn count(windows: Windows, start: &str, days: u64) -> Result<(Vec<u64>, Vec<Wind
     run.end_input();
     run.step()?;
     assert_eq!(run.written("late"), 0);
-    let counts: Vec<Window<(), u64>> = take(&mut run, "out");
+    let counts: Vec<Count> = take(&mut run, "out");
     for Window { start_us, end_us, value, .. } in &counts {
         assert_eq!(times_us.iter().filter(|it| (start_us..end_us).contains(it)).count() as u64, *value);
     }
