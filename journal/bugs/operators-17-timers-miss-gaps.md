@@ -14,4 +14,4 @@ it does not hold that back. This ends where records are shuffled, wait for a loo
 **Cost.** Timers that are due between two sorted records fire in one step, and their output is in memory together. Not measured.
 
 **Checked.** A random test against batch answers, with faults, rescales and only a few timers in each step, found [operators-18](operators-18-gaps-after-a-restart.md). With that fixed, 520 seeds pass.
-The cost is a bug that is partly fixed, [operators-19](operators-19-timers-between-sorted-records.md): the output of those timers can outgrow memory or a frame.
+The cost was a bug, [operators-19](operators-19-timers-between-sorted-records.md): the output of those timers could outgrow memory or a frame.
