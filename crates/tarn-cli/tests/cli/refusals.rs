@@ -37,6 +37,7 @@ fn a_refused_message_is_one_dead_letter_though_a_replay_finds_other_limits() {
     let flags = format!("--kafka {} --cut-interval 1h --checkpoint-interval 1h", kafka.0.endpoints);
     let dir = TempDir::new().unwrap();
     let launcher = start(&dir, &flags, "--dead-letters");
+    launcher.await_state("running");
     swell(&kafka, 30_000..30_002);
     await_outcomes(&kafka, 2);
     outcome(&mut launcher.tarn("checkpoint"), "").unwrap();
@@ -111,8 +112,9 @@ mod known_issues {
     fn a_message_that_was_made_before_its_topic_was_tightened_is_a_dead_letter() {
         let (kafka, dir) = (Broker::with_topic("in", 1), TempDir::new().unwrap());
         let launcher = start(&dir, &format!("--kafka {}", kafka.0.endpoints), "--dead-letters");
+        launcher.await_state("running");
         swell(&kafka, 2_000_000..2_000_001);
-        await_outcomes(&kafka, 1);
+        eventually("it is a dead letter", || (kafka.read("failed").len() == 1).then_some(()));
         let change_topic = |words: &str| {
             let command = format!("tool TopicCommand --bootstrap-server {} --topic out {words}", kafka.0.endpoints);
             script(&Vec::from_iter(command.split(' ')));
@@ -122,7 +124,7 @@ mod known_issues {
         swell(&kafka, 30_000..30_001);
         eventually("it is read", || (launcher.status()["vertices"][0]["partitions"][0]["offset"] == 2).then_some(()));
         change_topic("--create --config max.message.bytes=20000");
-        eventually("it is a dead letter", || {
+        eventually("that is one too", || {
             assert_ne!(launcher.status()["state"], "failed", "the job has failed");
             (kafka.read("failed").len() == 2).then_some(())
         });
