@@ -1,12 +1,13 @@
 //! `reorder` does not wait for the records that Tarn has taken out of its stream, and does wait for all others.
 
+use crate::tables::Gate;
 use crate::{Outcome, send, take};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tarn::format::{Json, Raw};
 use tarn::testing::TestRun;
-use tarn::{CallId, Job, Lookup, Service, Stream, Timed, Watermarks};
+use tarn::{Job, Lookup, Stream, Timed, Watermarks};
 use tokio::sync::watch;
 
 /// Longer than any record waits once its key is suspect.
@@ -61,19 +62,6 @@ fn out(run: &mut TestRun) -> Vec<(u8, u64)> {
 fn wait(run: &mut TestRun, time: Duration) -> Outcome {
     run.advance(time);
     (0..3).try_for_each(|_| run.step())
-}
-
-/// Answers once it is opened.
-#[derive(Clone)]
-struct Gate(watch::Receiver<bool>);
-
-impl Service for Gate {
-    type Request = ();
-    type Answer = ();
-
-    async fn call(&self, (): &(), _: CallId) -> Result<(), tarn::Error> {
-        Ok(self.0.clone().wait_for(|is_open| *is_open).await.map(drop)?)
-    }
 }
 
 /// Every kind of stage can fail. On the way the records have other keys, and another type.

@@ -177,7 +177,7 @@ proptest! {
 }
 
 /// Answers once it is opened.
-struct Gate(watch::Receiver<bool>);
+pub struct Gate(pub watch::Receiver<bool>);
 
 impl Service for Gate {
     type Request = ();
