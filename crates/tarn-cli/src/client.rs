@@ -29,7 +29,7 @@ pub struct Target {
     #[arg(long, env = "TARN_URL", hide_env_values = true, value_parser = base_url, default_value = "http://127.0.0.1:7070")]
     pub url: String,
     /// For an https URL: a PEM file of the authorities to trust, in place of the system's
-    #[arg(long, env = "TARN_CA_FILE", value_name = "FILE")]
+    #[arg(long, env = "TARN_CA_FILE", value_name = "FILE", value_parser = tarn_runtime::settings::path_parser())]
     ca_file: Option<PathBuf>,
     /// The job's read or admin token, if it has any; by default TARN_ADMIN_TOKEN or TARN_READ_TOKEN
     #[arg(long, env = "TARN_TOKEN", hide_env_values = true)]

@@ -11,12 +11,14 @@ use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 use tarn_connectors::local::packed;
-use tarn_connectors::{Headers, Message, RESERVED_HEADER};
+use tarn_connectors::{Headers, Message, RESERVED_HEADER, without_byte_order_mark};
 
 /// The media type of JSON lines.
 pub const MEDIA_TYPE: &str = "application/x-ndjson";
 
 const EXAMPLE: &str = r#"{"key": "alice", "value": {"amount": 5}}"#;
+/// How much of a line an error shows, from its flaw on.
+const EXCERPT_CHARACTERS: usize = 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an object")]
@@ -60,13 +62,21 @@ pub fn now_ms() -> u64 {
 /// Adds the message on `line`, unless it is blank, to the packed `messages`. An error names the line by `number`.
 pub fn parse(line: &[u8], number: usize, messages: &mut Vec<u8>) -> Result<(), String> {
     let explain = |reason: String| format!("line {number}: {reason}; a line looks like {EXAMPLE}");
-    match line.trim_ascii_start().first() {
+    let not_text = |error: std::str::Utf8Error| {
+        format!("line {number}: byte {} is not UTF-8; save the text in that encoding", error.valid_up_to() + 1)
+    };
+    // Any line may have been the first of a file.
+    let line = str::from_utf8(without_byte_order_mark(line)).map_err(not_text)?;
+    match line.trim_ascii_start().chars().next() {
         None => return Ok(()),
-        Some(b'{') => {}
+        Some('{') => {}
         Some(_) => return Err(explain("it is not a JSON object".into())),
     }
-    let line: Line =
-        serde_json::from_slice(line).map_err(|error| explain(error.to_string().replace("line 1 column", "column")))?;
+    let line: Line = serde_json::from_str(line).map_err(|error| match serde_json::from_str::<IgnoredAny>(line) {
+        // A wrong field may come before the flaw, and is no mistake in a line that is meant as a value.
+        Err(flaw) => format!("line {number}: {}; correct its JSON", locate(&flaw, line)),
+        Ok(_) => explain(locate(&error, line)),
+    })?;
     let key = bytes_of("key", line.key, line.key_words, line.key_base64).map_err(explain)?;
     let value = bytes_of("value", line.value, line.value_words, line.value_base64).map_err(explain)?;
     let value = value.ok_or_else(|| explain("it has no value".into()))?;
@@ -85,13 +95,30 @@ pub fn parse(line: &[u8], number: usize, messages: &mut Vec<u8>) -> Result<(), S
     Ok(())
 }
 
-/// Whether the line is a JSON object with no field for a key or a value, and so can only be meant as a value itself.
-pub fn is_bare(line: &[u8]) -> bool {
+/// The error with its column, in characters as an editor counts them, and what the line has there.
+fn locate(error: &serde_json::Error, line: &str) -> String {
+    let text = error.to_string();
+    let reason = text.rsplit_once(" at line ").map_or(&*text, |(reason, _)| reason);
+    let (before, rest) = line.split_at(line.floor_char_boundary(error.column().saturating_sub(1)));
+    let column = before.chars().count() + 1;
+    match error.is_syntax() {
+        true => format!(
+            "{reason} at column {column}, which has `{}`",
+            String::from_iter(rest.trim_end().chars().take(EXCERPT_CHARACTERS))
+        ),
+        false => format!("{reason} at column {column}"),
+    }
+}
+
+/// The JSON on the line, if it is an object with no field for a key or a value, and so can only be meant as a value itself.
+pub fn bare_value(line: &[u8]) -> Option<&[u8]> {
     let is_ours = |name: &String| {
         let form = name.strip_prefix("key").or(name.strip_prefix("value"));
         matches!(form, Some("" | "_words" | "_base64"))
     };
-    serde_json::from_slice::<BTreeMap<String, IgnoredAny>>(line).is_ok_and(|fields| !fields.keys().any(is_ours))
+    let line = str::from_utf8(without_byte_order_mark(line)).ok()?;
+    let fields: BTreeMap<String, IgnoredAny> = serde_json::from_str(line).ok()?;
+    (!fields.keys().any(is_ours)).then_some(line.as_bytes())
 }
 
 fn bytes_of(
@@ -193,6 +220,32 @@ mod tests {
         assert_eq!(line_of(b"odd", true), r#""value":"odd""#);
     }
 
+    #[test]
+    fn a_byte_order_mark_is_skipped() {
+        assert_eq!(bare_value("\u{feff}{\"a\": 1}".as_bytes()), Some(&br#"{"a": 1}"#[..]));
+        let mut messages = Vec::new();
+        for line in ["\u{feff}", "\u{feff}{\"value\": 1}\r"] {
+            parse(line.as_bytes(), 1, &mut messages).unwrap();
+        }
+        assert_eq!(Vec::from_iter(packed::messages(&messages).map(|it| it.value)), [b"1"]);
+    }
+
+    #[test]
+    fn a_line_that_is_no_json_is_refused_for_its_flaw() {
+        let lines: [(&[u8], &str); 6] = [
+            (br#"{"shop": "quay", "cents": NaN}"#, "expected value at column 27, which has `NaN}`"),
+            (r#"{"größe": 1,}"#.as_bytes(), "at column 13, which has `}`"),
+            (br#"{"a": 1} {"a": 2}"#, "trailing characters at column 10"),
+            (br#"{"shop": "quay""#, "EOF while parsing an object at column 15"),
+            (b"{\"shop\": \"caf\xe9\"}", "byte 14 is not UTF-8"),
+            (b"\xff\xfe{\0", "byte 1 is not UTF-8"),
+        ];
+        for (line, expected) in lines {
+            let reason = parse(line, 1, &mut Vec::new()).unwrap_err();
+            assert!(bare_value(line).is_none() && reason.contains(expected), "{reason}");
+        }
+    }
+
     fn bytes() -> impl Strategy<Value = Vec<u8>> {
         let nearly_json = r#"( |\n|null|true|"a"|"|\\|\[|\]|\{\}|,|-?[0-9]{1,25}|\.0|e9|é){0,4}"#;
         prop_oneof![any::<Vec<u8>>(), nearly_json.prop_map(String::into_bytes), ".*".prop_map(String::into_bytes)]
@@ -234,7 +287,7 @@ mod fuzz {
         let examples = [EXAMPLE, r#"{"key_words":[1,2],"value_base64":"YQ==","offset":1}"#, r#"{"value":"\u00e9\n"}"#];
         Fuzz::new("HTTP bodies of JSON lines").examples(examples).run(|line| {
             let (mut messages, mut printed, mut again) = (Vec::new(), Vec::new(), Vec::new());
-            let is_accepted = !is_bare(line) && parse(line, 1, &mut messages).is_ok();
+            let is_accepted = bare_value(line).is_none() && parse(line, 1, &mut messages).is_ok();
             // The same bytes as a value, which is how a reader may meet any.
             let message = Message { timestamp_ms: Some(7), ..Message::new(None, line) };
             write(&mut printed, 0, 0, message, false);

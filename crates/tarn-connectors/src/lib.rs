@@ -38,7 +38,7 @@ pub use error::{Error, Result};
 pub use input::{Batch, Compaction, Extent, Input, MESSAGE_BYTES_MAX, Reader, UNREADABLE};
 pub use landmark::{Continuity, InputPosition, Landmark};
 pub use ledger::{Ledger, LedgerMark};
-pub use message::{Headers, Message, RESERVED_HEADER};
+pub use message::{Headers, Message, RESERVED_HEADER, without_byte_order_mark};
 pub use output::{JobIdentity, Output, Position, StreamId, Table, Writer, Written, partition_of};
 pub use starting::StartingOffsets;
 pub use tokens::{OAuthToken, TokenProvider};

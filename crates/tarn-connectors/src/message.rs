@@ -92,6 +92,12 @@ impl fmt::Debug for Headers<'_> {
     }
 }
 
+/// JSON text without the byte order mark that .NET and Windows' editors put before UTF-8. JSON lets a reader skip it.
+#[inline]
+pub fn without_byte_order_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
+}
+
 /// A zigzag varint and that many bytes. The inner `None` is a negative length, which means null.
 fn take_sized<'a>(bytes: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
     let (varint, rest) = bytes.split_at(bytes.iter().take(5).position(|byte| *byte < 0x80)? + 1);

@@ -6,8 +6,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 /// Where a new source starts in each partition, like Flink's `OffsetsInitializer`.
 ///
-/// It can be parsed, and so be one of a job's arguments: `earliest`, `latest`, a time such as `2030-01-01T00:00:00Z`,
-/// `group:NAME`, or `group:NAME,FALLBACK`.
+/// It can be parsed, and so be one of a job's arguments: `earliest`, `latest`, a time such as `2030-01-01T00:00:00Z` or
+/// `2030-01-01T01:00:00+01:00`, `group:NAME`, or `group:NAME,FALLBACK`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum StartingOffsets {
     /// At the oldest message.
@@ -50,10 +50,10 @@ impl FromStr for StartingOffsets {
                 None => StartingOffsets::group(rest),
             }),
             _ => {
-                let time = humantime::parse_rfc3339(text).ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-                time.map(|time| StartingOffsets::Timestamp(time.as_millis() as u64)).ok_or_else(|| {
+                let time = chrono::DateTime::parse_from_rfc3339(text).ok();
+                time.and_then(|time| time.timestamp_millis().try_into().ok()).map(StartingOffsets::Timestamp).ok_or_else(|| {
                     format!(
-                        "{text:?} is no place to start; use earliest, latest, a time such as 2030-01-01T00:00:00Z, \
+                        "{text:?} is no place to start; use earliest, latest, a time with its zone such as 2030-01-01T00:00:00Z, \
                          group:NAME or group:NAME,FALLBACK"
                     )
                 })
@@ -90,6 +90,10 @@ mod tests {
             assert_eq!(text.parse::<StartingOffsets>().unwrap().to_string(), text);
         }
         assert_eq!("1970-01-01T00:00:02Z".parse(), Ok(StartingOffsets::Timestamp(2000)));
+        for text in ["1970-01-01T01:00:02+01:00", "1969-12-31 18:30:02.0009999-05:30"] {
+            assert_eq!(text.parse(), Ok(StartingOffsets::Timestamp(2000)));
+        }
+        assert!("2030-01-01T00:00:00".parse::<StartingOffsets>().unwrap_err().contains("with its zone"));
         assert!("group:old,newest".parse::<StartingOffsets>().unwrap_err().contains("\"newest\""));
     }
 }

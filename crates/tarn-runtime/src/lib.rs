@@ -39,5 +39,5 @@ pub use command::{Command, run, set_up_process};
 pub use net::{listen, listen_on_reserved};
 pub use refusal::{DISMISSED_EXIT_CODE, REFUSED_EXIT_CODE, exit_code};
 pub use release::Release;
-pub use retry::Backoff;
+pub use retry::{Backoff, warn_while_kept};
 pub use settings::Settings;

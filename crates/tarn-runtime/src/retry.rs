@@ -15,7 +15,7 @@ const WARNINGS_MAX: usize = 4;
 static LASTING: Mutex<BTreeSet<Arc<str>>> = Mutex::new(BTreeSet::new());
 
 /// Shows a trouble in the status, after this process's name, for as long as the result is kept.
-pub(crate) fn warn_while_kept(warning: String) -> Arc<str> {
+pub fn warn_while_kept(warning: String) -> Arc<str> {
     let (trouble, mut troubles) = (Arc::from(warning), TROUBLES.lock());
     troubles.retain(|earlier| earlier.strong_count() > 0);
     troubles.push(Arc::downgrade(&trouble));

@@ -30,7 +30,7 @@ pub enum Command {
         #[arg(long, value_name = "N")]
         parallelism: Option<u32>,
         /// Under `tarn run`: its folder
-        #[arg(long, env = "TARN_DIR", default_value = "tarn-data")]
+        #[arg(long, env = "TARN_DIR", default_value = "tarn-data", value_parser = tarn_runtime::settings::path_parser())]
         dir: PathBuf,
         #[command(flatten)]
         target: Target,

@@ -38,7 +38,7 @@ pub struct Options {
     #[arg(long)]
     raw: bool,
     /// How long to keep trying while the job is overloaded or away
-    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = tarn_runtime::settings::parse_duration)]
     retry_for: Duration,
 }
 
@@ -96,8 +96,8 @@ fn read_line(input: &mut impl BufRead, raw: bool, number: usize, parcel: &mut Ve
     }
     ensure!(line.len() <= LINE_BYTES_MAX, "line {number} is over the limit of {} MiB", LINE_BYTES_MAX >> 20);
     let line = line.strip_suffix(b"\n").unwrap_or(&line);
-    if raw || lines::is_bare(line) {
-        packed::append(parcel, Message { timestamp_ms: Some(lines::now_ms()), ..Message::new(None, line) });
+    if let Some(value) = if raw { Some(line) } else { lines::bare_value(line) } {
+        packed::append(parcel, Message { timestamp_ms: Some(lines::now_ms()), ..Message::new(None, value) });
     } else {
         lines::parse(line, number, parcel)
             .map_err(|reason| anyhow!("{reason}, or use --raw to send lines as they are"))?;

@@ -68,7 +68,7 @@ impl Given {
 
 impl Args for Given {
     fn augment_args(command: Command) -> Command {
-        let config = Arg::new("config").long("config").value_name("FILE").value_parser(clap::value_parser!(PathBuf));
+        let config = Arg::new("config").long("config").value_name("FILE").value_parser(super::path_parser());
         let config = config.help("A TOML file of settings; variables and flags win over it");
         command.args(std::iter::once(config).chain(settings()).map(|flag| {
             let variable = variable_of(name_of(&flag));

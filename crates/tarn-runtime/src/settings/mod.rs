@@ -12,7 +12,7 @@ mod values;
 pub use given::Given;
 pub use machine::machine_memory_bytes;
 pub use security::{Secret, Security};
-pub use values::{Advertised, KafkaOption};
+pub use values::{Advertised, KafkaOption, parse_duration, path_parser};
 
 use anyhow::{Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
@@ -105,7 +105,7 @@ pub struct Settings {
     pub sent_log_quota_bytes: u64,
 
     /// The folder that this process keeps its files in
-    #[arg(long, default_value = "./tarn-data")]
+    #[arg(long, default_value = "./tarn-data", value_parser = path_parser())]
     pub dir: PathBuf,
 
     /// Where to serve HTTP; by default nowhere, and for `tarn run` 127.0.0.1:7070
@@ -133,7 +133,7 @@ pub struct Settings {
     pub postgres: Option<Secret>,
 
     /// Where checkpoints go: a folder that every process sees, or s3://bucket/prefix
-    #[arg(long, value_name = "URL", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "URL", value_parser = values::places)]
     pub checkpoints: Option<String>,
 
     /// For `tarn run`: the partitions of each new stream, which never change; by default the parallelism

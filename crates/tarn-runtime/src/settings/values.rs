@@ -1,21 +1,52 @@
 //! Parsers for the values of settings. Each error shows what a good value looks like.
 
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use std::fmt;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
 /// Far beyond any use, and small enough that sums and multiples of durations cannot overflow.
 const DURATION_MAX: Duration = Duration::from_hours(365 * 24);
 
-pub(super) fn duration(text: &str) -> Result<Duration, String> {
-    match humantime::parse_duration(text) {
-        Ok(duration) if duration.is_zero() || duration > DURATION_MAX => {
-            Err("it must be more than zero and at most a year".into())
-        }
-        Ok(duration) => Ok(duration),
-        Err(_) => Err("write a number and a unit, such as 200ms, 30s or 5m".into()),
+/// A length of time, such as `200ms` or `1h 30m`.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    // The library reads `M` as months, and most people who type it mean minutes.
+    if text.split(|character: char| !character.is_alphabetic()).any(|unit| unit == "M") {
+        return Err(
+            "M could mean minutes or months; write m for minutes, as in 5m, or a number of days, as in 90d".into()
+        );
     }
+    humantime::parse_duration(text).map_err(|_| "write a number and a unit, such as 200ms, 30s or 5m".into())
+}
+
+pub(super) fn duration(text: &str) -> Result<Duration, String> {
+    let duration = Some(parse_duration(text)?).filter(|duration| !duration.is_zero() && *duration <= DURATION_MAX);
+    duration.ok_or_else(|| "it must be more than zero and at most a year".into())
+}
+
+/// A path that may start with `~`. No shell expands that in a settings file, in a variable or after `=`.
+pub fn path_parser() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(at_home)
+}
+
+fn at_home(path: PathBuf) -> Result<PathBuf, String> {
+    let Ok(rest) = path.strip_prefix("~") else { return Ok(path) };
+    // Going on in another folder would start the job afresh.
+    if path.exists() {
+        return Err(format!("the current folder has one named ~; write ./{} to use that, or move it", path.display()));
+    }
+    Ok(std::env::home_dir().ok_or("there is no home folder for ~ to stand for; write the whole path")?.join(rest))
+}
+
+/// Folders or URLs, with commas between.
+pub(super) fn places(text: &str) -> Result<String, String> {
+    if text.is_empty() {
+        return Err("write a folder, or s3://bucket/prefix".into());
+    }
+    let places = text.split(',').map(|place| at_home(place.into()).map(|path| path.display().to_string()));
+    Ok(places.collect::<Result<Vec<_>, _>>()?.join(","))
 }
 
 pub(super) fn size(text: &str) -> Result<u64, String> {
@@ -80,5 +111,35 @@ impl FromStr for KafkaOption {
 impl fmt::Debug for KafkaOption {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}=..", self.key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::settings::Given;
+    use std::time::Duration;
+
+    fn given(name: &str, value: &str) -> anyhow::Result<crate::Settings> {
+        let mut given = Given::default();
+        given.set(name, value);
+        given.resolve()
+    }
+
+    #[test]
+    fn a_capital_m_is_no_unit_of_time() {
+        for text in ["5M", "5 M", "1h 5M", "1M30s"] {
+            assert!(given("retention", text).unwrap_err().to_string().contains("minutes or months"), "{text}");
+        }
+        assert_eq!(given("retention", "5m").unwrap().retention, Some(Duration::from_secs(300)));
+        assert!(given("retention", "2months").is_ok());
+    }
+
+    #[test]
+    fn a_path_may_start_in_the_home_folder() {
+        let home = std::env::home_dir().unwrap();
+        assert_eq!(given("dir", "~/data").unwrap().dir, home.join("data"));
+        assert_eq!(given("dir", "~data/~").unwrap().dir.to_str(), Some("~data/~"));
+        let expected = format!("s3://bucket/~/a/,{}", home.join("b").display());
+        assert_eq!(given("checkpoints", "s3://bucket/~/a/,~/b").unwrap().checkpoints, Some(expected));
     }
 }

@@ -95,7 +95,8 @@ async fn state(State(process): State<Arc<Process>>, body: Bytes) -> Result<Respo
     ask(&process, Note::Leads).await?;
     let malformed =
         |error| (StatusCode::BAD_REQUEST, format!(r#"the body is not {{"stage": NAME, "key": KEY}}: {error}"#));
-    let answer = async { query::answer(&process, serde_json::from_slice(&body).map_err(malformed)?).await };
+    let body = tarn_connectors::without_byte_order_mark(&body);
+    let answer = async { query::answer(&process, serde_json::from_slice(body).map_err(malformed)?).await };
     Ok(answer.await.map_or_else(|(code, error)| problem(code, error), |answer| Json(answer).into_response()))
 }
 
