@@ -6,7 +6,7 @@ use crate::format::{Decode, Rejected};
 use crate::graph::{Graph, Label, Port, Vertex};
 use crate::operators::pacing::Pacing;
 use crate::operators::shuffle::Route;
-use crate::operators::source::{Source, WatermarkOf};
+use crate::operators::source::{Source, TimeOf};
 use crate::stream::Stream;
 use crate::time::{Timed, Watermarks, micros, time_of};
 use std::cell::RefCell;
@@ -56,9 +56,7 @@ impl Job {
         format: impl Decode<T>,
         watermarks: Watermarks,
     ) -> Stream<T> {
-        let lag_us = micros(watermarks.lag);
-        let watermark_of: WatermarkOf<T> = Arc::new(move |record| time_of(record).saturating_sub(lag_us));
-        self.add_source(name, stream, format, false, Some((watermarks, watermark_of))).0
+        self.add_source(name, stream, format, false, Some((watermarks, Arc::new(time_of)))).0
     }
 
     /// Like [`source`](Self::source), but the messages that `format` cannot decode come out as a second stream.
@@ -117,10 +115,10 @@ impl Job {
         stream: &str,
         format: impl Decode<T>,
         keeps_rejects: bool,
-        timing: Option<(Watermarks, WatermarkOf<T>)>,
+        timing: Option<(Watermarks, TimeOf<T>)>,
     ) -> (Stream<T>, Stream<Rejected>) {
         let graph = &mut *self.graph.borrow_mut();
-        let (watermarks, watermark_of) = timing.unzip();
+        let (watermarks, time_of) = timing.unzip();
         let vertex = graph.add_vertex(Vertex { source: Some(stream.to_owned()), watermarks, ..Vertex::default() });
         let (records, rejects) = (graph.add_port(vertex), graph.add_port(vertex));
         graph.note_state(name, format!("its place in stream {stream}"));
@@ -131,8 +129,10 @@ impl Job {
             records: wiring.writer(records),
             rejects: wiring.writer(rejects),
             keeps_rejects,
-            watermark_of: watermark_of.clone(),
+            time_of: time_of.clone(),
+            lag_us: watermarks.map_or(0, |watermarks| micros(watermarks.lag)),
             ahead_max_us: watermarks.map_or(0, |watermarks| micros(watermarks.ahead_max)),
+            unit_check: Default::default(),
             partitions: None,
             dormant: BTreeSet::new(),
             pacing: Pacing::new(wiring),

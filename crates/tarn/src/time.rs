@@ -4,7 +4,7 @@ use either::Either;
 use std::time::Duration;
 
 /// Times and durations are kept below this, some 36,000 years, so that sums of a few of them cannot overflow.
-const MICROS_MAX: u64 = 1 << 60;
+pub(crate) const MICROS_MAX: u64 = 1 << 60;
 
 /// As much as Kafka lets a message's timestamp be ahead of a broker's clock.
 const AHEAD_MAX: Duration = Duration::from_secs(3600);
@@ -28,7 +28,8 @@ impl<L: Timed, R: Timed> Timed for Either<L, R> {
 /// Each partition's watermark follows the latest time seen in it, and the lowest of them counts. So a partition that
 /// is far behind, or is held up by a failure, makes windows wait, and never makes its records late.
 ///
-/// A record from [the far future](Self::ahead_at_most) moves no watermark.
+/// A record from [the far future](Self::ahead_at_most) moves no watermark. One whose time would be the present in
+/// seconds or in milliseconds is a dead letter, or else stops the job, unless the source's times began near zero.
 #[derive(Clone, Copy, Debug)]
 #[must_use]
 pub struct Watermarks {
@@ -56,7 +57,8 @@ impl Watermarks {
     ///
     /// A watermark never goes back, so one record with a mistaken time would make all later ones late. Therefore a record
     /// that would take it further ahead does not move it, and the status warns. The record itself goes on like any other,
-    /// and its window closes when its time comes. For a stream with made-up times, give `Duration::MAX`.
+    /// and its window closes when its time comes. For a stream with made-up times, give `Duration::MAX`,
+    /// which also ends the check of their unit.
     pub fn ahead_at_most(self, ahead: Duration) -> Watermarks {
         Watermarks { ahead_max: ahead, ..self }
     }

@@ -22,6 +22,7 @@ pub(crate) mod sort;
 pub(crate) mod source;
 pub(crate) mod stateful;
 pub(crate) mod stateless;
+mod time_unit;
 pub(crate) mod timers;
 mod values;
 mod versions;

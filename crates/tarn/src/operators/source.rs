@@ -1,6 +1,7 @@
 //! Decodes a source task's messages, and makes its watermark.
 
 use super::pacing::Pacing;
+use super::time_unit::{UnitCheck, is_early};
 use super::{Bequest, Operator, Restore};
 use crate::dead_letter;
 use crate::dead_letter::SHOWN_BYTES_MAX;
@@ -10,6 +11,7 @@ use crate::format::{Decode, Message, Rejected};
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Tag};
 use crate::step::Step;
+use crate::time::MICROS_MAX;
 use serde::{Serialize, Serializer};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -29,10 +31,13 @@ pub(crate) struct Source<T, F> {
     pub records: Rc<Pipe<T>>,
     pub rejects: Rc<Pipe<Rejected>>,
     pub keeps_rejects: bool,
-    /// For a timed source: the watermark that a record gives its partition.
-    pub watermark_of: Option<WatermarkOf<T>>,
-    /// How far that may be ahead of the step's clock, and still count.
+    /// For a timed source: a record's event time.
+    pub time_of: Option<TimeOf<T>>,
+    /// How far behind that the watermark is that the record gives its partition.
+    pub lag_us: u64,
+    /// How far that watermark may be ahead of the step's clock, and still count. The largest bound stands for made-up times.
     pub ahead_max_us: u64,
+    pub unit_check: UnitCheck,
     /// Each partition's watermark, once it is known which partitions the task has.
     pub partitions: Option<BTreeMap<u32, Watermark>>,
     /// The partitions that have had no message since they were idle. Unlike idleness, no new primary takes this back.
@@ -40,14 +45,21 @@ pub(crate) struct Source<T, F> {
     pub pacing: Pacing,
 }
 
-/// Its partitions, whether its turn has come, and which partitions are dormant.
+/// Its partitions, whether its turn has come, and which partitions are dormant. Then whether its times are made up.
 type Memo = (Option<BTreeMap<u32, Watermark>>, bool, BTreeSet<u32>);
 
-pub(crate) type WatermarkOf<T> = Arc<dyn Fn(&T) -> u64 + Send + Sync>;
+/// A memo of stored format 19 ends before the flag. Its job goes on with the times that it has had.
+fn read_memo(bytes: &[u8]) -> Result<(Memo, bool)> {
+    let (memo, flag): (Memo, _) = postcard::take_from_bytes(bytes)?;
+    let is_in_1970 = memo.0.iter().flatten().any(|(_, watermark)| is_early(watermark.time_us));
+    Ok((memo, if flag.is_empty() { is_in_1970 } else { postcard::from_bytes(flag)? }))
+}
+
+pub(crate) type TimeOf<T> = Arc<dyn Fn(&T) -> u64 + Send + Sync>;
 
 impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let shares = step.input.shares.filter(|_| self.watermark_of.is_some() || self.pacing.turn.is_awaited);
+        let shares = step.input.shares.filter(|_| self.time_of.is_some() || self.pacing.turn.is_awaited);
         shares.into_iter().for_each(|shares| self.follow(shares));
         if !self.pacing.has_started {
             self.await_turn(step.input.watermark);
@@ -77,10 +89,14 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
             }
             match if fetched.is_truncated { Err(too_large(fetched)) } else { self.format.decode(message) } {
                 Ok(record) => {
-                    if let (Some(watermark_of), Some(partitions)) = (&self.watermark_of, &mut self.partitions) {
+                    let event_us = self.time_of.as_ref().map(|time_of| time_of(&record));
+                    if let Some(event_us) = event_us.filter(|_| self.ahead_max_us < MICROS_MAX) {
+                        self.unit_check.check(event_us, stream, fetched, step.input.clock_us)?;
+                    }
+                    if let (Some(event_us), Some(partitions)) = (event_us, &mut self.partitions) {
                         let watermark = partitions.entry(fetched.partition).or_default();
                         if !(self.pacing.hands_over && watermark.loaded == Watermark::ALL_LOADED) {
-                            let time_us = watermark_of(&record);
+                            let time_us = event_us.saturating_sub(self.lag_us);
                             if time_us <= step.input.clock_us.saturating_add(self.ahead_max_us) {
                                 watermark.time_us = watermark.time_us.max(time_us);
                                 self.pacing.count(partition, time_us);
@@ -99,6 +115,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
             }
             Ok(())
         })?;
+        self.unit_check.expire_warning(step.input.clock_us);
         step.output.records = messages.len() as u64;
         drop((records, rejects));
         shares.into_iter().for_each(|shares| self.note_loaded(shares));
@@ -107,8 +124,9 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        let (partitions, has_started, dormant) =
-            if from.memo.is_empty() { Memo::default() } else { postcard::from_bytes(from.memo)? };
+        let ((partitions, has_started, dormant), has_made_up_times) =
+            if from.memo.is_empty() { Default::default() } else { read_memo(from.memo)? };
+        self.unit_check.has_made_up_times = has_made_up_times;
         (self.partitions, self.dormant) = (partitions, dormant);
         self.pacing.has_started |= has_started;
         Ok(())
@@ -116,9 +134,10 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
 
     /// It waits for its turn again, since the new job may have more to load.
     fn inherit(&mut self, Bequest { memo, portion, .. }: Bequest<'_>) -> Result<()> {
-        let (former, _, dormant): Memo = postcard::from_bytes(memo)?;
+        let ((former, _, dormant), has_made_up_times) = read_memo(memo)?;
+        self.unit_check.has_made_up_times |= has_made_up_times;
         for (partition, watermark) in former.into_iter().flatten() {
-            if (self.watermark_of.is_some() || self.pacing.turn.is_awaited)
+            if (self.time_of.is_some() || self.pacing.turn.is_awaited)
                 && partition % portion.parallelism == portion.index
             {
                 self.partitions.get_or_insert_default().insert(partition, watermark);
@@ -129,7 +148,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 
     fn partition_watermarks(&self) -> Option<&BTreeMap<u32, Watermark>> {
-        self.watermark_of.as_ref().and(self.partitions.as_ref())
+        self.time_of.as_ref().and(self.partitions.as_ref())
     }
 
     fn dormant_partitions(&self) -> BTreeSet<u32> {
@@ -137,8 +156,8 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 
     fn cut(&mut self, _: &mut State) -> Result<Vec<u8>> {
-        let has_memo = self.partitions.is_some() || self.pacing.turn.number > 0;
-        let memo = (&self.partitions, self.pacing.has_started, &self.dormant);
+        let has_memo = self.partitions.is_some() || self.pacing.turn.number > 0 || self.unit_check.has_made_up_times;
+        let memo = (&self.partitions, self.pacing.has_started, &self.dormant, self.unit_check.has_made_up_times);
         Ok(if has_memo { postcard::to_stdvec(&memo)? } else { Vec::new() })
     }
 
@@ -184,7 +203,7 @@ impl<T, F> Source<T, F> {
         });
         let is_loaded = self.pacing.turn.is_awaited && of_partitions.loaded == Watermark::ALL_LOADED;
         let loaded = if is_loaded { Watermark::ALL_LOADED } else { self.pacing.turn.number };
-        Watermark { loaded, ..if self.watermark_of.is_some() { of_partitions } else { Watermark::ABSENT } }
+        Watermark { loaded, ..if self.time_of.is_some() { of_partitions } else { Watermark::ABSENT } }
     }
 }
 

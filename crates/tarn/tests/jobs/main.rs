@@ -21,6 +21,7 @@ mod shapes;
 mod sorted;
 mod state;
 mod tables;
+mod time_units;
 mod timers;
 
 use serde::Serialize;

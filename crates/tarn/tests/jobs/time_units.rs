@@ -1,0 +1,73 @@
+//! Event times that count seconds or milliseconds, and made-up ones that only look so.
+
+use crate::sorted::{Payment, at};
+use crate::{Outcome, send, take};
+use std::time::Duration;
+use tarn::format::{Json, RawMessage};
+use tarn::testing::TestRun;
+use tarn::{DeadLetter, Job, Watermarks};
+
+const LAGGING: fn() -> Watermarks = || Watermarks::lagging(Duration::from_secs(7200));
+
+fn job(watermarks: Watermarks) -> Job {
+    let job = Job::new("test");
+    job.dead_letters("failed");
+    job.timed_source::<Payment>("read", "in", Json, watermarks).sink("out", Json);
+    job
+}
+
+/// A minute ago, in milliseconds and in seconds.
+fn in_other_units(run: &TestRun) -> [Payment; 2] {
+    [1000, 1_000_000].map(|unit_us| at((run.now_us() - 60_000_000) / unit_us))
+}
+
+#[test]
+fn a_time_that_is_the_present_in_another_unit_is_a_dead_letter_that_names_the_unit() -> Outcome {
+    let mut run = TestRun::with_faults(job(LAGGING()), 1, 0)?;
+    let ([millis, seconds], right) = (in_other_units(&run), at(run.now_us()));
+    send(&mut run, "in", [at(0), millis, right, seconds]);
+    // A message from a backlog is judged by its own timestamp.
+    let old_ms = 1_500_000_000_123;
+    let value = serde_json::to_vec(&at(old_ms))?;
+    run.send_message("in", &RawMessage { value, timestamp_ms: Some(old_ms + 5), ..RawMessage::default() });
+    run.step()?;
+    assert_eq!(take::<Payment>(&mut run, "out"), [at(0), right]);
+    let letters = take::<DeadLetter>(&mut run, "failed");
+    assert_eq!(letters.len(), 3);
+    for (letter, unit) in letters.iter().zip(["count milliseconds", "count seconds", "count milliseconds"]) {
+        assert!(letter.reason.contains(unit), "{}", letter.reason);
+    }
+    Ok(())
+}
+
+#[test]
+fn made_up_times_that_began_near_zero_may_reach_any_value_even_after_a_crash_and_a_restart() -> Outcome {
+    let mut run = TestRun::new(job(LAGGING()), 1)?;
+    let times = in_other_units(&run);
+    send(&mut run, "in", [at(5)]);
+    run.step()?;
+    run.cut()?;
+    run.crash()?;
+    send(&mut run, "in", times);
+    run.step()?;
+    let mut run = run.restart_as(job(LAGGING()), 2)?;
+    send(&mut run, "in", times);
+    run.step()?;
+    assert_eq!((run.written("out"), run.written("failed")), (5, 0));
+    Ok(())
+}
+
+#[test]
+fn round_times_and_those_that_are_declared_made_up_pass() -> Outcome {
+    let mut run = TestRun::new(job(LAGGING()), 1)?;
+    let times = in_other_units(&run);
+    let round = [times[0].at / 3_600_000_000 * 3_600_000_000, times[1].at / 1_000_000 * 1_000_000];
+    send(&mut run, "in", round.map(at));
+    let mut declared = TestRun::new(job(LAGGING().ahead_at_most(Duration::MAX)), 1)?;
+    send(&mut declared, "in", times);
+    for mut run in [run, declared] {
+        run.step()?;
+        assert_eq!((run.written("out"), run.written("failed")), (2, 0));
+    }
+    Ok(())
+}
