@@ -10,7 +10,7 @@ still come into use. An outage, or any other 404, is waited out as before. `Sche
 
 **Test.** `registries::a_message_whose_id_the_registry_denies_is_set_aside_and_the_id_may_still_come_into_use`.
 
-**Cost.** A sound message whose schema is registered over 30 s late is now a dead letter, or fails a job that has none. Each new id of junk still holds its
-partition up for that long.
+**Cost.** A sound message whose schema is registered over 30 s late is now a dead letter, or fails a job that has none. Each new id of junk still held its
+partition up for that long, until [a run of them came to share one wait](../reading-what-others-write.md#false-schema-ids).
 
 **Checked.** An independent review ran the first case again, which passed, and read how an id is denied, excused and asked for again. It found nothing.

@@ -18,6 +18,7 @@ from uuid import UUID
 
 import msgspec
 from tarn import _json
+from tarn._avro_values import BRANCH
 
 INTEGER_BITS = {"int": 32, "long": 64}
 # A number goes in the first of these branches that can hold it.
@@ -58,6 +59,10 @@ def _resolve(schema: Any, named: Mapping[str, Any]) -> Any:
     return named.get(schema, {"type": schema}) if isinstance(schema, str) else schema
 
 
+def _short(name: str) -> str:
+    return name.rpartition(".")[2]
+
+
 def _fields_of(value: Any, schema: Any) -> dict[Any, Any] | None:
     if isinstance(value, msgspec.Struct):
         config, names = value.__struct_config__, value.__struct_encode_fields__
@@ -73,7 +78,7 @@ def _fields_of(value: Any, schema: Any) -> dict[Any, Any] | None:
 
 
 def _fit_record(fields: dict[Any, Any], schema: Any, named: Mapping[str, Any], path: str) -> dict[str, Any]:
-    if fields.pop("-type", schema["name"]) != schema["name"]:
+    if _short(fields.pop(BRANCH, schema["name"])) != _short(schema["name"]):
         raise Unfit(f"{path} says that it is no {schema['name']}")
     fitted = {}
     for field in schema["fields"]:
@@ -92,8 +97,10 @@ def _fit_union(value: Any, branches: list[Any], named: Mapping[str, Any], path: 
     names = [it.get("name", it["type"]) for it in branches]
     if type(value) is tuple and len(value) == 2 and isinstance(value[0], str) and value[0] in names:
         return value[0], fit(value[1], branches[names.index(value[0])], named, path)
-    class_name = type(value).__name__
-    own = [it for it in branches if "name" in it and it["name"].rpartition(".")[2] == class_name]
+    name = value.get(BRANCH, "") if isinstance(value, dict) else type(value).__name__
+    own = [it for it in branches if it.get("name") == name] or [
+        it for it in branches if "name" in it and _short(it["name"]) == _short(name)
+    ]
     fitting, reasons = [], []
     for branch in own or branches:
         try:

@@ -63,6 +63,22 @@ def result_type(function: Function, *, of_each: bool = False) -> Any:
     return Any if hint is inspect.Signature.empty else hint
 
 
+def members(hint: Any) -> list[Any]:
+    """The types of which `hint` is a union, or else itself."""
+    # What a `type` statement has named.
+    hint = getattr(hint, "__value__", hint) if type(hint).__name__ == "TypeAliasType" else hint
+    if typing.get_origin(hint) in (typing.Union, types.UnionType):
+        return [it for part in typing.get_args(hint) for it in members(part)]
+    return [hint]
+
+
+def describe(hint: Any) -> str:
+    if len(parts := members(hint)) > 1:
+        return " | ".join(map(describe, parts))
+    arguments = ", ".join(map(describe, typing.get_args(hint)))
+    return getattr(hint, "__name__", str(hint)) + (f"[{arguments}]" if arguments else "")
+
+
 def field_type(record_type: Any, field: str) -> Any:
     try:
         return typing.get_type_hints(record_type).get(field, Any)
@@ -72,6 +88,6 @@ def field_type(record_type: Any, field: str) -> Any:
 
 def field_getter(field: str, record_type: Any) -> Function:
     """Gets an attribute, or a dictionary's item."""
-    if field_type(record_type, field) is not Any:
+    if field_type(record_type, field) is not Any and not typing.is_typeddict(record_type):
         return operator.attrgetter(field)
     return lambda record: record[field] if isinstance(record, dict) else getattr(record, field)

@@ -13,6 +13,8 @@ MICROSECOND = timedelta(microseconds=1)
 
 
 def to_timedelta(duration: Duration) -> timedelta:
+    if isinstance(duration, str):
+        raise TypeError(f"{duration!r} is no duration; give a timedelta, such as timedelta(minutes=5), or seconds")
     return duration if isinstance(duration, timedelta) else timedelta(seconds=duration)
 
 

@@ -1,7 +1,7 @@
 """What a stage may know beside its record and its state: time, chance, timers, and its key's collections."""
 
 import functools
-from collections.abc import Iterator, Mapping, MutableMapping
+from collections.abc import Callable, Iterator, Mapping, MutableMapping
 from datetime import datetime, timedelta
 from random import Random
 from typing import Any, Generic, NamedTuple, TypeVar, overload
@@ -167,9 +167,13 @@ class MapState(Collection, MutableMapping[K, V]):
 class BroadcastView(Mapping[Any, Any]):
     """The broadcast state of the stage that is running."""
 
+    def __init__(self, note_missing: Callable[[object], None]) -> None:
+        self._note_missing = note_missing
+
     def __getitem__(self, key: Any) -> Any:
         found = _native.broadcast_get(key)
         if not found:
+            self._note_missing(key)
             raise KeyError(key)
         return found[0]
 

@@ -75,6 +75,9 @@ class Job:
         What comes of the record keeps that time. The watermark follows `lag` behind, and does not wait for a partition
         that has had nothing new for `idle_after`. A record that would take the watermark further ahead of the clock than
         `ahead_at_most`, or else an hour, does not move it.
+
+        A record whose time would be the present in seconds or in milliseconds is a dead letter, or else stops the job,
+        unless the source's times began near zero, or `ahead_at_most` is `timedelta.max`.
         """
         name, format = self._note_source(name, stream, format, start)
         if time is None:

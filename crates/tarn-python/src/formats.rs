@@ -1,5 +1,6 @@
 //! Formats. The engine handles keys, headers, tombstones and schema registries, and Python turns payloads into objects.
 
+use crate::avro::Objects;
 use crate::function::{Function, OrFail, python};
 use crate::record::Record;
 use crate::{helper, keys};
@@ -14,8 +15,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tarn::Error;
 use tarn::format::{
-    Avro, Changelog, Decode, Draft, Encode, Envelope, Header, Message, Protobuf, ProtobufWriter, Rejected,
-    SchemaRegistry, Schemas, WithMetadata,
+    Avro, Changelog, Decode, Draft, Encode, Envelope, Header, Message, Protobuf, ProtobufReader, ProtobufWriter,
+    Rejected, SchemaRegistry, Schemas, WithMetadata, without_byte_order_mark,
 };
 
 type Object = Py<PyAny>;
@@ -56,9 +57,14 @@ pub struct Format(Arc<Kind>);
 /// Each function decodes a payload for a source, or encodes one for a sink.
 enum Kind {
     Plain(Arc<Object>),
-
-    Avro(Avro, Arc<Object>),
-    ProtobufReader(Arc<Object>),
+    /// Its function is not shown a byte order mark.
+    JsonReader(Arc<Object>),
+    /// With the module that makes the objects of logical types, and the function that makes the job's type.
+    AvroReader(Avro, Arc<(Object, Object)>),
+    AvroWriter(Avro, Arc<Object>),
+    ProtobufReader(ProtobufReader, Arc<Object>),
+    /// With the places that the job's type may have in its file.
+    ProtobufWithoutRegistry(Vec<Vec<usize>>, Arc<Object>),
     ProtobufWriter(ProtobufWriter, Arc<Object>),
     /// With the class `Envelope`.
     WithMetadata(WithMetadata<Format>, Arc<Object>),
@@ -78,16 +84,31 @@ impl Format {
         Kind::Plain(function.into()).into()
     }
 
-    /// For a source, `codec` is a dictionary of decoders by schema id, with a method `learn` that adds one.
     #[staticmethod]
-    fn avro(registry: &Registry, schema: &str, subject: Option<&str>, codec: Object) -> PyResult<Format> {
-        let avro = subject.into_iter().fold(Avro::new(&registry.0, schema).map_err(invalid)?, Avro::subject);
-        Ok(Kind::Avro(avro, codec.into()).into())
+    fn json_reader(function: Object) -> Format {
+        Kind::JsonReader(function.into()).into()
     }
 
     #[staticmethod]
-    fn protobuf_reader(function: Object) -> Format {
-        Kind::ProtobufReader(function.into()).into()
+    fn avro_reader(registry: &Registry, schema: &str, logical: Object, convert: Object) -> PyResult<Format> {
+        Ok(Kind::AvroReader(Avro::new(&registry.0, schema).map_err(invalid)?, (logical, convert).into()).into())
+    }
+
+    #[staticmethod]
+    fn avro_writer(registry: &Registry, schema: &str, subject: Option<&str>, function: Object) -> PyResult<Format> {
+        let avro = subject.into_iter().fold(Avro::new(&registry.0, schema).map_err(invalid)?, Avro::subject);
+        Ok(Kind::AvroWriter(avro, function.into()).into())
+    }
+
+    #[staticmethod]
+    fn protobuf_reader(registry: &Registry, name: &str, aliases: Vec<String>, function: Object) -> Format {
+        let reader = aliases.iter().fold(Protobuf::reader(&registry.0, name), |it, alias| it.alias(alias));
+        Kind::ProtobufReader(reader, function.into()).into()
+    }
+
+    #[staticmethod]
+    fn protobuf_without_registry(places: Vec<Vec<usize>>, function: Object) -> Format {
+        Kind::ProtobufWithoutRegistry(places, function.into()).into()
     }
 
     #[staticmethod]
@@ -126,16 +147,16 @@ impl Decode<Object> for Format {
         python(|py| {
             let decoded = match &*self.0 {
                 Kind::Plain(decode) => decode.call1(py, (message.payload()?,)),
-                Kind::Avro(avro, decoders) => {
-                    let ((id, datum), decoders) = (avro.split(message)?, decoders.bind(py));
-                    let decode =
-                        decoders.get_item(id).or_else(|_| decoders.call_method1("learn", (id, avro.writer_schema(id))));
-                    decode.and_then(|decode| decode.call1((datum,))).map(Bound::unbind)
+                Kind::JsonReader(decode) => decode.call1(py, (without_byte_order_mark(message.payload()?),)),
+                Kind::AvroReader(avro, helpers) => {
+                    let (logical, convert) = &**helpers;
+                    convert.call1(py, (avro.build(message, &Objects(logical.bind(py)))?,))
                 }
-                Kind::ProtobufReader(decode) | Kind::ProtobufWriter(_, decode) => {
-                    let Payload(payload) = Protobuf.decode(message)?;
-                    decode.call1(py, (payload,))
+                Kind::ProtobufReader(reader, decode) => decode.call1(py, (reader.body(message)?,)),
+                Kind::ProtobufWithoutRegistry(places, decode) => {
+                    decode.call1(py, (Protobuf::body_if_at(message, places)?,))
                 }
+                Kind::AvroWriter(..) | Kind::ProtobufWriter(..) => return Err("its format is only for sinks".into()),
                 Kind::WithMetadata(format, class) => {
                     let Envelope::<Object> { key, value, headers, timestamp_ms, partition, offset } =
                         format.decode(message)?;
@@ -152,12 +173,17 @@ impl Decode<Object> for Format {
 
     fn for_task(&self, schemas: &mut Schemas) -> Option<Format> {
         let kind = match &*self.0 {
-            Kind::Avro(avro, codec) => Kind::Avro(Decode::<()>::for_task(avro, schemas)?, codec.clone()),
+            Kind::AvroReader(avro, helpers) => {
+                Kind::AvroReader(Decode::<()>::for_task(avro, schemas)?, helpers.clone())
+            }
+            Kind::ProtobufReader(reader, decode) => {
+                Kind::ProtobufReader(Decode::<()>::for_task(reader, schemas)?, decode.clone())
+            }
             Kind::WithMetadata(format, class) => {
                 Kind::WithMetadata(Decode::<Envelope<Object>>::for_task(format, schemas)?, class.clone())
             }
             Kind::Changelog(format) => Kind::Changelog(Decode::<(Object, Option<Object>)>::for_task(format, schemas)?),
-            Kind::Plain(_) | Kind::ProtobufReader(_) | Kind::ProtobufWriter(..) => return None,
+            _ => return None,
         };
         Some(kind.into())
     }
@@ -181,7 +207,7 @@ impl Encode<Object> for Format {
             };
             match &*self.0 {
                 Kind::Plain(encode) => append(encode, draft.value()),
-                Kind::Avro(avro, encode) => avro.put_header(draft).and_then(|()| append(encode, draft.value())),
+                Kind::AvroWriter(avro, encode) => avro.put_header(draft).and_then(|()| append(encode, draft.value())),
                 Kind::ProtobufWriter(writer, encode) => {
                     let mut payload = Payload::default();
                     append(encode, &mut payload.0).and_then(|()| writer.encode(&payload, draft))
@@ -193,21 +219,23 @@ impl Encode<Object> for Format {
                     let key = key.map(|key| key.to_vec());
                     format.encode(&Envelope { key, headers: headers.collect(), ..Envelope::new([], value) }, draft)
                 }
-                Kind::ProtobufReader(_) | Kind::Changelog(_) => Err("its format is only for sources".into()),
+                _ => Err("its format is only for sources".into()),
             }
         })
     }
 
     fn for_task(&self, stream: &str, schemas: &mut Schemas) -> Option<Format> {
         let kind = match &*self.0 {
-            Kind::Avro(avro, encode) => Kind::Avro(Encode::<()>::for_task(avro, stream, schemas)?, encode.clone()),
+            Kind::AvroWriter(avro, encode) => {
+                Kind::AvroWriter(Encode::<()>::for_task(avro, stream, schemas)?, encode.clone())
+            }
             Kind::ProtobufWriter(writer, encode) => {
                 Kind::ProtobufWriter(Encode::<Payload>::for_task(writer, stream, schemas)?, encode.clone())
             }
             Kind::WithMetadata(format, class) => {
                 Kind::WithMetadata(Encode::<Envelope<Object>>::for_task(format, stream, schemas)?, class.clone())
             }
-            Kind::Plain(_) | Kind::ProtobufReader(_) | Kind::Changelog(_) => return None,
+            _ => return None,
         };
         Some(kind.into())
     }
@@ -265,13 +293,8 @@ impl prost::Message for Payload {
         bytes.put_slice(&self.0);
     }
 
-    fn merge(&mut self, bytes: impl Buf) -> Result<(), DecodeError> {
-        self.0.put(bytes);
-        Ok(())
-    }
-
     fn merge_field(&mut self, _: u32, _: WireType, _: &mut impl Buf, _: DecodeContext) -> Result<(), DecodeError> {
-        unreachable!("`merge` takes the whole message")
+        unreachable!("it is only written")
     }
 
     fn encoded_len(&self) -> usize {

@@ -2,7 +2,8 @@
 
 use crate::context::Access;
 use crate::function::{Emitted, Function, OrFail, emitted, python};
-use crate::keys::{self, BroadcastKey, Key};
+use crate::key_samples::KeySampler;
+use crate::keys::{BroadcastKey, Key};
 use crate::record::{Encoded, Initial, Record};
 use crate::stream::{Keyed, Stream, any_key};
 use pyo3::exceptions::PyTypeError;
@@ -72,10 +73,11 @@ pub fn process_with_broadcast(
     on_record: Function,
     broadcast: &str,
     changes: &Stream,
+    sampler: KeySampler,
 ) -> PyResult<Stream> {
     let initial = Initial::new(initial)?;
-    let change = |record| {
-        let (key, value) = change(record);
+    let change = move |record| {
+        let (key, value) = change(record, &sampler);
         (BroadcastKey(key), value)
     };
     let broadcast = any_key!(changes, it => it.convert(change).broadcast(broadcast));
@@ -85,23 +87,23 @@ pub fn process_with_broadcast(
     Ok(stream.into())
 }
 
-pub fn join_table(stream: Keyed, name: &str, table: &Stream, join: Function) -> Stream {
+pub fn join_table(stream: Keyed, name: &str, table: &Stream, sampler: KeySampler, join: Function) -> Stream {
     let join = move |record: Record, value: Option<&Encoded>| {
         python(|py| {
             let value = value.map_or_else(|| py.None().into_bound(py), |value| value.open(py));
             Record::new(record.time_us, join.call(py, &[&record.open(py), &value])).or_fail(py)
         })
     };
-    any_key!(table, it => stream.join_table(name, it.convert(change), join).into())
+    any_key!(table, it => stream.join_table(name, it.convert(move |record| change(record, &sampler)), join).into())
 }
 
 /// A changelog's record: a key, and its new value or `None`.
-fn change(record: Record) -> (Key, Option<Encoded>) {
+fn change(record: Record, sampler: &KeySampler) -> (Key, Option<Encoded>) {
     let split = |pair: Bound<'_, PyAny>| {
         let no_pair = || PyTypeError::new_err("a changelog's records must be pairs of a key and its value, or None");
         let (key, value): (Bound<'_, PyAny>, Option<Bound<'_, PyAny>>) =
             pair.cast::<PyTuple>().map_err(|_| no_pair())?.extract()?;
-        Ok((keys::encode(&key)?, value.as_ref().map(Encoded::of).transpose()?))
+        Ok((sampler.encode(&key)?, value.as_ref().map(Encoded::of).transpose()?))
     };
     python(|py| split(record.open(py)).or_fail(py))
 }

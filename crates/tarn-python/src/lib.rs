@@ -4,6 +4,7 @@
 //! bytes between those calls, so each call gets its own copy, and sees exactly what a standby would see.
 #![cfg(feature = "python")]
 
+mod avro;
 mod classes;
 mod codec;
 mod collections;
@@ -12,6 +13,7 @@ mod formats;
 mod function;
 mod job;
 mod json;
+mod key_samples;
 mod keyed;
 mod keys;
 mod lookups;
@@ -31,6 +33,7 @@ mod _native {
         context::{key, now_us, random_word, secret, set_timer, suspend_checks, timer, watermark_us},
         formats::{Format, Registry},
         job::{Job, PlanError},
+        key_samples::StatusWarning,
         lookups::{Calls, HttpService},
         record::{decoded_old, encoded},
         stream::Stream,

@@ -4,7 +4,8 @@ use crate::context::Access;
 use crate::formats::{Format, Writing, invalid};
 use crate::function::{Function, OrFail, each, python};
 use crate::json::Json;
-use crate::keys::{self, Key};
+use crate::key_samples::KeySampler;
+use crate::keys::Key;
 use crate::record::Record;
 use crate::timed::WithLate;
 use pyo3::exceptions::PyTypeError;
@@ -104,9 +105,10 @@ impl Stream {
         any_key!(self, it => it.map_batch(name, size, move |records, cx| Ok(map_all(&map, records, cx))).into())
     }
 
-    fn key_by(&self, key_of: Function) -> Stream {
+    fn key_by(&self, key_of: Function, origin: Py<PyAny>) -> Stream {
+        let sampler = KeySampler::new(origin);
         let key_of =
-            move |record: &Record| python(|py| keys::encode(&key_of.call(py, &[&record.open(py)])).or_fail(py));
+            move |record: &Record| python(|py| sampler.encode(&key_of.call(py, &[&record.open(py)])).or_fail(py));
         any_key!(self, it => it.key_by(key_of).into())
     }
 
@@ -154,12 +156,21 @@ impl Stream {
         on_record: Function,
         broadcast: &str,
         changes: &Stream,
+        origin: Py<PyAny>,
     ) -> PyResult<Stream> {
-        crate::keyed::process_with_broadcast(self.keyed()?, name, &initial, on_record, broadcast, changes)
+        crate::keyed::process_with_broadcast(
+            self.keyed()?,
+            name,
+            &initial,
+            on_record,
+            broadcast,
+            changes,
+            KeySampler::new(origin),
+        )
     }
 
-    fn join_table(&self, name: &str, table: &Stream, join: Function) -> PyResult<Stream> {
-        Ok(crate::keyed::join_table(self.keyed()?, name, table, join))
+    fn join_table(&self, name: &str, table: &Stream, origin: Py<PyAny>, join: Function) -> PyResult<Stream> {
+        Ok(crate::keyed::join_table(self.keyed()?, name, table, KeySampler::new(origin), join))
     }
 
     fn reorder(&self, name: &str, first: u64, number_of: Function) -> PyResult<Stream> {

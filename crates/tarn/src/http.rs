@@ -166,7 +166,8 @@ fn read_answer<A: Data>(status: StatusCode, body: &[u8]) -> Result<A, String> {
         return Err(format!("the body is longer than {BODY_BYTES_MAX} bytes"));
     }
     let document = if body.is_empty() { b"null" } else { body };
-    serde_json::from_slice(document).map_err(|error| format!("the body is not the JSON that was expected: {error}"))
+    serde_json::from_slice(crate::format::without_byte_order_mark(document))
+        .map_err(|error| format!("the body is not the JSON that was expected: {error}"))
 }
 
 /// An error with its causes, and without the URL, which may hold a secret.

@@ -33,6 +33,7 @@ impl Site {
             (Broker::with_topic("sales", 2), registry.join().unwrap())
         });
         kafka.create_topic("gifts", 1);
+        kafka.create_topic("tips", 1);
         let dir = TempDir::new().unwrap();
         let flags = "--workers 4 --parallelism 2 --checkpoint-interval 1h --silence 2s --memory 128MiB";
         let mut command = tarn_run_job(dir.path(), flags, &example("sales"), "");
@@ -146,7 +147,7 @@ fn whatever_the_registry_does_the_job_only_waits_and_replays_the_same() {
         &mut registry.avro_producer(kafka, "sales", NEW),
         |id| json!({"id": id, "currency": "USD", "tags": {"a": 1}}),
     );
-    site.sell(&mut registry.producer("protobuf", kafka, "gifts"), |id| json!(id));
+    site.sell(&mut registry.producer("protobuf", kafka, "tips"), |id| json!(id));
     site.catch_up();
     let currency_of = |id| [(2, "USD"), (3, "none")].iter().find(|it| it.0 == id / 10).map_or("EUR", |it| it.1);
 

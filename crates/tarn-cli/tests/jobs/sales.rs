@@ -38,7 +38,9 @@ struct Number {
 fn sales() -> Result<Job, Error> {
     let (job, registry) = (Job::new("sales"), SchemaRegistry::from_env()?.reject_id(NEVER_REGISTERED));
     job.dead_letters("dead");
-    let gifts = job.source("read-gifts", "gifts", Protobuf);
+    // One stream of gifts is read without the registry, so it goes on whatever that answers.
+    let checked = job.source("read-tips", "tips", Protobuf::reader(&registry, "google.protobuf.Int64Value"));
+    let gifts = job.source("read-gifts", "gifts", Protobuf).union(checked);
     let gifts = gifts.map("gift", |number: Number, _| Sale { id: number.value, currency: "none".into() });
     let sales = job.source("read", "sales", Avro::new(&registry, SALE)?).union(gifts).key_by(|sale| sale.id % 10);
     let receipts = sales.map_with_state("draw", |Sale { id, currency }, last: &mut Option<i64>, cx| {

@@ -25,6 +25,9 @@
 
 #[cfg(feature = "avro")]
 mod avro;
+#[cfg_attr(not(all(feature = "avro", feature = "protobuf")), allow(dead_code))]
+mod framing;
+mod patience;
 #[cfg(feature = "protobuf")]
 mod protobuf;
 #[cfg_attr(not(all(feature = "avro", feature = "protobuf")), allow(dead_code))]
@@ -33,9 +36,9 @@ mod registry;
 mod schemas;
 
 #[cfg(feature = "avro")]
-pub use avro::Avro;
+pub use avro::{Avro, AvroBuilder, AvroScalar};
 #[cfg(feature = "protobuf")]
-pub use protobuf::{Protobuf, ProtobufWriter};
+pub use protobuf::{Protobuf, ProtobufReader, ProtobufWriter};
 pub use registry::SchemaRegistry;
 pub use schemas::Schemas;
 
@@ -43,8 +46,8 @@ use crate::Error;
 use crate::encoding::{Sorted, fingerprint};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-pub use tarn_connectors::Headers;
 use tarn_connectors::RESERVED_HEADER;
+pub use tarn_connectors::{Headers, without_byte_order_mark};
 
 mod changelog;
 mod envelope;
@@ -137,6 +140,14 @@ impl Draft {
         headers.iter().try_for_each(|header| self.add_header(&header.name, header.value.as_deref()))
     }
 
+    fn remove_headers(&mut self, name: &str) {
+        if !self.headers.is_empty() && Headers::from_encoded(&self.headers).get(name).is_some() {
+            let all = std::mem::take(&mut self.headers);
+            let others = Headers::from_encoded(&all).iter().filter(|(other, _)| *other != name);
+            others.for_each(|(other, value)| Headers::append(&mut self.headers, other, value));
+        }
+    }
+
     /// The message as it stands, as a source would read it if it were the first of its stream.
     #[inline]
     pub fn message(&self) -> Message<'_> {
@@ -170,7 +181,7 @@ pub struct Json;
 
 impl<T: DeserializeOwned> Decode<T> for Json {
     fn decode(&self, message: Message<'_>) -> Result<T, Error> {
-        Ok(serde_json::from_slice(message.payload()?)?)
+        Ok(serde_json::from_slice(without_byte_order_mark(message.payload()?))?)
     }
 }
 

@@ -1,5 +1,6 @@
-//! A client for schema registries that speak Confluent's API, and the five bytes that start each of their messages.
+//! A client for schema registries that speak Confluent's API.
 
+use super::framing::{ID_MAX, WriterId};
 use crate::Error;
 use crate::http::describe;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
@@ -18,7 +19,6 @@ const EXCERPT_BYTES: usize = 300;
 const UNKNOWN_ID_TIMEOUT: Duration = Duration::from_secs(30);
 /// The API's error for a schema that is not there. Any other 404 may come of a wrong URL, or from a proxy.
 const SCHEMA_NOT_FOUND: &str = "40403";
-const MAGIC_BYTE: u8 = 0;
 
 /// A schema registry with Confluent's API, such as Confluent's own, Karapace, Redpanda's or Apicurio's.
 ///
@@ -69,11 +69,17 @@ pub(crate) enum RegistryError {
     Refused { status: StatusCode, excerpt: String },
     #[error("the schema registry's answer makes no sense ({0}); check its URL")]
     Garbled(Error),
-    #[error(
-        "the schema registry does not have it; register or restore it, or else run a version of the job that calls \
-         SchemaRegistry::reject_id({id})"
-    )]
-    UnknownId { id: u32, is_certain: bool },
+    #[error("the schema registry does not have it; register or restore it{}", or_reject(*id))]
+    UnknownId { id: WriterId, is_certain: bool },
+}
+
+fn or_reject(id: WriterId) -> String {
+    match id {
+        WriterId::Number(id) => {
+            format!(", or else run a version of the job that calls SchemaRegistry::reject_id({id})")
+        }
+        WriterId::Guid(_) => String::new(),
+    }
 }
 
 fn remedy(status: StatusCode) -> &'static str {
@@ -157,6 +163,8 @@ impl SchemaRegistry {
 
     /// How long a message waits while the registry says that it has no such schema id, before it counts as undecodable.
     /// The default is 30 seconds, and `Duration::MAX` waits for ever. A registry that is away is always waited for.
+    ///
+    /// A run of unknown ids shares the wait: after the first, each message waits only until it is this old.
     pub fn unknown_id_timeout(self, unknown_id_timeout: Duration) -> Self {
         SchemaRegistry { unknown_id_timeout, ..self }
     }
@@ -167,14 +175,27 @@ impl SchemaRegistry {
         self
     }
 
-    pub(crate) fn rejects(&self, id: u32) -> bool {
-        self.rejected_ids.contains(&id)
+    pub(crate) fn rejects(&self, id: WriterId) -> bool {
+        matches!(id, WriterId::Number(id) if self.rejected_ids.contains(&id))
     }
 
-    pub(crate) async fn schema(&self, id: u32) -> Result<WriterSchema, RegistryError> {
-        let root: Definition = match self.request(&["schemas", "ids", &id.to_string()], None).await {
+    async fn definition(&self, id: WriterId) -> Result<Definition, RegistryError> {
+        let kind = if matches!(id, WriterId::Guid(_)) { "guids" } else { "ids" };
+        match self.request(&["schemas", kind, &id.to_string()], None).await {
             Err(RegistryError::Refused { status: StatusCode::NOT_FOUND, excerpt }) => {
-                return Err(RegistryError::UnknownId { id, is_certain: excerpt.contains(SCHEMA_NOT_FOUND) });
+                Err(RegistryError::UnknownId { id, is_certain: excerpt.contains(SCHEMA_NOT_FOUND) })
+            }
+            answer => answer,
+        }
+    }
+
+    pub(crate) async fn schema(&self, id: WriterId) -> Result<WriterSchema, RegistryError> {
+        let root = match self.definition(id).await {
+            // An older registry has no page for GUIDs. Its 404 is a denial too, if the same URL denies an unused id.
+            Err(RegistryError::UnknownId { id: WriterId::Guid(_), is_certain: false }) => {
+                let unused = self.definition(WriterId::Number(ID_MAX)).await;
+                let is_certain = matches!(unused, Err(RegistryError::UnknownId { is_certain: true, .. }));
+                return Err(RegistryError::UnknownId { id, is_certain });
             }
             answer => answer?,
         };
@@ -263,17 +284,4 @@ impl SchemaRegistry {
         };
         self.client.get_or_init(build).as_ref().map_err(String::as_str)
     }
-}
-
-/// The schema id that a value starts with, and the rest of the value.
-pub(crate) fn split_header(value: &[u8]) -> Result<(u32, &[u8]), &'static str> {
-    match value.split_first_chunk() {
-        Some((&[MAGIC_BYTE, a, b, c, d], rest)) => Ok((u32::from_be_bytes([a, b, c, d]), rest)),
-        _ => Err("it does not start with a zero byte and a schema id"),
-    }
-}
-
-pub(crate) fn put_header(id: u32, value: &mut Vec<u8>) {
-    value.push(MAGIC_BYTE);
-    value.extend_from_slice(&id.to_be_bytes());
 }

@@ -5,12 +5,16 @@
 //! Only successes are answers. Until one comes, the task takes no live step that would need it, unless the registry has
 //! long denied that there is such a schema. A step then reads the message without one, and so does its replay.
 
-use super::registry::{Definition, RegistryError, SchemaRegistry, WriterSchema, split_header};
+use super::framing::{Framed, Part, WriterId, unframe};
+use super::patience::Patience;
+use super::registry::{Definition, RegistryError, SchemaRegistry, WriterSchema};
+use crate::Error;
 use crate::encoding::{put_field, take_field};
 use crate::fault::{Fault, Result};
 use crate::task::Slots;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -31,6 +35,8 @@ pub struct Schemas {
     /// Where the writer schemas of its source's values are, and those of its keys, if it needs them.
     values: Option<SchemaRegistry>,
     keys: Option<SchemaRegistry>,
+    /// Which of the two the format is for that is being given its task's copy.
+    part: Part,
     sinks: Vec<Registration>,
     /// The answers that steps have been given.
     logged: Shared,
@@ -38,13 +44,12 @@ pub struct Schemas {
     arrived: Shared,
     /// By [`Registration::digest`]: why the registry has refused a sink's schema, if that was its last answer.
     refusals: Arc<Mutex<BTreeMap<u64, String>>>,
-    asked_ids: BTreeSet<u32>,
+    asked_ids: BTreeSet<WriterId>,
     /// The ids that the registry has just denied, after it had for long.
-    denied: Arc<Mutex<BTreeSet<u32>>>,
+    denied: Arc<Mutex<BTreeSet<WriterId>>>,
     /// Those whose messages the next step may read. Later messages ask again, since the id may be in use by then.
-    excused_ids: BTreeSet<u32>,
-    /// Those that have been waited for, and so need to be denied only once.
-    doubted_ids: BTreeSet<u32>,
+    excused_ids: BTreeSet<WriterId>,
+    patience: Patience,
     /// Dropping it ends the requests.
     requests: JoinSet<()>,
     slot: u8,
@@ -53,7 +58,7 @@ pub struct Schemas {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Answers {
-    schemas: BTreeMap<u32, WriterSchema>,
+    schemas: BTreeMap<WriterId, WriterSchema>,
     /// By [`Registration::digest`].
     ids: BTreeMap<u64, u32>,
 }
@@ -70,21 +75,45 @@ struct Registration {
     digest: u64,
 }
 
-/// A source format's view of its task's answers.
-#[derive(Clone)]
-pub(crate) struct WriterSchemas(Shared);
+/// A source format's view of its task's answers, with what it has made of each writer's schema, or why it could not.
+pub(crate) struct Decoders<D> {
+    answers: Shared,
+    registry: SchemaRegistry,
+    part: Part,
+    made: Mutex<BTreeMap<WriterId, Result<Arc<D>, String>>>,
+}
 
 /// A sink format's view of its task's answers.
 #[derive(Clone)]
 pub(crate) struct SchemaId(Shared, u64);
 
-impl WriterSchemas {
-    pub fn has(&self, id: u32) -> bool {
-        self.0.lock().schemas.contains_key(&id)
+impl<D> Decoders<D> {
+    /// Splits a message, and gives the decoder for its schema. `make` is called once for each schema.
+    pub fn find<'a>(
+        decoders: &Option<Arc<Self>>,
+        message: super::Message<'a>,
+        make: impl FnOnce(WriterId, &WriterSchema) -> Result<D, String>,
+    ) -> Result<(Framed<'a>, Arc<D>), Error> {
+        let unfetched = "its schema has not been fetched; a format that wraps Avro or Protobuf must pass on for_task";
+        let Decoders { answers, registry, part, made } = &**decoders.as_ref().ok_or(unfetched)?;
+        let framed = unframe(message.payload()?, message.headers.get(part.header_name()))?;
+        let (id, mut made) = (framed.id, made.lock());
+        if registry.rejects(id) {
+            return Err(format!("the job rejects schema id {id}").into());
+        }
+        let decoder = match made.entry(id) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                let answers = answers.lock();
+                let unknown = || format!("the schema registry has no schema with id {id}");
+                new.insert(make(id, answers.schemas.get(&id).ok_or_else(unknown)?).map(Arc::new))
+            }
+        };
+        Ok((framed, decoder.clone()?))
     }
 
-    pub fn get(&self, id: u32) -> Option<WriterSchema> {
-        self.0.lock().schemas.get(&id).cloned()
+    pub fn schema(&self, id: WriterId) -> Option<WriterSchema> {
+        self.answers.lock().schemas.get(&id).cloned()
     }
 }
 
@@ -110,6 +139,7 @@ impl Schemas {
             setting,
             values: None,
             keys: None,
+            part: Part::Value,
             sinks: Vec::new(),
             logged: Shared::default(),
             arrived: Shared::default(),
@@ -117,7 +147,7 @@ impl Schemas {
             asked_ids: BTreeSet::new(),
             denied: Arc::default(),
             excused_ids: BTreeSet::new(),
-            doubted_ids: BTreeSet::new(),
+            patience: Patience::default(),
             requests: JoinSet::new(),
             slot: 0,
             has_unsaved_answers: false,
@@ -125,16 +155,17 @@ impl Schemas {
     }
 
     /// Has each of the source's messages wait for the schema that it names.
-    pub(crate) fn read_from(&mut self, registry: &SchemaRegistry) -> WriterSchemas {
-        self.values = Some(registry.clone());
-        WriterSchemas(self.logged.clone())
+    pub(crate) fn read_from<D>(&mut self, registry: &SchemaRegistry) -> Arc<Decoders<D>> {
+        let part = self.part;
+        *(if part == Part::Key { &mut self.keys } else { &mut self.values }) = Some(registry.clone());
+        Arc::new(Decoders { answers: self.logged.clone(), registry: registry.clone(), part, made: Mutex::default() })
     }
 
     /// For a format that has another read the messages' keys: it passes that one's `for_task` on through this.
     pub fn of_keys<F>(&mut self, for_task: impl FnOnce(&mut Schemas) -> F) -> F {
-        std::mem::swap(&mut self.keys, &mut self.values);
+        let outer = std::mem::replace(&mut self.part, Part::Key);
         let format = for_task(self);
-        std::mem::swap(&mut self.keys, &mut self.values);
+        self.part = outer;
         format
     }
 
@@ -232,17 +263,21 @@ impl Schemas {
 
     /// Whether the next step could decode `message`, or find for good that it cannot. If not, this asks for a schema.
     pub(crate) fn can_decode(&mut self, message: Message<'_>) -> bool {
-        self.excused_ids.append(&mut self.denied.lock());
-        let parts = [(&self.keys, message.key.unwrap_or_default()), (&self.values, message.value)];
-        let missing = parts.into_iter().find_map(|(registry, bytes)| {
-            let (registry, (id, _)) = (registry.as_ref()?, split_header(bytes).ok()?);
+        for id in std::mem::take(&mut *self.denied.lock()) {
+            self.patience.give_up(id);
+            self.excused_ids.insert(id);
+        }
+        let parts = [(&self.keys, Part::Key, message.key), (&self.values, Part::Value, message.nullable_value())];
+        let missing = parts.into_iter().find_map(|(registry, part, bytes)| {
+            let registry = registry.as_ref()?;
+            let id = unframe(bytes?, message.headers.get(part.header_name())).ok()?.id;
             let is_known = self.has(|answers| answers.schemas.contains_key(&id)) || registry.rejects(id);
             (!is_known && !self.excused_ids.contains(&id)).then(|| (registry.clone(), id))
         });
         let Some((registry, id)) = missing else { return true };
         if self.asked_ids.insert(id) {
             let (arrived, denied) = (self.arrived.clone(), self.denied.clone());
-            let patience = if self.doubted_ids.contains(&id) { Duration::ZERO } else { registry.unknown_id_timeout };
+            let patience = self.patience.for_id(id, message.timestamp_ms, registry.unknown_id_timeout);
             let stream = self.setting.plan.vertices[self.setting.vertex.0].source.clone().unwrap_or_default();
             self.ask(async move {
                 let which = format!("id {id} in stream \"{stream}\"");
@@ -283,7 +318,6 @@ impl Schemas {
     pub(crate) fn learn(&mut self, answers: &mut &[u8]) -> Result<()> {
         for id in std::mem::take(&mut self.excused_ids) {
             self.asked_ids.remove(&id);
-            self.doubted_ids.insert(id);
         }
         if answers.is_empty() {
             return Ok(());
@@ -299,7 +333,7 @@ impl Schemas {
 }
 
 /// Gives nothing once the registry has denied the id for all of `patience`, with no other answer in between.
-async fn fetch(registry: &SchemaRegistry, id: u32, which: &str, patience: Duration) -> Option<WriterSchema> {
+async fn fetch(registry: &SchemaRegistry, id: WriterId, which: &str, patience: Duration) -> Option<WriterSchema> {
     let denied_since = Mutex::new(None);
     let request = || async {
         let (answer, mut since) = (registry.schema(id).await, denied_since.lock());

@@ -58,3 +58,14 @@ fn only_a_source_has_starting_offsets() {
     job.starting_offsets("in", StartingOffsets::Latest);
     assert!(job.build().err().unwrap().to_string().contains("\"in\" has starting offsets but is no source"));
 }
+
+#[test]
+fn json_may_start_with_a_byte_order_mark() -> crate::Outcome {
+    let job = Job::new("test");
+    job.source::<u32>("read", "in", Json).sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    run.send("in", None, "\u{feff}7".as_bytes());
+    run.step()?;
+    assert_eq!(run.take_text("out"), ["7"]);
+    Ok(())
+}

@@ -1,12 +1,16 @@
 //! Avro values in Confluent's wire format.
 
+mod builder;
 mod by_name;
 mod datum;
+mod lenient;
 mod place;
 mod resolution;
+mod units;
 
-use super::registry::{Definition, SchemaRegistry, WriterSchema, put_header, split_header};
-use super::schemas::{SchemaId, Schemas, WriterSchemas};
+use super::framing::{Framed, WriterId, put_id};
+use super::registry::{Definition, SchemaRegistry, WriterSchema};
+use super::schemas::{Decoders, SchemaId, Schemas};
 use super::{Decode, Draft, Encode, Message};
 use crate::Error;
 use crate::encoding::{Sorted, in_format};
@@ -15,14 +19,14 @@ use apache_avro::error::Details;
 use apache_avro::reader::datum::GenericDatumReader;
 use apache_avro::schema::{Names, ResolvedSchema};
 use apache_avro::writer::datum::GenericDatumWriter;
+pub use builder::{AvroBuilder, AvroScalar};
 use by_name::ByName;
-use parking_lot::Mutex;
+use datum::Datum;
 use place::{Place, names_in};
 use resolution::resolve;
 use self_cell::self_cell;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use std::collections::btree_map::{BTreeMap, Entry};
 use std::fmt::Display;
 use std::sync::Arc;
 
@@ -55,7 +59,7 @@ pub struct Avro {
     subject: Option<String>,
     own: Arc<OwnSchema>,
     /// Only in a source task's copy.
-    decoders: Option<Arc<Decoders>>,
+    decoders: Option<Arc<Decoders<Decoder>>>,
     /// Only in a sink task's copy.
     id: Option<SchemaId>,
 }
@@ -67,12 +71,7 @@ struct OwnSchema {
     names: Names,
 }
 
-/// A decoder for each writer schema that a task has met, or why there can be none.
-struct Decoders {
-    schemas: WriterSchemas,
-    made: Mutex<BTreeMap<u32, Result<Decoder, String>>>,
-}
-
+/// Reads what one writer's schema has written.
 struct Decoder {
     reader: Reader,
     names: Names,
@@ -107,46 +106,42 @@ impl Avro {
         Avro { subject: Some(subject.to_owned()), ..self }
     }
 
+    /// For a format that wraps this one and has no serde type: resolves a message to this format's schema, and has
+    /// `builder` make the record, with that schema's logical types.
+    pub fn build<B: AvroBuilder>(&self, message: Message<'_>, builder: &B) -> Result<B::Value, Error> {
+        let (Framed { id, body, .. }, decoder) = Decoders::find(&self.decoders, message, Decoder::new)?;
+        builder::build(&decoder.resolve(id, body, &self.own)?, self.own.root(), builder)
+    }
+
     /// For a format that wraps this one and decodes by other means: a message's schema id, and its datum.
+    /// It fails for a message that names its schema by a GUID.
     pub fn split<'a>(&self, message: Message<'a>) -> Result<(u32, &'a [u8]), Error> {
-        let (id, datum) = split_header(message.payload()?)?;
-        if self.registry.rejects(id) {
-            return Err(format!("the job rejects schema id {id}").into());
+        match Decoders::find(&self.decoders, message, Decoder::new)?.0 {
+            Framed { id: WriterId::Number(id), body, .. } => Ok((id, body)),
+            Framed { id, .. } => Err(format!("its schema has the GUID {id} and no number; use Avro::build").into()),
         }
-        if self.decoders.as_ref().is_some_and(|decoders| !decoders.schemas.has(id)) {
-            return Err(format!("the schema registry has no schema with id {id}").into());
-        }
-        Ok((id, datum))
     }
 
     /// For such a format, in a source task: the text of the schema with this id, and of those that it refers to.
     pub fn writer_schema(&self, id: u32) -> Option<(String, Vec<String>)> {
-        self.decoders.as_ref()?.schemas.get(id).map(|schema| (schema.text, schema.referenced))
+        self.decoders.as_ref()?.schema(WriterId::Number(id)).map(|schema| (schema.text, schema.referenced))
     }
 
     /// For a format that wraps this one and encodes by other means: writes what comes before the datum.
     pub fn put_header(&self, draft: &mut Draft) -> Result<(), Error> {
-        put_header(SchemaId::get(&self.id)?, draft.value());
+        put_id(SchemaId::get(&self.id)?, draft);
         Ok(())
     }
 }
 
 impl<T: DeserializeOwned> Decode<T> for Avro {
     fn decode(&self, message: Message<'_>) -> Result<T, Error> {
-        let (id, datum) = self.split(message)?;
-        let unknown = || format!("schema {id} has not been fetched; a format that wraps Avro must pass on for_task");
-        let Decoders { schemas, made } = &**self.decoders.as_ref().ok_or_else(unknown)?;
-        let mut made = made.lock();
-        let decoder = match made.entry(id) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => new.insert(Decoder::new(id, &schemas.get(id).ok_or_else(unknown)?)),
-        };
-        decoder.as_ref().map_err(String::as_str)?.decode(id, datum, &self.own)
+        let (Framed { id, body, .. }, decoder) = Decoders::find(&self.decoders, message, Decoder::new)?;
+        decoder.decode(id, body, &self.own)
     }
 
     fn for_task(&self, schemas: &mut Schemas) -> Option<Self> {
-        let decoders = Decoders { schemas: schemas.read_from(&self.registry), made: Mutex::default() };
-        Some(Avro { decoders: Some(Arc::new(decoders)), ..self.clone() })
+        Some(Avro { decoders: Some(schemas.read_from(&self.registry)), ..self.clone() })
     }
 }
 
@@ -164,6 +159,8 @@ impl<T: Serialize> Encode<T> for Avro {
 
 impl OwnSchema {
     fn parse(text: &str) -> Result<OwnSchema, Error> {
+        lenient::allow_any_names();
+        let text = text.trim_start_matches('\u{feff}');
         let schema = Schema::parse_str(text)?;
         Ok(OwnSchema {
             definition: Definition { schema: text.to_owned(), schema_type: None, references: None },
@@ -197,9 +194,9 @@ impl OwnSchema {
 }
 
 impl Decoder {
-    fn new(id: u32, writer: &WriterSchema) -> Result<Decoder, String> {
+    fn new(id: WriterId, writer: &WriterSchema) -> Result<Decoder, String> {
         let parse = || -> Result<Decoder, Error> {
-            let schemas = Schema::parse_str_with_list(&writer.text, &writer.referenced)?;
+            let schemas = lenient::parse(writer)?;
             let names = names_in(in_order_of_use(&schemas))?;
             let reader = Reader::try_new(schemas, |schemas| {
                 GenericDatumReader::builder(&schemas.0).writer_schemata(in_order_of_use(schemas))?.build()
@@ -213,18 +210,25 @@ impl Decoder {
         })
     }
 
-    fn decode<T: DeserializeOwned>(&self, id: u32, mut datum: &[u8], own: &OwnSchema) -> Result<T, Error> {
-        let explain = |what: &str, error: &dyn Display| format!("{what} (its schema id is {id}): {error}");
+    fn decode<T: DeserializeOwned>(&self, id: WriterId, datum: &[u8], own: &OwnSchema) -> Result<T, Error> {
+        let resolved = self.resolve(id, datum, own)?;
+        in_format(|| T::deserialize(resolved))
+            .map_err(|error| explain("the job's type does not fit its schema", id, error))
+    }
+
+    fn resolve<'a>(&self, id: WriterId, mut datum: &[u8], own: &'a OwnSchema) -> Result<Datum<'a>, Error> {
         let reader = self.reader.borrow_dependent();
-        let value = reader.read_value(&mut datum).map_err(|error| explain("it is no Avro datum", &error))?;
+        let value = reader.read_value(&mut datum).map_err(|error| explain("it is no Avro datum", id, error))?;
         if !datum.is_empty() {
             return Err(format!("bytes are left over after its datum (its schema id is {id})").into());
         }
-        let resolved = resolve(value, Place::new(&self.reader.borrow_owner().0, &self.names), own.root())
-            .map_err(|error| explain("it cannot be resolved to the job's schema", &error))?;
-        let record = in_format(|| T::deserialize(resolved));
-        Ok(record.map_err(|error| explain("the job's type does not fit its schema", &error))?)
+        resolve(value, Place::new(&self.reader.borrow_owner().0, &self.names), own.root())
+            .map_err(|error| explain("it cannot be resolved to the job's schema", id, error))
     }
+}
+
+fn explain(what: &str, id: WriterId, error: impl Display) -> Error {
+    format!("{what} (its schema id is {id}): {error}").into()
 }
 
 /// The library wants each schema after those that it refers to. The registry gave them in roughly the opposite order.

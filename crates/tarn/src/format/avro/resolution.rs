@@ -4,6 +4,7 @@
 
 use super::datum::Datum;
 use super::place::{Place, only};
+use super::units;
 use apache_avro::Schema;
 use apache_avro::schema::{DecimalSchema, InnerDecimalSchema, RecordField, RecordSchema, SchemaKind, UuidSchema};
 use apache_avro::types::Value;
@@ -16,6 +17,8 @@ enum Fit {
     Same,
     Alias,
     OtherNamespace,
+    /// A time in another unit, or a decimal of another scale.
+    Converted,
     Promoted,
     /// Avro has no such rule, but a `long` that an `int` can hold loses nothing.
     Narrowed,
@@ -47,7 +50,7 @@ fn fit(writer: Place<'_>, own: Place<'_>) -> Option<Fit> {
     // A plain type claims no unit, and so contradicts none.
     if from != SchemaKind::from(writer.schema) && to != SchemaKind::from(own.schema) {
         match (writer.schema, own.schema) {
-            (Schema::Decimal(writer), Schema::Decimal(own)) if writer.scale != own.scale => return None,
+            (writer, own) if units::differ(writer, own) => return Some(Fit::Converted),
             _ if SchemaKind::from(writer.schema) != SchemaKind::from(own.schema) => return None,
             _ if from != to => return Some(Fit::Promoted),
             _ => {}
@@ -137,6 +140,7 @@ fn convert<'a>(value: Value, writer: Place<'_>, own: Place<'a>) -> Result<Datum<
         (Value::String(text), _, Schema::Uuid(_)) => {
             plain(Value::Uuid(text.parse().map_err(|_| "its text is no UUID")?))?
         }
+        (value, from, to) if units::differ(from, to) => units::convert(plain(value)?, from, to)?,
         (value, ..) => match (plain(value)?, underlying(own.schema)) {
             (Datum::Integer(number), SchemaKind::Int) if i32::try_from(number).is_err() => {
                 return Err(format!("{number} is too large for an int"));

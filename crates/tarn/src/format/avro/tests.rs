@@ -4,6 +4,7 @@ use bytes::Bytes;
 use proptest::prelude::*;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
 
 fn record(name: &str, fields: Json) -> String {
     json!({"type": "record", "name": name, "fields": fields}).to_string()
@@ -16,7 +17,7 @@ fn read(writer: &str, referenced: &[&str], own: &str, datum: &[u8]) -> Result<Js
 fn read_as<T: DeserializeOwned>(writer: &str, referenced: &[&str], own: &str, datum: &[u8]) -> Result<T, Error> {
     let writer = WriterSchema { text: writer.into(), referenced: referenced.iter().map(|it| (*it).into()).collect() };
     let own = OwnSchema::parse(own)?;
-    Decoder::new(1, &writer)?.decode(1, datum, &own)
+    Decoder::new(WriterId::Number(1), &writer)?.decode(WriterId::Number(1), datum, &own)
 }
 
 #[test]
@@ -148,13 +149,73 @@ fn the_first_symbol_of_an_optional_enum_is_not_written_as_null() {
 }
 
 #[test]
-fn a_number_never_changes_its_unit_or_loses_digits() {
+fn a_number_never_changes_its_meaning_or_loses_digits() {
     let decimal = |scale| json!({"type": "bytes", "logicalType": "decimal", "precision": 10, "scale": scale});
-    assert!(resolve::<Bytes>(decimal(4), decimal(2), &[2, 100]).unwrap_err().contains("scale 4"));
+    assert!(resolve::<Bytes>(decimal(4), decimal(2), &[2, 101]).unwrap_err().contains("scale 4"));
+    assert_eq!(resolve(decimal(4), decimal(2), &[2, 100]), Ok(Bytes::from_static(&[1])));
+    assert_eq!(resolve(decimal(0), decimal(3), &[2, 255]), Ok(Bytes::from_iter((-1000i16).to_be_bytes())));
+    let vast = json!({"type": "bytes", "logicalType": "decimal", "precision": 1u64 << 40, "scale": 1u64 << 40});
+    assert!(resolve::<Bytes>(vast, decimal(2), &[2, 1]).is_err());
     assert_eq!(resolve(decimal(4), json!(["null", decimal(4)]), &[2, 100]), Ok(Some(Bytes::from_static(&[100]))));
-    assert!(resolve::<i64>(logical("long", "timestamp-millis"), logical("long", "timestamp-micros"), &[2]).is_err());
+    assert!(
+        resolve::<i64>(logical("long", "timestamp-millis"), logical("long", "local-timestamp-millis"), &[2]).is_err()
+    );
+    assert!(resolve::<i64>(logical("long", "time-micros"), logical("long", "timestamp-millis"), &[2]).is_err());
     assert!(resolve::<f32>(json!("double"), json!("float"), &0.1f64.to_le_bytes()).is_err());
     assert_eq!(resolve(json!("long"), json!(["float", "long"]), &[2]), Ok(json!(1)));
+}
+
+#[test]
+fn a_time_is_given_in_the_unit_of_the_jobs_schema_and_is_never_rounded_up() {
+    let convert = |from, to, time: i64| {
+        resolve::<i64>(logical("long", from), logical("long", to), &write(r#""long""#, &time).unwrap()).ok()
+    };
+    assert_eq!(convert("timestamp-millis", "timestamp-micros", 7), Some(7000));
+    assert_eq!(convert("timestamp-nanos", "timestamp-micros", 1999), Some(1));
+    assert_eq!(convert("local-timestamp-micros", "local-timestamp-millis", -1), Some(-1));
+    assert_eq!(convert("timestamp-millis", "timestamp-nanos", 1 << 60), None);
+    assert_eq!(resolve(logical("int", "time-millis"), logical("long", "time-micros"), &[14]), Ok(7000i64));
+}
+
+#[test]
+fn flaws_of_a_writers_schema_that_do_not_change_its_bytes_are_ignored() {
+    let flawed = [
+        (json!({"name": "memo", "type": "string", "default": null}), &b"\x02x"[..]),
+        (json!({"name": "memo", "type": ["null", "long"], "default": "null"}), b"\0"),
+        (json!({"name": "größe", "type": "int", "doc": 5, "aliases": "size", "order": "up"}), b"\x02"),
+        (
+            json!({"name": "1st-try", "type": {"type": "enum", "name": "E-1", "symbols": ["a b"], "default": "c"}}),
+            b"\0",
+        ),
+        (json!({"name": "id", "type": logical("string", "uuid")}), b"\x06n/a"),
+        (json!({"name": "at", "type": {"type": "long", "logicalType": 5}}), b"\x02"),
+        (json!({"name": "why", "type": {"type": "error", "name": "Why", "aliases": [1], "fields": []}}), b""),
+    ];
+    for (field, bytes) in flawed {
+        let writer = record("db-1.public.Sale", json!([{"name": "cents", "type": "long"}, field]));
+        let sale = read(&writer, &[], &amount("Sale").to_string(), &[&[50], bytes].concat());
+        assert_eq!(sale.map_err(|error| error.to_string()), Ok(json!({"cents": 25})), "{writer}");
+    }
+    // Without its scale, the writer's number would be taken for one of the job's scale.
+    let decimal = |precision: Json, scale: Json| json!({"type": "bytes", "logicalType": "decimal", "precision": precision, "scale": scale});
+    for writer in [decimal(json!(1), json!(3)), decimal(Json::Null, json!("3"))] {
+        assert_eq!(resolve(writer, decimal(json!(9), json!(2)), &[2, 50]), Ok(Bytes::from_static(&[5])));
+    }
+}
+
+#[test]
+fn the_jobs_schema_may_have_the_names_that_registries_take() {
+    let own = format!("\u{feff}{}", record("db-1.public.Sale", json!([{"name": "größe", "type": "int"}])));
+    let datum = write(&own, &BTreeMap::from([("größe", 3)])).unwrap();
+    assert_eq!(read(&own[3..], &[], &own, &datum).unwrap(), json!({"größe": 3}));
+}
+
+#[test]
+fn a_writer_schema_in_a_namespace_may_refer_to_one_in_none() {
+    let fields = |first: Json| json!([{"name": "a", "type": first}, {"name": "b", "type": "Amount"}]);
+    let (writer, own) = (record("shop.Pair", fields("Amount".into())), record("shop.Pair", fields(amount("Amount"))));
+    let pair = read(&writer, &[&amount("Amount").to_string()], &own, &[2, 4]).unwrap();
+    assert_eq!(pair, json!({"a": {"cents": 1}, "b": {"cents": 2}}));
 }
 
 #[test]

@@ -1,15 +1,23 @@
 //! Protobuf messages in Confluent's wire format: a schema id, the path to a message type in that schema, and a message.
 
-use super::registry::{Definition, Reference, SchemaRegistry, put_header, split_header};
+mod indexes;
+mod reader;
+
+use super::framing::put_id;
+use super::registry::{Definition, Reference, SchemaRegistry};
 use super::schemas::{SchemaId, Schemas};
-use super::{Decode, Draft, Encode, Message};
+use super::{Draft, Encode};
 use crate::Error;
-use crate::encoding::{put_number, take_number};
+use indexes::{encode_path, is_map_entry};
+pub use reader::ProtobufReader;
 
 /// One Protobuf message in each value, as Confluent's serializers write it. The records are types that `prost` made.
 ///
-/// Protobuf's fields go by number, so a source reads older and newer versions of its type without asking a registry.
+/// A source needs [`Protobuf::reader`], which reads older and newer versions of its type, and refuses any other type.
 /// A sink needs [`Protobuf::writer`]. It refuses a `HashMap`, whose order a replay could not repeat, so use `BTreeMap`.
+///
+/// By itself, `Protobuf` is the format of a source that cannot reach a registry. It cannot learn the name of a message's
+/// type, so it takes only the first type of a `.proto` file, and takes that for the job's.
 ///
 /// ```
 /// use tarn::Job;
@@ -25,7 +33,7 @@ use crate::encoding::{put_number, take_number};
 ///
 /// let registry = SchemaRegistry::new("http://localhost:8081")?;
 /// let job = Job::new("large-sales");
-/// job.source("read", "sales", Protobuf)
+/// job.source("read", "sales", Protobuf::reader(&registry, "Sale"))
 ///     .filter("large", |sale: &Sale, _| sale.cents > 100_000)
 ///     .sink("large-sales", Protobuf::writer(&registry, SALES, "Sale")?);
 /// # Ok::<(), tarn::Error>(())
@@ -58,7 +66,7 @@ impl Protobuf {
             let index =
                 index.ok_or_else(|| format!("a Protobuf schema has no message \"{name}\"; correct the name"))?;
             // Some clients count the type that stands for a map's entries, and others do not.
-            if types[..index].iter().any(|message| message.options.as_ref().is_some_and(|it| it.map_entry())) {
+            if types[..index].iter().any(is_map_entry) {
                 return Err(format!(
                     "in a Protobuf schema, message \"{part}\" follows a map field, so readers would disagree on which \
                      type is meant; declare it before the map"
@@ -93,16 +101,9 @@ impl ProtobufWriter {
     }
 }
 
-impl<T: prost::Message + Default> Decode<T> for Protobuf {
-    fn decode(&self, message: Message<'_>) -> Result<T, Error> {
-        let (_, rest) = split_header(message.payload()?)?;
-        Ok(T::decode(skip_path(rest).ok_or("it ends within the indexes of its message type")?)?)
-    }
-}
-
 impl<T: prost::Message> Encode<T> for ProtobufWriter {
     fn encode(&self, record: &T, draft: &mut Draft) -> Result<(), Error> {
-        put_header(SchemaId::get(&self.id)?, draft.value());
+        put_id(SchemaId::get(&self.id)?, draft);
         draft.value().extend_from_slice(&self.indexes);
         Ok(record.encode(draft.value())?)
     }
@@ -118,78 +119,5 @@ impl<T: prost::Message> Encode<T> for ProtobufWriter {
     }
 }
 
-/// A length and the indexes, all as zigzag varints. The path to a file's first message is written as an empty one.
-fn encode_path(path: &[usize]) -> Vec<u8> {
-    let (path, mut bytes) = (if path == [0] { &[] } else { path }, Vec::new());
-    [path.len()].iter().chain(path).for_each(|number| put_number(*number as u64 * 2, &mut bytes));
-    bytes
-}
-
-fn skip_path(mut bytes: &[u8]) -> Option<&[u8]> {
-    for _ in 0..take_number(&mut bytes)? / 2 {
-        take_number(&mut bytes)?;
-    }
-    Some(bytes)
-}
-
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use proptest::prelude::*;
-    use std::collections::BTreeMap;
-
-    #[test]
-    fn a_message_type_is_named_by_its_place_in_the_file() {
-        let schema = r#"syntax = "proto3"; package shop; message A {} message B { message C {} message D {} }"#;
-        let registry = SchemaRegistry::new("http://localhost").unwrap();
-        let indexes = |name| Protobuf::writer(&registry, schema, name).map(|writer| writer.indexes).ok();
-        assert_eq!(indexes("A"), Some(vec![0]));
-        assert_eq!(indexes("shop.B"), Some(vec![2, 2]));
-        assert_eq!(indexes("B.D"), Some(vec![4, 2, 2]));
-        assert_eq!(indexes("D"), None);
-        assert_eq!(skip_path(&[4, 2, 2, 9]), Some(&[9][..]));
-        assert_eq!(skip_path(&[4, 2]), None);
-    }
-
-    #[test]
-    fn a_nested_type_whose_place_clients_count_differently_is_refused() {
-        let registry = SchemaRegistry::new("http://localhost").unwrap();
-        let indexes = |body| {
-            let writer = Protobuf::writer(&registry, &format!(r#"syntax = "proto3"; message A {{ {body} }}"#), "A.B");
-            writer.map(|writer| writer.indexes).map_err(|error| error.to_string())
-        };
-        assert_eq!(indexes("message B {} map<string, B> all = 1;"), Ok(vec![4, 0, 0]));
-        assert!(indexes("map<string, B> all = 1; message B {}").unwrap_err().contains("declare it before"));
-    }
-
-    #[derive(Clone, PartialEq, prost::Message)]
-    struct Sale {
-        #[prost(sint64, tag = "1")]
-        cents: i64,
-        #[prost(double, repeated, tag = "2")]
-        rates: Vec<f64>,
-        #[prost(btree_map = "string, bytes", tag = "3")]
-        labels: BTreeMap<String, Vec<u8>>,
-        #[prost(string, optional, tag = "4")]
-        shop: Option<String>,
-    }
-
-    proptest! {
-        #![proptest_config(ProptestConfig::with_cases(64))]
-
-        #[test]
-        fn a_message_is_read_as_it_was_written(
-            fields: (i64, Vec<f64>, BTreeMap<String, Vec<u8>>, Option<String>),
-            id: u32,
-            place in 0..200usize,
-        ) {
-            let (cents, rates, labels, shop) = fields;
-            let (sale, mut draft) = (Sale { cents, rates, labels, shop }, Draft::default());
-            let others = String::from_iter((0..place).map(|index| format!("message M{index} {{}}")));
-            let schema = format!(r#"syntax = "proto3"; {others} message Sale {{}}"#);
-            let writer = Protobuf::writer(&SchemaRegistry::new("http://localhost").unwrap(), &schema, "Sale").unwrap();
-            ProtobufWriter { id: Some(SchemaId::known(id)), ..writer }.encode(&sale, &mut draft).unwrap();
-            prop_assert_eq!(Decode::<Sale>::decode(&Protobuf, draft.message()).unwrap(), sale);
-        }
-    }
-}
+mod tests;

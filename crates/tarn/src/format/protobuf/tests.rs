@@ -1,0 +1,141 @@
+use super::indexes::Types;
+use super::*;
+use crate::format::framing::unframe;
+use crate::format::{Decode, Message};
+use base64::Engine;
+use proptest::prelude::*;
+use prost::Message as _;
+use std::collections::BTreeMap;
+
+#[test]
+fn a_message_type_is_named_by_its_place_in_the_file() {
+    let schema = r#"syntax = "proto3"; package shop; message A {} message B { message C {} message D {} }"#;
+    let registry = SchemaRegistry::new("http://localhost").unwrap();
+    let indexes = |name| Protobuf::writer(&registry, schema, name).map(|writer| writer.indexes).ok();
+    assert_eq!(indexes("A"), Some(vec![0]));
+    assert_eq!(indexes("shop.B"), Some(vec![2, 2]));
+    assert_eq!(indexes("B.D"), Some(vec![4, 2, 2]));
+    assert_eq!(indexes("D"), None);
+}
+
+#[test]
+fn a_nested_type_whose_place_clients_count_differently_is_refused() {
+    let registry = SchemaRegistry::new("http://localhost").unwrap();
+    let indexes = |body| {
+        let writer = Protobuf::writer(&registry, &format!(r#"syntax = "proto3"; message A {{ {body} }}"#), "A.B");
+        writer.map(|writer| writer.indexes).map_err(|error| error.to_string())
+    };
+    assert_eq!(indexes("message B {} map<string, B> all = 1;"), Ok(vec![4, 0, 0]));
+    assert!(indexes("map<string, B> all = 1; message B {}").unwrap_err().contains("declare it before"));
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct Sale {
+    #[prost(sint64, tag = "1")]
+    cents: i64,
+    #[prost(double, repeated, tag = "2")]
+    rates: Vec<f64>,
+    #[prost(btree_map = "string, bytes", tag = "3")]
+    labels: BTreeMap<String, Vec<u8>>,
+    #[prost(string, optional, tag = "4")]
+    shop: Option<String>,
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn a_message_is_read_as_it_was_written(
+        fields: (i64, Vec<f64>, BTreeMap<String, Vec<u8>>, Option<String>),
+        id in 0..=crate::format::framing::ID_MAX,
+        place in 0..200usize,
+    ) {
+        let (cents, rates, labels, shop) = fields;
+        let (sale, mut draft) = (Sale { cents, rates, labels, shop }, Draft::default());
+        let others = String::from_iter((0..place).map(|index| format!("message M{index} {{}}")));
+        let schema = format!(r#"syntax = "proto3"; {others} message Sale {{}}"#);
+        let writer = Protobuf::writer(&SchemaRegistry::new("http://localhost").unwrap(), &schema, "Sale").unwrap();
+        ProtobufWriter { id: Some(SchemaId::known(id)), ..writer }.encode(&sale, &mut draft).unwrap();
+        let body = read(&schema, "Sale", &draft.message().value[5..]).unwrap();
+        prop_assert_eq!(Sale::decode(&body[..]).unwrap(), sale);
+    }
+}
+
+/// What a source of the type `name` makes of what follows a schema id.
+fn read(schema: &str, name: &str, after_id: &[u8]) -> Result<Vec<u8>, String> {
+    let reader = Protobuf::reader(&SchemaRegistry::new("http://localhost").unwrap(), name).alias("old.Purchase");
+    let value = [&[0, 0, 0, 0, 1], after_id].concat();
+    reader.check(unframe(&value, None)?, &Types::parse(schema)?).map(<[u8]>::to_vec)
+}
+
+const EVENTS: &str = r#"syntax = "proto3"; package shop; message Payment { message Fee {} } message Refund {}"#;
+const ONE_TYPE: &str = r#"syntax = "proto3"; package shop; message Payment { message Fee {} }"#;
+
+#[test]
+fn a_source_takes_only_the_type_of_its_name() {
+    let descriptor = protox_parse::parse("events.proto", EVENTS).unwrap().encode_to_vec();
+    let in_base64 = base64::prelude::BASE64_STANDARD.encode(descriptor);
+    for schema in [EVENTS, &in_base64, &EVENTS.replace(r#"syntax = "proto3""#, r#"edition = "2023""#)] {
+        let places: [(&str, &[u8]); 4] =
+            [("Payment", &[0]), ("Payment", &[2, 0]), ("Refund", &[2, 2]), ("Payment.Fee", &[4, 0, 0])];
+        for ((own, _), (written, indexes)) in places.iter().flat_map(|own| places.map(|written| (own, written))) {
+            let message = [indexes, &[8, 1]].concat();
+            let refusal = format!("it is a shop.{written}, and the source reads shop.{own}");
+            let expected = if *own == written { Ok(vec![8, 1]) } else { Err(refusal) };
+            assert_eq!(read(schema, &format!("shop.{own}"), &message), expected);
+            assert_eq!(read(schema, own, &message).is_ok(), *own == written);
+        }
+    }
+    assert!(read(EVENTS, "bank.Payment", &[0]).is_err());
+    assert!(read(r#"syntax = "proto3"; package old; message Purchase {}"#, "shop.Payment", &[0]).is_ok());
+}
+
+#[test]
+fn indexes_that_clients_count_differently_are_taken_only_if_they_can_mean_one_type() {
+    let schema = r#"syntax = "proto3"; message A { map<string, B> all = 1; message B {} message C {} }"#;
+    assert!(read(schema, "A.B", &[4, 0, 0]).is_ok() && read(schema, "A.C", &[4, 0, 4]).is_ok());
+    assert!(read(schema, "A.B", &[4, 0, 2]).unwrap_err().starts_with("it is a A.B or a A.C"));
+}
+
+#[test]
+fn a_message_without_indexes_is_read_whole_if_its_schema_has_one_type() {
+    for body in [&b"\x0a\x044000\x10\xfa\x01"[..], b"\x08\x02\x10\x02\x18\x02", b"\x0d\0\0\0\0", b""] {
+        assert_eq!(read(ONE_TYPE, "Payment", body), Ok(body.to_vec()));
+        assert!(read(ONE_TYPE, "Refund", body).is_err());
+        assert!(read(EVENTS, "Payment", body).unwrap_err().contains("no message indexes"));
+    }
+    for indexes in [&[2, 2][..], &[1, 0], &[4, 0]] {
+        assert!(read(ONE_TYPE, "Payment", indexes).unwrap_err().contains("name no type"));
+    }
+}
+
+#[test]
+fn indexes_follow_an_id_that_is_in_a_header() {
+    let reader = Protobuf::reader(&SchemaRegistry::new("http://localhost").unwrap(), "Refund");
+    let read = |indexes: &[u8]| {
+        let header = [&[1; 17], indexes].concat();
+        reader.check(unframe(&[8, 1], Some(&header))?, &Types::parse(EVENTS)?).map(<[u8]>::to_vec)
+    };
+    assert_eq!(read(&[2, 2]), Ok(vec![8, 1]));
+    assert!(read(&[0]).is_err() && read(&[]).is_err());
+}
+
+#[test]
+fn without_a_registry_a_source_takes_only_the_first_type_of_a_file() {
+    let read = |rest: &[u8]| Decode::<Sale>::decode(&Protobuf, Message::new(None, &[&[0, 0, 0, 0, 1], rest].concat()));
+    assert_eq!(read(&[0, 8, 2]).unwrap().cents, 1);
+    for other in [&[2, 2, 8, 2][..], b"\x22\x044000\x08\x02", b"\x0a\x044000\x08\x02"] {
+        assert!(read(other).unwrap_err().to_string().contains("Protobuf::reader"));
+    }
+}
+
+#[test]
+fn any_bytes_are_read_or_refused() {
+    let reader = Protobuf::reader(&SchemaRegistry::new("http://localhost").unwrap(), "Payment");
+    let types = Types::parse(EVENTS).unwrap();
+    let examples = [&b"\0\0\0\0\x01\x04\0\0\x08\x01"[..], b"\x010123456789abcdef\x02\x02"];
+    tarn_fuzz::Fuzz::new("schema ids and message indexes").examples(examples).run(|input| {
+        let is_read = |header| unframe(input, header).and_then(|framed| reader.check(framed, &types)).is_ok();
+        is_read(None) | is_read(Some(input))
+    });
+}
