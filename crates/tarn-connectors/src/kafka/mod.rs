@@ -15,6 +15,7 @@ mod append;
 mod claim;
 mod claim_store;
 mod client;
+mod durability;
 mod floors;
 mod inheritance;
 mod input;
@@ -22,6 +23,7 @@ mod inquest;
 mod intent;
 mod lag;
 mod ledger;
+mod limits;
 mod options;
 mod output;
 mod pins;
@@ -35,6 +37,7 @@ pub mod usage;
 
 pub use crate::Renewal;
 pub use append::POSITION_HEADER;
+pub use limits::BatchLimit;
 pub use options::Options;
 
 use crate::{Error, JobIdentity, Result};
@@ -186,5 +189,9 @@ impl crate::Brokers for Kafka {
 
     async fn has_lost_positions(&self) -> Result<bool> {
         Kafka::has_lost_positions(self).await
+    }
+
+    async fn unsafe_topics(&self, inputs: &[String]) -> Result<Vec<String>> {
+        Kafka::unsafe_topics(self, inputs).await
     }
 }
