@@ -6,6 +6,7 @@ mod dead_letters;
 mod encoding;
 mod event_time;
 mod field_names;
+mod gaps;
 mod graphs;
 mod hash_order;
 mod http;
@@ -21,6 +22,8 @@ mod shapes;
 mod sorted;
 mod state;
 mod tables;
+mod time_units;
+mod time_zones;
 mod timers;
 
 use serde::Serialize;
