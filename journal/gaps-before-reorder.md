@@ -37,5 +37,8 @@ was numbered earlier has come or is lost. Five seconds are added, for the worker
 **The cost.** A job in which Tarn can take nothing out before a `reorder` has no marks, timers or notices. It compares two bytes for each
 record that it unpacks, and tests a flag for each that waits. Any other steps twice a second while idle, and sets a timer for each record that waits.
 
+**Checked.** Three workers took 120,000 payments at about 3,000 a second, over uneven keys, of which 1,176 became dead letters that showed neither key nor number. Nine workers were killed, which made
+eight takeovers and a rollback. All 118,824 others came out once and in order (one run).
+
 **Limits.** Input that is more than five seconds out of order can come out so, once its key is suspect. A stage that changes the field which the last
 `key_by` reads makes the notice name the wrong key. No task can check a key that is not its own, so no remedy was found short of suspecting every key after every dead letter.

@@ -20,4 +20,6 @@ Two things followed that were not foreseen:
   those are the same, so stored windows are as they were.
 - A clock that stands still for an hour makes one window of a minute last 61. So windows of an hour or less follow only the part of an offset that is less than their step.
 
-**Limits.** If new rules move the end of an open window, its timer stays at the old instant. Weeks start on Thursdays, as 1970 did, and there are no months. The cost for a record was not measured.
+**Cost.** A record takes 217 to 222 ns in a daily window by Copenhagen's clocks, against 98 to 103 ns in UTC (three runs in turn, on a crowded VM).
+
+**Limits.** If new rules move the end of an open window, its timer stays at the old instant. Weeks start on Thursdays, as 1970 did, and there are no months.

@@ -27,10 +27,54 @@ harm, and a job's keys stay exactly the bytes that they are routed by.
 Kestrel's `terminal` stage, with its timers, state and shuffle, takes about 410 ns a payment on a shared 32-core Xeon
 VM, against about 340 ns for the merchant's two stages, which have no timers and fewer keys.
 
-**Limits.** A primary keeps all of its timers in memory as well, and reads them all at a takeover. They count against the
+**Limits.** A primary keeps its timers in memory as well, but after a takeover reads a page of 256 runs only when that is due. They count against the
 state's budget, but the cache gives up only half of its room to them: with none left, the job would all but stop. A timer
 cannot be cancelled.
 
 **Expiry** of collections and of a join's buckets runs on the same timers. At first one timer cleared its whole collection,
 however large. Now a step removes 1,024 entries, and two more for each that it wrote, so removal cannot fall behind. A
 record that opens a collection still waits for all that has expired in it to go, since its length must be right.
+
+## A cut that slowed with the job's age
+
+**The problem.** Every cut that followed a new timer made a run, and every cut walked all runs twice. So the cost grew by five runs a second however
+low the rate was. No soak showed it, since Kestrel's timers last a second. In an earlier trial, a cut with nothing new took 0.6 to 1.3 ms after
+an hour of long timers, 50 to 65 ms after a day, and 308 to 407 ms after a week, which is more than the cut interval.
+
+**The choice.** Runs that are new or have fired are kept apart from the rest, and a cut visits only those. The byte count and each page's first turn
+are kept as they change. That alone would leave three million rows after a week, and a memo of 12,000 pages, so small runs are merged too.
+
+| when to merge | why not, or why |
+| --- | --- |
+| Append to the last run at each cut | A timer would cross to the standbys up to a thousand times |
+| As soon as a few runs have like sizes | Every timer of a quiet job would be written several times, also one that lasts seconds |
+| The smallest, once 2,048 have under 4 KiB left | A timer of under seven minutes is still written once, and a longer one again when it is merged. **Built** |
+
+The first two were not built. Merging makes strays of the timers, and the cut sorts strays into runs as it always did. Rows keep their layout. A memo of stored format 19 is known by
+its length, and cuts then read two of its pages each until all have been merged. The lowest free number is used first, so that the memo shrinks when timers do.
+
+**Measured** on a crowded 32-core VM, one run each. One timer of a week is set for each cut, and a row's time includes setting, firing and the state's own cut
+(`the_cost_of_a_cut_over_two_weeks_with_a_timer_of_one_week_in_each`):
+
+| age | a cut | sent for each | runs | memo |
+| --- | --- | --- | --- | --- |
+| 1 hour | 2.9 µs | 87 B | 2,080 | 84 B |
+| 1 day | 4.4 µs | 90 B | 2,888 | 123 B |
+| 1 week, with 3,024,000 timers | 7.0 µs | 90 B | 7,951 | 340 B |
+| 2 weeks | 7.1 µs | 110 B | 7,952 | 361 B |
+
+What is left grows with the timers that are pending, and stops when they do.
+
+**Does anything else age?** A Python test run took three weeks of job time, with a record, two table changes and a cut every 20 s. It had timers of both kinds, a list with a time to live,
+sliding and session windows, an interval join, `rolling`, a table and broadcast state, over new keys and returning ones. Nothing is kept for more than three days.
+
+| day | a step, 72ae7e51 | now | a cut, 72ae7e51 | now | rows, 72ae7e51 | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 91 µs | 112 µs | 126 µs | 62 µs | 54,318 | 48,535 |
+| 3 | 184 µs | 107 µs | 747 µs | 40 µs | 123,635 | 89,756 |
+| 7 | 183 µs | 158 µs | 853 µs | 56 µs | 126,132 | 89,848 |
+| 21 | 146 µs | 140 µs | 600 µs | 51 µs | 126,060 | 90,056 |
+
+The steps' times vary with the machine's load by more than they differ. Nothing else grew. By reading, `reorder` keeps a row for every key that it has seen, which it must.
+
+**Limit.** Small runs in pages that a takeover has not read yet are not merged until they are due, so each takeover can add eight pages to the memo for that long.

@@ -1,30 +1,29 @@
-# operators-19: all the timers between two sorted records fired in one step (partly fixed)
+# operators-19: all the timers between two sorted records fired in one step
 
 **Showed.** 100,000 timers fired in one step. The output of millions can outgrow memory or a frame.
 
-**Cause.** Since [operators-17](operators-17-timers-miss-gaps.md), a stage fires all that is due before each sorted record, and it must take its whole batch.
+**Cause.** Since [operators-17](operators-17-timers-miss-gaps.md), a stage fires all that is due before each sorted record, and it had to take its whole batch.
 
-**Fix.** Before a sort, or any other stage that releases records in order, runs, each later stage of the task gives its *horizon*: the time at
-which more than 65,536 of its timers are due. Nothing is released from there on, and the watermark is held at the next record, so those timers
-fire a share in each step. The records wait where they were stored, and the horizon follows from the timers alone, so nothing new is saved or replayed.
+**The first two fixes** were partial. The sort counted the timers that later stages had, and released nothing beyond 65,536 of them. But it could not know of those that the step itself
+would set. So the stage next to the sort also *held* the rest of its batch, in the memo. Holding in any stage was built, and taken out: a record that stays in its task may have fields that
+serde skips, and on one of two branches held records would fall behind the other's ([operators-5](operators-5-order-of-branches.md)).
 
-The horizon knows only the timers that were set before the step. So the stage next to a sort also counts those that it fires between records. Beyond 65,536, and one for each record, it *holds* the rest of its batch,
-with the watermark that came after it, and goes on in the next step (`held.rs`). Its task takes no input meanwhile, and the sort releases nothing. Held records are in the memo, and a stop waits for them.
+**Fix.** The stages from a sort to the last stage with timers run in *rounds* within a step (`task/rounds.rs`). The sort releases one instant in each, and only once the later stages' timers that are due before
+it have fired. So a step can end between any two timers. Holding and counting are gone, and stored state is unchanged, since a stop waited for held records.
 
-**Not fixed.** Only a stage that alone reads a sort's output holds records. In any other, the timers that a step sets, and that are due before its last sorted record, still all fire in it.
-`timers_of_a_stage_that_is_not_next_to_the_sort_fire_a_share_in_each_step` is expected to fail. Holding in any stage was built, and taken out: a record that stays in its task may have fields that
-serde skips, as a broadcast's has, and they would be lost unnoticed. And on one of two branches, held records would fall behind the other's ([operators-5](operators-5-order-of-branches.md)).
-What is left is to run the stages after a sort several times in a step. That was not tried: a sort cannot know beforehand which record will set the timers, so it would have to release one instant at a time.
+An earlier trial of rounds had four flaws, which reading found:
 
-**Test.** `a_sort_waits_while_a_great_many_earlier_timers_fire_a_share_in_each_step` and `timers_that_are_due_between_two_sorted_records_fire_a_share_in_each_step`, with crashes, stops and rescales.
-Also `records_that_come_after_a_great_many_timers_keep_their_order_beside_another_branch`.
+- It chose the instant before the sort had stored the step's records. An earlier one among those let two instants out together. The gate now chooses as it releases.
+- A stage with timers could give records and fire its next timer in one round, though the next stage might set timers between the two. It now does one or the other.
+- A `map_batch` after the last timers got batches of one instant. The stages there now run once, on all rounds together. For that each round's ranks are raised above the last's, also in a shuffle inside the rounds.
+- Every stateful stage of a timed job caused rounds. Now only one that has a function for timers does.
 
-**Cost.** The timers that are due are counted before they fire. While the sort waits, so do its other branches, and the task steps without pause,
-even if it is a lookup that keeps the timers from firing. Held records are encoded anew in each step and sent with each cut, and the status counts the wait as a lookup's. Not measured.
+A stage whose watermark a lookup on another branch holds back is no follower, or the sort would wait for the service. Order ends there anyway.
 
-**Checked.** An independent review read the horizon for a livelock (timers at one instant, chained stages, a lookup between) and for a replay that would find
-another one. It found neither, and ran no case of its own. That was before stages held records. A second review ran real processes whose four keys each fired three million timers between sorted
-records, through a kill, a restart of every process, and a stop with a rescale. Every count was right. It did not try changed code.
+**Cost.** A sorted record with an instant of its own takes 1,130 to 1,140 ns through the sort, a stage with timers and a sink. With a stage without timers, and so without rounds, it takes 520 to 526 ns
+(three runs in turn, on a crowded VM). The earlier trial had the same ratio. A sort cannot know beforehand which record will set timers, so it cannot release more at once.
 
-A later reading found no small fix for the rest. To let the sort release less, it must know beforehand which record sets the timers. To stop firing part way breaks [operators-17](operators-17-timers-miss-gaps.md)'s order,
-unless the later records are held. To hold them only behind stages that do not branch would pass the test, but a `map` may give a type whose fields serde skips, and those would be lost at a takeover.
+**Test.** `timers_fire_a_share_in_each_step_and_in_order_wherever_their_stage_is`, `the_stages_after_the_last_with_timers_get_all_of_a_steps_records_together`,
+`sorted_records_keep_their_order_across_a_shuffle_that_is_described_before_the_timers`, and the older tests of `sorted.rs`, unchanged.
+
+**Limit.** Timers that a record sets for its own time or earlier fire before its peers of the same instant, but only the first 16,384 of them. The rest fire after those peers.

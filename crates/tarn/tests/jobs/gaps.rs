@@ -232,3 +232,19 @@ fn a_dead_letter_on_another_branch_or_in_a_table_makes_no_gap() -> Outcome {
     assert_eq!((out(&mut run), run.written("dead")), (vec![], 2));
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Tarn reads a dead letter's key as the failing stage got it, and cannot tell that the stage would have changed it.
+    #[test]
+    #[should_panic(expected = "the card is held back")]
+    fn a_dead_letter_holds_no_key_back_though_its_stage_changes_the_key() {
+        let job = with_letters();
+        finish(job.source("read", "in", Json).map("rename", |it: Payment, _| Payment { card: 2, ..check(1, it) }));
+        let mut run = TestRun::new(job, 2).unwrap();
+        send(&mut run, "in", [payment(1, 1, 1), payment(1, 2, 0)]);
+        (0..3).for_each(|_| wait(&mut run, LONG).unwrap());
+        assert_eq!(out(&mut run), [(2, 2)], "the card is held back");
+    }
+}
