@@ -4,17 +4,24 @@
 //! claim. But if the checkpoints are elsewhere, each copy would prune and overwrite the other's. So that store holds one.
 
 use crate::job::Job;
+use crate::settings::Settings;
+use std::path::PathBuf;
 use tarn_connectors::{Error, Result};
 use tarn_protocol::{Claim, Record};
 use tarn_state::{Checkpoints, SpreadCheckpoints};
 
 /// Whether a coordinator must claim its `checkpoints`. The launcher puts its folder beside the default store.
 pub(crate) fn is_needed(job: &Job, checkpoints: &SpreadCheckpoints) -> bool {
-    let launchers_folder = job.settings.dir.parent().and_then(|folder| folder.canonicalize().ok());
+    let launchers_folder = launchers_folder(&job.settings);
     let is_copied_along = |store: &Checkpoints| {
         launchers_folder.as_ref().is_some_and(|folder| store.is_under(&folder.join("checkpoints")))
     };
     is_embedded(job) && !checkpoints.all().iter().all(is_copied_along)
+}
+
+/// A launcher gives each of its processes a folder inside its own.
+pub(crate) fn launchers_folder(settings: &Settings) -> Option<PathBuf> {
+    settings.dir.parent()?.canonicalize().ok()
 }
 
 fn is_embedded(job: &Job) -> bool {

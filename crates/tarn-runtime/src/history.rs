@@ -1,5 +1,6 @@
 //! Rule 13 against real stores: checking that the output's claim is this history's, and moving it forward.
 
+use crate::admission::home;
 use crate::job::{Instance, Job};
 use crate::refusal::Refusal;
 use std::time::Duration;
@@ -62,7 +63,11 @@ pub(crate) async fn renew(job: &Job, store: &dyn ClaimStore, record: &Record) ->
 /// this: a job that gets past it is refused when it claims the output.
 pub(crate) async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
     let instance = job.instance(record.assignment.instance, record.assignment.generation());
-    let Ok(Instance { stores, checkpoints, .. }) = instance else { return Ok(()) };
+    let Ok(instance @ Instance { stores, checkpoints, .. }) = &instance else { return Ok(()) };
+    let is_at_stopping_point = record.progress.phase.is_at_stopping_point();
+    if is_at_stopping_point {
+        home::refuse_trial_copy(job, instance, record)?;
+    }
     let is_refused = async {
         if !record.progress.started {
             let vetted = stores.output.vet_new().await;
@@ -77,7 +82,11 @@ pub(crate) async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
                 read_rightful_record(job, store).await?;
             }
         }
-        crate::custody::check(job, &checkpoints).await
+        // The streams are claimed first, so a copy whose database then refused it would leave the original shut out.
+        if is_at_stopping_point && home::has_moved(job, record) {
+            crate::stores::tables::rehearse_claim(job, instance).await?;
+        }
+        crate::custody::check(job, checkpoints).await
     };
     match tokio::time::timeout(VETTING_PATIENCE, is_refused).await {
         Ok(Err(Error::Fatal(reason))) => Err(Refusal(reason)),

@@ -66,7 +66,14 @@ def values_for(number: int) -> list[Any]:
         *(None, True, -number, 2**200 + number, number / 7, f"é{number}", bytes([number]), Decimal(f"{number}.50")),
         *(at, at.astimezone(UTC), at.replace(tzinfo=None), date(2023, 1, 1), time(1, 2), timedelta(seconds=number)),
         *(UUID(int=number), Brand.BLUE, Card(Brand.RED, number), Note("note", b"\x00"), Sum(Decimal(number))),
-        *((1, [2]), {"b": 1, "a": 2}, OrderedDict(z=1, y=2), deque([number], 3), Counter(a=number), np.arange(number, number + 3)),
+        *(
+            (1, [2]),
+            {"b": 1, "a": 2},
+            OrderedDict(z=1, y=2),
+            deque([number], 3),
+            Counter(a=number),
+            np.arange(number, number + 3),
+        ),
     ]
 
 

@@ -67,7 +67,10 @@ impl Job {
     ///
     /// A Python job also keeps its files then, in `dir`, and from then on is run from those.
     pub async fn check(&mut self, given: &Given, dir: &Path) -> Result<bool> {
-        let (mut command, kept_code) = (self.command("check", given), KeptCode::create(dir));
+        // It finds the launcher's folder as the job's other processes do. It writes nothing in its own.
+        let mut given = given.clone();
+        given.set("dir", dir.join("check"));
+        let (mut command, kept_code) = (self.command("check", &given), KeptCode::create(dir));
         kept_code.iter().for_each(|kept| kept.offer_to(&mut command));
         let outcome = tokio::time::timeout(DESCRIBE_PATIENCE, command.stdin(Stdio::null()).output()).await;
         self.kept_code = kept_code.filter(KeptCode::is_filled).map(Arc::new);

@@ -41,6 +41,7 @@ mod tables;
 #[path = "../../../tarn-connectors/tests/servers/tokens.rs"]
 mod tokens;
 mod transport;
+mod trials;
 mod upgrades;
 
 use harness::*;

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::os::unix::process::CommandExt;
 
 impl Launcher {
-    fn upgrade(&self, dir: &TempDir, flags: &str, arguments: &str) -> Command {
+    pub fn upgrade(&self, dir: &TempDir, flags: &str, arguments: &str) -> Command {
         let mut command = self.tarn(&format!("upgrade {flags}"));
         command.arg("--dir").arg(dir.path()).arg("--").arg(example("tally")).args(arguments.split_whitespace());
         command

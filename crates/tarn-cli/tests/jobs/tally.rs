@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 use tarn::format::Json;
-use tarn::{Data, Job};
+use tarn::{Data, Job, Table};
 
 const ECHO_DELAY: Duration = Duration::from_secs(3);
 
@@ -28,6 +28,17 @@ struct Arguments {
     /// The name of the stage that counts.
     #[arg(long, default_value = "count")]
     stage: String,
+    /// The streams that it writes, each with all its output.
+    #[arg(long, default_value = "out")]
+    output: Vec<String>,
+    /// A table that it also writes, with a row for each message.
+    #[arg(long)]
+    table: Option<String>,
+}
+
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+struct Row {
+    message: u64,
 }
 
 /// Writes `[key, message, count]` for each `[key, message]`, and later `[key]`.
@@ -47,17 +58,20 @@ fn describe<Count: Data + Default + Copy + Into<u64> + From<u8> + std::ops::AddA
             keyed.map_with_state("new", remember).key_by(|(key, _)| *key).map_with_state("newer", remember)
         }
     };
-    keyed
-        .process_with_timers(
-            &arguments.stage,
-            |(key, message), count: &mut Count, cx| {
-                *count += 1.into();
-                cx.set_timer(ECHO_DELAY);
-                Some(vec![key, message, (*count).into()])
-            },
-            |_, cx| Some(vec![cx.key()]),
-        )
-        .sink("out", Json);
+    let counted = keyed.process_with_timers(
+        &arguments.stage,
+        |(key, message), count: &mut Count, cx| {
+            *count += 1.into();
+            cx.set_timer(ECHO_DELAY);
+            Some(vec![key, message, (*count).into()])
+        },
+        |_, cx| Some(vec![cx.key()]),
+    );
+    arguments.output.iter().for_each(|stream| counted.clone().sink(stream, Json));
+    if let Some(table) = &arguments.table {
+        let row = |values: Vec<u64>, _: &mut tarn::Context<u64>| values.get(1).map(|&message| Row { message });
+        counted.flat_map("row", row).sink_to_table(Table::insert(table));
+    }
 }
 
 /// It is also the end of the `main` of `tally_later`.

@@ -64,7 +64,25 @@ impl super::Server {
     }
 }
 
+impl WithTables {
+    /// Fails as a claim by a job that has run before would. It claims nothing, but may create Tarn's own tables.
+    pub async fn rehearse_claim(&self) -> Result<()> {
+        in_time(try_claim(self, Attempt::Rehearsal)).await
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Attempt {
+    New,
+    Again,
+    Rehearsal,
+}
+
 pub(super) async fn claim(output: &WithTables, new: bool) -> Result<()> {
+    try_claim(output, if new { Attempt::New } else { Attempt::Again }).await
+}
+
+async fn try_claim(output: &WithTables, attempt: Attempt) -> Result<()> {
     let (instance, name) = (output.job.instance.cast_signed(), &output.job.name);
     let mut session = output.server.connect("tarn").await?;
     // A missing table is better found now than at the first row.
@@ -79,7 +97,7 @@ pub(super) async fn claim(output: &WithTables, new: bool) -> Result<()> {
     if output.sets_aside && transaction.query_one(LACKS_REFUSED, &[]).await?.try_get(0)? {
         transaction.batch_execute(CREATE_REFUSED).await?;
     }
-    if !new && transaction.query_opt(IS_KNOWN, &[&instance]).await?.is_none() {
+    if attempt != Attempt::New && transaction.query_opt(IS_KNOWN, &[&instance]).await?.is_none() {
         transaction.commit().await?;
         return Err(Error::Fatal(format!(
             "the control store remembers job {name:?} but PostgreSQL's tarn_jobs does not, so its rows may be lost; \
@@ -88,7 +106,9 @@ pub(super) async fn claim(output: &WithTables, new: bool) -> Result<()> {
         )));
     }
     refuse_rivals(&transaction, output, &names).await?;
-    transaction.execute(CLAIM, &[&instance, name, &names]).await?;
+    if attempt != Attempt::Rehearsal {
+        transaction.execute(CLAIM, &[&instance, name, &names]).await?;
+    }
     Ok(transaction.commit().await?)
 }
 

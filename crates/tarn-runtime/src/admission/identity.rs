@@ -1,5 +1,6 @@
 //! What tells one job's processes from others that have the same plan.
 
+use super::home::Home;
 use crate::release::Release;
 use crate::settings::Settings;
 use anyhow::{Context, Result};
@@ -46,6 +47,7 @@ pub(crate) struct Identity {
     /// The id of another logic, from which the operator says that this one differs harmlessly.
     same_logic_as: Option<String>,
     launcher: Option<String>,
+    pub(super) home: Option<Home>,
 }
 
 impl Identity {
@@ -56,6 +58,7 @@ impl Identity {
             arguments: settings.arguments.clone(),
             same_logic_as: settings.same_logic_as.clone(),
             launcher: settings.launcher.clone(),
+            home: Some(Home::of(settings)),
         })
     }
 
@@ -105,7 +108,7 @@ impl Identity {
 }
 
 /// A cryptographic hash, because a fast one can be run backwards to a short password.
-fn digest_of(parts: impl IntoIterator<Item = impl AsRef<[u8]>>) -> u64 {
+pub(super) fn digest_of(parts: impl IntoIterator<Item = impl AsRef<[u8]>>) -> u64 {
     let mut context = digest::Context::new(&digest::SHA256);
     for part in parts {
         context.update(&(part.as_ref().len() as u64).to_le_bytes());

@@ -4,6 +4,7 @@
 //! its own logic. Each new leader stores its identity in the control record. A coordinator that conflicts with the
 //! record may stay only if nothing is left of the job that wrote it. `journal/joining.md` has the reasons.
 
+pub(crate) mod home;
 mod identity;
 mod probe;
 mod stores;

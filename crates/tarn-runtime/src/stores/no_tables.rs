@@ -1,6 +1,7 @@
 //! What stands for `tables.rs` in a binary without the feature `postgres`.
 
 use super::{Greeter, Stores, missing_feature};
+use crate::job::{Instance, Job};
 use crate::program::Plan;
 use crate::settings::Settings;
 use anyhow::Result;
@@ -12,6 +13,10 @@ pub(super) fn check(_: &Settings, plan: &Plan) -> Result<()> {
 
 pub(super) fn add(stores: Stores, settings: &Settings, plan: &Plan, _: JobIdentity, _: bool) -> Result<Stores> {
     check(settings, plan).map(|()| stores)
+}
+
+pub(crate) async fn rehearse_claim(_: &Job, _: &Instance) -> tarn_connectors::Result<()> {
+    Ok(())
 }
 
 pub(crate) async fn has_job(settings: &Settings, plan: &Plan, _: u64) -> Result<tarn_connectors::Result<bool>> {

@@ -1,12 +1,15 @@
 //! The PostgreSQL server of a job that writes tables.
 
 use super::{Claims, Greeter, Stores};
+use crate::job::{Instance, Job};
 use crate::program::Plan;
 use crate::settings::Settings;
 use anyhow::{Context, Result};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use tarn_connectors::JobIdentity;
 use tarn_connectors::postgres::{self, Server, WithTables};
+use tarn_connectors::{Error, JobIdentity, Table};
+use tarn_protocol::TaskId;
 
 pub(super) fn check(settings: &Settings, plan: &Plan) -> Result<()> {
     postgres_server(settings, plan).map(drop)
@@ -20,12 +23,24 @@ pub(super) fn add(
     sets_aside: bool,
 ) -> Result<Stores> {
     let Some(server) = postgres_server(settings, plan)? else { return Ok(stores) };
-    let topology = plan.topology();
-    let tables = plan.tables().flat_map(|(vertex, table)| topology.tasks_of(vertex).map(|task| (task, table.clone())));
     let claims =
         Claims { tables: Some(Arc::new(postgres::Claims::new(server.clone(), job.instance))), ..stores.claims };
-    let output = Arc::new(WithTables { server, job, tables: tables.collect(), sets_aside, streams: stores.output });
+    let output = Arc::new(WithTables { server, job, tables: tables_by_task(plan), sets_aside, streams: stores.output });
     Ok(Stores { output, claims, ..stores })
+}
+
+fn tables_by_task(plan: &Plan) -> BTreeMap<TaskId, Table> {
+    let topology = plan.topology();
+    plan.tables().flat_map(|(vertex, table)| topology.tasks_of(vertex).map(|task| (task, table.clone()))).collect()
+}
+
+/// Fails as the job would when it claims its tables.
+pub(crate) async fn rehearse_claim(job: &Job, instance: &Instance) -> tarn_connectors::Result<()> {
+    let server = postgres_server(&job.settings, &job.plan).map_err(|error| Error::Fatal(format!("{error:#}")))?;
+    let Some(server) = server else { return Ok(()) };
+    let (tables, sets_aside) = (tables_by_task(&job.plan), job.program.has_dead_letters());
+    let (job, streams) = (job.store_identity(instance.id), instance.stores.output.clone());
+    WithTables { server, job, tables, sets_aside, streams }.rehearse_claim().await
 }
 
 /// Whether this instance of the job has written to the server.
