@@ -11,7 +11,7 @@ SINKS ?= idempotent transactional
 # The cluster cases need root, and fail without it unless SKIP_CLUSTER=1 is given.
 FAULTS := target/release/tarn-bench faults $(if $(filter 1,$(SKIP_CLUSTER)),--skip-cluster)
 
-.PHONY: wheel test-python build test quick lint lint-rust demo bench faults audit fuzz sim known-issues
+.PHONY: wheel test-python build test quick lint lint-rust demo bench faults audit fuzz pin sim known-issues
 .NOTPARALLEL:
 
 # Leaves tarn, kestrel and tarn-bench in target/release.
@@ -68,6 +68,10 @@ audit: build
 # Gives each decoder ten million inputs, and prints a line for it. Some make files, which is far quicker in memory.
 fuzz:
 	TMPDIR=/dev/shm FUZZ_INPUTS=$${FUZZ_INPUTS:-10000000} $(CHECKED) test $(WHOLE) --lib --bins fuzz:: -- --nocapture
+
+# Rewrites the pinned layouts of stored and sent types. First read "Stored bytes" in CONTRIBUTING.md.
+pin:
+	TARN_PIN=1 $(CARGO) test $(WHOLE) --lib golden_
 
 # Runs the simulator with overflow checks.
 sim:

@@ -46,3 +46,22 @@ made during one.
 One more topic, or table. Four small appends a second. A sink's open makes one more replicated write, which lengthens a takeover by about
 that much, and needs the claim's partition to have a leader. A job that has been started once and has written nothing can no longer be
 replaced by a fresh one without deleting its claim.
+
+## A trial copy
+
+**The problem.** An earlier trial as a user stopped a job, copied its folder, and ran the copy with another output topic. Rule 13 held: the copy took the
+claim, and the original was refused for good. But the user had wanted a shadow, and the input that the copy read never reached the real output.
+
+| option | why not |
+| --- | --- |
+| Let the copy become a job of its own | It needs new ledger topics, positions and checkpoints under another instance. That is a savepoint, and a feature of its own |
+| Have any job that drops an output declare it, as with `Job::discard` | It needs no guess about copies, but refuses upgrades that run today, and a copy that only adds an output still takes over |
+| Refuse every copy | Moving a job and restoring a backup are copies too |
+| Refuse a copy whose outputs differ | Chosen. A move seldom changes outputs, and can do so one step later |
+
+To the stores a copy is the original, so the record notes where the job ran: the launcher's folder, by path, inode and creation time, and etcd's addresses. The
+host's name was left out, because a container has a new one at each start and could then never change an output. A wrong "moved" costs one start with the former
+outputs. A wrong "not moved", as in a clone of a whole machine, is the old behaviour.
+
+A neighbouring case has the same table names in another database. The copy claimed Kafka first and was then refused by PostgreSQL, which left neither able to run. So a job that
+has moved rehearses its claim on the database first. An upgrade does the same, which refuses a first table while the old version still runs.

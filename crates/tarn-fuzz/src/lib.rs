@@ -3,10 +3,15 @@
 //! It mutates examples, and breeds from inputs that the decoder treats differently. A panic fails the test even if it is
 //! caught, and so does taking too much memory for one input. A target puts a right checksum on each input, so that the
 //! decoder behind it is reached. `FUZZ_INPUTS` sets how many inputs each target gets, and `FUZZ_SEED` which.
+//!
+//! The crate also has [`golden`], the other test that every stored or sent type gets.
 
 mod allocator;
 mod corpus;
+mod golden;
 mod mutation;
+
+pub use golden::{Bytes, Layout};
 
 use corpus::Corpus;
 use fastrand::Rng;

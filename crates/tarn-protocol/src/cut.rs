@@ -192,3 +192,6 @@ impl Piece {
         }
     }
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_cut: Cut);

@@ -104,6 +104,9 @@ impl Assignment {
 }
 
 #[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_record: crate::Move, JobPhase, Assignment, Progress, Claim);
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

@@ -239,6 +239,9 @@ impl Fragments {
 }
 
 #[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_ledger_entry: Steps);
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

@@ -106,3 +106,6 @@ pub(crate) fn sort(error: tarn_state::Error) -> Error {
         _ => Error::Fatal(error.to_string()),
     }
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_backups: Stored, Subrecord);

@@ -1,8 +1,12 @@
-//! Pins what other releases of Tarn must be able to read.
+//! Pins the handshake, and what workers and coordinators say to each other.
 
-use crate::net::{Call, Notice, Purpose};
+use crate::clock::Reading;
+use crate::net::{Call, FromWorker, Greeting, Notice, Offence, Phase, Purpose, ToWorker, Welcome};
+use crate::status::Work;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
+use tarn_protocol::message::{Broker, Order, Reach, Store, Trouble};
+use tarn_protocol::{JobPhase, Move};
 
 /// One of each purpose in the handshake, as link version 20 wrote it.
 pub(crate) const HANDSHAKE_CALLS: [&str; 5] = [
@@ -39,3 +43,7 @@ fn the_handshake_is_as_every_release_has_it() {
         assert!(read_and_write_back::<Purpose>(&purpose).is_handshake(), "{FROZEN}: {purpose}");
     }
 }
+
+tarn_fuzz::golden!(Frozen, golden_handshake: Greeting, Welcome, Reading);
+tarn_fuzz::golden!(Sent, golden_to_worker: Move, JobPhase, Store, Broker, Trouble, Order, ToWorker);
+tarn_fuzz::golden!(Sent, golden_from_worker: Store, Broker, Reach, Trouble, Offence, Phase, Work, FromWorker);

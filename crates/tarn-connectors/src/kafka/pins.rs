@@ -155,3 +155,6 @@ impl Pins {
 pub fn foreign(partition: &Partition, scanned: &Scanned<'_>) -> Error {
     Error::Fatal(format!("offset {} of {partition} holds a message that is not Tarn's", scanned.offset))
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_kafka_pins: Pin);

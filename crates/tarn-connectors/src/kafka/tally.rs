@@ -154,6 +154,9 @@ impl Reading {
 }
 
 #[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_kafka_positions: Fate, Note);
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

@@ -135,3 +135,6 @@ pub async fn is_last_for_now<T>(queue: &tokio::sync::mpsc::Receiver<T>) -> bool 
     }
     queue.is_empty()
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Frozen, golden_log_protocol: crate::Error, Request, Reply);

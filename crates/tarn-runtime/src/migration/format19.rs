@@ -53,3 +53,6 @@ impl From<Assignment> for tarn_protocol::Assignment {
         }
     }
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Frozen, golden_record_of_format_19: tarn_protocol::Move, tarn_protocol::JobPhase, Assignment, tarn_protocol::Progress);

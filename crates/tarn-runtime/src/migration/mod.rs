@@ -14,6 +14,7 @@
 //! | A task's rows, timers or memo | The reshaping that always follows, for which the old plan has [`MARK`] |
 //!
 //! The ledger, the notices and the backups of the record need no step. The first is emptied, and the others are rewritten.
+//! Claims and the checkpoint store's markers are read before the migration, so every release must read their earlier forms.
 
 mod format19;
 

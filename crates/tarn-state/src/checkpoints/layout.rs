@@ -97,6 +97,9 @@ impl Checkpoints {
 }
 
 #[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_checkpoint_part: Contents, Part);
+
+#[cfg(test)]
 mod fuzz {
     use super::*;
     use tarn_fuzz::Fuzz;

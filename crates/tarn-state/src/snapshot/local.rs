@@ -153,3 +153,6 @@ impl LocalCheckpoint {
 fn fresh_path(parent: &Path, id: CheckpointId) -> PathBuf {
     folder::sibling(&parent.join(format!("task-{}", id.task)), &format!("at-{}-{}", id.tick.epoch, id.tick.span))
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_local_copy: Manifest, Listing);

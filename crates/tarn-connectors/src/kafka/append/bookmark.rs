@@ -65,6 +65,9 @@ impl Bookmark {
 }
 
 #[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_kafka_bookmarks: Bookmark);
+
+#[cfg(test)]
 mod tests {
     use super::*;
     use tarn_fuzz::Fuzz;

@@ -116,3 +116,6 @@ impl Store {
         .await
     }
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_log_retention: Mark);

@@ -129,3 +129,6 @@ impl Store {
         Ok(streams)
     }
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_log_sinks: JobIdentity, Sink);

@@ -164,6 +164,9 @@ impl fmt::Display for Lacking {
 }
 
 #[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_former_sinks: FormerSinks);
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

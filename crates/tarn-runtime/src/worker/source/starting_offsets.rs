@@ -173,3 +173,6 @@ impl Starting {
         Ok(offsets)
     }
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_starting_offsets: Record);

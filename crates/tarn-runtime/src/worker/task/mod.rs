@@ -681,6 +681,9 @@ pub(crate) fn stop_job(failure: Failure) -> String {
 }
 
 #[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_task: tarn_connectors::SizeLimit, Began, TaskMeta, InputDetail, Decisions, Timing);
+
+#[cfg(test)]
 mod fuzz {
     use super::*;
     use tarn_fuzz::Fuzz;
