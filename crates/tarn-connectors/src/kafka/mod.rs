@@ -39,6 +39,7 @@ pub use crate::Renewal;
 pub use append::POSITION_HEADER;
 pub use limits::BatchLimit;
 pub use options::Options;
+pub use records::Compression;
 
 use crate::{Error, JobIdentity, Result};
 use client::Client;

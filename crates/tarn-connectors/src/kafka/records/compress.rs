@@ -5,6 +5,7 @@ use std::io::Write;
 
 /// A codec, numbered as in a batch's attributes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "they are Kafka's names")]
 pub enum Compression {
     #[default]
     None = 0,

@@ -680,8 +680,10 @@ pub(crate) fn stop_job(failure: Failure) -> String {
     }
 }
 
-#[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_task: tarn_connectors::SizeLimit, Began, TaskMeta, InputDetail, Decisions, Timing);
+#[cfg(all(test, feature = "kafka"))]
+tarn_fuzz::golden!(Stored, golden_task:
+    Began, TaskMeta, tarn_connectors::kafka::Compression, tarn_connectors::SizeLimit, InputDetail, Decisions, Timing
+);
 
 #[cfg(test)]
 mod fuzz {
