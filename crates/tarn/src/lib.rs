@@ -55,6 +55,7 @@ mod flow;
 pub mod format;
 #[cfg(test)]
 mod fuzz;
+mod gaps;
 mod graph;
 pub mod http;
 pub mod interpreter;
@@ -69,6 +70,7 @@ mod migration;
 mod operators;
 mod outline;
 mod pipe;
+mod ports;
 mod queryable;
 mod rank;
 mod rows;
@@ -82,6 +84,7 @@ mod table;
 mod task;
 pub mod testing;
 mod time;
+mod wall_clock;
 mod windowed;
 
 pub use batched::BatchSize;

@@ -13,6 +13,7 @@ use crate::pipe::{Pipe, Rank, Tag};
 use crate::step::Step;
 use crate::time::MICROS_MAX;
 use serde::{Serialize, Serializer};
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -48,9 +49,22 @@ pub(crate) struct Source<T, F> {
 /// Its partitions, whether its turn has come, and which partitions are dormant. Then whether its times are made up.
 type Memo = (Option<BTreeMap<u32, Watermark>>, bool, BTreeSet<u32>);
 
+/// A partition's watermark in a memo. It has no read mark.
+type StoredWatermark = (u64, bool, u8);
+
+fn stored(partitions: &BTreeMap<u32, Watermark>) -> BTreeMap<u32, StoredWatermark> {
+    partitions.iter().map(|(partition, it)| (*partition, (it.time_us, it.is_idle, it.loaded))).collect()
+}
+
+fn restored(partitions: BTreeMap<u32, StoredWatermark>) -> BTreeMap<u32, Watermark> {
+    let watermark = |(time_us, is_idle, loaded)| Watermark { time_us, is_idle, loaded, read_us: 0 };
+    partitions.into_iter().map(|(partition, it)| (partition, watermark(it))).collect()
+}
+
 /// A memo of stored format 19 ends before the flag. Its job goes on with the times that it has had.
 fn read_memo(bytes: &[u8]) -> Result<(Memo, bool)> {
-    let (memo, flag): (Memo, _) = postcard::take_from_bytes(bytes)?;
+    let ((partitions, has_started, dormant), flag): ((Option<_>, _, _), _) = postcard::take_from_bytes(bytes)?;
+    let memo: Memo = (partitions.map(restored), has_started, dormant);
     let is_in_1970 = memo.0.iter().flatten().any(|(_, watermark)| is_early(watermark.time_us));
     Ok((memo, if flag.is_empty() { is_in_1970 } else { postcard::from_bytes(flag)? }))
 }
@@ -75,7 +89,8 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
             let lineage = origin.message(fetched.partition, fetched.offset);
             (Tag { rank: Rank::of_input(index), key, lineage }, Arrival { stream: &self.stream, fetched })
         });
-        step.attempt_showing(arrivals, &mut (), dead_letter::shown, |step, (), tag, Arrival { stream, fetched }| {
+        let show = dead_letter::shown;
+        step.attempt_showing(arrivals, &mut (), show, undecoded, |step, (), tag, Arrival { stream, fetched }| {
             let &Fetched { partition, offset, .. } = fetched;
             let message = Message::at(partition, offset, fetched.message);
             if step.wants_spot_check() && !fetched.is_truncated {
@@ -119,7 +134,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
         step.output.records = messages.len() as u64;
         drop((records, rejects));
         shares.into_iter().for_each(|shares| self.note_loaded(shares));
-        step.watermark = self.watermark();
+        step.watermark = Watermark { read_us: self.pacing.mark(step.input.clock_us), ..self.watermark() };
         Ok(())
     }
 
@@ -157,8 +172,17 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
 
     fn cut(&mut self, _: &mut State) -> Result<Vec<u8>> {
         let has_memo = self.partitions.is_some() || self.pacing.turn.number > 0 || self.unit_check.has_made_up_times;
-        let memo = (&self.partitions, self.pacing.has_started, &self.dormant, self.unit_check.has_made_up_times);
+        let memo = (
+            self.partitions.as_ref().map(stored),
+            self.pacing.has_started,
+            &self.dormant,
+            self.unit_check.has_made_up_times,
+        );
         Ok(if has_memo { postcard::to_stdvec(&memo)? } else { Vec::new() })
+    }
+
+    fn next_timer_us(&self) -> Option<u64> {
+        self.pacing.next_mark_us
     }
 
     fn pace(&mut self, all: &Watermarks) -> Pace {
@@ -205,6 +229,12 @@ impl<T, F> Source<T, F> {
         let loaded = if is_loaded { Watermark::ALL_LOADED } else { self.pacing.turn.number };
         Watermark { loaded, ..if self.time_of.is_some() { of_partitions } else { Watermark::ABSENT } }
     }
+}
+
+/// No function of the job's takes a message, so none can say which record it would have been.
+fn undecoded<'a>(_: &'a Arrival<'_>) -> &'a dyn Any {
+    struct Undecoded;
+    &Undecoded
 }
 
 /// A message as its dead letter would show it.
