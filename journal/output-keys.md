@@ -26,6 +26,6 @@ control record keeps for good. A mark in the plan would not do, since each upgra
 ## What it costs
 
 Tasks still divide keys by their stored bytes. With a number for a key, a Rust sink task used to write only its own partitions, and now writes them all, as a Python one always did. That multiplies
-the brokers' appends by the parallelism, and the status warns once that matters. Keying by `id.to_be_bytes()` gives both Kafka's bytes and one partition for each task. Text and bytes are not affected.
+the brokers' appends by the parallelism (by reading; not measured), and the status warns once that matters. Keying by `id.to_be_bytes()` gives both Kafka's bytes and one partition for each task. Text and bytes are not affected.
 
 Dividing by the message's bytes would remove the cost. It was not done, because the division must then never change while the encoding may, and because the stored floors of watermarks name shares of the keys by the present rule.

@@ -40,6 +40,18 @@ limits allow, and has a real broker take it.
 - **Timestamps.** A message grows older between its step and its commit. A backlog in order of time always has some at the very edge, so a step leaves a quarter of the age limit unused, or five minutes if that is less.
 - **The letter itself** is halved in each of its parts until its stream takes it. In a compacted topic a letter without a key gets a hash of itself, since one key for all would keep only the last.
 
+## Under load and faults
+
+One run for each sink, on a crowded machine with one broker. About 1,500 inputs a second had uneven keys, and a tenth were near or over the limit, which was raised twelve times. Each time a fault followed at once:
+six kills and three pauses of a worker, and three crashes of the whole job. The dead letters' topic was compacted, and too small for a whole letter.
+
+| sink | inputs | written | dead letters | missing or repeated |
+| --- | --- | --- | --- | --- |
+| Default | 47,070 | 44,430 | 2,640 | 0 |
+| Transactional | 46,620 | 43,994 | 2,626 | 0 |
+
+On the launcher's own log a message of 480 MiB was committed, and one of 520 MiB was a dead letter. With the limits not logged again after a cut, the test in `refusals.rs` fails. What the judging and the asking cost was not measured.
+
 ## Wrong guesses
 
 - Timestamps were at first judged only in a job with dead letters, so that others would go on waiting until the topic was widened. But adding dead letters would then change what a logged step makes, and the replay would stop the job. Now there is one rule.
