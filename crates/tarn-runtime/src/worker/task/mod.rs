@@ -680,6 +680,11 @@ pub(crate) fn stop_job(failure: Failure) -> String {
     }
 }
 
+#[cfg(all(test, feature = "kafka"))]
+tarn_fuzz::golden!(Stored, golden_task:
+    Began, TaskMeta, tarn_connectors::kafka::Compression, tarn_connectors::SizeLimit, InputDetail, Decisions, Timing
+);
+
 #[cfg(test)]
 mod fuzz {
     use super::*;
