@@ -9,6 +9,7 @@ import threading
 from collections.abc import Iterator
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
+from pathlib import Path
 from typing import Any, NamedTuple, TypedDict
 from uuid import UUID
 
@@ -18,6 +19,7 @@ import pytest
 import tarn
 from google.protobuf.descriptor_pb2 import DescriptorProto
 from google.protobuf.wrappers_pb2 import StringValue
+from support import Launcher, wait_for
 from tarn.testing import TestRun
 
 
@@ -297,6 +299,16 @@ def test_a_time_in_milliseconds_is_a_dead_letter_unless_times_are_made_up() -> N
         run = TestRun(job)
         run.send("in", int(run.now.timestamp() * 1000) - 1)
         assert [("milliseconds" in it["reason"]) for it in run.take("failed")] == [True] * letters
+
+
+def test_the_status_warns_of_a_time_that_is_an_old_date_in_seconds(tmp_path: Path) -> None:
+    source = "job.source('in', int, time=lambda it: it).sink('out')"
+    (tmp_path / "job.py").write_text(f"import tarn\njob = tarn.Job('units')\n{source}\njob.main()")
+    with Launcher(tmp_path, "job.py") as job:
+        job.await_protection()
+        job.send("in", 1_500_000_123)
+        assert job.values("out", 1) == [1_500_000_123]
+        wait_for(lambda: "It seems to count seconds" in str(job.status()["warnings"]))
 
 
 def test_a_duration_cannot_be_text() -> None:

@@ -74,7 +74,11 @@ pub fn parse(line: &[u8], number: usize, messages: &mut Vec<u8>) -> Result<(), S
     }
     let line: Line = serde_json::from_str(line).map_err(|error| match serde_json::from_str::<IgnoredAny>(line) {
         // A wrong field may come before the flaw, and is no mistake in a line that is meant as a value.
-        Err(flaw) => format!("line {number}: {}; correct its JSON", locate(&flaw, line)),
+        Err(flaw) => {
+            // Only a full parse calls a trailing comma by its name.
+            let flaw = serde_json::from_str::<serde_json::Value>(line).err().unwrap_or(flaw);
+            format!("line {number}: {}; correct its JSON", locate(&flaw, line))
+        }
         Ok(_) => explain(locate(&error, line)),
     })?;
     let key = bytes_of("key", line.key, line.key_words, line.key_base64).map_err(explain)?;
@@ -234,7 +238,7 @@ mod tests {
     fn a_line_that_is_no_json_is_refused_for_its_flaw() {
         let lines: [(&[u8], &str); 6] = [
             (br#"{"shop": "quay", "cents": NaN}"#, "expected value at column 27, which has `NaN}`"),
-            (r#"{"größe": 1,}"#.as_bytes(), "at column 13, which has `}`"),
+            (r#"{"größe": 1,}"#.as_bytes(), "trailing comma at column 13, which has `}`"),
             (br#"{"a": 1} {"a": 2}"#, "trailing characters at column 10"),
             (br#"{"shop": "quay""#, "EOF while parsing an object at column 15"),
             (b"{\"shop\": \"caf\xe9\"}", "byte 14 is not UTF-8"),
