@@ -135,7 +135,8 @@ pub struct Progress {
     /// An epoch that the output's claim is known to have reached (rule 13).
     pub claimed: Epoch,
     /// No tick of this epoch or a later one is final, nor may be until this is cleared. A new leader notes that with its first
-    /// takeover, and clears it once every primary's worker has read the assignment.
+    /// takeover, and clears it once every primary's worker has read the assignment. A rollback notes its own epoch, and
+    /// the job [is restoring](Record::is_restoring) until that is cleared.
     pub none_final_from: Option<Epoch>,
     /// Why the job has stopped, if it has (rule 12).
     pub halt: Option<String>,
@@ -336,6 +337,12 @@ impl Record {
     pub fn is_protected(&self, tolerate: usize) -> bool {
         let tasks = &self.assignment.tasks;
         !tasks.is_empty() && tasks.iter().all(|task| task.promotable(self.progress.cut).count() >= tolerate)
+    }
+
+    /// Whether the last rollback still waits for some task to restore its state and replay its log. Meanwhile no task has
+    /// a standby or takes a live step, and no tick becomes final.
+    pub fn is_restoring(&self) -> bool {
+        self.progress.none_final_from == Some(self.assignment.rollback)
     }
 
     /// Whether a cut has completed since the last rollback. Until then no takeover is possible.

@@ -22,6 +22,8 @@ pub enum TraceEvent {
     WentLive,
     /// Rule 8's check failed.
     CheckFailed,
+    /// A consumer that was restored again could not get as far as its predecessor, so the whole job must roll back.
+    RestoreAbandoned,
     /// A sink's first transaction was committed.
     FirstCommit,
     /// A consumer's carried steps made an inherited log longer.

@@ -31,6 +31,8 @@ pub enum Moment {
     Rollback,
     /// The same, before the last rollback had completed a cut.
     RollbackOfRollback,
+    /// A task was lost during a restore, and was given to another worker with no new rollback.
+    RestoredAgain,
     /// A rollback's target was stored.
     TargetStored,
     /// A checkpoint completed.
@@ -157,12 +159,13 @@ impl Moment {
         for ((task, is), was) in after.placements().zip(&before.tasks) {
             // A worker that is leaving is let go in the epoch of its last handover.
             let was_let_go = before.leaving.contains(&was.primary) && after.takeovers == before.takeovers;
-            let failed = after.member(was.primary).is_none() && !was_let_go;
+            let failed = after.member(was.primary).is_none() && !was_let_go && !new.is_restoring();
             let replaced = is.incarnation != was.incarnation;
             let of_task = [
+                (Moment::RestoredAgain, replaced && new.is_restoring()),
                 (Moment::Takeover, failed),
                 (Moment::TakeoverOfNewPrimary, failed && old.progress.cut.epoch < was.incarnation),
-                (Moment::Handover, replaced && !failed),
+                (Moment::Handover, replaced && !failed && !new.is_restoring()),
                 (Moment::MovePlanned, is.moving.is_some() && was.moving.is_none()),
                 (Moment::StandbyJoining, is.standbys.iter().any(|seat| seat.since == after.epoch)),
                 (Moment::StandbyListed, is.standbys.iter().any(|seat| seat.listed == Some(after.epoch))),

@@ -27,6 +27,10 @@ pub struct Setup {
     pub store_latency: Duration,
     /// The longest that a worker takes over a part of a checkpoint, before that call.
     pub upload_time: Duration,
+    /// The longest that a worker takes over a task's restore, besides its calls.
+    pub restore_time: Duration,
+    /// How many frames a worker's archive holds before it says that it is full.
+    pub archive_frames: usize,
     /// How long each request occupies the broker that the ledger and the output share. Others queue meanwhile.
     pub request_cost: Duration,
     /// The longest that a worker lets things pile up before a round.
@@ -106,6 +110,8 @@ impl Setup {
             link_latency: MILLI / 2,
             store_latency: MILLI,
             upload_time: Duration::ZERO,
+            restore_time: Duration::ZERO,
+            archive_frames: usize::MAX,
             request_cost: Duration::ZERO,
             flush_interval: MILLI,
             input_interval: MILLI * 5,
@@ -152,6 +158,8 @@ impl Setup {
             event_time: false,
             roles_apart: false,
             upload_time: MILLI * pick(rng, &[0, 30, 300]),
+            restore_time: MILLI * [0, 0, 100, 500][(seed >> 8) as usize % 4],
+            archive_frames: if seed.is_multiple_of(3) { 4 } else { usize::MAX },
         }
     }
 

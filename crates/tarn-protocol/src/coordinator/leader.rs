@@ -2,7 +2,7 @@
 
 use super::failover::Verdict;
 use super::finality::ticker::Ticker;
-use super::placement::{balance, drain, standbys};
+use super::placement::{balance, drain, overwork, standbys};
 use super::{Action, Change, Coordinator};
 use crate::message::{Beat, Order};
 use crate::{Assignment, Config, Member, Placement, Progress, Record, Role, Tick, Time};
@@ -53,7 +53,10 @@ impl Coordinator {
             progress.target = self.fence_sinks().map(target);
             progress.started |= progress.target.is_some();
         }
-        progress.none_final_from.take_if(|_| self.ticker.is_followed(&self.contacts));
+        progress.none_final_from.take_if(|_| match self.record.is_restoring() {
+            true => self.ticker.have_all_reported(),
+            false => self.ticker.is_followed(&self.contacts),
+        });
         // The sinks are fenced only once the output has been claimed.
         let fenced = progress.target.map(|_| self.record.assignment.rollback);
         progress.claimed = progress.claimed.max(self.failover.claimed).max(fenced.unwrap_or_default());
@@ -142,6 +145,9 @@ impl Coordinator {
         changed |= drain::note(&mut next, &self.contacts, epoch);
         changed |= drain::advance(&mut next, &self.topology, &self.placer.loads, tolerate, cut);
         let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
+        if !changed && is_protected && self.record.is_protected(tolerate) {
+            changed = overwork::plan(&mut next, &self.health.overworked());
+        }
         let may_balance = !changed && is_protected && self.record.is_protected(tolerate) && quiet >= silence * 2;
         if may_balance {
             self.placer.displaced.forget_expired(now);

@@ -103,9 +103,7 @@ impl Roles {
             let wanted = since.map(|since| Role { task, since });
             let role_state = match (self.0.remove(&task).map(|role_state| follow_trade(cx, role_state)), wanted) {
                 (Some(role_state), Some(role)) if role_state.role() == role => Some(role_state),
-                (Some(RoleState::Standby(standby)), Some(role))
-                    if is_primary && role.since != cx.assignment().rollback =>
-                {
+                (Some(RoleState::Standby(standby)), Some(role)) if is_primary && !cx.shared.record.is_restoring() => {
                     Some(promote(cx, *standby, role))
                 }
                 (old, wanted) => {
@@ -164,7 +162,8 @@ fn end(cx: &mut Cx, role_state: RoleState, stale_copies: &mut StaleCopies) {
 
 fn appoint(cx: &Cx, role: Role, is_primary: bool) -> RoleState {
     match is_primary {
-        true if role.since == cx.assignment().rollback => RoleState::Appointed(role),
+        // A restore cannot end before its primaries have reported, so none that it appoints reads a later record first.
+        true if cx.shared.record.is_restoring() => RoleState::Appointed(role),
         true => RoleState::Stranded(role),
         false => RoleState::Standby(Box::new(Standby::new(role))),
     }

@@ -1,6 +1,7 @@
 //! Decides which faults strike a run, under each [`Regime`].
 
 mod faults;
+mod flapping;
 mod operations;
 mod plots;
 mod regime;
@@ -19,7 +20,7 @@ use tarn_protocol::{Progress, TaskId, Time, TraceEvent};
 use timing::PATIENCE;
 
 /// The middles of things, at which faults are aimed.
-const AMBUSHES: [Moment; 11] = [
+const AMBUSHES: [Moment; 13] = [
     Moment::Takeover,
     Moment::Worker(TraceEvent::Promoted),
     Moment::Worker(TraceEvent::Settled),
@@ -30,6 +31,8 @@ const AMBUSHES: [Moment; 11] = [
     Moment::Handover,
     Moment::Rollback,
     Moment::TargetStored,
+    Moment::Worker(TraceEvent::ReplaysLedger),
+    Moment::RestoredAgain,
     Moment::Checkpoint,
 ];
 /// So many of those, from the first, come between a takeover and the return of protection.
@@ -52,6 +55,7 @@ impl Nemesis<'_> {
             Regime::Calm => nemesis.wait(silence * 10),
             Regime::Tolerable => nemesis.take_tolerable_hosts(),
             Regime::Lasting => nemesis.strike_for_good(),
+            Regime::Flapping => nemesis.flap_through_a_restore(),
             Regime::RollingRestart => nemesis.restart_in_turn(),
             Regime::Operated => nemesis.operate_under_fire(),
             _ => nemesis.wreak_havoc(regime),
@@ -127,7 +131,7 @@ impl Nemesis<'_> {
         }
         for _ in 0..self.rng.u8(1..=8) {
             match self.rng.u8(..8) {
-                0 | 1 if self.has_started() => self.plot(),
+                0 | 1 if self.has_started() => self.plot(regime),
                 2 => _ = self.wait_for(self.silence * 8, Sim::is_protected),
                 // An idle task has corners of its own.
                 3 => self.sim.set_input_flowing(self.rng.bool()),

@@ -1,8 +1,8 @@
 //! Faults of several acts. Each sets up one of the corners that the rules' small clauses are for, which single faults
 //! at random reach once in many thousand seeds.
 
-use super::Nemesis;
-use super::faults::{Fault, Remedy};
+use super::faults::{Fault, HOST_LOSSES, Remedy};
+use super::{Nemesis, Regime};
 use crate::setup::pick;
 use crate::{Moment, Node, Packet, Sim, Store};
 use tarn_protocol::message::{Body, Order};
@@ -10,15 +10,16 @@ use tarn_protocol::{TaskId, TraceEvent};
 
 impl Nemesis<'_> {
     /// Plays one plot, on a job that has started.
-    pub(super) fn plot(&mut self) {
+    pub(super) fn plot(&mut self, regime: Regime) {
         self.wait_for(self.silence * 8, Sim::is_protected);
         self.sim.set_input_flowing(true);
         let task = self.any_task();
-        match self.rng.u8(..6) {
+        match self.rng.u8(..8) {
             0 | 1 => self.orphan_consumers(),
             2 => self.strand_steps_in_ledger(task),
             3 => self.raise_zombie_sink(),
             4 => self.interrupt_commit(),
+            5 | 6 => self.interrupt_restore(task, regime),
             _ => self.keep_in_the_dark(task),
         }
     }
@@ -56,6 +57,28 @@ impl Nemesis<'_> {
         self.strike(Fault::CrashWithStandbys, self.sim.primary(task));
         self.sim.set_input_flowing(true);
         self.plan(vec![Remedy::Lift(mute), Remedy::Lift(no_checkpoints)]);
+    }
+
+    /// A rollback is held up by one worker, and others are lost when they have got part of the way, or all of it.
+    fn interrupt_restore(&mut self, task: TaskId, regime: Regime) {
+        self.strike(Fault::CrashWithStandbys, self.sim.primary(task));
+        self.wait_for_any(self.silence * 12, &[Moment::TargetStored]);
+        let last = self.any_task();
+        let slow = self.sim.primary(last);
+        let stall =
+            self.sim.hold(move |packet| packet.from == slow && (packet.opens_sink() || packet.appends_to_ledger()));
+        for _ in 0..self.rng.u8(1..=3) {
+            let moments = [TraceEvent::ReplaysLedger.into(), TraceEvent::WentLive.into(), Moment::RestoredAgain];
+            let task = self.lie_in_wait(&moments).unwrap_or(task);
+            if regime == Regime::ForgetfulLedger {
+                let entries = self.sim.ledger_entries();
+                self.sim.lose_ledger_from(task, self.rng.u64(entries.start..=entries.end));
+            }
+            let fault = pick(&mut self.rng, &HOST_LOSSES);
+            self.strike(fault, self.sim.primary(task));
+            self.wait_for_any(self.silence * 8, &[Moment::RestoredAgain]);
+        }
+        self.plan(vec![Remedy::Lift(stall)]);
     }
 
     /// A sink is replaced while some of its partitions are behind the others, and their batches land afterwards.

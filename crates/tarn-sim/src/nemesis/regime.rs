@@ -12,6 +12,8 @@ pub(crate) enum Regime {
     Tolerable,
     /// One fault never ends, and the job must get round it.
     Lasting,
+    /// One host keeps crashing through a rollback or an upgrade, which must end all the same.
+    Flapping,
     /// Anything goes, but the job may not stop.
     Chaos,
     /// Each worker in turn is asked to leave, and nothing else happens.
@@ -37,6 +39,7 @@ impl Regime {
             33..37 => Regime::ForgetfulLedger,
             37..40 => Regime::ForgetfulOutput,
             40..46 if setup.hosts.len() > 1 && setup.coordinators > 1 => Regime::Lasting,
+            46..52 if setup.config.tolerate > 0 && setup.host_count() > 2 => Regime::Flapping,
             _ => Regime::Chaos,
         };
         if regime == Regime::NondeterministicStage {

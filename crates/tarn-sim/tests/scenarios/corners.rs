@@ -77,7 +77,7 @@ fn a_rollback_forgets_a_frontier_that_no_reader_saw() {
     // With no commit, a frontier that was kept could not move the next target, so look at the frontier itself.
     assert!(target < Some(unseen));
     assert_eq!(Some(sim.frontier_at(behind)), target);
-    sim.crash(sim.primary(SOURCE));
+    restart_every_worker(&mut sim);
     sim.run_until_next(Moment::TargetStored);
     assert_eq!(sim.record().progress.target, target);
     sim.finish();
@@ -264,13 +264,14 @@ fn rollbacks_replay_through_the_last_complete_cut() {
     sim.run_until_cut();
     sim.run_until_cut();
     let shown = sim.record().progress.cut;
-    for _ in 0..2 {
-        let copies = [sim.standbys(SINK), vec![sim.primary(SINK)]].concat();
-        sim.crash_every_copy(SINK);
-        copies.into_iter().for_each(|worker| sim.restart(worker));
-        sim.run_until_next(Moment::TargetStored);
-        assert!(sim.record().progress.target >= Some(shown));
-    }
+    let copies = [sim.standbys(SINK), vec![sim.primary(SINK)]].concat();
+    sim.crash_every_copy(SINK);
+    copies.into_iter().for_each(|worker| sim.restart(worker));
+    sim.run_until_next(Moment::TargetStored);
+    assert!(sim.record().progress.target >= Some(shown));
+    restart_every_worker(&mut sim);
+    sim.run_until_next(Moment::TargetStored);
+    assert!(sim.record().progress.target >= Some(shown));
     sim.lift(outage);
     sim.finish();
 }

@@ -64,8 +64,11 @@ fn a_second_rollback_leaves_a_task_where_it_is_being_downloaded() {
     // This one would otherwise be the first choice.
     sim.lose_disk(former);
     sim.restart(former);
-    sim.crash(sim.primary(SINK));
-    sim.run_until_next(Moment::RollbackOfRollback);
+    // Only a task's third loss in one restore rolls the whole job back.
+    for moment in [Moment::RestoredAgain, Moment::RestoredAgain, Moment::RollbackOfRollback] {
+        sim.crash(sim.primary(SINK));
+        sim.run_until_next(moment);
+    }
     assert_eq!(sim.primary(MIDDLE), downloader);
     sim.lift(downloads);
     sim.finish();

@@ -9,6 +9,7 @@ mod elections;
 mod evictions;
 mod fencing;
 mod found;
+mod interrupted_restores;
 mod known_issues;
 mod last_resort;
 mod links;
@@ -95,6 +96,22 @@ fn graph(vertices: &[(&[usize], bool)]) -> Setup {
         sink: *sink,
     };
     Setup::roomy(Topology::new(vertices.iter().map(vertex).collect()), 1)
+}
+
+fn workers(sim: &Sim) -> Vec<Node> {
+    sim.living().into_iter().filter(|node| node.is_worker()).collect()
+}
+
+/// Kills a worker, starts it again at once, and gives the new process.
+fn bounce(sim: &mut Sim, worker: Node) -> Node {
+    sim.crash(worker);
+    sim.restart(worker);
+    *workers(sim).last().unwrap()
+}
+
+/// Forces a rollback, even during a restore.
+fn restart_every_worker(sim: &mut Sim) {
+    workers(sim).into_iter().for_each(|worker| _ = bounce(sim, worker));
 }
 
 fn cut_from_workers(sim: &mut Sim, victim: Node) {

@@ -1,4 +1,4 @@
-//! Rule 9: a rollback puts each primary where its checkpoint is already on a disk.
+//! Rule 9: a rollback puts each primary where its checkpoint is already on a disk, as far as that leaves them evenly spread.
 //!
 //! Safety does not depend on it: a worker that turns out to have no sound copy downloads one.
 
@@ -43,30 +43,93 @@ impl Holders {
         !self.is_empty() && self.0.iter().any(Vec::is_empty)
     }
 
-    /// Chooses the primaries of `next`, the rollback that follows `old`.
+    /// Chooses among `runners` the primaries that `next` appoints. It is the rollback that follows `old`, or restores some
+    /// of that one's tasks again.
     ///
-    /// Primaries' own copies come first, since together they are a placement that was even. A task that has no copy stays
-    /// where an unfinished rollback may have been downloading it, or else goes where there is most room.
-    pub fn place(&self, old: &Record, next: &mut Assignment, topology: &Topology) {
-        let members = &next.members;
-        let (mut homes, mut totals) = (vec![None; topology.task_count()], vec![0; members.len()]);
-        let mut siblings = vec![totals.clone(); topology.vertices().len()];
-        let mut tasks: Vec<TaskId> = topology.tasks().collect();
-        tasks.sort_by_key(|task| self.of(*task).iter().map(|(_, was_primary)| !was_primary).min().map_or(2, u8::from));
-        for task in tasks {
+    /// Primaries' own copies come first, as far as they are evenly spread. Any other copy is better than a download, up to
+    /// half as much again as a fair share. A task that has no copy stays where an unfinished rollback may have been
+    /// downloading it, or else goes where there is most room.
+    pub fn place(&self, old: &Record, next: &mut Assignment, topology: &Topology, runners: &[Member]) {
+        let (mut deal, mut tasks) = (Deal::new(topology, runners.len()), Vec::new());
+        let index_of = |worker: WorkerId| runners.binary_search_by_key(&worker, |runner| runner.id).ok();
+        for (task, placement) in next.placements() {
+            match placement.incarnation == next.epoch {
+                true => tasks.push(task),
+                false => index_of(placement.primary).into_iter().for_each(|home| deal.give(task, home)),
+            }
+        }
+        let mut rest = Vec::new();
+        for &task in &tasks {
+            let owners = self.of(task).iter().filter(|(_, was_primary)| *was_primary).filter_map(|it| index_of(it.0));
+            let fair = owners.filter(|owner| deal.share_with(task, *owner) == Share::Fair);
+            match fair.min_by_key(|owner| deal.crowding(task, *owner)) {
+                Some(home) => deal.give(task, home),
+                None => rest.push(task),
+            }
+        }
+        rest.sort_by_key(|task| self.of(*task).is_empty());
+        for task in rest {
             let former = old.assignment.tasks.get(task.index()).and_then(|it| old.assignment.member(it.primary));
             let downloader = former.filter(|_| !old.has_cut()).map(|member| &member.name);
-            let siblings = &mut siblings[topology.locate(task).0.0];
-            let partners_home = topology.partner(task).and_then(|partner| homes[partner.index()]);
             let cost = |index: &usize| {
-                let Member { id, name, .. } = &members[*index];
-                let copy = self.of(task).iter().find(|(holder, _)| holder == id).map(|(_, was_primary)| *was_primary);
-                let is_nearest = (copy.is_none(), copy != Some(true), copy.is_some() || downloader != Some(name));
-                (is_nearest, siblings[*index], partners_home != Some(*index), totals[*index])
+                let (Member { id, name, .. }, share) = (&runners[*index], deal.share_with(task, *index));
+                let has_copy = self.of(task).iter().any(|(holder, _)| holder == id);
+                let distance = (!has_copy, !has_copy && downloader != Some(name));
+                (share == Share::Excessive, distance, share, deal.crowding(task, *index))
             };
-            let home = (0..members.len()).min_by_key(cost).expect("a rollback has a worker");
-            (homes[task.index()], next.tasks[task.index()].primary) = (Some(home), members[home].id);
-            (siblings[home], totals[home]) = (siblings[home] + 1, totals[home] + 1);
+            deal.give(task, (0..runners.len()).min_by_key(cost).expect("a rollback has a worker"));
         }
+        for task in tasks {
+            next.tasks[task.index()].primary = runners[deal.homes[task.index()].expect("it has been dealt")].id;
+        }
+    }
+}
+
+/// The primaries that have been dealt so far. Workers go by their places among the runners.
+struct Deal<'a> {
+    topology: &'a Topology,
+    homes: Vec<Option<usize>>,
+    totals: Vec<usize>,
+    /// For each vertex, how many of its tasks each worker has.
+    siblings: Vec<Vec<usize>>,
+}
+
+/// How a worker's primaries compare with an even spread, of the whole job or of one vertex.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Share {
+    Fair,
+    /// Up to half as many again.
+    Large,
+    Excessive,
+}
+
+impl Deal<'_> {
+    fn new(topology: &Topology, workers: usize) -> Deal<'_> {
+        let (homes, totals) = (vec![None; topology.task_count()], vec![0; workers]);
+        Deal { topology, homes, siblings: vec![totals.clone(); topology.vertices().len()], totals }
+    }
+
+    fn give(&mut self, task: TaskId, worker: usize) {
+        self.homes[task.index()] = Some(worker);
+        self.totals[worker] += 1;
+        self.siblings[self.topology.locate(task).0.0][worker] += 1;
+    }
+
+    /// The share that a worker would have if it were given `task` too.
+    fn share_with(&self, task: TaskId, worker: usize) -> Share {
+        let share = |held: usize, all: usize| match all.div_ceil(self.totals.len()) {
+            fair if held < fair => Share::Fair,
+            fair if held < fair + fair.div_ceil(2) => Share::Large,
+            _ => Share::Excessive,
+        };
+        let vertex = self.topology.locate(task).0.0;
+        let of_vertex = share(self.siblings[vertex][worker], self.topology.vertices()[vertex].parallelism as usize);
+        of_vertex.max(share(self.totals[worker], self.homes.len()))
+    }
+
+    /// Ranks workers that are otherwise equal. The lowest is the best.
+    fn crowding(&self, task: TaskId, worker: usize) -> (usize, bool, usize) {
+        let partners_home = self.topology.partner(task).and_then(|partner| self.homes[partner.index()]);
+        (self.siblings[self.topology.locate(task).0.0][worker], partners_home != Some(worker), self.totals[worker])
     }
 }

@@ -1,6 +1,7 @@
 //! Answering what `health` finds, and the other reasons for a rollback.
 
 pub(crate) mod local_copies;
+pub(crate) mod restoring;
 pub(crate) mod takeover;
 
 use super::health::{self, Fault, Finding};
@@ -24,6 +25,7 @@ pub(super) struct Failover {
     pub fencing_lapses: u32,
     /// The latest epoch that the output's claim has been seen to reach.
     pub claimed: Epoch,
+    pub restores: restoring::RestoreCounts,
 }
 
 /// What is wrong with the job.
@@ -42,7 +44,9 @@ impl Coordinator {
         let verdict = self.health.judge(now, &self.record);
         let must_wait =
             self.awaits_roll_call(now, if let health::Verdict::Replace(all) = &verdict { all } else { &[] });
-        let (findings, cause) = match (verdict, self.cause_of_rollback(now)) {
+        let other_cause = self.cause_of_rollback(now);
+        let has_other_cause = other_cause.is_some();
+        let (findings, cause) = match (verdict, other_cause) {
             (health::Verdict::Replace(findings) | health::Verdict::RollBack(findings), Some(cause)) => {
                 (findings, cause)
             }
@@ -65,7 +69,9 @@ impl Coordinator {
             return Verdict::Waiting;
         }
         self.convict(now, &findings);
-        Verdict::Act(self.roll_back(now, cause))
+        self.failover.needs_rollback_since = None;
+        let partial = if has_other_cause { None } else { self.restore_again(now, &findings) };
+        Verdict::Act(partial.unwrap_or_else(|| self.roll_back(now, cause)))
     }
 
     /// The workers that are being heard, members or not, with what they last said.
@@ -90,7 +96,10 @@ impl Coordinator {
         } else if assignment.tasks.is_empty() {
             "the job is starting"
         } else if self.reports().any(|(_, report)| report.lost_decisions) {
-            "decisions were lost with more workers than are tolerated"
+            match self.record.is_restoring() {
+                true => "a task that was lost during a restore could not be restored alone",
+                false => "decisions were lost with more workers than are tolerated",
+            }
         } else if self.has_outrun_claim() {
             "the output store has not confirmed for too long that this job may write to it"
         } else {
@@ -140,11 +149,15 @@ impl Coordinator {
             // Rule 13: this record may be a copy, whose original is still using the next epochs.
             next.epoch.0 += UNCLAIMED_EPOCHS_MAX;
         }
-        takeover::roll_back(&mut next, &mut progress, &self.topology, self.available(now).cloned().collect());
-        let holders = self.holders(&next.members);
-        if !holders.is_empty() {
-            holders.place(&self.record, &mut next, &self.topology);
+        let members = Vec::from_iter(self.available(now).cloned());
+        let runners = self.choose_runners(&members);
+        takeover::roll_back(&mut next, &mut progress, &self.topology, runners.clone());
+        let holders = self.holders(&runners);
+        let may_be_downloading = self.record.is_restoring() && progress.checkpoint != Tick::ZERO;
+        if !holders.is_empty() || may_be_downloading {
+            holders.place(&self.record, &mut next, &self.topology, &runners);
         }
+        next.members = members;
         self.failover.needs_rollback_since = None;
         Change { assignment: Some(next.into()), progress, cause: Some(cause) }
     }

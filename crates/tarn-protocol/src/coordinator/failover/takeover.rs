@@ -73,6 +73,14 @@ pub(crate) fn forget_predecessors(next: &mut Assignment, none_final_from: Option
     next.tasks.iter_mut().for_each(|placement| placement.predecessors.retain(|incarnation| *incarnation < first));
 }
 
+/// Drops the `failed` workers from a restore, and gives their tasks new incarnations, which have yet to be placed.
+pub(crate) fn restore_again(next: &mut Assignment, failed: &[WorkerId]) {
+    next.members.retain(|member| !failed.contains(&member.id));
+    for placement in next.tasks.iter_mut().filter(|placement| failed.contains(&placement.primary)) {
+        appoint(placement, placement.primary, next.epoch);
+    }
+}
+
 /// Gives every task a new incarnation among `members`, and voids every standby and cut.
 pub(crate) fn roll_back(next: &mut Assignment, progress: &mut Progress, topology: &Topology, members: Vec<Member>) {
     let is_first = next.tasks.is_empty();
@@ -93,6 +101,6 @@ pub(crate) fn roll_back(next: &mut Assignment, progress: &mut Progress, topology
     let last_cut = progress.least_target.max(progress.cut);
     progress.least_target = if goes_on && last_cut > progress.checkpoint { last_cut } else { Tick::ZERO };
     (progress.phase, progress.cancelled) = (course_after_rollback(progress), false);
-    progress.none_final_from = None;
+    progress.none_final_from = Some(next.epoch);
     (progress.cut, progress.uploading, progress.target, progress.halt) = (progress.checkpoint, Tick::ZERO, None, None);
 }

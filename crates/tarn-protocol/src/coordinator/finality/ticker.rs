@@ -115,6 +115,11 @@ impl Ticker {
         }
     }
 
+    /// Whether every task has reported a tick of this epoch, which it does only once its replay is over.
+    pub fn have_all_reported(&self) -> bool {
+        !self.runners.is_empty() && self.standing.tick.epoch == self.tick.epoch
+    }
+
     /// Whether every worker that has a primary has read this epoch's assignment.
     pub fn is_followed(&self, contacts: &Contacts) -> bool {
         self.runners.keys().all(|worker| contacts.report(*worker, self.tick.epoch).is_some())

@@ -16,17 +16,33 @@ struct Account {
     /// When it last said that a disk which had been stuck no longer is.
     unstuck_at: Time,
     given_at: Time,
+    /// Whether the others had room for the job when it gave this account. If they have found room since, it may have too.
+    was_dispensable: bool,
 }
 
 impl Disks {
-    pub fn on_effort(&mut self, now: Time, worker: WorkerId, effort: &LoadReport) {
+    pub fn on_effort(&mut self, now: Time, worker: WorkerId, effort: &LoadReport, tolerate: usize) {
         let Some(disk) = effort.disk else { return };
         let last = self.0.get(&worker);
         let unusable_since = (!disk.is_usable()).then(|| last.and_then(|it| it.unusable_since).unwrap_or(now));
         let unstuck_at =
             last.map_or(Time::ZERO, |it| if it.disk.is_stuck && !disk.is_stuck { now } else { it.unstuck_at });
         let primary_bytes = effort.sizes.iter().map(|(_, size_bytes)| *size_bytes).fold(0, u64::saturating_add);
-        self.0.insert(worker, Account { disk, primary_bytes, unusable_since, unstuck_at, given_at: now });
+        let mut account =
+            Account { disk, primary_bytes, unusable_since, unstuck_at, given_at: now, was_dispensable: false };
+        self.0.remove(&worker);
+        account.was_dispensable = !disk.is_usable() && {
+            let (state_bytes, room_bytes) = self.state_and_room_bytes();
+            state_bytes.saturating_add(primary_bytes) < room_bytes / (tolerate as u64 + 1)
+        };
+        self.0.insert(worker, account);
+    }
+
+    /// The size of all primaries' rows, and the room on the disks that are usable.
+    fn state_and_room_bytes(&self) -> (u64, u64) {
+        let usable = self.0.values().filter(|it| it.disk.is_usable());
+        let room_bytes = usable.map(|it| it.disk.room_bytes()).fold(0, u64::saturating_add);
+        (self.0.values().map(|it| it.primary_bytes).fold(0, u64::saturating_add), room_bytes)
     }
 
     pub fn follow(&mut self, assignment: &Assignment) {
@@ -39,10 +55,8 @@ impl Health {
     pub(super) fn suspect_full(&self, assignment: &Assignment) -> impl Iterator<Item = Suspicion> {
         let Disks(accounts) = &self.disks;
         accounts.iter().filter_map(move |(worker, account)| {
-            let since = account.unusable_since.filter(|since| account.given_at > *since)?;
-            let state_bytes = accounts.values().map(|it| it.primary_bytes).fold(0, u64::saturating_add);
-            let others = accounts.values().filter(|it| it.disk.is_usable());
-            let room_bytes = others.map(|it| it.disk.room_bytes()).fold(0, u64::saturating_add);
+            let since = account.unusable_since.filter(|since| account.given_at > *since && account.was_dispensable)?;
+            let (state_bytes, room_bytes) = self.disks.state_and_room_bytes();
             // One that holds nothing holds nothing up.
             let has_roles = assignment.tasks.iter().any(|task| task.workers().any(|it| it == *worker));
             if !has_roles || state_bytes >= room_bytes / (self.tolerate as u64 + 1) {

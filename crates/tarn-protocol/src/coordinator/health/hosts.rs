@@ -12,6 +12,8 @@ pub(super) struct Hosts {
     pub last_failure_at: Time,
     /// Workers that were evicted while they were in touch, so that nothing shows when their fault ends.
     barred_until: BTreeMap<WorkerId, Time>,
+    /// From a rollback until the job is protected again: when the last record came, and whether the job was restoring.
+    recovering: Option<(Time, bool)>,
 }
 
 #[derive(Default)]
@@ -46,6 +48,21 @@ impl Hosts {
                 host.probation_until = now + policy.doubled(policy.patience, doublings);
             }
         }
+    }
+
+    /// Takes each new record. A recovery may take far longer than any wait, so hosts' records do not age until the job is
+    /// protected again, and their probation does not run down while it is restoring.
+    pub fn on_record(&mut self, now: Time, is_restoring: bool, is_protected: bool) {
+        if let Some((last, was_restoring)) = self.recovering {
+            for host in self.hosts.values_mut() {
+                host.troubled_at = now.min(host.troubled_at + (now - last));
+                if was_restoring && host.probation_until > last {
+                    host.probation_until += now - last;
+                }
+            }
+        }
+        let is_recovering = is_restoring || self.recovering.is_some() && !is_protected;
+        self.recovering = is_recovering.then_some((now, is_restoring));
     }
 
     pub fn suspect(&mut self, now: Time, host: &str) {

@@ -1,6 +1,7 @@
 //! Which workers are not being given the time to work, and whether the job has too much of it.
 
 use super::{Fault, Health, Policy, Suspicion};
+use crate::coordinator::placement::overwork;
 use crate::message::LoadReport;
 use crate::{Assignment, Time, WorkerId};
 use std::collections::BTreeMap;
@@ -59,6 +60,16 @@ impl Accounts {
         self.0.retain(|worker, _| assignment.member(*worker).is_some());
     }
 
+    /// Has the time that a worker has lost so far count no longer.
+    pub fn start_afresh(&mut self, worker: WorkerId) {
+        self.0.entry(worker).and_modify(|account| account.starved_since = None);
+    }
+
+    /// The share of a core that the average worker gets.
+    fn average_permille(&self) -> u32 {
+        self.0.values().map(|it| it.used_permille).sum::<u32>() / self.0.len().max(1) as u32
+    }
+
     /// Whether a worker has waited much for a processor or a disk since shortly before `at`, or has yet to say.
     pub fn is_short_of_time(&self, at: Time, policy: &Policy, worker: WorkerId) -> bool {
         self.0.get(&worker).is_none_or(|it| it.short_of_time_at.is_some_and(|last| at < last + policy.aftermath))
@@ -76,6 +87,20 @@ impl Accounts {
 }
 
 impl Health {
+    /// The members that lose time only because they have far more to do than the rest, and that could hand some of it over.
+    pub fn overworked(&self) -> Vec<WorkerId> {
+        let workers = self.accounts.0.iter().filter(|(worker, account)| self.is_overworked(**worker, account));
+        workers.map(|(worker, _)| *worker).collect()
+    }
+
+    fn is_overworked(&self, worker: WorkerId, account: &Account) -> bool {
+        account.starved_since.is_some()
+            && account.lost_percent != LoadReport::HELD_BY_DISK
+            && account.used_permille >= self.policy.fair_permille
+            && 100 * account.used_permille >= self.policy.fair_percent_of_average.end * self.accounts.average_permille()
+            && overwork::can_relieve(&self.assignment, worker)
+    }
+
     /// Workers whose standbys would do their work better. The witnesses are the other workers: if many are short of time,
     /// the fault is the load's, and taking one away would only make it worse.
     pub(super) fn suspect_starved(&self, assignment: &Assignment) -> impl Iterator<Item = Suspicion> {
@@ -86,10 +111,10 @@ impl Health {
             let is_held = account.lost_percent == LoadReport::HELD_BY_DISK;
             let witnesses = accounts.values().filter(|it| !is_held || it.vouches_for_disk(since, policy));
             let healthy = witnesses.filter(|it| it.lost_percent < policy.lost_percent.start).count();
-            let average = accounts.values().map(|it| it.used_permille).sum::<u32>() / accounts.len() as u32;
+            let average = self.accounts.average_permille();
             let has_fair_share = account.used_permille >= policy.fair_permille
                 && policy.fair_percent_of_average.contains(&(100 * account.used_permille / average.max(1)));
-            if has_fair_share && !is_held || healthy * 3 < accounts.len() * 2 {
+            if has_fair_share && !is_held || healthy * 3 < accounts.len() * 2 || self.is_overworked(*worker, account) {
                 return None;
             }
             let evidence = format!(

@@ -6,6 +6,7 @@ pub(crate) mod drain;
 pub(crate) mod groups;
 pub(crate) mod hot_tasks;
 pub(crate) mod load;
+pub(crate) mod overwork;
 pub(crate) mod pairs;
 pub(crate) mod returning;
 pub(crate) mod standbys;

@@ -27,7 +27,7 @@ use crate::log::{Fragments, Log, Steps};
 use crate::message::{Ack, Body, FromStandby};
 use crate::replica::stale::ChangedKeys;
 use crate::replica::{Backlog, Cx};
-use crate::{Epoch, LEDGER_LOSS, Role, Safeguard, TaskId, Tick, Time, WorkerId};
+use crate::{Epoch, LEDGER_LOSS, Role, Safeguard, TaskId, Tick, Time, TraceEvent, WorkerId};
 use bytes::Bytes;
 use cuts::Cuts;
 use inputs::Inputs;
@@ -80,7 +80,7 @@ enum Phase {
         previewed: (u64, usize),
     },
     Live,
-    /// Rule 8's check failed.
+    /// Rule 8's check failed, or a consumer that was restored again cannot catch up. Only a rollback can help.
     LostDecisions,
     /// After a rollback, this consumer's log needs frames or a watermark that this task's did not make.
     LostLedger(TaskId),
@@ -175,6 +175,10 @@ impl Primary {
             self.phase = Phase::LostLedger(consumer);
         }
         self.outputs.on_ack(cx, consumer, ack);
+        if self.outputs.is_stranded(consumer) && !matches!(self.phase, Phase::LostDecisions | Phase::LostLedger(_)) {
+            cx.driver.mark(self.role.task, TraceEvent::RestoreAbandoned);
+            self.phase = Phase::LostDecisions;
+        }
     }
 
     pub fn on_event(&mut self, cx: &mut Cx, event: Event) {

@@ -14,7 +14,7 @@ use crate::topology::place_of;
 use crate::{Epoch, Reliance, Role, TaskId, Tick, TraceEvent};
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// So a channel whose frames really were lost waits for two silences at most.
@@ -33,7 +33,11 @@ pub(super) struct Outputs {
     /// In a wide job they are few, and nothing that is done periodically looks at the rest.
     unsettled: FixedBitSet,
     uncut: FixedBitSet,
+    /// Those whose consumer has been restored again, and has yet to take all that its predecessor had consumed.
+    restored_again: BTreeSet<usize>,
     has_archive: bool,
+    /// Whether it has dropped frames that a consumer which was restored again would need.
+    has_dropped_frames: bool,
     pub sizes: Sizes,
 }
 
@@ -152,6 +156,25 @@ impl Outputs {
         self.outputs.iter().all(|output| output.peer.located)
     }
 
+    /// Whether it has made every frame that a consumer says it has.
+    pub fn has_made_all_received(&self) -> bool {
+        self.outputs.iter().all(|output| output.peer.flow.acked <= output.log.end())
+    }
+
+    /// Rule 9: a cut leaves out the frames that count as consumed, so the restore may not end before they are again.
+    pub fn await_restored_consumers(&self) -> bool {
+        !self.restored_again.is_empty()
+    }
+
+    /// Whether a consumer that was restored again never will take those frames: they have been dropped, or its replay has
+    /// ended without them because the ledger has lost steps.
+    pub fn is_stranded(&self, consumer: TaskId) -> bool {
+        let channel = self.channel_to(consumer).filter(|channel| self.restored_again.contains(channel));
+        channel
+            .map(|channel| &self.outputs[channel])
+            .is_some_and(|output| output.peer.flow.acked < output.floor || output.peer.replayed_below == Tick::MAX)
+    }
+
     /// Whether any frames are held for a consumer that may still have to replay a step below `tick`.
     pub fn await_replay_below(&self, tick: Tick) -> bool {
         let mut outputs = self.unsettled.ones().map(|channel| &self.outputs[channel]);
@@ -181,9 +204,11 @@ impl Outputs {
         let replaced: Vec<usize> = (0..self.len()).filter(|channel| is_new(&self.outputs[*channel])).collect();
         for &channel in &replaced {
             let incarnation = cx.placement(self.consumer(channel)).incarnation;
+            let (is_restoring, has_spoken) = (cx.shared.record.is_restoring(), self.outputs[channel].peer.located);
+            self.restored_again.extend((is_restoring && has_spoken).then_some(channel));
             self.change(channel, |output| output.peer = Peer { incarnation, ..Peer::default() });
             // In a rollback it may have spoken while this task was still restoring.
-            if self.role.since == incarnation {
+            if self.role.since == incarnation || is_restoring {
                 self.outputs[channel].probe(cx, self.role.task);
             }
         }
@@ -218,6 +243,9 @@ impl Outputs {
                 output.owe_for_predecessor();
             }
         });
+        if self.outputs[channel].peer.credited >= self.outputs[channel].consumed {
+            self.restored_again.remove(&channel);
+        }
     }
 
     pub fn on_unarchived(&mut self, cx: &mut Cx, channel: usize, first: u64, payloads: Vec<Bytes>) {
@@ -262,11 +290,14 @@ impl Outputs {
     }
 
     /// Frees memory when too many frames are kept. They are `needless` if no takeover could start from before them.
+    /// During a restore it archives them all the same while there is room, in case their consumer must be restored again.
     pub fn shed(&mut self, cx: &mut Cx, needless: bool) {
-        if self.sizes.kept <= cx.config().limits.kept_bytes {
+        let lacks_room = needless && cx.driver.archive_needs_cut();
+        if self.sizes.kept <= cx.config().limits.kept_bytes && !(lacks_room && self.has_archive) {
             return;
         }
-        if needless {
+        if needless && (lacks_room || self.has_dropped_frames || !cx.shared.record.is_restoring()) {
+            self.has_dropped_frames = true;
             let consumed: Vec<_> = self.logs().map(|(log, consumed)| consumed.min(log.end())).enumerate().collect();
             return self.trim(cx, &consumed);
         }
@@ -284,6 +315,9 @@ impl Outputs {
     }
 
     pub fn sweep(&mut self, cx: &mut Cx) {
+        // The word that ends this wait may have been lost, on a channel that otherwise counts as settled.
+        let awaited = self.restored_again.iter().map(|channel| &self.outputs[*channel]);
+        awaited.filter(|output| !output.is_unsettled()).for_each(|output| output.probe(cx, self.role.task));
         for channel in self.unsettled.clone().ones() {
             let output = &mut self.outputs[channel];
             self.unsettled.set(channel, output.is_unsettled());

@@ -58,7 +58,7 @@ impl Primary {
 
     fn reportable_tick(&self, config: &Config) -> Option<Tick> {
         // A new incarnation reports nothing until rule 8's check has passed.
-        if !matches!(self.phase, Phase::Live) {
+        if !matches!(self.phase, Phase::Live) || self.outputs.await_restored_consumers() {
             return None;
         }
         self.log.get(self.confirmed(config)).map_or(self.clock, |step| step.tick).before()

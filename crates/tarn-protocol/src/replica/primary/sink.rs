@@ -142,7 +142,7 @@ impl Sink {
             return found;
         }
         // The checkpoint's frames are repeated only if they have to be. A standby that takes over has them renumbered.
-        if self.role.since == cx.assignment().rollback {
+        if cx.shared.record.is_restoring() {
             self.log.drop_before(found.start);
             self.log.renumber_from_zero();
         }

@@ -20,7 +20,7 @@ impl Primary {
         // Even a task that is idle or pushed back follows the ticks, so that the frontier never waits for it.
         self.advance(cx, cx.shared.heard)?;
         let phase = cx.progress().phase;
-        if !phase.allows_steps() || self.backpressure(cx.shared).is_some() {
+        if !phase.allows_steps() || cx.shared.record.is_restoring() || self.backpressure(cx.shared).is_some() {
             return Ok(false);
         }
         self.preview_arrivals(cx);
@@ -199,12 +199,14 @@ impl Primary {
     /// Rule 12: only a sink's count can show that the ledger has lost the end of its log. Were it to report a tick
     /// before it had seen that count, other sinks could commit output that contradicts its own.
     fn awaits_sink_count(&self, cx: &Cx) -> bool {
-        self.role.since == cx.assignment().rollback && self.sink.as_ref().is_some_and(|sink| !sink.has_found_count())
+        cx.shared.record.is_restoring() && self.sink.as_ref().is_some_and(|sink| !sink.has_found_count())
     }
 
-    /// Rule 12: in the same way, only its consumers can show that a step which merely raised the watermark is lost.
+    /// Rule 12: in the same way, only its consumers can show that a step which merely raised the watermark is lost. And a
+    /// task that is restored again must hear how many frames they have from its predecessor, for rule 8's check.
     fn awaits_consumers(&self, cx: &Cx) -> bool {
-        self.role.since == cx.assignment().rollback && self.promises.is_some() && !self.outputs.are_located()
+        let must_hear = self.promises.is_some() || self.role.since > cx.assignment().rollback;
+        cx.shared.record.is_restoring() && must_hear && !self.outputs.are_located()
     }
 
     /// A replay keeps to the limit on output, but waits only for its sink's store and for replays of earlier ticks. Those

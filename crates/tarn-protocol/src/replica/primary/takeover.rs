@@ -148,7 +148,8 @@ impl Primary {
     /// Rule 8: the takeover stands if the log has reproduced all that the consumers need, however many hosts failed.
     pub(super) fn finish_replay(&mut self, cx: &mut Cx) {
         let Phase::Replaying { needs, .. } = &self.phase else { return };
-        let stands = self.outputs.logs().zip(needs).all(|((log, _), needs)| log.end() >= *needs);
+        let stands = self.outputs.logs().zip(needs).all(|((log, _), needs)| log.end() >= *needs)
+            && self.outputs.has_made_all_received();
         if !stands && cx.config().keeps(Safeguard::OrphanCheck) {
             self.phase = Phase::LostDecisions;
             return cx.driver.mark(self.role.task, TraceEvent::CheckFailed);

@@ -2,10 +2,11 @@
 //!
 //! A process that the kernel kills for its memory cannot name a stage. All that shows is that the job never runs. A job
 //! that does run between its failures starts the count afresh, however many they are. Rollbacks for which no process
-//! ended do not count, since a network or a store that comes back mends those.
+//! ended do not count, since a network or a store that comes back mends those. Nor do further deaths on the one host
+//! that caused the last rollback, while the job has another: its tasks move there, and if they are the cause, so do the deaths.
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tarn_protocol::{Assignment, Tick, WorkerId};
 
@@ -20,9 +21,11 @@ pub(crate) struct Relapses {
     count: u32,
     /// The longest that the job has been seen to run between two rollbacks.
     longest_run: Duration,
-    /// As of the last rollback: how many there have been, and the workers.
+    /// As of the last rollback: how many there have been, and the workers with their hosts.
     rollbacks: Option<u64>,
-    members: BTreeSet<WorkerId>,
+    members: BTreeMap<WorkerId, String>,
+    /// The hosts that lost workers before the last rollback that counted.
+    blamed: BTreeSet<String>,
     /// Since then: the frontier, when it last moved, and for how long it has.
     frontier: Tick,
     moved_at: Option<Instant>,
@@ -58,10 +61,15 @@ impl Relapses {
     /// Gives the reason to fail the job, once there is one.
     pub fn watch(&mut self, now: Instant, assignment: &Assignment, frontier: Tick) -> Option<String> {
         if self.rollbacks != Some(assignment.rollbacks) {
-            let members = BTreeSet::from_iter(assignment.members.iter().map(|member| member.id));
-            let count = self.count + u32::from(self.rollbacks.is_some() && !members.is_subset(&self.members));
+            let members = BTreeMap::from_iter(assignment.members.iter().map(|it| (it.id, it.host.clone())));
+            let lost = self.members.iter().filter(|(id, _)| !members.contains_key(id));
+            let lost = BTreeSet::from_iter(lost.map(|(_, host)| host.clone()));
+            let is_one_host = lost.len() == 1 && lost == self.blamed && members.values().any(|it| !lost.contains(it));
+            let has_new_process = self.rollbacks.is_some() && members.keys().any(|id| !self.members.contains_key(id));
+            let counts = has_new_process && !is_one_host;
+            let (count, blamed) = (self.count + u32::from(counts), if counts { lost } else { self.blamed.clone() });
             let (longest_run, rollbacks) = (self.longest_run, Some(assignment.rollbacks));
-            *self = Relapses { count, longest_run, rollbacks, members, frontier, ..Relapses::default() };
+            *self = Relapses { count, longest_run, rollbacks, members, blamed, frontier, ..Relapses::default() };
         }
         if std::mem::replace(&mut self.frontier, frontier) < frontier {
             self.running += self.moved_at.replace(now).map_or(Duration::ZERO, |at| (now - at).min(MOVE_TIME_MAX));
@@ -96,6 +104,24 @@ mod tests {
                 relapses.watch(now, &assignment, Tick::start_of(Epoch(epoch))).is_some()
             })
         })
+    }
+
+    /// The same for a job of three hosts that never runs, if the worker of the host `victim` names ends before each rollback.
+    fn fails_after_deaths_of(victim: impl Fn(u64) -> u64) -> Option<u64> {
+        let member = |host: u64| Member { id: WorkerId(host), host: host.to_string(), ..Member::default() };
+        let (mut relapses, mut members) = (Relapses::default(), Vec::from_iter((0..3).map(member)));
+        (0..100).find(|rollbacks| {
+            members[victim(*rollbacks) as usize].id = WorkerId(3 + rollbacks);
+            let assignment = Assignment { rollbacks: *rollbacks, members: members.clone(), ..Assignment::default() };
+            relapses.watch(Instant::now(), &assignment, Tick::ZERO).is_some()
+        })
+    }
+
+    #[test]
+    fn one_hosts_deaths_never_fail_the_job_but_deaths_that_follow_its_tasks_do() {
+        assert_eq!(fails_after_deaths_of(|_| 0), None);
+        assert_eq!(fails_after_deaths_of(|rollbacks| rollbacks % 2), Some(15));
+        assert_eq!(fails_after_deaths_of(|rollbacks| rollbacks / 2 % 3), Some(28));
     }
 
     #[test]

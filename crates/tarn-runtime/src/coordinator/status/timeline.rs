@@ -45,7 +45,9 @@ impl Timeline {
         if new.progress.phase != old.progress.phase {
             tracing::info!("the job's phase is now {:?}", new.progress.phase);
         }
+        let is_restoring = new.is_restoring() && new.assignment.rollback == old.assignment.rollback;
         let (old, new) = (&old.assignment, &new.assignment);
+        let restores_again = is_restoring && new.tasks.iter().any(|task| task.incarnation > old.epoch);
         if new.leader != old.leader {
             tracing::info!("leading from epoch {}", new.epoch);
         }
@@ -55,7 +57,7 @@ impl Timeline {
         let (kind, otherwise) = match () {
             // A spare's bid may evict the workers that went silent with the leader.
             () if new.leader != old.leader && self.proposal.1.is_none() => return,
-            () if new.rollbacks > old.rollbacks => ("rollback", "a failure"),
+            () if new.rollbacks > old.rollbacks || restores_again => ("rollback", "a failure"),
             () if new.takeovers > old.takeovers => ("takeover", "a failure"),
             () if new.handovers > old.handovers && !old.leaving.is_empty() => ("handover", "a worker is leaving"),
             () if new.handovers > old.handovers => ("handover", "the load was uneven"),

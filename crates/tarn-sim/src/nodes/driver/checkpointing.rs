@@ -3,10 +3,23 @@
 use super::{Replica, SimDriver, Upload};
 use crate::job::Rows;
 use crate::nodes::key_log::KeyLog;
-use crate::world::{Call, Cargo, Due, Packet};
+use crate::world::{Call, Cargo, Due, Node, Packet};
 use bytes::Bytes;
+use std::time::Duration;
 use tarn_protocol::worker::Checkpointing;
 use tarn_protocol::{Role, TaskId, Tick};
+
+impl SimDriver<'_> {
+    fn call_to_restore(&mut self, call: Call) {
+        match self.world.setup.restore_time {
+            Duration::ZERO => self.world.call(self.me, call),
+            longest => {
+                let (delay, to) = (self.world.up_to(longest), Node::Store(call.store()));
+                self.world.schedule(delay, Due::Arrival(Packet { from: self.me, to, cargo: Cargo::Call(call) }));
+            }
+        }
+    }
+}
 
 impl Checkpointing for SimDriver<'_> {
     fn restore(&mut self, primary: Role, checkpoint: Tick, _: Option<&tarn_protocol::Waiver>) {
@@ -14,14 +27,14 @@ impl Checkpointing for SimDriver<'_> {
         let key_log = if is_empty { KeyLog::default() } else { KeyLog::at(checkpoint) };
         self.begin(primary, Replica { rows: is_empty.then(Rows::new), local_rows, key_log, ..Replica::default() });
         let call = if is_empty { Call::ReadLedger(primary, None) } else { Call::Download(primary, checkpoint) };
-        self.world.call(self.me, call);
+        self.call_to_restore(call);
     }
 
     /// Every version of the simulated job has the same tasks, so each inherits from its namesake.
     fn inherit(&mut self, primary: Role, _: &str, checkpoint: Tick, _: Option<&tarn_protocol::Waiver>) {
         let local_rows = self.open_local(primary.task, checkpoint);
         self.begin(primary, Replica { is_inheriting: true, local_rows, ..Replica::default() });
-        self.world.call(self.me, Call::Download(primary, checkpoint));
+        self.call_to_restore(Call::Download(primary, checkpoint));
     }
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick, _: bool) {

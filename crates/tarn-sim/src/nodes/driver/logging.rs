@@ -34,6 +34,6 @@ impl Logging for SimDriver<'_> {
     }
 
     fn archive_needs_cut(&self) -> bool {
-        false
+        self.replicas.values().map(|replica| replica.archive.len()).sum::<usize>() >= self.world.setup.archive_frames
     }
 }
