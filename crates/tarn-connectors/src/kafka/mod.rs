@@ -1,6 +1,6 @@
 //! Kafka as a job's input, output and ledger. `docs/kafka.md` is the user's guide.
 //!
-//! Streams are topics of the same names, and hold nothing but plain messages. Tarn keeps five topics of its own:
+//! Streams are topics of the same names, and hold nothing but plain messages. Tarn keeps these topics of its own:
 //!
 //! | topic | holds |
 //! | --- | --- |
@@ -9,11 +9,13 @@
 //! | `tarn-JOB-INSTANCE-positions` | Each transactional sink's position, written in the transaction that reaches it |
 //! | `tarn-JOB-INSTANCE-bookmarks` | Where to find each idempotent sink's position in its output |
 //! | `tarn-JOB-INSTANCE-ledger` | Decision logs |
+//! | `tarn-JOB-INSTANCE-wires-HOUR` | Nothing. Its partitions are the tripwires that idempotent sinks have tripped in that hour |
 
 mod append;
 mod claim;
 mod claim_store;
 mod client;
+mod durability;
 mod floors;
 mod inheritance;
 mod input;
@@ -21,6 +23,7 @@ mod inquest;
 mod intent;
 mod lag;
 mod ledger;
+mod limits;
 mod options;
 mod output;
 mod pins;
@@ -34,6 +37,7 @@ pub mod usage;
 
 pub use crate::Renewal;
 pub use append::POSITION_HEADER;
+pub use limits::BatchLimit;
 pub use options::Options;
 
 use crate::{Error, JobIdentity, Result};
@@ -185,5 +189,9 @@ impl crate::Brokers for Kafka {
 
     async fn has_lost_positions(&self) -> Result<bool> {
         Kafka::has_lost_positions(self).await
+    }
+
+    async fn unsafe_topics(&self, inputs: &[String]) -> Result<Vec<String>> {
+        Kafka::unsafe_topics(self, inputs).await
     }
 }

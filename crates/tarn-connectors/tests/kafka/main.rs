@@ -11,6 +11,7 @@ mod append;
 mod faults;
 mod input;
 mod late;
+mod limits;
 mod losses;
 mod measure;
 mod output;
@@ -19,6 +20,8 @@ mod pairs;
 mod requests;
 mod security;
 mod slow;
+mod tiered;
+mod topics;
 mod torn;
 
 use conformance::Clients;
