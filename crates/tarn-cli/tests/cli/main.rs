@@ -29,6 +29,7 @@ mod people;
 mod record_recovery;
 mod refusals;
 mod releases;
+mod restores;
 mod resuming;
 mod rows;
 mod saved;

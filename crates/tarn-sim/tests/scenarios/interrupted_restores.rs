@@ -117,6 +117,32 @@ fn a_ledger_that_forgets_between_two_restores_of_one_task_stops_the_job() {
     }
 }
 
+/// The lost steps committed nothing, so only the producer can tell. Its next cut would leave their frames out for good.
+#[test]
+fn a_restore_does_not_end_until_a_task_that_was_lost_has_consumed_as_much_as_before() {
+    let mut sim = Sim::protected(chain(1));
+    let outage = sim.lose(|packet| packet.committer().is_some());
+    sim.run_until_next(Moment::Checkpoint);
+    let first_lost = sim.ledger_entries().end;
+    sim.run_for_millis(500);
+    sim.crash_every_copy(SOURCE);
+    sim.run_until_next(Moment::TargetStored);
+    let source = sim.primary(SOURCE);
+    let sealing = sim.hold(move |packet| packet.from == source && packet.appends_to_ledger());
+    sim.run_for_millis(500);
+    sim.lose_ledger_from(SINK, first_lost);
+    sim.crash(sim.primary(SINK));
+    sim.run_until_next(Moment::RestoredAgain);
+    let acks = sim.lose(|packet| matches!(packet.body(), Some(Body::Ack(ack)) if ack.replaying_at.is_none()));
+    [sealing, outage].into_iter().for_each(|barrier| sim.lift(barrier));
+    sim.run_until_task(SINK, TraceEvent::WentLive);
+    sim.run_for_millis(200);
+    assert!(sim.record().is_restoring());
+    sim.lift(acks);
+    sim.run_until_task(MIDDLE, TraceEvent::RestoreAbandoned);
+    sim.finish();
+}
+
 #[test]
 fn a_task_that_keeps_ending_its_workers_rolls_the_whole_job_back_so_that_the_deaths_are_counted() {
     let (mut sim, _) = chain_in_mid_restore(|_| {});
