@@ -4,10 +4,7 @@
 //! names is given them, unasked.
 
 use super::probe::{Finding, with_finding};
-use super::{
-    Data, Samples, SelfDescribing, check_written, decode, encode_as, encode_checked, encode_sorted, repeatably,
-    shape_of, shape_with,
-};
+use super::{Data, Samples, SelfDescribing, check_written, decode, encode, encode_checked, encode_checked_key, shape_of, shape_with};
 use crate::fault::Result;
 use tarn_runtime::shape::Shape;
 
@@ -16,18 +13,16 @@ pub(crate) fn encode_element<T: Data>(element: &T, bytes: &mut Vec<u8>) -> Resul
     if !needs_names::<T>() {
         return encode_checked(element, bytes);
     }
-    encode_as::<T>(&SelfDescribing(element), bytes)?;
+    encode(&SelfDescribing(element), bytes)?;
     check_written::<SelfDescribing<T>>(element, bytes)
 }
 
 /// The same for a key of a map, which is found by its bytes.
 pub(crate) fn encode_element_key<T: Data>(key: &T, bytes: &mut Vec<u8>) -> Result<()> {
-    if !needs_names::<T>() {
-        repeatably(key, || encode_sorted(key, bytes))??;
-        return check_written::<T>(key, bytes);
+    match needs_names::<T>() {
+        false => encode_checked_key::<T>(key, bytes),
+        true => encode_checked_key::<SelfDescribing<T>>(&SelfDescribing(key), bytes),
     }
-    repeatably(key, || encode_sorted(&SelfDescribing(key), bytes))??;
-    check_written::<SelfDescribing<T>>(key, bytes)
 }
 
 pub(crate) fn decode_element<T: Data>(bytes: &[u8]) -> Result<T> {

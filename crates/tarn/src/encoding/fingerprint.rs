@@ -1,47 +1,96 @@
-//! Hashes that are the same for equal values in every process, by which a replay's state is compared with the original's.
+//! Hashes by which a replay is compared with the original, where bytes will not do.
 //!
-//! A value's bytes will not do, since a type may write equal values in any order: a heap does, and so does a set that is
-//! converted to a list. So the order of elements, entries or bytes counts only in a type that is
-//! [known to keep it](order_of), and nowhere within one that writes itself as something else, or a field that was made for the writing.
+//! Tarn writes a value in the order that serde gives, so a hash map has other bytes in each process. A fingerprint
+//! leaves out the order of whole maps and sets. Every other order counts, whatever made it.
 
 use super::in_format;
-use super::order::{Order, is_called, order_of};
-use super::survey::is_on_stack;
+use super::order::{is_from_hashed, is_hashed, is_heap};
 use serde::ser::{self, Serialize, Serializer};
 use std::any::type_name;
 use std::fmt::Error;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// For a value that can be encoded.
-#[inline(never)]
+/// Which orders a fingerprint leaves out. Each level includes those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Tolerance {
+    None,
+    /// Hash maps and sets that are known by their types. Values that differ only there are certainly equal.
+    HashTables,
+    /// For frames and output: also maps that are handed over entry by entry, which is all that serde shows of a hash
+    /// map under `flatten` or `tag`.
+    Sent,
+    /// For state: also heaps and Python's dictionaries. Their order is checked as soon as it reaches anything that is sent.
+    Kept,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Fingerprint {
+    pub hash: u64,
+    /// Whether it left out an order, so that equal values may have other bytes.
+    pub has_unordered: bool,
+    /// Whether the value has NaN or an infinity. Hashing visits every number, so it can tell that too.
+    pub has_non_finite: bool,
+}
+
+/// For what a stage keeps.
+#[inline]
 pub(crate) fn of_value<T: Serialize + ?Sized>(value: &T) -> u64 {
-    let mut hasher = Hasher::default();
-    hasher.top = (&raw const hasher).addr();
-    walk(value, &mut hasher);
-    hasher.hash
+    of(value, Tolerance::Kept).hash
 }
 
-/// It is not inlined, so all that the value's code makes lies below the hasher.
+#[inline]
+pub(crate) fn of<T: Serialize + ?Sized>(value: &T, tolerance: Tolerance) -> Fingerprint {
+    in_format(|| take(value, tolerance, false))
+}
+
+/// Of what JSON would be given.
+#[inline]
+pub(crate) fn of_json<T: Serialize + ?Sized>(value: &T) -> Fingerprint {
+    take(value, Tolerance::Sent, true)
+}
+
+/// A value that fails to write itself is hashed as far as it came.
 #[inline(never)]
-fn walk<T: Serialize + ?Sized>(value: &T, hasher: &mut Hasher) {
-    let _ = in_format(|| hasher.add_part(value));
-}
-
-/// Whether JSON would be given NaN or an infinity. Hashing visits every number, so it can tell that too.
-pub(crate) fn has_non_finite<T: Serialize>(value: &T) -> bool {
-    let mut hasher = Hasher { is_for_json: true, ..Hasher::default() };
+fn take<T: Serialize + ?Sized>(value: &T, tolerance: Tolerance, is_readable: bool) -> Fingerprint {
+    let print = Fingerprint { hash: 0, has_unordered: false, has_non_finite: false };
+    let mut hasher = Hasher { print, tolerance, is_readable };
     let _ = value.serialize(&mut hasher);
-    hasher.has_non_finite
+    hasher.print
 }
 
-/// Whether an `S` takes the fingerprint by which a replay's state is compared. Equal values must show it the same.
+/// Whether an `S` takes the fingerprint by which a replay is compared with the original.
 pub fn is_fingerprinter<S: Serializer>() -> bool {
     type_name::<S>() == type_name::<&mut Hasher>()
 }
 
-/// The same for any order of the bytes.
-pub(super) fn of_bag(bytes: &[u8]) -> u64 {
-    bytes.iter().fold(0, |sum, byte| sum.wrapping_add(scramble(scramble((*byte).into()))))
+/// Shows the [fingerprinter](is_fingerprinter) encoded `bytes` that have dictionaries in them. `hash` must leave out
+/// the order of those. It stands for the bytes in state and in a lookup's request.
+pub fn fingerprint_dictionaries<S: Serializer>(bytes: &[u8], hash: u64, serializer: S) -> Result<S::Ok, S::Error> {
+    StandIn { bytes, hash, tolerance: Tolerance::Kept }.serialize(serializer)
+}
+
+/// For the fingerprinter alone: bytes that count only by their `hash`, from this tolerance on.
+pub(super) struct StandIn<'a> {
+    pub bytes: &'a [u8],
+    pub hash: u64,
+    pub tolerance: Tolerance,
+}
+
+const STAND_IN: &str = "tarn::StandIn";
+
+impl Serialize for StandIn<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut parts = serializer.serialize_tuple_variant(STAND_IN, self.tolerance as u32, "", 2)?;
+        ser::SerializeTupleVariant::serialize_field(&mut parts, &self.hash)?;
+        ser::SerializeTupleVariant::serialize_field(&mut parts, &xxh3_64(self.bytes))?;
+        ser::SerializeTupleVariant::end(parts)
+    }
+}
+
+/// Whether two encodings have the same bytes, in any order.
+pub(crate) fn is_permutation(one: &[u8], other: &[u8]) -> bool {
+    let sum = |bytes: &[u8]| bytes.iter().fold(0, |sum: u64, byte| sum.wrapping_add(scramble(scramble((*byte).into()))));
+    one.len() == other.len() && sum(one) == sum(other)
 }
 
 #[inline]
@@ -50,81 +99,75 @@ const fn scramble(word: u64) -> u64 {
     product as u64 ^ (product >> 64) as u64
 }
 
-#[derive(Default)]
+type Name = &'static str;
+type Done = Result<(), Error>;
+
 struct Hasher {
-    hash: u64,
-    /// The name of the type of the part that is being hashed.
-    part: Name,
-    /// Whether that, or what holds it, has written itself as something else.
-    is_converted: bool,
-    /// Where the stack stood when the hashing began.
-    top: usize,
-    is_for_json: bool,
-    has_non_finite: bool,
+    print: Fingerprint,
+    tolerance: Tolerance,
+    is_readable: bool,
 }
 
 impl Hasher {
     #[inline]
-    fn add(&mut self, word: u64) -> Result<(), Error> {
-        self.hash = scramble(self.hash.wrapping_add(word));
-        Ok(())
-    }
-
-    #[inline]
-    fn add_part<T: Serialize + ?Sized>(&mut self, part: &T) -> Result<(), Error> {
-        let is_converted = self.is_converted;
-        self.part = type_name::<T>();
-        let added = part.serialize(&mut *self);
-        self.is_converted = is_converted;
-        added
-    }
-
-    /// A field that was made for the writing may be a copy of a hash set, though its struct has the right name.
-    #[inline]
-    fn add_field<T: Serialize + ?Sized>(&mut self, field: &T) -> Result<(), Error> {
-        let is_converted = self.is_converted;
-        let may_hold_a_copy = std::mem::needs_drop::<T>() || type_name::<T>().starts_with('&');
-        let is_bare = size_of::<&T>() > size_of::<usize>();
-        self.is_converted |= is_bare || may_hold_a_copy && is_on_stack(std::ptr::from_ref(field).addr(), self.top);
-        let added = self.add_part(field);
-        self.is_converted = is_converted;
-        added
-    }
-
-    /// Notes that the part writes itself as the struct or enum `name`.
-    #[inline]
-    fn named(&mut self, name: Name) -> &mut Self {
-        self.is_converted |= !is_called(self.part, name);
+    fn add(&mut self, word: u64) -> &mut Self {
+        self.print.hash = scramble(self.print.hash.wrapping_add(word));
         self
     }
 
-    /// Notes that it writes itself as something without a name. Gives whether the order of that counts.
+    /// Their order counts unless the fingerprint has at least the tolerance `free_from`.
     #[inline]
-    fn unnamed(&mut self) -> bool {
-        let order = if self.is_converted { Order::Nothing } else { order_of(self.part) };
-        self.is_converted = order == Order::Nothing;
-        order == Order::Whole
+    fn elements(&mut self, free_from: Option<Tolerance>) -> Elements<'_> {
+        let is_ordered = free_from.is_none_or(|least| self.tolerance < least);
+        let before = if is_ordered { 0 } else { std::mem::take(&mut self.print.hash) };
+        Elements { whole: self, is_ordered, sum: before, count: 0 }
     }
 }
 
 /// The elements of a sequence, or the entries of a map.
 struct Elements<'a> {
     whole: &'a mut Hasher,
-    next: Hasher,
-    sum: u64,
     is_ordered: bool,
+    /// If they have no order: of each one's own hash, and of the hash of what came before them.
+    sum: u64,
+    count: u64,
 }
 
-macro_rules! words {
-    ($($method:ident $type:ty),*) => {$(
+impl Elements<'_> {
+    #[inline]
+    fn end_element(&mut self) {
+        self.count += 1;
+        if !self.is_ordered {
+            // After one multiplication alone, small numbers with the same sum could have hashes with the same sum.
+            self.sum = self.sum.wrapping_add(scramble(std::mem::take(&mut self.whole.print.hash)));
+        }
+    }
+
+    #[inline]
+    fn finish(self) -> Done {
+        self.whole.print.has_unordered |= !self.is_ordered && self.count > 1;
+        self.whole.add(self.sum).add(self.count);
+        Ok(())
+    }
+}
+
+/// The fields of a tuple variant. Only so many of them count.
+struct Fields<'a>(&'a mut Hasher, usize);
+
+/// Methods that add one word, and give nothing or else the serializer of their parts.
+macro_rules! adding {
+    ($($method:ident($($argument:tt: $type:ty),*) -> $gives:ty = $word:expr;)*) => {$(
         #[inline]
-        fn $method(self, value: $type) -> Result<(), Error> {
-            self.add(value as u64)
+        fn $method(self, $($argument: $type),*) -> Result<$gives, Error> {
+            Ok(self.add($word as u64).into())
         }
     )*};
 }
 
-type Name = &'static str;
+impl From<&mut Hasher> for () {
+    #[inline]
+    fn from(_: &mut Hasher) {}
+}
 
 impl<'a> Serializer for &'a mut Hasher {
     type Ok = ();
@@ -133,141 +176,130 @@ impl<'a> Serializer for &'a mut Hasher {
     type SerializeMap = Elements<'a>;
     type SerializeTuple = Self;
     type SerializeTupleStruct = Self;
-    type SerializeTupleVariant = Self;
+    type SerializeTupleVariant = Fields<'a>;
     type SerializeStruct = Self;
     type SerializeStructVariant = Self;
 
-    words!(serialize_bool bool, serialize_char char);
-    words!(serialize_i8 i8, serialize_i16 i16, serialize_i32 i32, serialize_i64 i64);
-    words!(serialize_u8 u8, serialize_u16 u16, serialize_u32 u32, serialize_u64 u64);
+    adding! {
+        serialize_bool(it: bool) -> () = it;
+        serialize_char(it: char) -> () = it;
+        serialize_i8(it: i8) -> () = it;
+        serialize_i16(it: i16) -> () = it;
+        serialize_i32(it: i32) -> () = it;
+        serialize_i64(it: i64) -> () = it;
+        serialize_u8(it: u8) -> () = it;
+        serialize_u16(it: u16) -> () = it;
+        serialize_u32(it: u32) -> () = it;
+        serialize_u64(it: u64) -> () = it;
+        serialize_str(it: &str) -> () = xxh3_64(it.as_bytes());
+        serialize_bytes(it: &[u8]) -> () = xxh3_64(it);
+        serialize_none() -> () = 0;
+        serialize_unit() -> () = 0;
+        serialize_unit_struct(_: Name) -> () = 0;
+        serialize_unit_variant(_: Name, index: u32, _: Name) -> () = index;
+        serialize_tuple(length: usize) -> Self = length;
+        serialize_tuple_struct(_: Name, length: usize) -> Self = length;
+        serialize_struct(_: Name, length: usize) -> Self = length;
+        serialize_struct_variant(_: Name, index: u32, _: Name, _: usize) -> Self = index;
+    }
 
-    fn serialize_i128(self, value: i128) -> Result<(), Error> {
+    fn serialize_i128(self, value: i128) -> Done {
         self.serialize_u128(value as u128)
     }
 
-    fn serialize_u128(self, value: u128) -> Result<(), Error> {
-        self.add(value as u64).and_then(|()| self.add((value >> 64) as u64))
+    fn serialize_u128(self, value: u128) -> Done {
+        self.add(value as u64).serialize_u64((value >> 64) as u64)
     }
 
     #[inline]
-    fn serialize_f32(self, value: f32) -> Result<(), Error> {
+    fn serialize_f32(self, value: f32) -> Done {
         self.serialize_f64(value.into())
     }
 
     /// Processors differ in the bits that they give a NaN.
     #[inline]
-    fn serialize_f64(self, value: f64) -> Result<(), Error> {
-        self.has_non_finite |= !value.is_finite();
-        self.add(if value.is_nan() { u64::MAX } else { value.to_bits() })
+    fn serialize_f64(self, value: f64) -> Done {
+        self.print.has_non_finite |= !value.is_finite();
+        self.serialize_u64(if value.is_nan() { u64::MAX } else { value.to_bits() })
     }
 
     #[inline]
-    fn serialize_str(self, text: &str) -> Result<(), Error> {
-        self.serialize_bytes(text.as_bytes())
+    fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Done {
+        value.serialize(self.add(1))
     }
 
     #[inline]
-    fn serialize_bytes(self, bytes: &[u8]) -> Result<(), Error> {
-        let hash = if self.unnamed() { xxh3_64(bytes) } else { of_bag(bytes) };
-        self.add(hash)
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: Name, value: &T) -> Done {
+        value.serialize(self)
     }
 
     #[inline]
-    fn serialize_unit(self) -> Result<(), Error> {
-        self.add(0)
+    fn serialize_newtype_variant<T: Serialize + ?Sized>(self, _: Name, index: u32, _: Name, value: &T) -> Done {
+        value.serialize(self.add(index.into()))
     }
 
     #[inline]
-    fn serialize_unit_struct(self, _: Name) -> Result<(), Error> {
-        self.add(0)
-    }
-
-    #[inline]
-    fn serialize_none(self) -> Result<(), Error> {
-        self.add(0)
-    }
-
-    #[inline]
-    fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result<(), Error> {
-        self.unnamed();
-        self.add(1).and_then(|()| self.add_part(value))
-    }
-
-    #[inline]
-    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Result<(), Error> {
-        self.named(name).add_field(value)
-    }
-
-    #[inline]
-    fn serialize_unit_variant(self, _: Name, index: u32, _: Name) -> Result<(), Error> {
-        self.add(index.into())
-    }
-
-    #[inline]
-    fn serialize_newtype_variant<T: Serialize + ?Sized>(
-        self,
-        name: Name,
-        index: u32,
-        _: Name,
-        value: &T,
-    ) -> Result<(), Error> {
-        self.named(name).add(index.into()).and_then(|()| self.add_field(value))
-    }
-
-    #[inline]
-    fn serialize_tuple_variant(self, name: Name, index: u32, _: Name, _: usize) -> Result<Self, Error> {
-        self.add(index.into()).map(|()| self.named(name))
-    }
-
-    #[inline]
-    fn serialize_struct_variant(self, name: Name, index: u32, _: Name, _: usize) -> Result<Self, Error> {
-        self.add(index.into()).map(|()| self.named(name))
-    }
-
-    #[inline]
-    fn serialize_tuple(self, _: usize) -> Result<Self, Error> {
-        self.unnamed();
-        Ok(self)
-    }
-
-    #[inline]
-    fn serialize_tuple_struct(self, name: Name, _: usize) -> Result<Self, Error> {
-        Ok(self.named(name))
-    }
-
-    #[inline]
-    fn serialize_struct(self, name: Name, _: usize) -> Result<Self, Error> {
-        Ok(self.named(name))
+    fn serialize_tuple_variant(self, name: Name, index: u32, _: Name, length: usize) -> Result<Fields<'a>, Error> {
+        let stands_in = name == STAND_IN && self.tolerance as u32 >= index;
+        self.print.has_unordered |= stands_in;
+        Ok(Fields(self.add(index.into()), if stands_in { 1 } else { length }))
     }
 
     #[inline]
     fn serialize_seq(self, _: Option<usize>) -> Result<Elements<'a>, Error> {
-        Ok(Elements { is_ordered: self.unnamed(), next: Hasher { hash: 0, ..*self }, whole: self, sum: 0 })
+        Ok(self.elements(None))
     }
 
     #[inline]
-    fn serialize_map(self, len: Option<usize>) -> Result<Elements<'a>, Error> {
-        self.serialize_seq(len)
+    fn serialize_map(self, _: Option<usize>) -> Result<Elements<'a>, Error> {
+        Ok(self.elements(Some(Tolerance::Sent)))
     }
 
+    #[inline]
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, all: I) -> Done {
+        let hashed = is_hashed::<I>().then_some(Tolerance::HashTables);
+        let mut elements = self.elements(hashed.or(is_heap::<I>().then_some(Tolerance::Kept)));
+        for element in all {
+            ser::SerializeSeq::serialize_element(&mut elements, &element)?;
+        }
+        elements.finish()
+    }
+
+    #[inline]
+    fn collect_map<K: Serialize, V: Serialize, I: IntoIterator<Item = (K, V)>>(self, all: I) -> Done {
+        let mut entries = self.elements(is_from_hashed::<I>().then_some(Tolerance::HashTables));
+        for (key, value) in all {
+            ser::SerializeMap::serialize_entry(&mut entries, &key, &value)?;
+        }
+        entries.finish()
+    }
+
+    #[inline]
     fn is_human_readable(&self) -> bool {
-        self.is_for_json
+        self.is_readable
     }
 }
 
+/// A field's name counts, since a format with names may leave fields out. The compiler knows its hash.
+#[inline(always)]
+fn hash_of_name(name: Name) -> u64 {
+    name.bytes().fold(0, |hash: u64, byte| hash.wrapping_mul(131).wrapping_add(byte.into()))
+}
+
 macro_rules! in_order {
-    ($($trait:ident $method:ident($($name:ty)?)),*) => {$(
+    ($($trait:ident $method:ident($($name:ident)?)),*) => {$(
         impl ser::$trait for &mut Hasher {
             type Ok = ();
             type Error = Error;
 
             #[inline]
-            fn $method<T: Serialize + ?Sized>(&mut self, $(_: $name,)? value: &T) -> Result<(), Error> {
-                self.add_field(value)
+            fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? value: &T) -> Done {
+                $(self.print.hash ^= hash_of_name($name).rotate_left(29);)?
+                value.serialize(&mut **self)
             }
 
             #[inline]
-            fn end(self) -> Result<(), Error> {
+            fn end(self) -> Done {
                 Ok(())
             }
         }
@@ -275,26 +307,37 @@ macro_rules! in_order {
 }
 
 in_order!(SerializeTuple serialize_element(), SerializeTupleStruct serialize_field());
-in_order!(SerializeTupleVariant serialize_field());
-in_order!(SerializeStruct serialize_field(Name), SerializeStructVariant serialize_field(Name));
+in_order!(SerializeStruct serialize_field(name), SerializeStructVariant serialize_field(name));
+
+impl ser::SerializeTupleVariant for Fields<'_> {
+    type Ok = ();
+    type Error = Error;
+
+    #[inline]
+    fn serialize_field<T: Serialize + ?Sized>(&mut self, value: &T) -> Done {
+        let Some(left) = self.1.checked_sub(1) else { return Ok(()) };
+        self.1 = left;
+        value.serialize(&mut *self.0)
+    }
+
+    #[inline]
+    fn end(self) -> Done {
+        Ok(())
+    }
+}
 
 impl ser::SerializeSeq for Elements<'_> {
     type Ok = ();
     type Error = Error;
 
     #[inline]
-    fn serialize_element<T: Serialize + ?Sized>(&mut self, element: &T) -> Result<(), Error> {
-        self.next.add_part(element)?;
-        let before = if self.is_ordered { scramble(self.sum) } else { self.sum };
-        // After one multiplication alone, small numbers with the same sum could have hashes with the same sum.
-        self.sum = before.wrapping_add(scramble(std::mem::take(&mut self.next.hash)));
-        Ok(())
+    fn serialize_element<T: Serialize + ?Sized>(&mut self, element: &T) -> Done {
+        element.serialize(&mut *self.whole).map(|()| self.end_element())
     }
 
     #[inline]
-    fn end(self) -> Result<(), Error> {
-        self.whole.has_non_finite = self.next.has_non_finite;
-        self.whole.add(self.sum)
+    fn end(self) -> Done {
+        self.finish()
     }
 }
 
@@ -303,17 +346,17 @@ impl ser::SerializeMap for Elements<'_> {
     type Error = Error;
 
     #[inline]
-    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), Error> {
-        self.next.add_part(key)
+    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Done {
+        key.serialize(&mut *self.whole)
     }
 
     #[inline]
-    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
+    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Done {
         ser::SerializeSeq::serialize_element(self, value)
     }
 
     #[inline]
-    fn end(self) -> Result<(), Error> {
-        ser::SerializeSeq::end(self)
+    fn end(self) -> Done {
+        self.finish()
     }
 }

@@ -3,7 +3,8 @@
 //! bincode would pass over a field that serde skips in silence, and write bytes that no code can read. Every value is
 //! measured before it is written, so this is the place to stop that.
 
-use super::order::is_hashed;
+use super::order::{is_from_hashed, is_heap};
+use super::self_describing::MARKER;
 use serde::ser::{self, Serialize};
 use std::fmt::Display;
 
@@ -45,8 +46,10 @@ const VARIANT_BYTES: usize = size_of::<u32>();
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Measure {
     pub size_bytes: usize,
-    /// Whether the value has a hash map or set, which must be [sorted](super::Sorted).
-    pub(super) has_hashed: bool,
+    /// Whether it may have a part whose order its [fingerprint](super::fingerprint) leaves out. If not, its bytes will do.
+    pub may_have_unordered: bool,
+    /// Of all its lists and maps.
+    pub(super) element_count: usize,
 }
 
 type Done = Result<(), Unfit>;
@@ -60,13 +63,13 @@ impl Measure {
 
     #[inline(always)]
     fn add_length(&mut self, length: Option<usize>) -> Result<&mut Self, Unfit> {
-        length.ok_or_else(|| ser::Error::custom("it has a list or a map of unknown length"))?;
+        self.element_count += length.ok_or_else(|| <Unfit as ser::Error>::custom("it has a list or a map of unknown length"))?;
         self.add(LENGTH_BYTES)
     }
 
     #[inline(always)]
     fn add_collection<C: IntoIterator>(&mut self, collection: C, add: impl Fn(C::Item, &mut Self) -> Done) -> Done {
-        self.has_hashed |= is_hashed::<C>();
+        self.may_have_unordered |= is_from_hashed::<C>() || is_heap::<C>();
         let mut items = collection.into_iter();
         let (least, most) = items.size_hint();
         self.add_length(most.filter(|most| *most == least))?;
@@ -151,7 +154,8 @@ impl ser::Serializer for &mut Measure {
     }
 
     #[inline]
-    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: &str, value: &T) -> Done {
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: &str, value: &T) -> Done {
+        self.may_have_unordered |= name == MARKER;
         value.serialize(self)
     }
 
@@ -167,6 +171,7 @@ impl ser::Serializer for &mut Measure {
 
     #[inline]
     fn serialize_map(self, length: Option<usize>) -> Result<Self, Unfit> {
+        self.may_have_unordered = true;
         self.add_length(length)
     }
 

@@ -6,38 +6,39 @@ mod cursors;
 mod elements;
 mod fields;
 pub(crate) mod fingerprint;
-mod hash_order;
+mod keys;
 mod measure;
 mod named;
 mod order;
 mod probe;
 mod readers;
+mod rendering;
 mod sampler;
 mod samples;
 mod self_describing;
 mod sorted;
-mod survey;
 mod walk;
 
-pub(crate) use copies::{repeatably, rightly};
+pub(crate) use copies::{afresh, quietly};
 pub(crate) use elements::{decode_element, encode_element, encode_element_key, shape_of_element};
 pub(crate) use fields::{append, put_field, put_number, take_field, take_number};
-pub(crate) use hash_order::{FOLLOWS_HASH_ORDER, follows_hash_order};
+pub(crate) use keys::{decode_key, encode_checked_key, encode_key, needs_key_check};
 pub(crate) use measure::Measure;
-pub(crate) use probe::{Finding, UNEVEN, finding, is_doubtful, read_back};
+pub(crate) use probe::{Finding, UNEVEN, finding, is_doubtful, may_have_hash_table, read_back, take_type_in_hash_order};
+pub(crate) use readers::is_foreign;
+pub(crate) use rendering::{Rendered, noting_unordered, standing_in, write_stand_in};
 pub(crate) use samples::Samples;
 pub use self_describing::SelfDescribing;
 pub(crate) use self_describing::in_format;
-pub(crate) use sorted::Sorted;
 pub(crate) use walk::{has_hash_map, shape_of, shape_of_key, shape_with};
 
 use crate::fault::{Fault, Result, catch};
 use bincode::Options;
-use copies::Readable;
 use cursors::{Rest, Room};
 use serde::Serialize;
 use serde::de::{Deserialize, DeserializeOwned};
-use std::any::{TypeId, type_name};
+use sorted::{Sorting, write_sorted};
+use std::any::type_name;
 use std::fmt::Display;
 
 /// What a record, a key or a state must be: `#[derive(Clone, Serialize, Deserialize)]` is enough.
@@ -50,9 +51,10 @@ use std::fmt::Display;
 /// Such a type must also read back what it writes: a field with serde's `deserialize_with` needs a `serialize_with` that
 /// undoes it. Otherwise the job is refused, or fails at the first value that would change, before that is stored.
 ///
-/// Hash maps and sets are sorted as they are written, so a type's own `Serialize` must not write anything else in their order.
-/// Where Tarn sees that it does, the job is refused, or fails at that key or record before it is sent. So it does for a
-/// `HashMap` under `flatten`, and for a type that makes a list as long as the set beside it and cannot read that back.
+/// A `HashMap` or `HashSet` may be anywhere in a value. It is written in its own order, which a replay need not repeat.
+/// But nothing else may follow that order, so a type must not write one as a list, as `#[serde(into = "Vec<_>")]` would.
+/// A running job warns of such a type, and a replay stops at it. As a key it stops the job at once, and so does a key with
+/// a `HashMap` under `flatten`. Use a `BTreeMap` or a `BTreeSet` there.
 pub trait Data: Clone + Serialize + DeserializeOwned + 'static {}
 
 impl<T: Clone + Serialize + DeserializeOwned + 'static> Data for T {}
@@ -62,34 +64,21 @@ fn options() -> impl Options {
     bincode::DefaultOptions::new().with_fixint_encoding()
 }
 
-/// Appends `value` to `bytes`, to be stored.
+/// Appends `value` to `bytes`, in the order that serde gives.
 #[inline]
-pub(crate) fn encode<T: Readable>(value: &T, bytes: &mut Vec<u8>) -> Result<()> {
-    encode_as::<T>(value, bytes)
-}
-
-/// The same for a value that is written just as a `T` is.
-#[inline]
-pub(crate) fn encode_as<T: Readable>(value: &impl Serialize, bytes: &mut Vec<u8>) -> Result<()> {
-    let start = bytes.len();
-    let (written, met) = sorted::noting(|| encode_sorted(value, bytes));
-    if met.sorted == 0 || written.is_err() || copies::may_store_sorted::<T>(value, met) {
-        return written;
-    }
-    encode_unsorted(value, start, bytes)
-}
-
-/// Replaces what `bytes` has from `start` on.
-#[cold]
-pub(crate) fn encode_unsorted<T: Serialize>(value: &T, start: usize, bytes: &mut Vec<u8>) -> Result<()> {
-    bytes.truncate(start);
-    sorted::unsorted(|| encode_sorted(value, bytes))
-}
-
-/// Sorts without a check, so its bytes are only for comparing, or for a caller that makes them [`repeatably`].
-#[inline]
-pub(crate) fn encode_sorted<T: Serialize>(value: &T, bytes: &mut Vec<u8>) -> Result<()> {
+pub(crate) fn encode<T: Serialize>(value: &T, bytes: &mut Vec<u8>) -> Result<()> {
     encode_measured(value, measure(value)?, bytes)
+}
+
+/// The same for a key, whose hash maps and sets are sorted.
+#[inline]
+fn encode_sorted<T: Serialize>(value: &T, bytes: &mut Vec<u8>) -> Result<Measure> {
+    let measure = measure(value)?;
+    match measure.may_have_unordered {
+        false => encode_measured(value, measure, bytes)?,
+        true => write_sorted(value, Sorting::KEY, bytes)?,
+    }
+    Ok(measure)
 }
 
 /// Like [`encode`], but fails if the value would not come back as it is.
@@ -100,11 +89,10 @@ pub(crate) fn encode_checked<T: Data>(value: &T, bytes: &mut Vec<u8>) -> Result<
     check_written::<T>(value, &bytes[start..])
 }
 
-/// An encoding that is only for comparing values, in which heaps are sorted too.
+/// An encoding that is only for comparing values, in which hash maps, hash sets and heaps are sorted.
 pub(crate) fn comparable<T: Serialize>(value: &T) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    let mut write = || encode_measured(value, Measure { has_hashed: true, ..measure(value)? }, &mut bytes);
-    sorted::with_heaps(|| catch(&mut write)).map(|()| bytes)
+    catch(|| measure(value).and_then(|_| write_sorted(value, Sorting::WITH_HEAPS, &mut bytes))).map(|()| bytes)
 }
 
 /// The check of [`encode_checked`] alone.
@@ -124,14 +112,7 @@ pub(crate) fn measure<T: Serialize>(value: &T) -> Result<Measure> {
 pub(crate) fn encode_measured<T: Serialize>(value: &T, measure: Measure, bytes: &mut Vec<u8>) -> Result<()> {
     let start = bytes.len();
     bytes.resize(start + measure.size_bytes, 0);
-    let room = Room(&mut bytes[start..]);
-    let written = if measure.has_hashed { write_sorted(room, value) } else { options().serialize_into(room, value) };
-    written.map_err(|error| unfit::<T>("encode", &error))
-}
-
-#[inline(never)]
-fn write_sorted<T: Serialize>(room: Room<'_>, value: &T) -> bincode::Result<()> {
-    options().serialize_into(room, &Sorted(value))
+    options().serialize_into(Room(&mut bytes[start..]), value).map_err(|error| unfit::<T>("encode", &error))
 }
 
 #[inline]
@@ -175,45 +156,9 @@ fn unfit<T>(verb: &str, error: &dyn Display) -> Fault {
     ))
 }
 
-/// Text and bytes are keys as they are, with no length in front. So they go to the task whose number is that of their
-/// partition, and come out of a sink as a reader expects them.
-fn is_plain_key<K: 'static>() -> bool {
-    [TypeId::of::<String>(), TypeId::of::<Vec<u8>>()].contains(&TypeId::of::<K>())
-}
-
-/// Replaces `bytes` with `key`. A refusal for hash order fails the job, since a replay might not refuse the same record.
-#[inline]
-pub(crate) fn encode_key<K: Data>(key: &K, bytes: &mut Vec<u8>) -> Result<()> {
-    bytes.clear();
-    repeatably(key, || encode_sorted(key, bytes))?.map_err(Fault::blame_record)?;
-    if is_plain_key::<K>() {
-        bytes.drain(..size_of::<u64>());
-    }
-    Ok(())
-}
-
-pub(crate) fn decode_key<K: Data>(bytes: &[u8]) -> Result<K> {
-    if is_plain_key::<K>() { decode(&[&(bytes.len() as u64).to_le_bytes(), bytes].concat()) } else { decode(bytes) }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn key_bytes<K: Data + PartialEq>(key: K) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        assert!(encode_key(&key, &mut bytes).is_ok());
-        assert!(decode_key::<K>(&bytes).is_ok_and(|decoded| decoded == key));
-        bytes
-    }
-
-    #[test]
-    fn numbers_text_and_bytes_are_keys_in_their_plain_form() {
-        assert_eq!(key_bytes(258u64), [2, 1, 0, 0, 0, 0, 0, 0]);
-        assert_eq!(key_bytes("quay".to_owned()), b"quay");
-        assert_eq!(key_bytes(vec![1u8, 2]), [1, 2]);
-        assert_ne!(key_bytes(("a".to_owned(), "b".to_owned())), key_bytes(("ab".to_owned(), String::new())));
-    }
 
     #[test]
     fn values_of_plain_types_are_spared_the_reading_back() {

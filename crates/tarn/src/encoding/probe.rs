@@ -3,6 +3,7 @@
 //! Serde's attributes cannot be inspected, so this tries samples, before the job starts. Where they prove nothing,
 //! because code of the type's own has a part in reading it, each real value is read back as it is written.
 
+use super::copies::{Rewrite, lists_hash_order};
 use super::measure::size_of_encoding;
 use super::sampler::{Notes, Sampler};
 use super::{Data, fingerprint, options, walk};
@@ -10,7 +11,7 @@ use crate::fault::{Fault, Result, catch};
 use bincode::Options;
 use serde::Serialize;
 use std::any::{TypeId, type_name};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 
@@ -37,13 +38,28 @@ pub(crate) enum Finding {
     ChangesValues,
 }
 
-/// Shows `look` what the samples of a `T` have found. They are tried once on each thread.
-pub(super) fn with_finding<T: Data, R>(look: impl Fn(&Finding) -> R) -> R {
-    thread_local!(static KNOWN: RefCell<BTreeMap<TypeId, Finding>> = const { RefCell::new(BTreeMap::new()) });
+struct Known {
+    finding: Finding,
+    reads_hash_table: bool,
+}
+
+/// Shows `look` what is known of a `T`. Its samples are tried once on each thread.
+fn with_known<T: Data, R>(look: impl Fn(&Known) -> R) -> R {
+    thread_local!(static KNOWN: RefCell<BTreeMap<TypeId, Known>> = const { RefCell::new(BTreeMap::new()) });
     KNOWN.with_borrow(|known| known.get(&TypeId::of::<T>()).map(&look)).unwrap_or_else(|| {
-        let finding = probe::<T>();
-        KNOWN.with_borrow_mut(|known| look(known.entry(TypeId::of::<T>()).or_insert(finding)))
+        let (is_plain, reads_hash_table) = walk::is_plain_and_is_hashed::<T>();
+        let found = Known { finding: probe::<T>(is_plain), reads_hash_table };
+        KNOWN.with_borrow_mut(|known| look(known.entry(TypeId::of::<T>()).or_insert(found)))
     })
+}
+
+pub(super) fn with_finding<T: Data, R>(look: impl Fn(&Finding) -> R) -> R {
+    with_known::<T, _>(|known| look(&known.finding))
+}
+
+/// Whether reading a `T` may make a hash map or set. Code of the type's own might, whatever it is given.
+pub(crate) fn may_have_hash_table<T: Data>() -> bool {
+    std::mem::needs_drop::<T>() && with_known::<T, _>(|known| known.reads_hash_table || known.finding != Finding::Sound)
 }
 
 pub(crate) fn finding<T: Data>() -> Finding {
@@ -55,17 +71,39 @@ pub(crate) fn is_doubtful<T: Data>() -> bool {
     with_finding::<T, _>(|finding| *finding != Finding::Sound)
 }
 
+thread_local!(static LISTING_TYPE: Cell<Option<&'static str>> = const { Cell::new(None) });
+
+/// The name of a type that has been [read back](read_back) in a random order since the last call. Its value is sound,
+/// but no replay could write it alike.
+#[inline]
+pub(crate) fn take_type_in_hash_order() -> Option<&'static str> {
+    LISTING_TYPE.take()
+}
+
 /// Fails unless a `T` that is read from `encoded` is the `value` that has just been written so.
 #[inline(never)]
 pub(crate) fn read_back<T: Data>(value: &impl Serialize, encoded: &[u8]) -> Result<()> {
     if decode_sample::<T>(encoded).is_some_and(|again| is_same(value, &again)) {
         return Ok(());
     }
+    excuse_or_refuse(type_name::<T>(), encoded, rewrite::<T>)
+}
+
+#[cold]
+fn excuse_or_refuse(name: &'static str, encoded: &[u8], rewrite: Rewrite) -> Result<()> {
+    if lists_hash_order(encoded, rewrite) {
+        LISTING_TYPE.set(Some(name));
+        return Ok(());
+    }
     Err(Fault::new(format!(
-        "type {} {UNEVEN}. Inside SelfDescribing, as in JSON, Some(None) and any other Some of a null would come back as \
-         None; use an enum for that",
-        type_name::<T>()
+        "type {name} {UNEVEN}. If it lists a hash map or set, use a BTreeMap or a BTreeSet. Inside SelfDescribing, as in \
+         JSON, Some(None) and any other Some of a null would come back as None; use an enum for that"
     )))
+}
+
+fn rewrite<T: Data>(encoded: &[u8]) -> Option<(Vec<u8>, u64)> {
+    let again = decode_sample::<T>(encoded)?;
+    Some((encode_sample(&again)?, fingerprint::of_value(&again)))
 }
 
 /// `Data` has no equality, and two values may have one encoding.
@@ -74,9 +112,9 @@ fn is_same(value: &impl Serialize, other: &impl Serialize) -> bool {
 }
 
 #[cold]
-fn probe<T: Data>() -> Finding {
+fn probe<T: Data>(is_plain: bool) -> Finding {
     let mut sampler = Sampler::new();
-    let mut finding = if walk::is_plain::<T>() { Finding::Sound } else { Finding::Unproven };
+    let mut finding = if is_plain { Finding::Sound } else { Finding::Unproven };
     let mut offered_bytes = 0;
     for count in 0..SAMPLES {
         offered_bytes += sampler.notes.offered.len();
@@ -106,7 +144,7 @@ fn judge<T: Data>(sample: &T, notes: &Notes) -> Finding {
         None if notes.is_self_describing => Finding::ChangesValues,
         None => Finding::NeedsNames("it writes other fields than it reads".to_owned()),
         Some(again) if encode_sample(&again).as_ref() != Some(&bytes) && !is_same(sample, &again) => {
-            Finding::ChangesValues
+            if lists_hash_order(&bytes, rewrite::<T>) { Finding::Unproven } else { Finding::ChangesValues }
         }
         // It has tidied its input, and then does that to a value which a stage has made too.
         Some(_) if bytes != notes.offered => Finding::Unproven,

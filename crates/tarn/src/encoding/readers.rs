@@ -8,7 +8,12 @@ use std::any::type_name;
 /// Where the visitors of the standard types are, and of a few others that alter nothing.
 const PLAIN_VISITORS: [&str; 4] = ["serde_core::de::impls::", "serde::de::impls::", "smallvec::", "bytes::"];
 /// Its records are bytes in a wrapper.
-pub(super) const PYTHON_BINDING: &str = "tarn_python::";
+const PYTHON_BINDING: &str = "tarn_python::";
+
+/// Whether a `T` has values of another language in it.
+pub(crate) fn is_foreign<T>() -> bool {
+    type_name::<T>().contains(PYTHON_BINDING)
+}
 
 /// Whether the type with the name `wanted` is read by `V` alone, and as it was written.
 ///

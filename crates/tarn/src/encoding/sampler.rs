@@ -6,14 +6,11 @@ use serde::de::value::{Error, U32Deserializer};
 use serde::de::{self, DeserializeSeed, Error as _, Visitor};
 use std::any::type_name;
 use std::collections::BTreeMap;
-use std::mem::replace;
 use std::sync::LazyLock;
 
 /// Below this depth samples have empty options and collections, so that those of a recursive type end.
 const FULL_DEPTH_MAX: usize = 8;
 const DEPTH_MAX: usize = 32;
-/// How many options and collections of a wide sample may be full.
-const WIDE_FULL_MAX: usize = 24;
 /// Fields are often skipped at zero, and a change of scale shows only in a large number.
 const NUMBERS: &[u32] = &[0, 1, 100, 123_456];
 /// The second shows trimming and a change of case. The rest are for types that parse text, such as times and decimals.
@@ -59,29 +56,13 @@ pub(super) struct Sampler {
     has_names: bool,
     /// The depth just inside the last `Some`.
     some_depth: Option<usize>,
-    /// Whether all of a sample is made as if it were inside one.
-    starts_with_names: bool,
-    wide: Option<Wide>,
     pub notes: Notes,
-}
-
-/// How a [wide](Sampler::widened) sample is made.
-#[derive(Clone)]
-struct Wide {
-    length: usize,
-    /// Of eight options and collections, how many are full.
-    eighths_full: u8,
-    /// How many more may be, so that a sample of a recursive type ends.
-    full_left: usize,
-    /// Picks the room that a collection is told to make, which changes the order of a set even if its hasher is fixed.
-    rooms: Option<fastrand::Rng>,
-    is_in_collection: bool,
 }
 
 /// What came to light while one sample was made.
 #[derive(Clone, Default)]
 pub(super) struct Notes {
-    /// The encoding of what the type was offered, unless the sample is wide.
+    /// The encoding of what the type was offered.
     pub offered: Vec<u8>,
     /// Why it needs field names, if it asked what comes next.
     pub need_of_names: Option<String>,
@@ -95,7 +76,6 @@ impl Sampler {
         let (given, depth, site, last_offer, refusals, variants_made, field, has_names, some_depth, notes) =
             Default::default();
         let (random, texts) = (fastrand::Rng::with_seed(0), TEXTS);
-        let (starts_with_names, wide) = (false, None);
         Sampler {
             random,
             texts,
@@ -109,24 +89,8 @@ impl Sampler {
             field,
             has_names,
             some_depth,
-            starts_with_names,
-            wide,
             notes,
         }
-    }
-
-    /// Plays a format such as JSON.
-    pub fn with_names(self) -> Sampler {
-        Sampler { starts_with_names: true, ..self }
-    }
-
-    /// One whose next sample has several different elements in its collections. All copies of a sample are equal.
-    pub fn widened(&self, sample: u64, copy: u64) -> Sampler {
-        let mut random = fastrand::Rng::with_seed(sample);
-        let (length, eighths_full) = (random.usize(2..=3), random.u8(1..=8));
-        let rooms = random.bool().then(|| fastrand::Rng::with_seed(copy));
-        let wide = Wide { length, eighths_full, full_left: WIDE_FULL_MAX, rooms, is_in_collection: false };
-        Sampler { random, wide: Some(wide), ..self.clone() }
     }
 
     /// Also offers codes. That takes more tries, which pays where a refusal hides the rest of a tuple.
@@ -166,7 +130,7 @@ impl Sampler {
     /// Makes one sample, and learns from a refusal.
     pub fn make<'de, S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Error> {
         (self.depth, self.site, self.last_offer, self.field) = (0, (type_name::<S>(), 0, 0), None, None);
-        (self.has_names, self.some_depth, self.notes) = (self.starts_with_names, None, Notes::default());
+        (self.has_names, self.some_depth, self.notes) = (false, None, Notes::default());
         let sample = self.fill(seed);
         if let Some(site) = self.last_offer.filter(|_| sample.is_err() && !self.notes.is_too_deep) {
             *self.refusals.entry(site).or_default() += 1;
@@ -179,15 +143,7 @@ impl Sampler {
     }
 
     fn is_full(&mut self) -> bool {
-        let Some(wide) = &mut self.wide else { return self.depth < FULL_DEPTH_MAX && !self.one_in(3) };
-        let is_full = wide.full_left > 0 && self.random.u8(..8) < wide.eighths_full;
-        wide.full_left -= usize::from(is_full);
-        is_full
-    }
-
-    /// Whether to alter an offer a little, so that a set can have two elements of a type that accepts only one offer.
-    fn alters(&mut self) -> bool {
-        self.wide.as_ref().is_some_and(|wide| wide.is_in_collection) && self.random.bool()
+        self.depth < FULL_DEPTH_MAX && !self.one_in(3)
     }
 
     fn descend<T>(&mut self, make: impl FnOnce(&mut Self) -> Result<T, Error>) -> Result<T, Error> {
@@ -203,7 +159,7 @@ impl Sampler {
 
     fn parts<'de, V: Visitor<'de>>(&mut self, left: usize, names: &'static [&'static str], visitor: V) -> Made<'de, V> {
         let holder = (type_name::<V>(), self.site.1);
-        self.descend(|sampler| visitor.visit_seq(Parts { sampler, holder, left, names, room: None }))
+        self.descend(|sampler| visitor.visit_seq(Parts { sampler, holder, left, names }))
     }
 
     /// Makes a list or a map.
@@ -212,13 +168,9 @@ impl Sampler {
         holder: (&'static str, u32),
         visit: impl FnOnce(Parts<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let left = if self.is_full() { self.wide.as_ref().map_or(1, |wide| wide.length) } else { 0 };
+        let left = usize::from(self.is_full());
         self.notes.offered.extend((left as u64).to_le_bytes());
-        let room = self.wide.as_mut().and_then(|wide| Some(left << wide.rooms.as_mut()?.u8(..6)));
-        let was_in_collection = self.wide.as_mut().is_some_and(|wide| replace(&mut wide.is_in_collection, true));
-        let made = self.descend(|sampler| visit(Parts { sampler, holder, left, names: &[], room }));
-        self.wide.iter_mut().for_each(|wide| wide.is_in_collection = was_in_collection);
-        made
+        self.descend(|sampler| visit(Parts { sampler, holder, left, names: &[] }))
     }
 
     /// Any of the first `usual` choices, unless the site has refused one.
@@ -238,7 +190,7 @@ pub(super) type Made<'de, V> = Result<<V as Visitor<'de>>::Value, Error>;
 macro_rules! numbers {
     ($($deserialize:ident $visit:ident $type:ty,)*) => {$(
         fn $deserialize<V: Visitor<'de>>(self, visitor: V) -> Made<'de, V> {
-            let number = (self.offer(NUMBERS, NUMBERS.len()) + u32::from(self.alters())) as $type;
+            let number = self.offer(NUMBERS, NUMBERS.len()) as $type;
             self.notes.offered.extend(number.to_le_bytes());
             visitor.$visit(number)
         }
@@ -278,17 +230,12 @@ impl<'de> de::Deserializer<'de> for &mut Sampler {
     }
 
     fn deserialize_char<V: Visitor<'de>>(self, visitor: V) -> Made<'de, V> {
-        let letter = b'a' + u8::from(self.alters());
-        self.notes.offered.push(letter);
-        visitor.visit_char(letter.into())
+        self.notes.offered.push(b'a');
+        visitor.visit_char('a')
     }
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Made<'de, V> {
         let text = self.offer(self.texts, 2);
-        if self.alters() {
-            let (start, end) = text.rsplit_once(|letter: char| letter.is_ascii_digit()).unwrap_or((text, ""));
-            return visitor.visit_string(format!("{start}2{end}"));
-        }
         self.note_field(text.as_bytes());
         visitor.visit_borrowed_str(text)
     }
@@ -299,9 +246,6 @@ impl<'de> de::Deserializer<'de> for &mut Sampler {
 
     fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Made<'de, V> {
         let bytes = self.offer(BYTES, 1);
-        if self.alters() {
-            return visitor.visit_byte_buf(vec![2; bytes.len().max(1)]);
-        }
         self.note_field(bytes);
         visitor.visit_borrowed_bytes(bytes)
     }
@@ -378,7 +322,6 @@ struct Parts<'a> {
     holder: (&'static str, u32),
     left: usize,
     names: &'static [&'static str],
-    room: Option<usize>,
 }
 
 impl<'de> de::SeqAccess<'de> for Parts<'_> {
@@ -393,10 +336,6 @@ impl<'de> de::SeqAccess<'de> for Parts<'_> {
         self.sampler.field = outer;
         element.map(Some)
     }
-
-    fn size_hint(&self) -> Option<usize> {
-        self.room
-    }
 }
 
 impl<'de> de::MapAccess<'de> for Parts<'_> {
@@ -409,10 +348,6 @@ impl<'de> de::MapAccess<'de> for Parts<'_> {
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Error> {
         self.sampler.site = (self.holder.0, self.holder.1, 1);
         self.sampler.fill(seed)
-    }
-
-    fn size_hint(&self) -> Option<usize> {
-        self.room
     }
 }
 

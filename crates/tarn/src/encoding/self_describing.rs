@@ -1,6 +1,6 @@
 //! A wrapper that stores a value with its field names, so that only the types which need them pay for them.
 
-use super::Sorted;
+use super::sorted::{Sorted, is_sorting};
 use crate::Timed;
 use bytes::Bytes;
 use serde::de::{DeserializeOwned, Visitor};
@@ -10,7 +10,7 @@ use std::fmt;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 
-/// The name under which the wrapper asks for its bytes. Only the decoders that study a type take notice of it.
+/// The name under which the wrapper gives and asks for its bytes. Only what measures or studies a type takes notice of it.
 pub(super) const MARKER: &str = "tarn::SelfDescribing";
 
 /// Makes any serde type fit to cross a `key_by` or be kept in state: `serde_json::Value`, and types that use
@@ -61,12 +61,20 @@ impl<T: Serialize> Serialize for SelfDescribing<T> {
         if serializer.is_human_readable() || IS_IN_FORMAT.get() {
             return self.0.serialize(serializer);
         }
-        let mut bytes = Vec::new();
-        // Serde reads what is flattened or untagged as if it were human-readable, however it was written.
-        let mut inner = rmp_serde::Serializer::new(&mut bytes).with_struct_map().with_human_readable();
-        Sorted(&self.0).serialize(&mut inner).map_err(ser::Error::custom)?;
-        serializer.serialize_bytes(&bytes)
+        let bytes = if is_sorting() { pack(&Sorted(&self.0)) } else { pack(&self.0) };
+        serializer.serialize_newtype_struct(MARKER, &Bytes::from(bytes.map_err(ser::Error::custom)?))
     }
+}
+
+pub(super) fn pack<T: Serialize>(value: &T) -> Result<Vec<u8>, rmp_serde::encode::Error> {
+    let mut bytes = Vec::new();
+    // Serde reads what is flattened or untagged as if it were human-readable, however it was written.
+    value.serialize(&mut rmp_serde::Serializer::new(&mut bytes).with_struct_map().with_human_readable())?;
+    Ok(bytes)
+}
+
+pub(super) fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, rmp_serde::decode::Error> {
+    T::deserialize(&mut rmp_serde::Deserializer::from_read_ref(bytes).with_human_readable())
 }
 
 impl<'de, T: DeserializeOwned> Deserialize<'de> for SelfDescribing<T> {
@@ -92,9 +100,7 @@ impl<'de, T: DeserializeOwned> Visitor<'de> for Unwrap<T> {
         if deserializer.is_human_readable() {
             return T::deserialize(deserializer).map(SelfDescribing);
         }
-        let bytes = Bytes::deserialize(deserializer)?;
-        let mut inner = rmp_serde::Deserializer::from_read_ref(&bytes).with_human_readable();
-        T::deserialize(&mut inner).map(SelfDescribing).map_err(de::Error::custom)
+        unpack(&Bytes::deserialize(deserializer)?).map(SelfDescribing).map_err(de::Error::custom)
     }
 }
 

@@ -1,127 +1,95 @@
-//! Writes the entries of hash maps and sets in an order that is the same in every process, so that a replay can repeat it.
+//! Sorts the entries of whole hash maps and sets, for keys and for comparing defaults. Nothing else is ever reordered.
 
 use super::order::{is_hashed, is_heap};
+use super::{options, unfit};
+use crate::fault;
+use bincode::Options;
 use serde::ser::{self, Serialize, Serializer};
-use std::any::type_name;
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::cell::Cell;
 use std::fmt::Display;
-use std::ops::Range;
-use xxhash_rust::xxh3::xxh3_64;
+
+/// How many elements [repeating](Sorting::repeating) may add to a value, however deeply its lists are nested.
+const REPEATED_MAX: usize = 512;
+
+/// How a value is being sorted.
+#[derive(Clone, Copy)]
+pub(super) struct Sorting {
+    includes_heaps: bool,
+    repeats: usize,
+    repeated_left: usize,
+}
+
+impl Sorting {
+    /// A stored heap must keep its order, which breaks ties.
+    pub const KEY: Sorting = Sorting::repeating(1);
+    pub const WITH_HEAPS: Sorting = Sorting { includes_heaps: true, ..Sorting::KEY };
+
+    /// Writes the elements of each collection so many times over.
+    pub const fn repeating(repeats: usize) -> Sorting {
+        Sorting { includes_heaps: false, repeats, repeated_left: REPEATED_MAX }
+    }
+}
+
+thread_local!(static SORTING: Cell<Option<Sorting>> = const { Cell::new(None) });
+
+/// Whether [`write_sorted`] is under way. A part that encodes itself must then be [`Sorted`] too.
+pub(super) fn is_sorting() -> bool {
+    SORTING.get().is_some()
+}
+
+/// Appends the encoding of `value`, with its hash maps and sets sorted.
+#[inline(never)]
+pub(super) fn write_sorted<T: Serialize>(value: &T, sorting: Sorting, bytes: &mut Vec<u8>) -> fault::Result<()> {
+    struct Restore(Option<Sorting>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            SORTING.set(self.0);
+        }
+    }
+    let _restore = Restore(SORTING.replace(Some(sorting)));
+    options().serialize_into(bytes, &Sorted(value)).map_err(|error| unfit::<T>("encode", &error))
+}
 
 /// A value whose hash maps and sets, at any depth, are sorted as it is written. It leaves no other trace.
-///
-/// What is stored or output must also pass [a check](super::copies).
 pub(crate) struct Sorted<T>(pub T);
 
 impl<T: Serialize> Serialize for Sorted<T> {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.0.serialize(Sorting(serializer))
+        self.0.serialize(Sorter(serializer))
     }
 }
 
-/// For each hash map or set with several keys, by a hash of those: a hash of the order that they had.
-pub(super) type Orders = BTreeMap<u64, u64>;
-
-thread_local!(static ORDERS: RefCell<Option<Orders>> = const { RefCell::new(None) });
-
-/// Also gives the orders that `write`, which must not panic, has sorted away.
-pub(super) fn with_orders<T>(write: impl FnOnce() -> T) -> (T, Orders) {
-    ORDERS.set(Some(Orders::new()));
-    (write(), ORDERS.take().unwrap_or_default())
-}
-
-thread_local!(static SORTS_HEAPS: Cell<bool> = const { Cell::new(false) });
-
-/// Has heaps sorted too during `write`, which must not panic. What is stored must keep their order, which breaks ties.
-pub(super) fn with_heaps<T>(write: impl FnOnce() -> T) -> T {
-    SORTS_HEAPS.set(true);
-    let written = write();
-    SORTS_HEAPS.set(false);
-    written
-}
-
-/// How many entries a writing has met.
-#[derive(Clone, Copy)]
-pub(super) struct Met {
-    /// In hash maps and sets that have several.
-    pub sorted: usize,
-    /// In maps of unknown length, which is what serde's `flatten` writes.
-    pub flattened: usize,
-    /// Whether two of those in a row were a collection's, and not fields, which serde names by bare texts.
-    pub has_flattened_map: bool,
-}
-
-const NOTHING: Met = Met { sorted: 0, flattened: 0, has_flattened_map: false };
-
-thread_local!(static MET: Cell<Met> = const { Cell::new(NOTHING) });
-
-#[inline(always)]
-pub(super) fn noting<T>(write: impl FnOnce() -> T) -> (T, Met) {
-    MET.set(NOTHING);
-    (write(), MET.get())
-}
-
-thread_local!(static SORTS: Cell<bool> = const { Cell::new(true) });
-
-/// Has `write` leave everything in its own order.
-pub(super) fn unsorted<T>(write: impl FnOnce() -> T) -> T {
-    struct Restore;
-    impl Drop for Restore {
-        fn drop(&mut self) {
-            SORTS.set(true);
-        }
-    }
-    let _restore = Restore;
-    SORTS.set(false);
-    write()
-}
-
-/// How many entries of a hash map or set are written, given how many it has.
-pub(super) type Length = fn(usize) -> usize;
-
-thread_local!(static LENGTH: Cell<Option<Length>> = const { Cell::new(None) });
-
-/// Has `write`, which must not panic, cut each hash map and set short or repeat its entries.
-pub(super) fn with_length<T>(length: Length, write: impl FnOnce() -> T) -> T {
-    LENGTH.set(Some(length));
-    let written = write();
-    LENGTH.set(None);
-    written
-}
-
-/// The entries to write, of those that are [`sorted`].
-fn each<E>(entries: &[(Range<usize>, E)]) -> impl Iterator<Item = &E> {
-    let length = LENGTH.get().map_or(entries.len(), |length| length(entries.len()));
-    (0..length).map(|place| &entries[place % entries.len()].1)
-}
-
+/// The places of a collection's `entries`, in the order in which they are to be written.
+///
 /// Keys need not be `Ord`, so they go by their MessagePack, which every type has.
-fn sorted<E, K: Serialize>(entries: impl Iterator<Item = E>, key_of: impl Fn(&E) -> &K) -> Vec<(Range<usize>, E)> {
-    let mut keys = Vec::new();
-    let mut entries = Vec::from_iter(entries.map(|entry| {
-        let start = keys.len();
+fn places<E, K: Serialize>(entries: &[E], is_sorted: bool, key_of: fn(&E) -> &K) -> Vec<usize> {
+    let packed = |place: usize, keys: &mut Vec<u8>| {
         // A key that cannot be written fails again when it is written in earnest.
-        let _ = rmp_serde::encode::write_named(&mut keys, &Sorted(key_of(&entry)));
-        (start..keys.len(), entry)
-    }));
-    entries.sort_unstable_by_key(|(place, _)| &keys[place.clone()]);
-    if entries.len() > 1 {
-        MET.set(Met { sorted: MET.get().sorted + entries.len(), ..MET.get() });
-    }
-    ORDERS.with_borrow_mut(|orders| {
-        if let Some(orders) = orders.as_mut().filter(|_| entries.len() > 1) {
-            let set = Vec::from_iter(entries.iter().flat_map(|(place, _)| &keys[place.clone()]).copied());
-            let order = orders.entry(xxh3_64(&set)).or_default();
-            *order = order.wrapping_add(xxh3_64(&keys));
+        let _ = rmp_serde::encode::write_named(keys, &Sorted(key_of(&entries[place])));
+    };
+    arrange(entries.len(), is_sorted.then_some(&packed))
+}
+
+/// The part of [`places`] that is compiled once.
+fn arrange(count: usize, pack: Option<&dyn Fn(usize, &mut Vec<u8>)>) -> Vec<usize> {
+    let mut places = Vec::from_iter(0..count);
+    if let Some(pack) = pack {
+        let (mut keys, mut starts) = (Vec::new(), vec![0]);
+        for place in 0..count {
+            pack(place, &mut keys);
+            starts.push(keys.len());
         }
-    });
-    entries
+        places.sort_unstable_by_key(|place| &keys[starts[*place]..starts[place + 1]]);
+    }
+    let Some(sorting @ Sorting { repeats: 2.., .. }) = SORTING.get() else { return places };
+    let Some(repeated_left) = sorting.repeated_left.checked_sub(count * (sorting.repeats - 1)) else { return places };
+    SORTING.set(Some(Sorting { repeated_left, ..sorting }));
+    places.repeat(sorting.repeats)
 }
 
 /// Wraps a serializer, or that of a value's parts.
-struct Sorting<S>(S);
+struct Sorter<S>(S);
 
 type Name = &'static str;
 
@@ -137,19 +105,18 @@ macro_rules! passing {
         }
     };
     (@ $method:ident($($argument:ident: $type:ty),*) $parts:ident) => {
-        type $parts = Sorting<S::$parts>;
+        type $parts = Sorter<S::$parts>;
 
         #[inline]
         fn $method(self, $($argument: $type),*) -> Result<Self::$parts, S::Error> {
-            self.0.$method($($argument),*).map(Sorting)
+            self.0.$method($($argument),*).map(Sorter)
         }
     };
 }
 
-impl<S: Serializer> Serializer for Sorting<S> {
+impl<S: Serializer> Serializer for Sorter<S> {
     type Ok = S::Ok;
     type Error = S::Error;
-    type SerializeMap = Entries<S::SerializeMap>;
 
     passing! {
         serialize_i8(it: i8); serialize_i16(it: i16); serialize_i32(it: i32); serialize_i64(it: i64);
@@ -159,16 +126,12 @@ impl<S: Serializer> Serializer for Sorting<S> {
         serialize_none(); serialize_unit(); serialize_unit_struct(name: Name);
         serialize_unit_variant(name: Name, index: u32, variant: Name);
         serialize_seq(length: Option<usize>) -> SerializeSeq;
+        serialize_map(length: Option<usize>) -> SerializeMap;
         serialize_tuple(length: usize) -> SerializeTuple;
         serialize_tuple_struct(name: Name, length: usize) -> SerializeTupleStruct;
         serialize_tuple_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeTupleVariant;
         serialize_struct(name: Name, length: usize) -> SerializeStruct;
         serialize_struct_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeStructVariant;
-    }
-
-    #[inline]
-    fn serialize_map(self, length: Option<usize>) -> Result<Self::SerializeMap, S::Error> {
-        self.0.serialize_map(length).map(|map| Entries { map, is_flattened: length.is_none(), was_entry: false })
     }
 
     #[inline]
@@ -194,10 +157,9 @@ impl<S: Serializer> Serializer for Sorting<S> {
 
     #[inline]
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, elements: I) -> Result<S::Ok, S::Error> {
-        match is_hashed::<I>() && SORTS.get() || is_heap::<I>() && SORTS_HEAPS.get() {
-            true => self.0.collect_seq(each(&sorted(elements.into_iter(), |element| element)).map(Sorted)),
-            false => self.0.collect_seq(elements.into_iter().map(Sorted)),
-        }
+        let is_sorted = is_hashed::<I>() || is_heap::<I>() && SORTING.get().is_some_and(|it| it.includes_heaps);
+        let elements = Vec::from_iter(elements);
+        self.0.collect_seq(places(&elements, is_sorted, |it| it).into_iter().map(|place| Sorted(&elements[place])))
     }
 
     #[inline]
@@ -205,11 +167,9 @@ impl<S: Serializer> Serializer for Sorting<S> {
         self,
         entries: I,
     ) -> Result<S::Ok, S::Error> {
-        if !(is_hashed::<I>() && SORTS.get()) {
-            return self.0.collect_map(entries.into_iter().map(|(key, value)| (Sorted(key), Sorted(value))));
-        }
-        let entries = sorted(entries.into_iter(), |(key, _)| key);
-        self.0.collect_map(each(&entries).map(|(key, value)| (Sorted(key), Sorted(value))))
+        let entries = Vec::from_iter(entries);
+        let places = places(&entries, is_hashed::<I>(), |(key, _)| key).into_iter();
+        self.0.collect_map(places.map(|place| (Sorted(&entries[place].0), Sorted(&entries[place].1))))
     }
 
     #[inline]
@@ -223,43 +183,9 @@ impl<S: Serializer> Serializer for Sorting<S> {
     }
 }
 
-/// Wraps the serializer of a map that is handed over entry by entry, and so cannot be sorted.
-struct Entries<S> {
-    map: S,
-    is_flattened: bool,
-    /// Whether the last key was a collection's.
-    was_entry: bool,
-}
-
-impl<S: ser::SerializeMap> ser::SerializeMap for Entries<S> {
-    type Ok = S::Ok;
-    type Error = S::Error;
-
-    #[inline]
-    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), S::Error> {
-        if self.is_flattened {
-            let (met, is_entry) = (MET.get(), type_name::<T>() != "str");
-            let has_flattened_map = met.has_flattened_map || self.was_entry && is_entry;
-            MET.set(Met { flattened: met.flattened + 1, has_flattened_map, ..met });
-            self.was_entry = is_entry;
-        }
-        self.map.serialize_key(&Sorted(key))
-    }
-
-    #[inline]
-    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), S::Error> {
-        self.map.serialize_value(&Sorted(value))
-    }
-
-    #[inline]
-    fn end(self) -> Result<S::Ok, S::Error> {
-        self.map.end()
-    }
-}
-
 macro_rules! parts {
     ($($serializer:ident { $($method:ident($($name:ident)?))* } $($skip:ident)?,)*) => {$(
-        impl<S: ser::$serializer> ser::$serializer for Sorting<S> {
+        impl<S: ser::$serializer> ser::$serializer for Sorter<S> {
             type Ok = S::Ok;
             type Error = S::Error;
 
@@ -290,6 +216,7 @@ parts! {
     SerializeTuple { serialize_element() },
     SerializeTupleStruct { serialize_field() },
     SerializeTupleVariant { serialize_field() },
+    SerializeMap { serialize_key() serialize_value() },
     SerializeStruct { serialize_field(field) } skip_field,
     SerializeStructVariant { serialize_field(field) } skip_field,
 }

@@ -7,7 +7,8 @@ use super::named::{self, TUPLE_MAX};
 use super::readers;
 use super::sampler::{Made, Sampler};
 use super::self_describing::MARKER;
-use super::{Data, Samples, is_plain_key};
+use super::keys::is_plain_key;
+use super::{Data, Samples};
 use crate::fault::catch;
 use serde::de::value::{Error, U32Deserializer, U64Deserializer};
 use serde::de::{self, DeserializeSeed, Deserializer, Error as _, Visitor};
@@ -35,10 +36,12 @@ pub(crate) fn has_hash_map<T: Data>() -> bool {
     walk::<T>(&Samples::default()).parts.iter().any(is_hashed)
 }
 
-/// Whether every part of a `T` is [read as it was written](readers::is_plain), whatever its value.
-pub(super) fn is_plain<T: Data>() -> bool {
-    let Walk { shape, is_plain, .. } = walk::<T>(&Samples::default());
-    is_plain && !shape.is_opaque()
+/// Whether every part of a `T` is [read as it was written](readers::is_plain), whatever its value, and whether any part
+/// is read as a hash map or set.
+pub(super) fn is_plain_and_is_hashed<T: Data>() -> (bool, bool) {
+    let Walk { shape, is_plain, parts } = walk::<T>(&Samples::default());
+    let is_hashed = |visitor: &str| visitor.contains("HashSet<") || visitor.contains("HashMap<");
+    (is_plain && !shape.is_opaque(), parts.iter().any(|part| part.visitor.is_some_and(is_hashed)))
 }
 
 /// A plain key has no length in front, unlike the same text inside a struct of one field.
