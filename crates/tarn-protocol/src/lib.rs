@@ -16,12 +16,13 @@
 //! | 9. Rollback | `coordinator/failover/takeover.rs`, `coordinator/failover/local_copies.rs`, `replica/primary/ledger_reader.rs` |
 //! | 10. The ledger is fenced by seals | `log.rs` |
 //! | 11. Standbys join and leave in order | `coordinator/placement/standbys.rs`, and `replica/stale.rs` and `coordinator/placement/returning.rs` for a copy that returns |
-//! | 12. A replay that differs stops the job | `replica/primary/stepping.rs` |
+//! | 12. A replay that differs stops the job | `replica/primary/stepping.rs`, `checksum.rs` |
 //! | 13. One history commits to an output | `history.rs` |
 //! | A primary trades places only from a standstill | `replica/primary/trade.rs` |
 //! | Watermarks never overtake records | `replica/primary/watermarks.rs` |
 
 mod assignment;
+mod checksum;
 mod config;
 pub mod coordinator;
 mod cut;
@@ -46,6 +47,7 @@ pub mod wire;
 pub mod worker;
 
 pub use assignment::{Assignment, Member, Move, Placement, Progress, Record, StandbySlot};
+pub use checksum::StandIns;
 pub use config::{Carry, Config, Limits, Safeguard};
 pub use coordinator::Coordinator;
 pub use cut::memo_of_part;

@@ -487,6 +487,8 @@ pub struct StepOutput {
     pub spares: Vec<Vec<u8>>,
     /// Messages to commit, as [`Written::append`](tarn_connectors::Written::append) lays them out.
     pub sink: Vec<u8>,
+    /// What the step's checksum takes beside those buffers, or in place of parts of them.
+    pub stand_ins: tarn_protocol::StandIns,
     /// For each stage of the vertex, in the plan's order, a byte of a hash over a sample of what it emitted, or 0.
     /// The checksum of the whole output shows *that* a replay differs; these point to the stage (rule 12).
     pub witnesses: Vec<u8>,
@@ -500,7 +502,7 @@ pub struct StepOutput {
     pub late_records: u64,
     /// The partition and offset of a record that was too far ahead of the clock to move the watermark, if there was one.
     pub far_future: Option<(u32, u64)>,
-    /// What the checks of a [sampled](StepInput::is_sampled) step found.
+    /// What the checks of a [sampled](StepInput::is_sampled) step found, and any type that showed a hash order.
     pub unrepeatable: Vec<Unrepeatable>,
     /// How long they took.
     pub checking: Duration,
@@ -524,6 +526,30 @@ pub enum Difference {
     Output,
     /// Only its state or its timers.
     State,
+    /// It keeps or sends a value of the type with this name, which is written in the order of a hash map or set.
+    Type(&'static str),
+}
+
+impl std::fmt::Display for Unrepeatable {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "stage \"{}\" is not repeatable: ", self.stage)?;
+        let what = match self.difference {
+            Difference::Output => "gave different output",
+            Difference::State => "left different state",
+            Difference::Type(name) => {
+                return write!(
+                    f,
+                    "its type {name} writes a hash map or set as a list or a text, whose order changes, so the job \
+                     would fail at a takeover. Use a BTreeMap or a BTreeSet in that type"
+                );
+            }
+        };
+        write!(
+            f,
+            "run twice on the same record, it {what}, so the job would fail at a takeover. Use cx.now(), cx.random() \
+             and lookup, and BTreeMap or BTreeSet in place of a hash map or set whose order the stage or its types follow"
+        )
+    }
 }
 
 /// Shows a worker's other threads which stage is running, so that one which hangs or aborts can be named.

@@ -3,7 +3,7 @@
 //! A table's entries are spread over the tasks by key. Broadcast state is whole in every task.
 
 use crate::context::StateContext;
-use crate::encoding::Data;
+use crate::encoding::{Data, afresh, may_have_hash_table};
 use crate::flow::{Feed, Flow};
 use crate::graph::Vertex;
 use crate::operators::broadcast::{BroadcastState, WithBroadcast, empty_replica};
@@ -13,6 +13,7 @@ use crate::succession::STATE;
 use either::Either;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 /// A map that every task of a stage has a whole copy of. See [`Stream::process_with_broadcast`].
 #[must_use = "broadcast state goes nowhere until a stage is given it"]
@@ -120,7 +121,10 @@ impl<T: Data, K: Data> Stream<T, K> {
         self.meet(&broadcast.name, broadcast.changes)
             .add_stage(&broadcast.name, |input, output, _| BroadcastState::new(input, output))
             .process(name, move |WithBroadcast { record, map }, state, cx| {
-                map.read(|map| on_record(record, state, map, cx))
+                map.read(|map| match cx.is_trial() {
+                    false => on_record(record, state, map, cx),
+                    true => on_record(afresh(&record), state, values_afresh(map).as_ref().unwrap_or(map), cx),
+                })
             })
     }
 
@@ -141,4 +145,12 @@ impl<T: Data, K: Data> Stream<T, K> {
         let changes = Flow::new(feeds).place_in(graph, records.port.vertex);
         Stream::new(&self.graph, vec![records.merge(graph, changes, Either::Left, Either::Right)])
     }
+}
+
+/// For a trial: broadcast state as a standby might have it, with other orders in its hash maps and sets. There is none
+/// if it has no such thing, or is too large to copy.
+fn values_afresh<B: Data + Ord, V: Data>(map: &BTreeMap<B, V>) -> Option<BTreeMap<B, V>> {
+    const TIME_MAX: Duration = Duration::from_millis(3);
+    let started = may_have_hash_table::<V>().then(Instant::now)?;
+    map.iter().map(|(key, value)| (started.elapsed() < TIME_MAX).then(|| (key.clone(), afresh(value)))).collect()
 }

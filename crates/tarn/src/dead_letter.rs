@@ -3,12 +3,13 @@
 //! A dead letter is output like any other, made by a step that goes on to its end. So it is committed once, and a
 //! replay of that step fails on the record in the same way and carries on in the same way.
 
-use crate::encoding::{Data, Sorted, rightly};
+use crate::encoding::fingerprint::{self, Tolerance};
+use crate::encoding::{Data, Rendered};
 use crate::fault::{Fault, Result, catch};
 use crate::pipe::{Tag, Writer};
 use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 use tarn_connectors::{Message, Written};
 use tarn_runtime::program::LongRound;
@@ -99,7 +100,7 @@ impl Step<'_> {
         output: &mut O,
         work: impl FnMut(&mut Self, &mut O, X, T) -> Result<()>,
     ) -> Result<()> {
-        self.attempt_showing(records, output, shown_rightly, work)
+        self.attempt_showing(records, output, |record| shown(record), work)
     }
 
     /// The same for records that stay where they are.
@@ -110,7 +111,7 @@ impl Step<'_> {
         output: &mut O,
         work: impl FnMut(&mut Self, &mut O, X, &'r T) -> Result<()>,
     ) -> Result<()> {
-        self.attempt_showing(records, output, |record| shown_rightly(*record), work)
+        self.attempt_showing(records, output, |record| shown(*record), work)
     }
 
     /// The same for anything that `show` can put in a dead letter.
@@ -119,7 +120,7 @@ impl Step<'_> {
         &mut self,
         records: impl IntoIterator<Item = (X, T)>,
         output: &mut O,
-        show: impl Fn(&T) -> Box<RawValue>,
+        show: impl Fn(&T) -> Rendered,
         mut work: impl FnMut(&mut Self, &mut O, X, T) -> Result<()>,
     ) -> Result<()> {
         self.start_sampling();
@@ -150,17 +151,22 @@ impl Step<'_> {
     }
 
     #[cold]
-    fn write_dead_letter(&mut self, key: KeyId, reason: &str, record: Box<RawValue>) {
+    fn write_dead_letter(&mut self, key: KeyId, reason: &str, Rendered { text, stand_in }: Rendered) {
         let reason = match reason.floor_char_boundary(REASON_BYTES_MAX) {
             end if end < reason.len() => format!("{}... (truncated)", &reason[..end]),
             _ => reason.to_owned(),
         };
-        let letter = Outgoing { stage: self.stage, reason, record };
+        let letter = Outgoing { stage: self.stage, reason, record: RawValue::from_string(text).unwrap_or_default() };
         let value = serde_json::to_vec(&letter).expect("it holds only text and JSON");
         let key = self.keys.bytes(key);
         let message = Message::new((!key.is_empty()).then(|| &key[..key.len().min(SHOWN_BYTES_MAX)]), &value);
         let stream = self.dead_letters.expect("a record is kept at hand only for a dead letter");
+        let start = self.output.sink.len();
         Written { stream, message }.append(&mut self.output.sink);
+        if let Some(hash) = stand_in {
+            let hash = fingerprint::of_value(&(self.stage, &letter.reason, message.key, hash));
+            self.output.stand_ins.replace(None, start..self.output.sink.len(), hash);
+        }
         self.letter_count += 1;
     }
 }
@@ -190,42 +196,40 @@ impl LetterWarnings {
 }
 
 #[cold]
-fn shown_rightly<T: Data>(record: &T) -> Box<RawValue> {
-    rightly(record, || shown(record))
-}
-
-#[cold]
-pub(crate) fn shown(record: &impl Serialize) -> Box<RawValue> {
+pub(crate) fn shown(record: &impl Serialize) -> Rendered {
     // Written to a buffer that cannot grow, since a record may be of any size.
     let mut json = std::io::Cursor::new(vec![0; RECORD_BYTES_MAX].into_boxed_slice());
-    let written = serde_json::to_writer(&mut json, &Sorted(record));
+    let written = serde_json::to_writer(&mut json, record);
+    let print = fingerprint::of(record, Tolerance::Kept);
     let json = &json.get_ref()[..json.position() as usize];
-    let shown = match written {
-        Ok(()) => serde_json::from_slice(json).and_then(|json| sorted(json, DEPTH_MAX)),
-        Err(error) if error.is_io() => {
-            let start = String::from_utf8_lossy(&json[..SHOWN_BYTES_MAX]);
-            to_raw_value(&serde_json::json!({"truncated": true, "start": start}))
-        }
-        Err(error) => Err(error),
+    let text = match written {
+        Ok(()) => serde_json::from_slice::<&RawValue>(json)
+            .ok()
+            .filter(|json| is_shallow(json, DEPTH_MAX))
+            .map(RawValue::to_string),
+        Err(error) if error.is_io() => Some(truncated(&json[..SHOWN_BYTES_MAX], print.has_unordered)),
+        Err(_) => None,
     };
-    shown.unwrap_or_default()
+    Rendered::new(text.unwrap_or_else(|| "null".to_owned()), print)
 }
 
-/// Puts each object's fields in order, since a replay must give the same letter for a record that has a hash map.
-fn sorted(json: &RawValue, depth_left: usize) -> serde_json::Result<Box<RawValue>> {
-    let depth_left = depth_left.checked_sub(1).ok_or_else(|| serde::ser::Error::custom("it is nested too deeply"))?;
-    match json.get().as_bytes().first() {
-        Some(b'{') => {
-            let fields: BTreeMap<String, &RawValue> = serde_json::from_str(json.get())?;
-            let fields = fields.into_iter().map(|(name, field)| Ok((name, sorted(field, depth_left)?)));
-            to_raw_value(&fields.collect::<serde_json::Result<BTreeMap<_, _>>>()?)
-        }
-        Some(b'[') => {
-            let items: Vec<&RawValue> = serde_json::from_str(json.get())?;
-            to_raw_value(&items.into_iter().map(|item| sorted(item, depth_left)).collect::<Result<Vec<_>, _>>()?)
-        }
-        _ => Ok(json.to_owned()),
-    }
+/// Stands for a record of which only the `start` of its JSON is shown.
+///
+/// If the record has a hash map, a replay shows other entries. Its letter must have the same size all the same, so it is
+/// padded to what the escapes could take.
+fn truncated(start: &[u8], has_unordered: bool) -> String {
+    let text = serde_json::Value::from(String::from_utf8_lossy(start)).to_string();
+    let padding = if has_unordered { (2 * start.len() + 5).saturating_sub(text.len()) } else { 0 };
+    format!(r#"{{"start":{text},"truncated":true{}}}"#, " ".repeat(padding))
+}
+
+fn is_shallow(json: &RawValue, depth_left: usize) -> bool {
+    let parts = match json.get().as_bytes().first() {
+        Some(b'{') => serde_json::from_str(json.get()).map(|it: BTreeMap<String, _>| it.into_values().collect()),
+        Some(b'[') => serde_json::from_str(json.get()),
+        _ => Ok(Vec::new()),
+    };
+    depth_left > 0 && parts.is_ok_and(|parts| parts.into_iter().all(|part| is_shallow(part, depth_left - 1)))
 }
 
 #[cfg(test)]
@@ -233,9 +237,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_letters_record_has_its_numbers_as_they_were_and_its_fields_in_order() {
+    fn a_letters_record_has_its_numbers_as_they_were() {
         let record = RawValue::from_string(r#"[{"b":1234567890.123456789012,"a":{"d":1e999,"c":0}}]"#.into()).unwrap();
-        assert_eq!(shown(&record).get(), r#"[{"a":{"c":0,"d":1e999},"b":1234567890.123456789012}]"#);
-        assert_eq!(shown(&u128::MAX).get(), u128::MAX.to_string());
+        assert_eq!(shown(&record).text, record.get());
+        assert_eq!(shown(&u128::MAX).text, u128::MAX.to_string());
     }
 }

@@ -48,7 +48,6 @@ impl<T: Data> Flow<T> {
         let arrived: Vec<Feed<T>> = self.0.take().into_iter().map(|feed| feed.move_to(graph, vertex)).collect();
         let joined = arrived.into_iter().reduce(|left, right| left.merge(graph, right, identity, identity));
         let joined = joined.expect("a stream has a feed");
-        graph.letter_checks.push((joined.stage.clone(), Graph::check_written::<T>));
         self.0.replace(vec![joined.clone()]);
         joined
     }

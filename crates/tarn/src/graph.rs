@@ -1,9 +1,7 @@
 //! A job as its description leaves it: vertices, each with the recipes for its tasks' operators.
 
 use crate::branches::Paths;
-use crate::encoding::{
-    Data, FOLLOWS_HASH_ORDER, Finding, UNEVEN, finding, follows_hash_order, shape_of_key, shape_with,
-};
+use crate::encoding::{Data, Finding, UNEVEN, finding, shape_of_key, shape_with};
 use crate::format::Schemas;
 use crate::interpreter::Interpreter;
 use crate::loading::{LoadOrder, Turn};
@@ -34,9 +32,6 @@ pub(crate) type Recipe<T> = Box<dyn Fn(&mut Wiring) -> Box<T> + Send + Sync>;
 
 type NoteSchema = Box<dyn Fn(&mut Schemas) + Send + Sync>;
 
-/// Takes a role and a stage, as [`Graph::check_written`] does.
-type TypeCheck = fn(&mut Graph, &str, &str);
-
 #[derive(Default)]
 pub(crate) struct Graph {
     pub name: String,
@@ -47,8 +42,6 @@ pub(crate) struct Graph {
     pub outputs: Vec<String>,
     pub succession: Succession,
     pub dead_letters: Option<String>,
-    /// For the records after each stage, what must hold if they can become dead letters.
-    pub letter_checks: Vec<(String, TypeCheck)>,
     pub load_order: LoadOrder,
     /// What was wrong with the description. Kept for later, so that describing a job needs no `?` after each stage.
     pub mistakes: Vec<String>,
@@ -227,17 +220,8 @@ impl Graph {
         self.succession.state.insert(stage.to_owned(), words.into());
     }
 
-    /// Refuses the job if a `T` would be written wrongly, in any format.
-    pub fn check_written<T: Data>(&mut self, role: &str, stage: &str) {
-        if follows_hash_order::<T>() {
-            let name = std::any::type_name::<T>();
-            self.mistakes.push(format!("{role} stage \"{stage}\" has the type {name}, which {FOLLOWS_HASH_ORDER}"));
-        }
-    }
-
     /// Refuses the job if a `T` would not survive being encoded. `role` leads up to the stage, as "the state of" does.
     pub fn check_stored<T: Data>(&mut self, role: &str, stage: &str) {
-        self.check_written::<T>(role, stage);
         let name = std::any::type_name::<T>();
         self.mistakes.push(match finding::<T>() {
             Finding::Sound | Finding::Unproven => return,

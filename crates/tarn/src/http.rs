@@ -21,6 +21,7 @@
 //! # Ok::<(), tarn::Error>(())
 //! ```
 
+use crate::encoding::{Rendered, fingerprint};
 use crate::{CallId, Data, Error, Service};
 use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
 use reqwest::{Client, StatusCode, Url};
@@ -48,12 +49,12 @@ pub struct Http<A> {
 }
 
 /// What to ask, relative to the API's URL.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 #[must_use]
 pub struct Request {
     segments: Vec<String>,
     query: Vec<(String, String)>,
-    body: Option<Result<Vec<u8>, String>>,
+    body: Option<Result<Rendered, String>>,
 }
 
 /// A final answer that is not an `A`.
@@ -117,7 +118,10 @@ impl Request {
 
     /// Like [`get`](Self::get), but a POST of `body` as JSON.
     pub fn post(segments: impl IntoIterator<Item: ToString>, body: &impl Serialize) -> Request {
-        let body = serde_json::to_vec(body).map_err(|error| format!("the request's body is not JSON: {error}"));
+        let body = match serde_json::to_string(body) {
+            Ok(text) => Ok(Rendered::new(text, fingerprint::of_json(body))),
+            Err(error) => Err(format!("the request's body is not JSON: {error}")),
+        };
         Request { body: Some(body), ..Request::get(segments) }
     }
 
@@ -135,7 +139,7 @@ impl<A: Data + Send> Service for Http<A> {
     async fn call(&self, request: &Request, id: CallId) -> Result<Self::Answer, Error> {
         let outgoing = match (self.url(request), request.body.clone().transpose()) {
             (Ok(url), Ok(None)) => self.client()?.get(url),
-            (Ok(url), Ok(Some(body))) => self.client()?.post(url).header(CONTENT_TYPE, JSON).body(body),
+            (Ok(url), Ok(Some(body))) => self.client()?.post(url).header(CONTENT_TYPE, JSON).body(body.text),
             (Err(reason), _) | (_, Err(reason)) => return Ok(Err(Refusal { status: 0, reason })),
         };
         let mut response = outgoing.header("idempotency-key", id.to_string()).send().await.map_err(describe)?;

@@ -14,7 +14,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use tarn_runtime::shape::{Kind, Node, Shape};
 
-pub use crate::encoding::fingerprint::is_fingerprinter;
+pub use crate::encoding::fingerprint::{fingerprint_dictionaries, is_fingerprinter};
 
 /// The runtime of the language in which a job's stages are written.
 pub trait Interpreter: Send + Sync + 'static {

@@ -150,9 +150,6 @@ impl Job {
         // Output bears its stream's number. This one comes last, so that adding it to a job changes no replay.
         if let Some(stream) = graph.dead_letters.clone() {
             graph.output_id(&stream);
-            for (stage, check) in std::mem::take(&mut graph.letter_checks) {
-                check(&mut graph, "a record that may become a dead letter after", &stage);
-            }
         }
         let mut mistakes = std::mem::take(&mut graph.mistakes);
         mistakes.extend(graph.succession.mistakes());

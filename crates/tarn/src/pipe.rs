@@ -3,7 +3,8 @@
 //! In a step each operator runs once, in the order of the graph, over the whole batch that those before it left. That
 //! would lose the order of records which take different branches, so each record carries its [`Rank`].
 
-use crate::encoding::{Data, encode_sorted};
+use crate::encoding::Data;
+use crate::encoding::fingerprint::{self, Tolerance};
 use crate::lineage::Lineage;
 use crate::rank;
 pub(crate) use crate::rank::Rank;
@@ -43,20 +44,17 @@ pub(crate) struct Pipe<T> {
 /// A pipe of any type.
 pub(crate) trait AnyPipe: Any {
     /// A hash of the batch's length and of its first `sample_count` records, or 0 if it is empty.
-    fn witness(&self, sample_count: usize, scratch: &mut Vec<u8>) -> u64;
+    fn witness(&self, sample_count: usize) -> u64;
 
     /// The watermark that comes after the batch.
     fn watermark(&self) -> &Cell<Watermark>;
 }
 
 impl<T: Data> AnyPipe for Pipe<T> {
-    fn witness(&self, sample_count: usize, scratch: &mut Vec<u8>) -> u64 {
+    fn witness(&self, sample_count: usize) -> u64 {
         let batch = self.batch.borrow();
         batch.iter().take(sample_count).fold(batch.len() as u64, |hash, (_, record)| {
-            scratch.clear();
-            // A record that never leaves its task need not be encodable. What there is of it will do.
-            let _ = encode_sorted(record, scratch);
-            xxh3_64_with_seed(scratch, hash)
+            xxh3_64_with_seed(&fingerprint::of(record, Tolerance::Sent).hash.to_le_bytes(), hash)
         })
     }
 

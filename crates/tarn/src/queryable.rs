@@ -4,7 +4,7 @@
 //! [`Inspection`], reads the key's rows through that, and adds fields to a JSON object. No operator is made for this.
 
 use crate::collections::chain;
-use crate::encoding::{Data, decode, encode_key, encode_unsorted};
+use crate::encoding::{Data, decode, encode, encode_key};
 use crate::fault::{Fault, Result, blame};
 use crate::graph::Graph;
 use crate::migration::Migration;
@@ -102,7 +102,7 @@ impl Inspection<'_> {
 pub(crate) fn json(value: &impl Serialize) -> Json {
     to_raw_value(value).unwrap_or_else(|error| {
         let mut bytes = Vec::new();
-        let _ = encode_unsorted(value, 0, &mut bytes);
+        let _ = encode(value, &mut bytes);
         let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
         json(&serde_json::json!({ "not_json": error.to_string(), "bincode_hex": hex }))
     })

@@ -15,11 +15,10 @@ pub(crate) struct Rows<'a> {
 }
 
 /// What is noted about writes.
+#[derive(Default)]
 pub(crate) struct Watch {
     /// What the record at hand has overwritten, oldest first.
     overwritten: Option<Vec<Overwritten>>,
-    /// A hash of all that has been written, for a test that looks for hidden nondeterminism.
-    digest: Option<u64>,
     /// The sum of all that the running stage has [noted](Rows::note_kept), and what that was before the record at hand.
     kept: u64,
     kept_before: u64,
@@ -39,13 +38,6 @@ struct Overwritten {
     row: Row,
     slot: u8,
     value: Option<Vec<u8>>,
-}
-
-impl Watch {
-    pub fn new(keeps_digest: bool) -> Watch {
-        let digest = keeps_digest.then_some(0);
-        Watch { overwritten: None, digest, kept: 0, kept_before: 0, resolved: Vec::new(), snapshot: None }
-    }
 }
 
 impl<'a> Rows<'a> {
@@ -83,13 +75,13 @@ impl<'a> Rows<'a> {
     }
 
     /// Does `work` on the rows as `snapshot` has them, adds to that any others that it uses, and undoes it all. Unless
-    /// it failed, gives its result and a hash of what it wrote.
+    /// it failed, gives its result and the sum of what it [noted](Self::note_kept).
     pub fn try_out<T>(
         &mut self,
         snapshot: &mut Snapshot,
         work: impl FnOnce(Rows<'_>) -> Result<T>,
     ) -> Result<Option<(T, u64)>> {
-        let mut watch = Watch::new(true);
+        let mut watch = Watch::default();
         let mut rows = Rows::new(self.state, &mut watch);
         rows.start_undo();
         for (key, value) in &snapshot.values {
@@ -98,15 +90,15 @@ impl<'a> Rows<'a> {
                 rows.put(row, ENGINE_SLOT, value.as_deref());
             }
         }
-        rows.take_digest();
         rows.watch.snapshot = Some(std::mem::take(snapshot));
         let result = match work(rows.reborrow()) {
             Err(fault) if fault.is_of_disk() => return Err(fault),
             result => result.ok(),
         };
+        let kept = rows.watch.kept;
         rows.undo();
         *snapshot = watch.snapshot.unwrap_or_default();
-        Ok(result.zip(watch.digest))
+        Ok(result.map(|result| (result, kept)))
     }
 
     #[inline]
@@ -122,19 +114,16 @@ impl<'a> Rows<'a> {
     /// Sets a slot, or with `None` clears it.
     #[inline]
     pub fn put(&mut self, row: Row, slot: u8, value: Option<&[u8]>) {
-        if self.watch.overwritten.is_some() || self.watch.digest.is_some() {
-            self.note(row, slot, value);
+        if self.watch.overwritten.is_some() {
+            self.note_overwritten(row, slot);
         }
         put(self.state, row, slot, value);
     }
 
     #[inline(never)]
-    fn note(&mut self, row: Row, slot: u8, value: Option<&[u8]>) {
+    fn note_overwritten(&mut self, row: Row, slot: u8) {
         if let Some(overwritten) = &mut self.watch.overwritten {
             overwritten.push(Overwritten { row, slot, value: self.state.get(row, slot).map(<[u8]>::to_vec) });
-        }
-        if let Some(digest) = &mut self.watch.digest {
-            *digest = xxh3_64_with_seed(value.unwrap_or_default(), *digest);
         }
     }
 
@@ -179,11 +168,6 @@ impl<'a> Rows<'a> {
         for Overwritten { row, slot, value } in self.watch.overwritten.take().into_iter().flatten().rev() {
             put(self.state, row, slot, value.as_deref());
         }
-    }
-
-    /// Gives the hash of what has been written since the last call, if one is kept.
-    pub fn take_digest(&mut self) -> Option<u64> {
-        self.watch.digest.as_mut().map(std::mem::take)
     }
 }
 

@@ -11,8 +11,9 @@ use std::time::Duration;
 ///
 /// Making one must not connect to anything: a coordinator makes it too, and never calls it.
 pub trait Service: Send + Sync + 'static {
-    /// What is asked.
-    type Request: Send + Sync + 'static;
+    /// What is asked. It is never stored, but a replay is given the original's answer, and so must ask the same. That
+    /// is compared by what it serializes: leave a part out with `#[serde(skip)]` only if no answer depends on it.
+    type Request: Serialize + Send + Sync + 'static;
     /// What comes back. It goes into the decision log, so keep it small: one of over 60 MiB fails its record. A refusal
     /// that trying again would not change belongs here too, and not among the errors.
     type Answer: Data + Send;

@@ -4,10 +4,13 @@
 //! owns copies of all that its call may depend on, so it can be run again and again: twice at once, which shows up a
 //! hash map's order or a random source, and once more a second later, which shows up a coarse clock. What it emits and
 //! stores is hashed and thrown away. It is made of the job's functions alone, so it calls no service and sets no timer.
+//!
+//! A call must take its record [afresh](crate::encoding::afresh) in each run, since a clone keeps the order of its hash maps.
 
 use crate::context::Context;
-use crate::encoding::{Sorted, encode_sorted};
-use crate::fault::{Result, catch};
+use crate::encoding::fingerprint::{self, Tolerance};
+use crate::encoding::{quietly, take_type_in_hash_order};
+use crate::fault::Result;
 use crate::interpreter::{Interpreter, repeat};
 use crate::rows::{Rows, Snapshot};
 use crate::step::{KeyId, Step};
@@ -27,6 +30,9 @@ const TIME_ALLOWED: Duration = Duration::from_millis(1);
 const QUICK: Duration = Duration::from_millis(10);
 /// Long enough for a clock that counts seconds to move.
 const LAST_RUN_AFTER: Duration = Duration::from_millis(1100);
+/// A set of two keeps its order in about three runs of five. So a task's first trials are run again this often, time allowing.
+const THOROUGH_RUNS: usize = 32;
+const THOROUGH_TRIALS: u32 = 64;
 const WAITING_MAX: usize = 256;
 /// Of all that one call emits.
 const RECORDS_COMPARED: usize = 256;
@@ -36,6 +42,7 @@ pub(crate) struct SpotChecks {
     /// For the function at hand: how many more calls are wanted, and how long its trials have taken.
     calls_wanted: u32,
     spent: Duration,
+    thorough_left: u32,
     /// For their last run, oldest first.
     waiting: VecDeque<(Trial, Hashes)>,
     interpreter: Option<Arc<dyn Interpreter>>,
@@ -43,7 +50,8 @@ pub(crate) struct SpotChecks {
 
 impl SpotChecks {
     pub fn new(interpreter: Option<Arc<dyn Interpreter>>) -> SpotChecks {
-        SpotChecks { calls_wanted: 0, spent: Duration::ZERO, waiting: VecDeque::new(), interpreter }
+        let (calls_wanted, spent, waiting) = Default::default();
+        SpotChecks { calls_wanted, spent, thorough_left: THOROUGH_TRIALS, waiting, interpreter }
     }
 }
 
@@ -85,21 +93,19 @@ impl Sandbox<'_> {
     }
 
     pub fn emit<T: Serialize>(&mut self, records: impl IntoIterator<Item = T>) {
-        records.into_iter().take(RECORDS_COMPARED).for_each(|record| add(&mut self.hashes.output, &record));
+        records
+            .into_iter()
+            .take(RECORDS_COMPARED)
+            .for_each(|record| add(&mut self.hashes.output, fingerprint::of(&record, Tolerance::Sent).hash));
     }
 
     pub fn store(&mut self, value: &impl Serialize) {
-        add(&mut self.hashes.state, value);
+        add(&mut self.hashes.state, fingerprint::of_value(value));
     }
 }
 
-fn add(hash: &mut u64, value: &impl Serialize) {
-    let mut bytes = Vec::new();
-    if encode_sorted(value, &mut bytes).is_err() {
-        // A record that never leaves its task need not have a compact form.
-        bytes = serde_json::to_vec(&Sorted(value)).unwrap_or_default();
-    }
-    *hash = xxh3_64_with_seed(&bytes, *hash);
+fn add(hash: &mut u64, fingerprint: u64) {
+    *hash = xxh3_64_with_seed(&fingerprint.to_le_bytes(), *hash);
 }
 
 impl Trial {
@@ -108,19 +114,20 @@ impl Trial {
         let (clock_us, random, key) = (self.clock_us, self.random.clone(), &self.key[..]);
         let outcome = rows.try_out(&mut self.rows, |rows| {
             let mut sandbox = Sandbox { clock_us, random, key, rows, hashes: Hashes::default() };
-            catch(|| (self.call)(&mut sandbox)).map(|()| sandbox.hashes)
+            quietly(|| (self.call)(&mut sandbox)).map(|()| sandbox.hashes)
         })?;
         Ok(outcome.map(|(hashes, written)| Hashes { state: hashes.state ^ written, ..hashes }))
     }
 
-    fn run_again(&mut self, first: Hashes, step: &mut Step<'_>) -> Result<()> {
+    /// Gives whether it came out as it did the `first` time.
+    fn run_again(&mut self, first: Hashes, step: &mut Step<'_>) -> Result<bool> {
         let difference = match repeat(step.checks.interpreter.as_deref(), self.clock_us, || self.run(&mut step.rows))? {
             Some(again) if again.output != first.output => Difference::Output,
             Some(again) if again.state != first.state => Difference::State,
-            _ => return Ok(()),
+            _ => return Ok(true),
         };
         step.output.unrepeatable.push(Unrepeatable { stage: self.stage.clone(), difference });
-        Ok(())
+        Ok(false)
     }
 }
 
@@ -159,8 +166,10 @@ impl Step<'_> {
         };
         if let Some(first) = trial.run(&mut self.rows)? {
             let is_quick = made_at.elapsed() < QUICK;
-            if is_quick {
-                trial.run_again(first, self)?;
+            let mut runs_left = if self.checks.thorough_left > 0 { THOROUGH_RUNS } else { 1 };
+            self.checks.thorough_left = self.checks.thorough_left.saturating_sub(1);
+            while is_quick && runs_left > 0 && trial.run_again(first, self)? && made_at.elapsed() < TIME_ALLOWED {
+                runs_left -= 1;
             }
             // A slow one may well be large too, so only one of those waits at a time.
             if self.checks.waiting.len() < if is_quick { WAITING_MAX } else { 1 } {
@@ -172,6 +181,15 @@ impl Step<'_> {
         checks.calls_wanted = if checks.spent < TIME_ALLOWED { checks.calls_wanted - 1 } else { 0 };
         self.output.checking += took;
         Ok(())
+    }
+
+    /// Called after each operator. A type can show its hash order whenever a value is written, and not only in a trial.
+    #[inline]
+    pub fn report_type_in_hash_order(&mut self) {
+        if let Some(name) = take_type_in_hash_order() {
+            let (stage, difference) = (self.stage.to_owned(), Difference::Type(name));
+            self.output.unrepeatable.push(Unrepeatable { stage, difference });
+        }
     }
 
     /// Gives the trials that have waited long enough their last run. `enter` is told each one's stage first.

@@ -1,7 +1,7 @@
 //! Streams, and the stages that any stream can have. Those that need a key are in `keyed`.
 
 use crate::context::Context;
-use crate::encoding::{Data, encode_key, has_hash_map, is_doubtful, read_back};
+use crate::encoding::{Data, encode_checked_key, encode_key, has_hash_map, needs_key_check};
 use crate::fault::{Fault, Result};
 use crate::flow::{Feed, Flow, meeting_place};
 use crate::format::Encode;
@@ -111,12 +111,9 @@ impl<T: Data, K: 'static> Stream<T, K> {
     ///
     /// Records that come from the same task keep their order. Those from different tasks are taken as they arrive.
     pub fn key_by<J: Data>(self, key_of: impl Fn(&T) -> J + Send + Sync + 'static) -> Stream<T, J> {
-        let route = Route::NewKey(match is_doubtful::<J>() {
+        let route = Route::NewKey(match needs_key_check::<J>() {
             false => Arc::new(move |record, bytes| encode_key(&key_of(record), bytes)),
-            true => Arc::new(move |record, bytes| {
-                let key = key_of(record);
-                encode_key(&key, bytes).and_then(|()| read_back::<J>(&key, bytes).map_err(Fault::blame_record))
-            }),
+            true => Arc::new(move |record, bytes| encode_checked_key(&key_of(record), bytes)),
         });
         self.graph.borrow_mut().check_stored::<J>("the key after", &self.flow.feeds()[0].stage);
         let feeds = self.flow.feeds().into_iter().map(|feed| Feed { route: route.clone(), ..feed });
@@ -246,7 +243,6 @@ impl<T: Data, K: 'static> Stream<T, K> {
             ));
         }
         let Feed { port, route, stage } = feed;
-        graph.check_written::<T>("the output of", &stage);
         let (id, stream, format) = (graph.output_id(stream), stream.to_owned(), Arc::new(format));
         graph.vertices[port.vertex.0].sink = true;
         let (its_stream, its_format) = (stream.clone(), format.clone());

@@ -7,7 +7,7 @@ mod floats;
 
 use crate::Stream;
 use crate::context::Context;
-use crate::encoding::{Data, Sorted, repeatably};
+use crate::encoding::{Data, Rendered, Sorted, fingerprint};
 use crate::fault::{Fault, Result};
 use crate::flow::{Feed, Flow};
 use crate::graph::{Label, Vertex};
@@ -16,7 +16,7 @@ use crate::operators::stateless::FlatMap;
 use crate::pipe::Reader;
 use crate::step::Step;
 use floats::NamedFloats;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 use std::sync::Arc;
 use tarn_connectors::{Message, StreamId, Written};
@@ -72,9 +72,9 @@ impl<T: Data, K: 'static> Stream<T, K> {
             graph.mistakes.push(format!("table {} has 0 writers, so raise that", table.name));
         }
         let Feed { port: records, route, stage } = self.flow.place(graph);
-        graph.check_written::<T>("the output of", &stage);
         let (rows, name) = (graph.add_port(records.vertex), table.name.clone());
-        let map = Arc::new(move |record: T, _: &mut Context<K>| Ok([repeatably(&record, || row_of(&record, &name))??]));
+        let is_upsert = table.is_upsert;
+        let map = Arc::new(move |record: T, _: &mut Context<K>| Ok([row_of(&record, &name, is_upsert)?]));
         graph.add_node(records.vertex, Label::After(stage.clone()), move |wiring| FlatMap {
             input: wiring.reader(records),
             output: wiring.writer(rows),
@@ -92,28 +92,44 @@ impl<T: Data, K: 'static> Stream<T, K> {
     }
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+struct Row {
+    json: Rendered,
+    /// For an upsert that has hash maps or sets: the same with those sorted, from which the columns of its primary key
+    /// are taken. Only the database knows which they are.
+    sorted: Option<Rendered>,
+}
+
 /// Refuses now what no table could take, while the record can still become a dead letter.
-fn row_of(record: &impl Serialize, table: &str) -> Result<String> {
+fn row_of(record: &impl Serialize, table: &str, is_upsert: bool) -> Result<Row> {
     let unfit = |why: &str| Fault::of_record(format!("one of its records cannot be written to table {table}: {why}"));
-    let row = serde_json::to_string(&NamedFloats(&Sorted(record))).map_err(|error| unfit(&error.to_string()))?;
+    let row = serde_json::to_string(&NamedFloats(record)).map_err(|error| unfit(&error.to_string()))?;
     if !row.starts_with("{\"") {
         return Err(unfit("it has no named fields"));
     }
     if row.contains(r"\u0000") && row.replace(r"\\", "").contains(r"\u0000") {
         return Err(unfit("PostgreSQL cannot store a NUL character"));
     }
-    Ok(row)
+    let print = fingerprint::of_json(record);
+    let sorted = (is_upsert && print.has_unordered).then(|| serde_json::to_string(&NamedFloats(&Sorted(record))));
+    let sorted = sorted.transpose().map_err(|error| unfit(&error.to_string()))?;
+    Ok(Row { json: Rendered::new(row, print), sorted: sorted.map(|sorted| Rendered::new(sorted, print)) })
 }
 
 struct Rows {
-    input: Reader<String>,
+    input: Reader<Row>,
     id: StreamId,
 }
 
 impl Operator for Rows {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        for (_, row) in self.input.read().as_slice() {
-            Written { stream: self.id, message: Message::new(None, row.as_bytes()) }.append(&mut step.output.sink);
+        for (_, Row { json, sorted }) in self.input.read().as_slice() {
+            let start = step.output.sink.len();
+            let message = Message::new(sorted.as_ref().map(|sorted| sorted.text.as_bytes()), json.text.as_bytes());
+            Written { stream: self.id, message }.append(&mut step.output.sink);
+            if let Some(hash) = json.stand_in {
+                step.output.stand_ins.replace(None, start..step.output.sink.len(), hash);
+            }
         }
         Ok(())
     }

@@ -2,9 +2,10 @@
 
 use super::Table;
 use super::server::Failure;
-use crate::{Error, Result, Written};
+use crate::{Error, Message, Result, Written};
 use bytes::Bytes;
 use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 use tokio_postgres::Client;
 use tokio_postgres::types::{Field, Kind};
@@ -61,6 +62,28 @@ impl Target {
         format!("SELECT (NULL::{}).*, '{}'::regclass WHERE false", self.row_type, self.name.replace('\'', "''"))
     }
 
+    /// The same frames, but a row that has a sorted form as its message's key takes its primary key from that. A hash
+    /// set there would otherwise make several rows of one.
+    pub fn with_sorted_keys(&self, frames: &[Bytes]) -> Result<Vec<Bytes>> {
+        let Some(key) = &self.upsert_key else { return Ok(frames.to_vec()) };
+        let rewrite = |frame: &Bytes| {
+            let mut rest = &frame[..];
+            let rows = Vec::from_iter(std::iter::from_fn(|| Written::take(&mut rest)));
+            if !rest.is_empty() || rows.iter().all(|row| row.message.key.is_none()) {
+                return Ok(frame.clone());
+            }
+            let mut rewritten = Vec::new();
+            for Written { stream, message } in rows {
+                let mut row: BTreeMap<String, &RawValue> = serde_json::from_slice(message.value)?;
+                let sorted: BTreeMap<String, &RawValue> = serde_json::from_slice(message.key.unwrap_or(b"{}"))?;
+                row.extend(sorted.into_iter().filter(|(column, _)| key.contains(column)));
+                Written { stream, message: Message::new(None, &serde_json::to_vec(&row)?) }.append(&mut rewritten);
+            }
+            Ok(rewritten.into())
+        };
+        frames.iter().map(rewrite).collect::<serde_json::Result<_>>().map_err(|_| malformed())
+    }
+
     /// The statement that writes a JSON array of objects with these `fields`. Other columns get their defaults.
     pub fn insert(&self, fields: &[String]) -> Result<String, Failure> {
         let (table, columns, values) = (&self.name, listed("", fields), listed("made.", fields));
@@ -102,8 +125,11 @@ pub(super) struct Run<'a> {
     pub records: Vec<&'a str>,
 }
 
+fn malformed() -> Error {
+    Error::Fatal("a task's output for a table is not a series of JSON objects".into())
+}
+
 pub(super) fn runs(frames: &[Bytes]) -> Result<Vec<Run<'_>>> {
-    let malformed = || Error::Fatal("a task's output for a table is not a series of JSON objects".into());
     let mut runs: Vec<Run> = Vec::new();
     for frame in frames {
         let mut rest = &frame[..];
@@ -129,7 +155,7 @@ mod fuzz {
     fn rows() {
         Fuzz::new("rows for tables").examples([r#"{"a":1,"b\"":[{"c":null}]}"#]).run(|value| {
             let mut frame = Vec::new();
-            Written { stream: 0, message: crate::Message::new(None, value) }.append(&mut frame);
+            Written { stream: 0, message: Message::new(None, value) }.append(&mut frame);
             let frames = [frame.repeat(2).into()];
             let Ok(runs) = runs(&frames) else { return false };
             let json = crate::postgres::values::array_of(&runs[0].records, &[]).unwrap();

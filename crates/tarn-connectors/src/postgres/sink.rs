@@ -101,7 +101,8 @@ fn position_of(count: i64, frontier: Vec<i64>) -> Option<Position> {
 #[async_trait]
 impl Writer for Sink {
     async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()> {
-        let runs = rows::runs(frames)?;
+        let frames = self.inserts.target.with_sorted_keys(frames)?;
+        let runs = rows::runs(&frames)?;
         let outcome = match self.transact(&runs, position, false).await {
             // A row is not to blame for what its table was before.
             Err(Failure::Row(_)) if self.sets_aside && self.is_table_altered().await? => {

@@ -83,6 +83,8 @@ pub struct StepResult {
     pub sink: Bytes,
     /// If that is too much for one transaction, the sizes of the frames that it is divided into, but for the last.
     pub sink_parts: Vec<usize>,
+    /// What its checksum takes beside those frames, or in place of parts of them.
+    pub stand_ins: crate::StandIns,
     /// A few bytes, to be logged, by which [`Stepping::blame`] can tell which stage differs.
     pub witnesses: Vec<u8>,
     /// A summary, to be logged, of what it did to state and timers, for [`Stepping::check_state`].

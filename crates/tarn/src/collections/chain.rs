@@ -140,6 +140,15 @@ impl<'a> Chain<'a> {
         self.head.first.clone()
     }
 
+    pub fn last(&self) -> Option<KeyBytes> {
+        self.head.last.clone()
+    }
+
+    /// The id that [`push`](Self::push) will give its entry.
+    pub fn next_pushed(&self) -> [u8; 8] {
+        self.head.pushed.wrapping_add(1).to_be_bytes()
+    }
+
     pub fn get(&mut self, id: &[u8]) -> Result<Option<(Links, &[u8])>> {
         let row = self.row(id)?;
         Ok(self.rows.get(row, ENGINE_SLOT).map(postcard::take_from_bytes).transpose()?)
@@ -165,21 +174,15 @@ impl<'a> Chain<'a> {
         self.get(id)?.ok_or_else(lost_entry)
     }
 
-    /// [Notes](Rows::note_kept) that the job's code keeps a value with this fingerprint, in the entry `id` or else in a
-    /// list, where its place does not count. What the engine removes by itself is not noted.
-    pub fn note_kept(&mut self, id: Option<&[u8]>, fingerprint: u64) {
-        match id {
-            Some(id) => self.rows.note_kept(&entry_key(&self.name, id), fingerprint),
-            None => self.rows.note_kept(&self.name, fingerprint),
-        }
+    /// [Notes](Rows::note_kept) that the job's code keeps a value with this fingerprint, in the entry `id`. In a list
+    /// that is its place. What the engine removes by itself is not noted.
+    pub fn note_kept(&mut self, id: &[u8], fingerprint: u64) {
+        self.rows.note_kept(&entry_key(&self.name, id), fingerprint);
     }
 
     /// The same for a value that it replaces or removes.
-    pub fn note_dropped(&mut self, id: Option<&[u8]>, fingerprint: u64) {
-        match id {
-            Some(id) => self.rows.note_dropped(&entry_key(&self.name, id), fingerprint),
-            None => self.rows.note_dropped(&self.name, fingerprint),
-        }
+    pub fn note_dropped(&mut self, id: &[u8], fingerprint: u64) {
+        self.rows.note_dropped(&entry_key(&self.name, id), fingerprint);
     }
 
     /// The same for the removal of all its entries.

@@ -6,7 +6,7 @@ use super::catalog::{Catalog, Layout, REMEDY};
 use super::chain::{Chain, Entry, NEVER, chain_name, lost_entry};
 use super::purges::Purges;
 use crate::context::StateContext;
-use crate::encoding::{Data, decode, decode_element, encode_element, encode_element_key, fingerprint};
+use crate::encoding::{Data, decode, decode_element, encode_element, encode_element_key, fingerprint, is_foreign};
 use crate::fault::{Fault, Result};
 use crate::interpreter::Interpreter;
 use crate::rows::Rows;
@@ -40,6 +40,12 @@ pub struct List<'a, V>(Opened<'a>, PhantomData<V>);
 pub struct Map<'a, K, V>(Opened<'a>, PhantomData<(K, V)>);
 
 impl<Key> StateContext<'_, Key> {
+    /// Whether the call is only a [trial](crate::spot_check).
+    #[inline]
+    pub(crate) fn is_trial(&self) -> bool {
+        self.store.catalog.is_none()
+    }
+
     /// Opens this key's value.
     pub fn value<V: Data>(&mut self, state: super::ValueState<V>) -> Value<'_, V> {
         Value(self.open(state), PhantomData)
@@ -93,7 +99,7 @@ impl<V: Data> List<'_, V> {
     pub fn pop_front(&mut self) -> Option<V> {
         let first = self.0.chain.first()?;
         let value = self.0.remove(&first).unwrap_or_else(|| lost_entry().escape());
-        self.0.chain.note_dropped(None, fingerprint::of_value(&value));
+        self.0.chain.note_dropped(&first, fingerprint::of_value(&value));
         Some(value)
     }
 
@@ -127,13 +133,18 @@ impl<K: Data, V: Data> Map<'_, K, V> {
 
     /// Sets the value for `key`.
     pub fn insert(&mut self, key: &K, value: &V) {
-        self.0.write(Some(&encoded_key(key)), value);
+        let (id, last) = (encoded_key(key), self.0.chain.last());
+        self.0.write(Some(&id), value);
+        // In Python it may be filled in any order, as a dictionary may. A Protobuf map has another in each process.
+        if self.0.chain.last() != last && !is_foreign::<K>() {
+            self.0.chain.note_kept(&id, fingerprint::of_value(&last));
+        }
     }
 
     /// Removes the value for `key`, and gives it.
     pub fn remove(&mut self, key: &K) -> Option<V> {
         let id = encoded_key(key);
-        self.0.remove(&id).inspect(|value| self.0.chain.note_dropped(Some(&id), fingerprint::of_value(value)))
+        self.0.remove(&id).inspect(|value| self.0.chain.note_dropped(&id, fingerprint::of_value(value)))
     }
 
     /// The entries, in the order in which they were added or, with a time to live, last written.
@@ -171,12 +182,13 @@ impl Opened<'_> {
     fn note_replaced<V: Data>(&mut self, id: &[u8]) {
         let Some((_, old)) = sure(self.chain.get(id)) else { return };
         let old = decode_element::<V>(old).map_or(0, |old| fingerprint::of_value(&old));
-        self.chain.note_dropped(Some(id), old);
+        self.chain.note_dropped(id, old);
     }
 
     fn write<V: Data>(&mut self, id: Option<&[u8]>, value: &V) {
         let (value, fingerprint) = (encoded(value), fingerprint::of_value(value));
-        self.chain.note_kept(id, fingerprint);
+        let pushed = self.chain.next_pushed();
+        self.chain.note_kept(id.unwrap_or(&pushed), fingerprint);
         if let Some(id) = id {
             self.note_replaced::<V>(id);
             sure(self.chain.insert(id, &value, self.expires_us));

@@ -3,9 +3,11 @@
 //! A stage opens its collections only as it runs, which is too late to refuse the job. So an element that needs field
 //! names is given them, unasked.
 
+use super::keys::encode_and_check;
 use super::probe::{Finding, with_finding};
-use super::{Data, Samples, SelfDescribing, check_written, decode, encode, encode_checked, encode_checked_key, shape_of, shape_with};
+use super::{Data, Samples, SelfDescribing, check_written, decode, encode, encode_checked, shape_of, shape_with};
 use crate::fault::Result;
+use std::convert::identity;
 use tarn_runtime::shape::Shape;
 
 /// `bytes` must be empty.
@@ -20,8 +22,8 @@ pub(crate) fn encode_element<T: Data>(element: &T, bytes: &mut Vec<u8>) -> Resul
 /// The same for a key of a map, which is found by its bytes.
 pub(crate) fn encode_element_key<T: Data>(key: &T, bytes: &mut Vec<u8>) -> Result<()> {
     match needs_names::<T>() {
-        false => encode_checked_key::<T>(key, bytes),
-        true => encode_checked_key::<SelfDescribing<T>>(&SelfDescribing(key), bytes),
+        false => encode_and_check::<T>(key, bytes, identity),
+        true => encode_and_check::<SelfDescribing<T>>(&SelfDescribing(key), bytes, identity),
     }
 }
 

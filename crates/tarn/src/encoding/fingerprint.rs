@@ -88,8 +88,9 @@ impl Serialize for StandIn<'_> {
 }
 
 /// Whether two encodings have the same bytes, in any order.
-pub(crate) fn is_permutation(one: &[u8], other: &[u8]) -> bool {
-    let sum = |bytes: &[u8]| bytes.iter().fold(0, |sum: u64, byte| sum.wrapping_add(scramble(scramble((*byte).into()))));
+pub(super) fn is_permutation(one: &[u8], other: &[u8]) -> bool {
+    let sum =
+        |bytes: &[u8]| bytes.iter().fold(0, |sum: u64, byte| sum.wrapping_add(scramble(scramble((*byte).into()))));
     one.len() == other.len() && sum(one) == sum(other)
 }
 

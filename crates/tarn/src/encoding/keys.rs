@@ -20,7 +20,7 @@ const EXACT_SIZE_MAX: usize = 128;
 
 /// Text and bytes are keys as they are, with no length in front. So they go to the task whose number is that of their
 /// partition, and come out of a sink as a reader expects them.
-pub(super) fn is_plain_key<K: 'static>() -> bool {
+pub(crate) fn is_plain_key<K: 'static>() -> bool {
     [TypeId::of::<String>(), TypeId::of::<Vec<u8>>()].contains(&TypeId::of::<K>())
 }
 
@@ -42,15 +42,24 @@ pub(crate) fn encode_key<K: Data>(key: &K, bytes: &mut Vec<u8>) -> Result<()> {
     Ok(())
 }
 
-/// Replaces `bytes` with `key`, which is written as a `K` is. It fails if the key would not come back as it is.
-pub(crate) fn encode_checked_key<K: Data>(key: &impl Serialize, bytes: &mut Vec<u8>) -> Result<()> {
+/// The same, but it fails if the key would not come back as it is.
+pub(crate) fn encode_checked_key<K: Data>(key: &K, bytes: &mut Vec<u8>) -> Result<()> {
     bytes.clear();
-    let measure = encode_sorted(key, bytes).map_err(Fault::blame_record)?;
+    encode_and_check::<K>(key, bytes, Fault::blame_record)
+}
+
+/// `key` is written as a `K` is, and `bytes` must be empty. `blame` is given any fault that every replay would meet too.
+pub(super) fn encode_and_check<K: Data>(
+    key: &impl Serialize,
+    bytes: &mut Vec<u8>,
+    blame: fn(Fault) -> Fault,
+) -> Result<()> {
+    let measure = encode_sorted(key, bytes).map_err(blame)?;
     let is_suspect = may_have_hash_table::<K>();
     if is_suspect || measure.element_count > 1 && !is_plain_key::<K>() {
         check_order::<K>(bytes, measure, is_suspect)?;
     }
-    check_written::<K>(key, bytes).map_err(Fault::blame_record)
+    check_written::<K>(key, bytes).map_err(blame)
 }
 
 pub(crate) fn decode_key<K: Data>(bytes: &[u8]) -> Result<K> {

@@ -63,7 +63,8 @@ impl Measure {
 
     #[inline(always)]
     fn add_length(&mut self, length: Option<usize>) -> Result<&mut Self, Unfit> {
-        self.element_count += length.ok_or_else(|| <Unfit as ser::Error>::custom("it has a list or a map of unknown length"))?;
+        self.element_count +=
+            length.ok_or_else(|| <Unfit as ser::Error>::custom("it has a list or a map of unknown length"))?;
         self.add(LENGTH_BYTES)
     }
 

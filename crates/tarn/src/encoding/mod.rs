@@ -24,12 +24,16 @@ pub(crate) use elements::{decode_element, encode_element, encode_element_key, sh
 pub(crate) use fields::{append, put_field, put_number, take_field, take_number};
 pub(crate) use keys::{decode_key, encode_checked_key, encode_key, needs_key_check};
 pub(crate) use measure::Measure;
-pub(crate) use probe::{Finding, UNEVEN, finding, is_doubtful, may_have_hash_table, read_back, take_type_in_hash_order};
+pub(crate) use probe::{
+    Finding, UNEVEN, finding, is_doubtful, is_in_hash_order, may_have_hash_table, read_back, reads_hash_table,
+    take_type_in_hash_order,
+};
 pub(crate) use readers::is_foreign;
 pub(crate) use rendering::{Rendered, noting_unordered, standing_in, write_stand_in};
 pub(crate) use samples::Samples;
 pub use self_describing::SelfDescribing;
 pub(crate) use self_describing::in_format;
+pub(crate) use sorted::Sorted;
 pub(crate) use walk::{has_hash_map, shape_of, shape_of_key, shape_with};
 
 use crate::fault::{Fault, Result, catch};

@@ -3,7 +3,7 @@
 //! Serde's attributes cannot be inspected, so this tries samples, before the job starts. Where they prove nothing,
 //! because code of the type's own has a part in reading it, each real value is read back as it is written.
 
-use super::copies::{Rewrite, lists_hash_order};
+use super::copies::{Rewrite, lists_hash_order, quietly};
 use super::measure::size_of_encoding;
 use super::sampler::{Notes, Sampler};
 use super::{Data, fingerprint, options, walk};
@@ -57,6 +57,11 @@ pub(super) fn with_finding<T: Data, R>(look: impl Fn(&Finding) -> R) -> R {
     with_known::<T, _>(|known| look(&known.finding))
 }
 
+/// Whether a `T` is seen to be read with a hash map or set in it.
+pub(crate) fn reads_hash_table<T: Data>() -> bool {
+    with_known::<T, _>(|known| known.reads_hash_table)
+}
+
 /// Whether reading a `T` may make a hash map or set. Code of the type's own might, whatever it is given.
 pub(crate) fn may_have_hash_table<T: Data>() -> bool {
     std::mem::needs_drop::<T>() && with_known::<T, _>(|known| known.reads_hash_table || known.finding != Finding::Sound)
@@ -101,8 +106,13 @@ fn excuse_or_refuse(name: &'static str, encoded: &[u8], rewrite: Rewrite) -> Res
     )))
 }
 
+/// Whether the `T` that was written as `encoded` has a list or a text whose order is another at each reading.
+pub(crate) fn is_in_hash_order<T: Data>(encoded: &[u8]) -> bool {
+    lists_hash_order(encoded, rewrite::<T>)
+}
+
 fn rewrite<T: Data>(encoded: &[u8]) -> Option<(Vec<u8>, u64)> {
-    let again = decode_sample::<T>(encoded)?;
+    let again = quietly(|| Ok(decode_sample::<T>(encoded))).ok()??;
     Some((encode_sample(&again)?, fingerprint::of_value(&again)))
 }
 
@@ -144,7 +154,7 @@ fn judge<T: Data>(sample: &T, notes: &Notes) -> Finding {
         None if notes.is_self_describing => Finding::ChangesValues,
         None => Finding::NeedsNames("it writes other fields than it reads".to_owned()),
         Some(again) if encode_sample(&again).as_ref() != Some(&bytes) && !is_same(sample, &again) => {
-            if lists_hash_order(&bytes, rewrite::<T>) { Finding::Unproven } else { Finding::ChangesValues }
+            if is_in_hash_order::<T>(&bytes) { Finding::Unproven } else { Finding::ChangesValues }
         }
         // It has tidied its input, and then does that to a value which a stage has made too.
         Some(_) if bytes != notes.offered => Finding::Unproven,

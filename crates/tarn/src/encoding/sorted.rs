@@ -71,8 +71,11 @@ fn places<E, K: Serialize>(entries: &[E], is_sorted: bool, key_of: fn(&E) -> &K)
     arrange(entries.len(), is_sorted.then_some(&packed))
 }
 
+/// Appends the key of the entry at some place.
+type Pack<'a> = &'a dyn Fn(usize, &mut Vec<u8>);
+
 /// The part of [`places`] that is compiled once.
-fn arrange(count: usize, pack: Option<&dyn Fn(usize, &mut Vec<u8>)>) -> Vec<usize> {
+fn arrange(count: usize, pack: Option<Pack<'_>>) -> Vec<usize> {
     let mut places = Vec::from_iter(0..count);
     if let Some(pack) = pack {
         let (mut keys, mut starts) = (Vec::new(), vec![0]);

@@ -3,11 +3,11 @@
 //! One decoding can follow only one variant of an enum. So each goes down one *route*, to a part that has not been seen
 //! yet, and gives up there. What lies before it on the way is filled with samples.
 
+use super::keys::is_plain_key;
 use super::named::{self, TUPLE_MAX};
 use super::readers;
 use super::sampler::{Made, Sampler};
 use super::self_describing::MARKER;
-use super::keys::is_plain_key;
 use super::{Data, Samples};
 use crate::fault::catch;
 use serde::de::value::{Error, U32Deserializer, U64Deserializer};

@@ -40,7 +40,7 @@ pub use registry::SchemaRegistry;
 pub use schemas::Schemas;
 
 use crate::Error;
-use crate::encoding::{Sorted, fingerprint};
+use crate::encoding::{fingerprint, write_stand_in};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use tarn_connectors::Headers;
@@ -176,8 +176,11 @@ impl<T: DeserializeOwned> Decode<T> for Json {
 
 impl<T: Serialize> Encode<T> for Json {
     fn encode(&self, record: &T, draft: &mut Draft) -> Result<(), Error> {
-        serde_json::to_writer(draft.value(), &Sorted(record))?;
-        if draft.value.windows(4).any(|word| word == b"null") && fingerprint::has_non_finite(record) {
+        let print = fingerprint::of_json(record);
+        if !write_stand_in(print, draft.value()) {
+            serde_json::to_writer(draft.value(), record)?;
+        }
+        if print.has_non_finite {
             return Err("it has NaN or an infinity, which JSON cannot hold; put None or a number in its place".into());
         }
         Ok(())

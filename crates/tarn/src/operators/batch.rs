@@ -3,7 +3,7 @@
 use super::Operator;
 use crate::batched::BatchSize;
 use crate::context::Context;
-use crate::encoding::Data;
+use crate::encoding::{Data, afresh};
 use crate::fault::{Fault, Result, catch};
 use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
@@ -65,6 +65,7 @@ where
         if step.wants_spot_check() {
             let (map, records) = (self.map.clone(), records[..length.min(records.len())].to_vec());
             step.spot_check(first.key, move |sandbox| {
+                let records = Vec::from_iter(records.iter().map(afresh));
                 call(&*map, size, &records, &mut sandbox.context()).map(|results| sandbox.emit(results))
             })?;
         }

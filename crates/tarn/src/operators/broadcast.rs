@@ -6,7 +6,7 @@
 
 use super::versions::Version;
 use super::{Bequest, ENGINE_SLOT, Operator, Restore};
-use crate::encoding::{Data, decode, encode_as, fingerprint};
+use crate::encoding::{Data, decode, encode, fingerprint};
 use crate::fault::{Fault, Result};
 use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
@@ -24,12 +24,19 @@ const SLICE_ENTRIES: usize = 1024;
 const ROW_PREFIX: &[u8] = b"\xffbroadcast";
 
 /// A record, and the map as it was when the record came. It never leaves its task, and a dead letter shows only the record.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize)]
 #[serde(transparent, bound = "T: Data")]
 pub(crate) struct WithBroadcast<T, B, V> {
     pub record: T,
-    #[serde(skip, default = "Version::default")]
+    #[serde(skip)]
     pub map: Version<B, V>,
+}
+
+/// A copy would lack the map.
+impl<'de, T, B, V> Deserialize<'de> for WithBroadcast<T, B, V> {
+    fn deserialize<D: serde::Deserializer<'de>>(_: D) -> Result<Self, D::Error> {
+        Err(serde::de::Error::custom("a record with broadcast state is never read"))
+    }
 }
 
 /// A record, or a change to the map.
@@ -126,7 +133,7 @@ impl<B: Data + Ord, V: Data> Replica<B, V> {
             match self.keys.get(number) {
                 Some(key) => {
                     bytes.clear();
-                    self.map.read(|map| encode_as::<(B, V)>(&(key, &map[key]), &mut bytes))?;
+                    self.map.read(|map| encode(&(key, &map[key]), &mut bytes))?;
                     state.set(row, ENGINE_SLOT, &bytes);
                 }
                 None => state.clear(row, ENGINE_SLOT),

@@ -154,7 +154,7 @@ impl<T: Data> Lines<T> {
         self.decoded_bytes = 0;
         lines.iter_mut().try_for_each(|(key, line)| self.shelves.shelve_back_of(state, key, line))?;
         state.resolve(&Vec::from_iter(lines.iter().map(|(key, _)| &key[..])), &mut handles)?;
-        let mut watch = Watch::new(false);
+        let mut watch = Watch::default();
         let mut rows = Rows::new(state, &mut watch);
         handles.into_iter().zip(&lines).try_for_each(|(row, (_, line))| self.slot.store(&mut rows, row, line))
     }

@@ -4,7 +4,7 @@ use super::deadlines::Deadlines;
 use super::values::Values;
 use super::windows::OpenWindow;
 use super::{Bequest, Operator, Pipes, Restore};
-use crate::encoding::{Data, decode, decode_key};
+use crate::encoding::{Data, afresh, decode, decode_key};
 use crate::fault::Result;
 use crate::lineage::Lineage;
 use crate::pipe::{Rank, Tag};
@@ -64,7 +64,7 @@ where
                 let (functions, record, gap_us) = (self.functions.clone(), record.clone(), self.gap_us);
                 step.spot_check(tag.key, move |sandbox| {
                     let mut sessions = decode(&stored)?;
-                    join_session(&mut sessions, start_us..start_us + gap_us, &record, &functions, |_| ());
+                    join_session(&mut sessions, start_us..start_us + gap_us, &afresh(&record), &functions, |_| ());
                     sandbox.store(&sessions);
                     Ok(())
                 })?;

@@ -5,8 +5,9 @@
 //! And only on the way to a lookup does each have its lineage behind.
 
 use super::Operator;
+use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{
-    Data, decode_or_escape, encode_checked, encode_measured, is_doubtful, measure, put_field, put_number, repeatably,
+    Data, afresh, decode_or_escape, encode_checked, encode_measured, is_doubtful, measure, put_field, put_number,
     take_field, take_number,
 };
 use crate::fault::{Fault, Result};
@@ -76,16 +77,24 @@ impl Channels {
     #[inline(always)]
     fn put<T: Data>(&self, output: &mut StepOutput, consumer: u32, key: &[u8], tag: Tag, record: &T) -> Result<()> {
         let measure = measure(record).map_err(Fault::blame_record)?;
-        let frame = output.channel(self.first + consumer as usize);
+        let channel = self.first + consumer as usize;
+        let frame = output.channel(channel);
         if let Some(edge) = self.edge {
             put_number(edge, frame);
             put_number(tag.rank.place(), frame);
         }
         put_field(key, frame);
         put_number(measure.size_bytes as u64, frame);
-        repeatably(record, || encode_measured(record, measure, frame))??;
+        encode_measured(record, measure, frame)?;
+        let end = frame.len();
         if self.sends_lineage {
             frame.extend_from_slice(&tag.lineage.0.to_le_bytes());
+        }
+        if measure.may_have_unordered
+            && let print = fingerprint::of(record, Tolerance::Sent)
+            && print.has_unordered
+        {
+            output.stand_ins.replace(Some(channel), end - measure.size_bytes..end, print.hash);
         }
         Ok(())
     }
@@ -128,7 +137,7 @@ impl<T: Data> Operator for Exit<T> {
                 let (key_of, record) = (key_of.clone(), record.clone());
                 step.spot_check(tag.key, move |sandbox| {
                     let mut key = Vec::new();
-                    key_of(&record, &mut key).map(|()| sandbox.emit([key]))
+                    key_of(&afresh(&record), &mut key).map(|()| sandbox.emit([key]))
                 })?;
             }
             if self.is_doubtful {

@@ -1,13 +1,14 @@
 //! Encodes records as messages for the runtime to commit.
 
 use super::Operator;
-use crate::encoding::{Data, repeatably};
+use crate::encoding::{Data, afresh, noting_unordered, quietly, standing_in};
 use crate::fault::{Fault, Result};
 use crate::format::{Draft, Encode, RawMessage};
 use crate::pipe::Reader;
 use crate::step::Step;
 use std::sync::Arc;
 use tarn_connectors::{Message, StreamId, Written};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) struct Sink<T, F> {
     pub input: Reader<T>,
@@ -29,19 +30,43 @@ impl<T: Data, F: Encode<T>> Operator for Sink<T, F> {
                 let (format, record) = (self.format.clone(), record.clone());
                 step.spot_check(tag.key, move |sandbox| {
                     let mut draft = Draft::default();
-                    format.encode(&record, &mut draft).map_err(Fault::of_record)?;
-                    sandbox.emit([RawMessage::from(draft.message())]);
+                    let record = afresh(&record);
+                    let (encoded, has_unordered) = noting_unordered(|| format.encode(&record, &mut draft));
+                    encoded.map_err(Fault::of_record)?;
+                    let message = Written { stream: 0, message: draft.stored() };
+                    let stand_in = has_unordered.then(|| stand_in(message, &|draft| format.encode(&record, draft)));
+                    match stand_in.flatten() {
+                        Some(hash) => sandbox.emit([(hash, draft.stored().value.len())]),
+                        None => sandbox.emit([RawMessage::from(draft.message())]),
+                    }
                     Ok(())
                 })?;
             }
             self.draft.reset(self.keyed.then(|| step.keys.bytes(tag.key)));
-            repeatably(record, || self.format.encode(record, &mut self.draft))?.map_err(|error| {
+            let (encoded, has_unordered) = noting_unordered(|| self.format.encode(record, &mut self.draft));
+            encoded.map_err(|error| {
                 Fault::of_record(format!("one of its records cannot be written to stream \"{}\": {error}", self.stream))
             })?;
             let timestamp_ms = self.time_of.map(|time_of| time_of(record) / 1000);
-            Written { stream: self.id, message: Message { timestamp_ms, ..self.draft.stored() } }
-                .append(&mut step.output.sink);
+            let written = Written { stream: self.id, message: Message { timestamp_ms, ..self.draft.stored() } };
+            let start = step.output.sink.len();
+            written.append(&mut step.output.sink);
+            if has_unordered && let Some(hash) = stand_in(written, &|draft| self.format.encode(record, draft)) {
+                step.output.stand_ins.replace(None, start..step.output.sink.len(), hash);
+            }
             Ok(())
         })
     }
+}
+
+/// A hash of a message whose value has a hash map or set, which is the same for any order of that. It is taken of what
+/// `encode` makes when the built-in formats write only a fingerprint, so all else that a job's own format does still counts.
+/// So does the real key, which decides the partition.
+fn stand_in(real: Written<'_>, encode: &dyn Fn(&mut Draft) -> Result<(), crate::Error>) -> Option<u64> {
+    let (mut draft, mut bytes) = (Draft::default(), Vec::new());
+    draft.reset(real.message.key);
+    standing_in(|| quietly(|| encode(&mut draft).map_err(Fault::of_record))).ok()?;
+    let Message { key, timestamp_ms, .. } = real.message;
+    Written { message: Message { key, timestamp_ms, ..draft.stored() }, ..real }.append(&mut bytes);
+    Some(xxh3_64(&bytes))
 }

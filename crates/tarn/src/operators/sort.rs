@@ -6,12 +6,14 @@
 use super::deadlines::Deadlines;
 use super::values::Slot;
 use super::{Bequest, Operator, Pipes, Restore};
-use crate::encoding::{Data, decode, encode_checked, fingerprint};
+use crate::encoding::fingerprint::{self, Tolerance};
+use crate::encoding::{Data, afresh, decode, encode_checked};
 use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Reader, Tag};
 use crate::step::Step;
 use crate::time::{Timed, time_of};
+use either::Either;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use tarn_state::{Row, State};
@@ -44,7 +46,8 @@ pub(super) struct Sorter<T, E> {
     types: PhantomData<(T, E)>,
 }
 
-/// One key's records of one time, in the order of their encodings, which does not depend on how they came.
+/// One key's records of one time, in an order that depends only on their contents: that of their encodings, or for
+/// those with a hash map or set, whose encodings vary, that of their fingerprints.
 pub(super) struct Peers<T, E> {
     pub key: Vec<u8>,
     pub time_us: u64,
@@ -79,7 +82,7 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
             if step.wants_spot_check() {
                 let (extract, record) = (extract.clone(), record.clone());
                 step.spot_check(tag.key, move |sandbox| {
-                    sandbox.emit([extract(&record)]);
+                    sandbox.emit([extract(&afresh(&record))]);
                     Ok(())
                 })?;
             }
@@ -131,16 +134,21 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
             let value = step.rows.get(row, self.slot).ok_or_else(damaged)?;
             let ((noted_count, lineage), record) = postcard::take_from_bytes::<Header>(value)?;
             count = count.max(noted_count);
-            stored.push((record.to_vec(), lineage.0));
+            let decoded: (T, E) = decode(record)?;
+            let print = (count > 1).then(|| fingerprint::of(&decoded, Tolerance::Sent));
+            let contents = match print.filter(|print| print.has_unordered) {
+                Some(print) => Either::Right(print.hash),
+                None => Either::Left(record.to_vec()),
+            };
+            stored.push((contents, lineage.0, decoded));
             step.rows.put(row, self.slot, None);
         }
-        stored.sort_unstable();
+        stored.sort_unstable_by(|one, other| (&one.0, one.1).cmp(&(&other.0, other.1)));
         let key_id = step.keys.add_timed(key, time_us);
-        let records = stored.into_iter().map(|(bytes, lineage)| {
-            let (record, extracted) = decode(&bytes)?;
-            Ok((Tag { rank: Rank::FIRST, key: key_id, lineage: Lineage(lineage) }, record, extracted))
+        let records = stored.into_iter().map(|(_, lineage, (record, extracted))| {
+            (Tag { rank: Rank::FIRST, key: key_id, lineage: Lineage(lineage) }, record, extracted)
         });
-        Ok(Peers { key: key.to_vec(), time_us, records: records.collect::<Result<_>>()? })
+        Ok(Peers { key: key.to_vec(), time_us, records: records.collect() })
     }
 
     /// Fails if it could not read this row of a waiting record.

@@ -7,7 +7,7 @@ use super::values::Values;
 use super::{Bequest, Operator, Restore};
 use crate::collections::{Catalog, Purges, Store, catalog, chain};
 use crate::context::{Context, StateContext, Timer, TimerContext};
-use crate::encoding::{Data, decode, fingerprint};
+use crate::encoding::{Data, afresh, decode, fingerprint};
 use crate::fault::{Fault, Result};
 use crate::graph::Wiring;
 use crate::interpreter::Interpreter;
@@ -261,7 +261,7 @@ where
             step.attempt_each(next, &mut output, |step, output, tag, record| {
                 if step.wants_spot_check() {
                     let (functions, record) = (self.functions.clone(), record.clone());
-                    memory.spot_check(step, tag, None, move |value, cx| (functions.0)(record.clone(), value, cx))?;
+                    memory.spot_check(step, tag, None, move |value, cx| (functions.0)(afresh(&record), value, cx))?;
                 }
                 let (value, mut cx) = memory.open(step, tag, None)?;
                 output.extend(tag, on_record(record, value, &mut cx)?);

@@ -2,7 +2,7 @@
 
 use super::{Operator, Pipes};
 use crate::context::Context;
-use crate::encoding::Data;
+use crate::encoding::{Data, afresh};
 use crate::fault::Result;
 use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
@@ -28,7 +28,7 @@ where
             if step.wants_spot_check() {
                 let (map, record) = (self.map.clone(), record.clone());
                 step.spot_check(tag.key, move |sandbox| {
-                    map(record.clone(), &mut sandbox.context()).map(|records| sandbox.emit(records))
+                    map(afresh(&record), &mut sandbox.context()).map(|records| sandbox.emit(records))
                 })?;
             }
             output.extend(tag, (self.map)(record, &mut step.context(tag.key))?);
@@ -53,7 +53,7 @@ where
             if step.wants_spot_check() {
                 let (choose, record) = (self.choose.clone(), record.clone());
                 step.spot_check(tag.key, move |sandbox| {
-                    let chosen = choose(record.clone(), &mut sandbox.context());
+                    let chosen = choose(afresh(&record), &mut sandbox.context());
                     sandbox.emit([chosen]);
                     Ok(())
                 })?;

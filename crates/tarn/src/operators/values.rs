@@ -4,13 +4,18 @@
 //! again stays decoded until the step ends, so a hot key costs one decoding a step however many records it has. No
 //! value is kept from one step to the next: what a stage sees is always what a standby would see.
 
-use crate::encoding::{Data, decode, decode_over, encode, fingerprint, is_doubtful, read_back};
+use crate::encoding::fingerprint::{self, Tolerance};
+use crate::encoding::{
+    Data, decode, decode_over, encode, encode_measured, is_doubtful, is_foreign, is_in_hash_order, measure, read_back,
+    reads_hash_table,
+};
 use crate::fault::{Fault, Result};
 use crate::migration::Migration;
 use crate::rows::Rows;
 use crate::step::{Resolved, Step};
 use std::any::type_name;
 use tarn_state::{Row, same_bytes};
+use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Default)]
 pub(super) struct Values<S> {
@@ -31,6 +36,11 @@ pub(super) struct Slot {
     default: Vec<u8>,
     /// Whether each value must be seen to survive its encoding.
     is_doubtful: bool,
+    /// Whether a value is read with a hash map or set in it.
+    has_hash_table: bool,
+    is_foreign: bool,
+    /// Whether any value with the default's fingerprint is the default.
+    has_steady_default: bool,
     buffer: Vec<u8>,
 }
 
@@ -83,7 +93,11 @@ impl<S: Data + Default> Values<S> {
             }
         };
         if !is_decoded {
-            decode_over(self.slot.value(rows, key.row), value)?;
+            match self.slot.value(rows, key.row) {
+                // An old hash set would keep its room, and so give another order than a replay's, even with a fixed hasher.
+                stored if self.slot.has_hash_table => *value = decode(stored)?,
+                stored => decode_over(stored, value)?,
+            }
         }
         Ok(value)
     }
@@ -117,8 +131,13 @@ impl<S: Data + Default> Values<S> {
 
 impl Slot {
     pub fn new<S: Data + Default>(number: u8) -> Result<Slot> {
-        let mut slot = Slot { number, is_doubtful: is_doubtful::<S>(), ..Slot::default() };
-        encode(&S::default(), &mut slot.default)?;
+        let (is_doubtful, has_hash_table, is_foreign) =
+            (is_doubtful::<S>(), reads_hash_table::<S>(), is_foreign::<S>());
+        let mut slot = Slot { number, is_doubtful, has_hash_table, is_foreign, ..Slot::default() };
+        let default = S::default();
+        encode(&default, &mut slot.default)?;
+        let has_unordered = measure(&default)?.may_have_unordered;
+        slot.has_steady_default = has_unordered && !is_in_hash_order::<S>(&slot.default);
         Ok(slot)
     }
 
@@ -145,23 +164,45 @@ impl Slot {
     /// The value is noted even if it is unchanged, since its bytes may be the same in one process and not in another.
     #[inline]
     fn keep<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<()> {
-        rows.note_kept_in(row, fingerprint::of_value(value));
-        self.store(rows, row, value)
+        let has_steady_bytes = self.write(rows, row, value)? && !self.is_foreign;
+        rows.note_kept_in(row, if has_steady_bytes { xxh3_64(&self.buffer) } else { fingerprint::of_value(value) });
+        Ok(())
     }
 
     /// Writes only what has changed, so that a stage which merely reads adds nothing to the next cut.
     #[inline]
     pub fn store<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<()> {
+        self.write(rows, row, value).map(drop)
+    }
+
+    /// Leaves the encoding in the buffer, and gives whether a replay must have those very bytes.
+    #[inline]
+    fn write<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<bool> {
         self.buffer.clear();
-        encode(value, &mut self.buffer)?;
+        let measure = measure(value)?;
+        encode_measured(value, measure, &mut self.buffer)?;
         // First, since a value that would change may well change into the one that is stored.
         if self.is_doubtful {
             read_back::<S>(value, &self.buffer)?;
         }
-        if same_bytes(&self.buffer, self.value(rows, row)) {
-            return Ok(());
+        let is_same = |stored: &[u8], is_steady: bool| {
+            same_bytes(&self.buffer, stored)
+                || measure.may_have_unordered && is_steady && is_reordered(value, &self.buffer, stored)
+        };
+        // A type with a reader of its own may pair a set's elements with others by their places.
+        if !is_same(self.value(rows, row), !self.is_doubtful) {
+            rows.put(row, self.number, (!is_same(&self.default, self.has_steady_default)).then_some(&self.buffer));
         }
-        rows.put(row, self.number, (!same_bytes(&self.buffer, &self.default)).then_some(&self.buffer));
-        Ok(())
+        Ok(!measure.may_have_unordered)
     }
+}
+
+/// Whether what is `stored` is the `value` that has been `encoded`, but for the order of its whole hash maps and sets.
+#[inline(never)]
+fn is_reordered<S: Data>(value: &S, encoded: &[u8], stored: &[u8]) -> bool {
+    let sum = |bytes: &[u8]| bytes.iter().fold(0, |sum: u32, byte| sum.wrapping_add((*byte).into()));
+    let hash = |value: &S| fingerprint::of(value, Tolerance::HashTables).hash;
+    encoded.len() == stored.len()
+        && sum(encoded) == sum(stored)
+        && decode::<S>(stored).is_ok_and(|stored| hash(&stored) == hash(value))
 }

@@ -3,7 +3,7 @@
 use super::deadlines::Deadlines;
 use super::values::Values;
 use super::{Bequest, Operator, Pipes, Restore};
-use crate::encoding::{Data, decode, decode_key};
+use crate::encoding::{Data, afresh, decode, decode_key};
 use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
 use crate::pipe::{Rank, Tag};
@@ -63,7 +63,7 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> F
                     let (fold, record) = (self.fold.clone(), record.clone());
                     step.spot_check(key, move |sandbox| {
                         let mut value = decode::<Option<A>>(&stored)?.unwrap_or_default();
-                        fold(&mut value, &record);
+                        fold(&mut value, &afresh(&record));
                         sandbox.store(&value);
                         Ok(())
                     })?;

@@ -58,10 +58,11 @@ pub(crate) struct Task {
     /// That of its output, if a later vertex waits for it.
     watermark: Option<Watermark>,
     watch: Watch,
+    /// In a test that looks for hidden nondeterminism.
+    is_scrutinized: bool,
     checks: SpotChecks,
     /// If one of its formats uses a schema registry.
     schemas: Option<Schemas>,
-    scratch: Vec<u8>,
     /// Unless the task is inside it.
     interpreter: Option<Arc<dyn Interpreter>>,
 }
@@ -142,9 +143,9 @@ impl Task {
                 .follows_event_time()
                 .then_some(EventTime { idle_after, is_loaded_first: vertex.turn.is_awaited }),
             watermark: is_awaited.then(Watermark::default),
-            watch: Watch::new(graph.is_scrutinized),
+            watch: Watch::default(),
+            is_scrutinized: graph.is_scrutinized,
             checks: SpotChecks::new(graph.interpreter.clone()),
-            scratch: Vec::new(),
             interpreter: graph.interpreter.clone(),
             schemas: Some(wiring.schemas).filter(Schemas::is_needed),
         }
@@ -408,8 +409,9 @@ impl Stages for Task {
             }
             blame(label.stage(), || {
                 operator.run(&mut step)?;
+                step.report_type_in_hash_order();
                 if let Label::Stage(_) = label {
-                    add_witness(&mut step, outputs, &mut self.scratch);
+                    add_witness(&mut step, outputs, self.is_scrutinized);
                     step.output.kept.push(step.rows.take_kept());
                 }
                 Ok(())
@@ -451,11 +453,9 @@ fn lower(one: Watermark, other: Watermark) -> Watermark {
     Watermark { time_us, is_idle: one.is_idle && other.is_idle, loaded }
 }
 
-/// One byte from a sample of what a stage emitted or, under scrutiny, a whole hash of all that it did.
-fn add_witness(step: &mut Step<'_>, outputs: &[Rc<dyn AnyPipe>], scratch: &mut Vec<u8>) {
-    let written = step.rows.take_digest();
-    let (sample_count, witness_bytes) = if written.is_some() { (usize::MAX, size_of::<u64>()) } else { (1, 1) };
-    let hashes = outputs.iter().map(|pipe| pipe.witness(sample_count, scratch));
-    let hash = hashes.fold(written.unwrap_or(0), |all, one| all.rotate_left(1) ^ one);
+/// One byte from a sample of what a stage emitted or, under scrutiny, a whole hash of all of it.
+fn add_witness(step: &mut Step<'_>, outputs: &[Rc<dyn AnyPipe>], is_scrutinized: bool) {
+    let (sample_count, witness_bytes) = if is_scrutinized { (usize::MAX, size_of::<u64>()) } else { (1, 1) };
+    let hash = outputs.iter().fold(0, |all: u64, pipe| all.rotate_left(1) ^ pipe.witness(sample_count));
     step.output.witnesses.extend_from_slice(&hash.to_le_bytes()[..witness_bytes]);
 }

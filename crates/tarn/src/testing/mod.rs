@@ -100,7 +100,8 @@ impl TestRun {
     ///
     /// Every step is also replayed at once, and each record that a stage emits and each write to its state is compared.
     /// So a stage that depends on anything but its record, its state and its context is named the first time that it
-    /// does. Each replay starts from a fresh standby, which takes time in proportion to all cuts so far.
+    /// does. A few records of each step are also run many times over, which finds the order of even a small hash map.
+    /// Each replay starts from a fresh standby, which takes time in proportion to all cuts so far.
     ///
     /// ```
     /// # use tarn::{Job, format::Json, testing::TestRun};
@@ -172,6 +173,8 @@ impl TestRun {
 
     /// Has each task that has work take one step, from the sources on. So whatever has been sent goes all the way
     /// through, unless it waits for something. While sources are being loaded, it takes as many steps as that needs.
+    ///
+    /// It is an error if a value that is kept or sent comes back from its encoding in a hash order: see [`Data`](crate::Data).
     pub fn step(&mut self) -> Result<(), Error> {
         loop {
             let before = (self.waiting_count(), self.watermarks.clone());
@@ -203,6 +206,7 @@ impl TestRun {
         if self.has_faults {
             self.tasks.iter_mut().try_for_each(Replicated::check_replay)?;
         }
+        self.tasks.iter_mut().try_for_each(Replicated::check_repeatable)?;
         if self.injects_fault() {
             self.cut()?;
         }
@@ -223,7 +227,8 @@ impl TestRun {
         for id in self.topology.tasks() {
             let held = self.tell_time(id, &watermarks);
             let task = &mut self.tasks[id.index()];
-            let made = task.step(&mut self.inboxes[id.index()], self.clock_us, self.seeds.next_u64())?;
+            let made =
+                task.step(&mut self.inboxes[id.index()], self.clock_us, self.seeds.next_u64(), self.has_faults)?;
             self.inboxes[id.index()].messages.extend(held);
             let (frames, sink) = made.unwrap_or_default();
             for (consumer, frame) in frames {
@@ -284,7 +289,8 @@ impl TestRun {
 
     /// Loses every primary. Each standby takes over, replays the steps since the last cut, and goes on.
     ///
-    /// It is an error, naming the stage, if the replay's output differs by one byte. That finds a stage which reads a
+    /// It is an error, naming the stage, if the replay's output, state or lookups differ in anything but the order of a
+    /// whole hash map or set. That finds a stage which reads a
     /// clock or a random source behind Tarn's back.
     pub fn crash(&mut self) -> Result<(), Error> {
         self.tasks.iter_mut().try_for_each(Replicated::crash)

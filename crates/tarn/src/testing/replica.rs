@@ -69,8 +69,7 @@ struct Span {
 /// What a replay of a step must give again.
 #[derive(Clone, Serialize, Deserialize)]
 struct Output {
-    channels: Vec<Vec<u8>>,
-    sink: Vec<u8>,
+    checksum: u32,
     witnesses: Vec<u8>,
     kept: Vec<u32>,
 }
@@ -132,8 +131,14 @@ impl Replicated {
         self.crash()
     }
 
-    /// Takes a step, if there is anything to do.
-    pub fn step(&mut self, inbox: &mut Inbox, clock_us: u64, seed: u64) -> Result<Option<Made>, Error> {
+    /// Takes a step, if there is anything to do. See [`StepInput::is_sampled`].
+    pub fn step(
+        &mut self,
+        inbox: &mut Inbox,
+        clock_us: u64,
+        seed: u64,
+        is_sampled: bool,
+    ) -> Result<Option<Made>, Error> {
         let stages = &mut self.primary.stages;
         let mut messages =
             inbox.messages.iter().map(|(_, stored)| packed::take(&mut &stored[..]).expect("it was packed"));
@@ -156,12 +161,18 @@ impl Replicated {
         }
         self.clock_us = clock_us;
         let step = Logged { clock_us, seed, answers, inbox };
-        let output = self.primary.run(&step)?;
-        let frames = self.recipe.consumers.iter().copied().zip(output.channels.iter().cloned());
-        let made = (frames.filter(|(_, frame)| !frame.is_empty()).collect(), output.sink.clone());
+        let output = self.primary.run(&step, is_sampled)?;
+        let StepOutput { channels, sink, .. } = &self.primary.output;
+        let frames = self.recipe.consumers.iter().copied().zip(channels.iter().cloned());
+        let made = (frames.filter(|(_, frame)| !frame.is_empty()).collect(), sink.clone());
         self.log.push((step, output));
         self.has_stepped = true;
         Ok(Some(made))
+    }
+
+    /// Fails where a running job would warn of its last step.
+    pub fn check_repeatable(&mut self) -> Result<(), Error> {
+        self.primary.output.unrepeatable.drain(..).next().map_or(Ok(()), |finding| Err(finding.to_string().into()))
     }
 
     pub fn stages(&self) -> &dyn Stages {
@@ -242,17 +253,18 @@ impl Recipe {
     fn replay(&mut self, changes: &[Bytes], memo: &[u8], log: &[(Logged, Output)]) -> Result<Primary, Error> {
         let mut successor = self.promote(changes, memo)?;
         for (step, original) in log {
-            let replayed = successor.run(step)?;
+            let replayed = successor.run(step, false)?;
             let stages = &self.setting.plan.vertices[self.setting.vertex.0].stages;
             let witness = replayed.witnesses.iter().zip(&original.witnesses).position(|(now, then)| now != then);
             let witness = witness.map(|byte| byte * stages.len() / original.witnesses.len());
             let kept = || replayed.kept.iter().zip(&original.kept).position(|(now, then)| now != then);
             let witness = witness.or_else(kept);
-            if witness.is_some() || (&replayed.channels, &replayed.sink) != (&original.channels, &original.sink) {
+            if witness.is_some() || replayed.checksum != original.checksum {
                 let suspects = witness.map_or(&stages[..], |index| &stages[index..=index]).join("\" or \"");
                 return Err(format!(
-                    "stage \"{suspects}\" gave other output or kept other state in a replay; take time and randomness \
-                     from its context, ask services with lookup, and rely on no hash map's order"
+                    "stage \"{suspects}\" gave other output or kept other state in a replay, or asked its service \
+                     something else; take time and randomness from its context, ask services with lookup, and use \
+                     BTreeMap or BTreeSet in place of a hash map or set whose order the stage or its types follow"
                 )
                 .into());
             }
@@ -287,7 +299,7 @@ impl Recipe {
 }
 
 impl Primary {
-    fn run(&mut self, step: &Logged) -> Result<Output, Error> {
+    fn run(&mut self, step: &Logged, is_sampled: bool) -> Result<Output, Error> {
         let Logged { clock_us, seed, ref answers, ref inbox } = *step;
         let messages = inbox.messages.iter().map(|(offset, raw)| Fetched {
             is_truncated: false,
@@ -305,17 +317,20 @@ impl Primary {
             frames: &frames,
             shares: inbox.share.as_ref().map(std::slice::from_ref),
             watermark: inbox.watermark,
+            is_sampled,
             timers_max: inbox.awaits_loading.then_some(0),
             ..StepInput::default()
         };
         self.output.written.clear();
+        self.output.unrepeatable.clear();
         self.output.channels.iter_mut().chain([&mut self.output.sink]).for_each(Vec::clear);
         let start = Instant::now();
         self.stages.run(input, &mut self.state, &mut self.output)?;
-        self.busy += start.elapsed();
+        self.busy += start.elapsed().saturating_sub(std::mem::take(&mut self.output.checking));
         self.state.end_step();
         self.state.maintain()?;
-        let StepOutput { channels, sink, witnesses, kept, .. } = &self.output;
-        Ok(Output { channels: channels.clone(), sink: sink.clone(), witnesses: witnesses.clone(), kept: kept.clone() })
+        let StepOutput { channels, sink, stand_ins, witnesses, kept, .. } = &mut self.output;
+        let checksum = std::mem::take(stand_ins).checksum(channels.iter().map(Vec::as_slice).enumerate(), sink);
+        Ok(Output { checksum, witnesses: witnesses.clone(), kept: kept.clone() })
     }
 }

@@ -326,3 +326,32 @@ proptest! {
         round_trips(values.into_iter().map(SelfDescribing).collect()).unwrap();
     }
 }
+
+#[test]
+fn a_large_element_is_sampled_only_a_few_times_within_a_step() -> Outcome {
+    thread_local!(static READINGS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    struct Image {
+        pixels: [[[[u64; 8]; 8]; 8]; 8],
+        #[serde(skip, default = "count")]
+        _counted: (),
+    }
+
+    fn count() {
+        READINGS.set(READINGS.get() + 1);
+    }
+
+    let push = |_, (): &mut (), cx: &mut tarn::StateContext<u8>| {
+        cx.list(tarn::collections::ListState::new("images")).push(&Image::default());
+        Some(READINGS.get())
+    };
+    let job = Job::new("test");
+    job.source("read", "in", Json).key_by(|id: &u8| *id).process("push", push).sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    send(&mut run, "in", [1]);
+    run.step()?;
+    let readings = take::<usize>(&mut run, "out")[0];
+    assert!((1..100).contains(&readings), "{readings}");
+    Ok(())
+}

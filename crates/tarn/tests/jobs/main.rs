@@ -1,20 +1,20 @@
-//! Small jobs on the public API, run through cuts and crashes. Every crash demands a replay of identical bytes.
+//! Small jobs on the public API, run through cuts and crashes. Every crash demands the same state and output of its replay.
 
 mod collections;
-mod copies;
 mod dead_letters;
 mod encoding;
 mod event_time;
 mod field_names;
 mod graphs;
+mod hash_keys;
 mod hash_order;
 mod http;
-mod known_issues;
 mod lookups;
 mod messages;
 mod mistakes;
 mod registries;
 mod replays;
+mod requests;
 mod restarts;
 mod round_trips;
 mod shapes;

@@ -1,7 +1,6 @@
 //! A replay must keep the same state and timers as the original, though not in the same bytes.
 
 use crate::{Outcome, send, take};
-use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BinaryHeap, HashMap, HashSet, VecDeque};
@@ -76,107 +75,28 @@ fn so_does_another_order_within_a_value() {
 }
 
 #[test]
-fn a_set_that_is_written_as_a_list_is_not_held_to_its_order() -> Outcome {
+fn whatever_type_holds_that_order() {
     #[derive(Clone, Default, Serialize, Deserialize)]
-    #[serde(from = "Vec<u64>", into = "Vec<u64>")]
-    struct Tags(HashSet<u64>);
+    #[serde(transparent)]
+    struct Queue(Vec<u64>);
 
-    impl From<Vec<u64>> for Tags {
-        fn from(tags: Vec<u64>) -> Tags {
-            Tags(tags.into_iter().collect())
-        }
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    #[serde(rename = "line")]
+    struct Line {
+        waiting: Vec<u64>,
     }
 
-    impl From<Tags> for Vec<u64> {
-        fn from(tags: Tags) -> Vec<u64> {
-            tags.0.into_iter().collect()
-        }
-    }
-
-    replay_of(|_, kept: &mut Vec<Tags>, cx| {
-        kept.push(Tags((0..50).collect()));
-        cx.value(ValueState::new("tags")).set(&kept[0]);
-        cx.value(ValueState::new("tags")).set(&kept[0]);
-    })
+    assert_is_caught(|hidden, kept: &mut Queue, _| kept.0 = vec![hidden, 1 - hidden]);
+    assert_is_caught(|hidden, kept: &mut Line, _| kept.waiting = vec![hidden, 1 - hidden]);
+    assert_is_caught(|hidden, kept: &mut (HashSet<u8>, Queue), _| {
+        *kept = ([1, 2].into(), Queue(vec![hidden, 1 - hidden]))
+    });
 }
 
 #[test]
-fn nor_is_one_that_is_written_deeper_within_another_type_or_as_text() -> Outcome {
-    #[derive(Clone, Default, Serialize, Deserialize)]
-    #[serde(from = "Written", into = "Written")]
-    struct Tags(HashSet<u64>);
-
-    #[derive(Serialize, Deserialize)]
-    struct Written {
-        list: Vec<u64>,
-        text: String,
-    }
-
-    impl From<Written> for Tags {
-        fn from(written: Written) -> Tags {
-            Tags(written.list.into_iter().collect())
-        }
-    }
-
-    impl From<Tags> for Written {
-        fn from(tags: Tags) -> Written {
-            Written { text: format!("{:?}", tags.0), list: tags.0.into_iter().collect() }
-        }
-    }
-
-    #[derive(Clone, Default, Deserialize)]
-    struct Handwritten {
-        tags: HashSet<u64>,
-    }
-
-    impl Serialize for Handwritten {
-        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-            let mut fields = serializer.serialize_struct("Handwritten", 1)?;
-            fields.serialize_field("tags", &Vec::from_iter(&self.tags))?;
-            fields.end()
-        }
-    }
-
-    assert_is_caught(|hidden, kept: &mut (Tags, Vec<u64>), _| kept.1 = vec![hidden, 1 - hidden]);
-    replay_of(|_, kept: &mut (Tags, SelfDescribing<Tags>, Handwritten), _| {
-        (kept.0.0, kept.1.0.0, kept.2.tags) = ((0..50).collect(), (0..50).collect(), (0..50).collect());
-    })
-}
-
-#[test]
-fn nor_is_one_that_is_copied_into_a_field_of_a_namesake() -> Outcome {
-    #[derive(Clone, Default, Deserialize)]
-    struct Tags<const FORM: u8> {
-        all: HashSet<u64>,
-        queue: Vec<u64>,
-    }
-
-    impl<const FORM: u8> Serialize for Tags<FORM> {
-        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-            #[derive(Serialize)]
-            struct Tags<T> {
-                all: T,
-                queue: Vec<u64>,
-            }
-            let (all, queue) = (Vec::from_iter(self.all.iter().copied()), self.queue.clone());
-            match FORM {
-                0 => Tags { all, queue }.serialize(serializer),
-                1 => Tags { all: &all, queue }.serialize(serializer),
-                _ => {
-                    let mut fields = serializer.serialize_struct("Tags", 2)?;
-                    fields.serialize_field("all", all.as_slice())?;
-                    fields.serialize_field("queue", &self.queue)?;
-                    fields.end()
-                }
-            }
-        }
-    }
-
-    assert_is_caught(|hidden, kept: &mut Tags<2>, _| kept.queue = vec![hidden, 1 - hidden]);
-    assert_is_caught(|hidden, kept: &mut (Tags<0>, Vec<u64>), _| kept.1 = vec![hidden, 1 - hidden]);
-    replay_of(|_, kept: &mut (Tags<0>, Tags<1>, Tags<2>), _| {
-        (kept.0.all, kept.1.all, kept.2.all) = ((0..50).collect(), (0..50).collect(), (0..50).collect());
-    })
+fn so_does_another_order_of_pushes_or_insertions() {
+    assert_is_caught(|hidden, (): &mut (), cx| [hidden, 1 - hidden].iter().for_each(|it| cx.list(LIST).push(it)));
+    assert_is_caught(|hidden, (): &mut (), cx| [hidden, 1 - hidden].iter().for_each(|it| cx.map(MAP).insert(it, &0)));
 }
 
 /// What is shared comes back as the value's own, and so its fields come to lie within that value.
@@ -212,11 +132,12 @@ fn the_order_of_hash_maps_and_sets_is_no_difference() -> Outcome {
             numbers.insert(number % 30);
             cx.map(SETS.time_to_live(Duration::from_secs(2))).insert(&(number % 4), numbers);
             *heap = numbers.iter().copied().collect();
+            // A new entry takes a place in the map, but one that is written again keeps its own.
+            cx.map(MAP).insert(&(number % 30), &number);
             for other in numbers.iter() {
                 let sum = cx.value(VALUE).get().unwrap_or(0) + other;
                 cx.value(VALUE).set(&sum);
                 cx.map(MAP).insert(other, &number);
-                cx.list(LIST).push(other);
                 cx.set_timer(Duration::from_secs(1 + other));
             }
             Some(numbers.len())
@@ -239,13 +160,12 @@ fn the_order_of_hash_maps_and_sets_is_no_difference() -> Outcome {
 }
 
 #[test]
-fn nor_is_it_in_a_list_that_is_emptied_from_its_front() -> Outcome {
+fn nor_is_it_in_a_list_that_is_emptied_within_the_step() -> Outcome {
     let job = Job::new("test");
     let on_record = |count: u64, (): &mut (), cx: &mut tarn::StateContext<u64>| {
         let mut list = cx.list(LIST);
-        let sum: u64 = std::iter::from_fn(|| list.pop_front()).sum();
         HashSet::<u64>::from_iter(0..count).iter().for_each(|number| list.push(number));
-        Some(sum)
+        Some(std::iter::from_fn(|| list.pop_front()).sum::<u64>())
     };
     job.source("read", "in", Json).key_by(|_: &u64| 0).process("sound", on_record).sink("out", Json);
     let mut run = TestRun::new(job, 1)?;
@@ -255,7 +175,7 @@ fn nor_is_it_in_a_list_that_is_emptied_from_its_front() -> Outcome {
 }
 
 #[test]
-fn hash_maps_and_sets_are_written_alike_by_every_replay() -> Outcome {
+fn hash_maps_and_sets_pass_every_replay() -> Outcome {
     type Labels = (HashMap<u8, HashSet<String>>, SelfDescribing<Vec<HashMap<String, u8>>>, HashSet<u8>);
     let job = Job::new("test");
     job.dead_letters("failed");

@@ -5,7 +5,6 @@ use crate::driver::{Offer, StepResult};
 use crate::log::Step;
 use crate::replica::{Activity, Backpressure, Cx, Shared};
 use crate::{JobPhase, Limits, Tick};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A replay yields to the worker's other tasks after this many steps, or this many messages' worth of output.
 const REPLAY_STEPS_MAX: usize = 64;
@@ -42,7 +41,7 @@ impl Primary {
         let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
         self.standstill.clear();
         let mut made = self.run(cx, &choices, &inputs)?;
-        let (checksum, witnesses) = (checksum(&made), std::mem::take(&mut made.witnesses));
+        let (checksum, witnesses) = (checksum(&mut made), std::mem::take(&mut made.witnesses));
         let (by, leaves_frame, kept) = (self.role.since, made.leaves_frame, std::mem::take(&mut made.kept));
         let step = Step { by, tick: self.clock, inputs, leaves_frame, choices, checksum, witnesses, kept };
         assert!(!step.is_seal(), "a live step has decisions");
@@ -80,9 +79,9 @@ impl Primary {
             {
                 return Ok(false);
             }
-            let made = self.run(cx, &step.choices, &step.inputs)?;
+            let mut made = self.run(cx, &step.choices, &step.inputs)?;
             // Rule 12. The output has not left yet, and now never will.
-            if checksum(&made) != step.checksum {
+            if checksum(&mut made) != step.checksum {
                 return Err(cx.driver.blame(self.role, &step.witnesses, &made.witnesses));
             }
             cx.driver.check_state(self.role, &step.kept, &made.kept)?;
@@ -224,7 +223,7 @@ impl Primary {
     }
 }
 
-fn checksum(made: &StepResult) -> u32 {
-    let frames = made.frames.iter().map(|(channel, frame)| (*channel as u64 + 1, frame)).chain([(0, &made.sink)]);
-    frames.fold(0, |sum, (channel, frame)| xxh3_64_with_seed(frame, sum ^ channel)) as u32
+fn checksum(made: &mut StepResult) -> u32 {
+    let frames = made.frames.iter().map(|(channel, frame)| (*channel, &frame[..]));
+    std::mem::take(&mut made.stand_ins).checksum(frames, &made.sink)
 }

@@ -430,8 +430,9 @@ impl TaskRunner {
         outcome.map_err(stop_job)?;
         let checking = std::mem::take(&mut self.output.checking);
         if input.is_sampled {
-            self.sampling.finish(checking, std::mem::take(&mut self.output.unrepeatable));
+            self.sampling.finish(checking);
         }
+        self.output.unrepeatable.drain(..).for_each(sampling::report);
         state.end_step();
         state.pass(consumed_bytes);
         let sizes =
@@ -488,7 +489,7 @@ impl TaskRunner {
     }
 
     fn take_output(&mut self) -> StepResult {
-        let StepOutput { channels, written, spares, sink, witnesses, kept, records, .. } = &mut self.output;
+        let StepOutput { channels, written, spares, sink, stand_ins, witnesses, kept, records, .. } = &mut self.output;
         written.sort_unstable();
         let take = |channel: usize| {
             let frame = take_frame(&mut channels[channel]);
@@ -507,6 +508,7 @@ impl TaskRunner {
         counters.payload_bytes.add(frames.iter().map(|(_, frame)| frame.len()).sum());
         StepResult {
             frames,
+            stand_ins: std::mem::take(stand_ins),
             sink_parts: divide(sink),
             sink: take_frame(sink),
             witnesses: std::mem::take(witnesses),

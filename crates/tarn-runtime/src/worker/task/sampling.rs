@@ -1,6 +1,6 @@
 //! When a task's stages are spot-checked for being repeatable: often while the worker is new, and rarely later.
 
-use crate::program::{Difference, Unrepeatable};
+use crate::program::Unrepeatable;
 use crate::retry;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -29,19 +29,13 @@ impl Sampling {
         now >= self.next_at
     }
 
-    /// Takes what a sampled step spent on its checks, and what they found.
-    pub fn finish(&mut self, cost: Duration, findings: Vec<Unrepeatable>) {
+    /// Takes what a sampled step spent on its checks.
+    pub fn finish(&mut self, cost: Duration) {
         let interval = (FIRST_TASK_AT.elapsed() / AGE_DIVISOR).clamp(INTERVAL_MIN, INTERVAL_MAX);
         self.next_at = Instant::now() + interval.max(cost * COST_DIVISOR);
-        for Unrepeatable { stage, difference } in findings {
-            let what = match difference {
-                Difference::Output => "gave different output, so the job would fail at a takeover",
-                Difference::State => "left different state, which a takeover would silently change",
-            };
-            retry::warn_for_good(format!(
-                "found that stage \"{stage}\" is not repeatable: run twice on the same record, it {what}. Use \
-                 cx.now(), cx.random() and lookup, and BTreeMap or BTreeSet in place of a hash map or set"
-            ));
-        }
     }
+}
+
+pub(super) fn report(finding: Unrepeatable) {
+    retry::warn_for_good(format!("found that {finding}"));
 }

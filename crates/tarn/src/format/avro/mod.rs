@@ -9,7 +9,8 @@ use super::registry::{Definition, SchemaRegistry, WriterSchema, put_header, spli
 use super::schemas::{SchemaId, Schemas, WriterSchemas};
 use super::{Decode, Draft, Encode, Message};
 use crate::Error;
-use crate::encoding::{Sorted, in_format};
+use crate::encoding::fingerprint::{self, Tolerance};
+use crate::encoding::{in_format, write_stand_in};
 use apache_avro::Schema;
 use apache_avro::error::Details;
 use apache_avro::reader::datum::GenericDatumReader;
@@ -177,7 +178,10 @@ impl OwnSchema {
     }
 
     fn write(&self, record: &impl Serialize, datum: &mut Vec<u8>) -> Result<(), Error> {
-        let record = ByName(&Sorted(record), Some(self.root()));
+        if write_stand_in(fingerprint::of(record, Tolerance::Sent), datum) {
+            return Ok(());
+        }
+        let record = ByName(record, Some(self.root()));
         let Err(error) = in_format(|| self.writer.borrow_dependent().write_ser(datum, &record)) else { return Ok(()) };
         // The library's own words for these list the whole schema before they come to the point.
         let misfit = match error.details() {
