@@ -5,6 +5,7 @@ use crate::encoding::{Data, Finding, UNEVEN, finding, shape_of_key, shape_with};
 use crate::format::Schemas;
 use crate::interpreter::Interpreter;
 use crate::loading::{LoadOrder, Turn};
+use crate::message_keys::{KeyEncoding, KeyForm};
 use crate::operators::Operator;
 use crate::operators::broadcast::AnyReplica;
 use crate::operators::shuffle::Inlet;
@@ -42,6 +43,7 @@ pub(crate) struct Graph {
     pub outputs: Vec<String>,
     pub succession: Succession,
     pub dead_letters: Option<String>,
+    pub key_encoding: Option<KeyEncoding>,
     pub load_order: LoadOrder,
     /// What was wrong with the description. Kept for later, so that describing a job needs no `?` after each stage.
     pub mistakes: Vec<String>,
@@ -73,6 +75,8 @@ pub(crate) struct Vertex {
     pub parallelism: Option<u32>,
     pub sink: bool,
     pub table: Option<Table>,
+    /// That of the keys with which records come to it.
+    pub key_form: KeyForm,
     pub has_lookup: bool,
     /// For a timed source.
     pub watermarks: Option<Watermarks>,

@@ -14,6 +14,7 @@ mod append;
 mod claim;
 mod claim_store;
 mod client;
+mod durability;
 mod floors;
 mod inheritance;
 mod input;
@@ -21,6 +22,7 @@ mod inquest;
 mod intent;
 mod lag;
 mod ledger;
+mod limits;
 mod options;
 mod output;
 mod pins;
@@ -34,6 +36,7 @@ pub mod usage;
 
 pub use crate::Renewal;
 pub use append::POSITION_HEADER;
+pub use limits::BatchLimit;
 pub use options::Options;
 
 use crate::{Error, JobIdentity, Result};
@@ -181,5 +184,9 @@ impl crate::Brokers for Kafka {
 
     async fn has_lost_positions(&self) -> Result<bool> {
         Kafka::has_lost_positions(self).await
+    }
+
+    async fn unsafe_topics(&self, inputs: &[String]) -> Result<Vec<String>> {
+        Kafka::unsafe_topics(self, inputs).await
     }
 }

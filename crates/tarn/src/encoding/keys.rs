@@ -70,7 +70,7 @@ pub(crate) fn decode_key<K: Data>(bytes: &[u8]) -> Result<K> {
 #[inline(never)]
 fn check_order<K: Data>(bytes: &[u8], measure: Measure, is_suspect: bool) -> Result<()> {
     let is_new = is_of_new_size(TypeId::of::<K>(), measure);
-    if (is_new || is_suspect) && follows_hash_order(bytes, is_new, rewrite::<K>) {
+    if (is_new || is_suspect) && follows_hash_order(bytes, is_new, is_doubtful::<K>(), rewrite::<K>) {
         return Err(refusal(type_name::<K>()));
     }
     Ok(())
@@ -93,13 +93,18 @@ fn rewrite<K: Data>(bytes: &[u8], repeats: usize) -> Option<Vec<u8>> {
     quietly(|| write_sorted(&decode::<K>(bytes)?, Sorting::repeating(repeats), &mut again)).ok().map(|()| again)
 }
 
-fn follows_hash_order(bytes: &[u8], is_new: bool, rewrite: fn(&[u8], usize) -> Option<Vec<u8>>) -> bool {
-    // A key that cannot be read is left to the reading back, which says why.
+/// A key that `is_read_back` afterwards is left to that, if it is unreadable or always comes back changed in one way.
+fn follows_hash_order(
+    bytes: &[u8],
+    is_new: bool,
+    is_read_back: bool,
+    rewrite: fn(&[u8], usize) -> Option<Vec<u8>>,
+) -> bool {
     let Some(first) = rewrite(bytes, 1).filter(|first| is_new || first != bytes) else { return false };
     let is_reordered = |other: &Vec<u8>| other != bytes && is_permutation(other, bytes);
     // A fixed hasher gives another order only in a larger table, which a list with repeated elements makes it ask for.
     let mut roomier = [2, 4, 8, 16].into_iter().filter_map(|repeats| rewrite(&rewrite(bytes, repeats)?, 1));
-    is_reordered(&first)
+    !is_read_back && is_reordered(&first)
         || (0..COPIES).any(|_| rewrite(bytes, 1).is_some_and(|other| other != first))
         || roomier.any(|other| is_reordered(&other))
 }

@@ -22,7 +22,7 @@ mod walk;
 pub(crate) use copies::{afresh, quietly};
 pub(crate) use elements::{decode_element, encode_element, encode_element_key, shape_of_element};
 pub(crate) use fields::{append, put_field, put_number, take_field, take_number};
-pub(crate) use keys::{decode_key, encode_checked_key, encode_key, needs_key_check};
+pub(crate) use keys::{decode_key, encode_checked_key, encode_key, is_plain_key, needs_key_check};
 pub(crate) use measure::Measure;
 pub(crate) use probe::{
     Finding, UNEVEN, finding, is_doubtful, is_in_hash_order, may_have_hash_table, read_back, reads_hash_table,

@@ -67,7 +67,22 @@ fn whole_maps_and_sets_make_one_key() {
 }
 
 #[test]
-fn so_do_lists_and_maps_that_have_an_order_of_their_own() {
+fn an_upsert_is_also_given_its_row_with_the_sets_sorted_to_take_its_key_from() -> Outcome {
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Ring {
+        cards: HashSet<u8>,
+    }
+    let job = Job::new("test");
+    job.source::<Ring>("read", "in", Json).sink_to_table(tarn::Table::upsert("rings"));
+    let (mut run, sorted) = (TestRun::new(job, 1)?, serde_json::json!({"cards": Vec::from_iter(0..50)}));
+    send(&mut run, "in", [&sorted]);
+    run.step()?;
+    assert_eq!(run.take("rings")[0].key, Some(serde_json::to_vec(&sorted)?));
+    run.crash()
+}
+
+#[test]
+fn lists_and_maps_that_have_an_order_of_their_own_make_one_key() {
     #[derive(Clone, Serialize, Deserialize)]
     struct Tags(#[serde(serialize_with = "sorted")] HashSet<u8>);
 

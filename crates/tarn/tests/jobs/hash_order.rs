@@ -413,7 +413,8 @@ impl Timed for Basket {
 /// A set of two has the same order in a replay more often than not, so it takes the trials to find these every time.
 #[test]
 fn a_stage_that_follows_the_order_of_its_records_set_is_reported_at_its_first_record() {
-    let stages: [fn(&Job, Stream<Basket, u8>); 6] = [
+    type Stage = fn(&Job, Stream<Basket, u8>);
+    let stages: [Stage; 6] = [
         |_, it| it.map("sly", |it, _| it.first()).sink("out", Json),
         |_, it| {
             it.map_batch("sly", BatchSize::Step, |all, _| Ok(all.iter().map(Basket::first).collect())).sink("out", Json)
