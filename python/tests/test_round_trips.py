@@ -215,8 +215,7 @@ def as_salted_list(fields: Any) -> list[str]:
 
 @pytest.mark.parametrize("collect", [as_dictionary, as_salted_dictionary, as_salted_list])
 def test_a_replay_is_held_to_all_of_a_state_but_the_order_of_its_dictionaries(collect: Callable[[Any], object]) -> None:
-    # With faults every write is compared byte for byte, which a takeover does not do.
-    run = TestRun(partial(keeping_labels, collect), faults=False)
+    run = TestRun(partial(keeping_labels, collect))
     run.send("in", *range(20))
     run.step()
     if collect is as_dictionary:

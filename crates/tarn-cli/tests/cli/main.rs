@@ -14,6 +14,7 @@ mod floods;
 mod formats;
 mod fraud;
 mod harness;
+mod hash_order;
 mod histories;
 mod http;
 mod inside;
