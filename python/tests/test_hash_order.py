@@ -1,4 +1,4 @@
-"""A Protobuf map has another order in each process. What is filled from one passes a replay only as a whole map."""
+"""A replay may have another order only in a whole dictionary that is kept or asked about. A fresh process shows that."""
 
 from collections.abc import Callable
 from functools import partial
@@ -10,7 +10,7 @@ from google.protobuf.struct_pb2 import Struct
 from support import Start
 from tarn.testing import JobFailed, TestRun
 
-BY_NAME = tarn.MapState[str, float]("by name")
+BY_NAME = tarn.MapState[str, int]("by name")
 NAMES = tarn.ListState[str]("names")
 
 
@@ -20,12 +20,20 @@ def labels(_: int) -> Struct:
     return message
 
 
-def as_dictionary(message: Struct) -> dict[str, float]:
-    return {name: field.number_value for name, field in message.fields.items()}
+def as_they_come(message: Struct) -> list[str]:
+    return [name for name, _ in message.fields.items()]
+
+
+def serialized(message: Struct) -> list[object]:
+    return [message.SerializeToString(), *as_they_come(message)[1:]]
 
 
 def salted(message: Struct) -> list[str]:
     return sorted(message.fields, key=hash)
+
+
+def salted_dictionary(message: Struct) -> dict[str, int]:
+    return dict.fromkeys(salted(message), 0)
 
 
 async def count(request: Any, id: str) -> int:
@@ -38,8 +46,9 @@ def asking(ask: Callable[[Struct], object]) -> tarn.Job:
     return job
 
 
-def test_a_request_may_have_a_dictionary_in_any_order(tarn_run: Start) -> None:
-    run = tarn_run(partial(asking, as_dictionary))
+@pytest.mark.parametrize("ask", [as_they_come, serialized, salted_dictionary])
+def test_a_request_may_follow_a_protobuf_map_or_be_a_dictionary(tarn_run: Start, ask: Any) -> None:
+    run = tarn_run(partial(asking, ask))
     run.send("in", 1, 2, 3)
     run.step_until("out", 3)
     assert run.take("out") == [20] * 3
@@ -53,37 +62,45 @@ def test_any_other_difference_in_a_request_stops_a_replay() -> None:
         run.replay_in_fresh_process()
 
 
-def fill_map(message: Struct, _: None) -> None:
-    for name, value in as_dictionary(message).items():
-        BY_NAME[name] = value
+def filling(names_of: Callable[[Struct], list[str]], has_map: bool, has_list: bool) -> tarn.Job:
+    def fill(message: Struct, _: None) -> None:
+        for name in names_of(message):
+            if has_map:
+                BY_NAME[name] = 0
+            if has_list:
+                NAMES.append(name)
+
+    job = tarn.Job("filling")
+    job.source("in", int).map(labels).key_by(lambda _: 0).process(fill).sink("out")
+    return job
 
 
-def fill_list(message: Struct, _: None) -> None:
-    for name in salted(message):
-        NAMES.append(name)
+def test_collections_may_be_filled_from_a_protobuf_map(tarn_run: Start) -> None:
+    run = tarn_run(partial(filling, as_they_come, True, True))
+    run.send("in", 1)
+    assert run.take("out") == []
+
+
+@pytest.mark.parametrize("has_map", [False, True])
+def test_another_order_in_a_collection_stops_a_replay(has_map: bool) -> None:
+    run = TestRun(partial(filling, salted, has_map, not has_map))
+    run.send("in", 1)
+    run.step()
+    with pytest.raises(JobFailed, match='stage "fill" gave other output or kept other state'):
+        run.replay_in_fresh_process()
 
 
 def refuse(_: object) -> int:
     raise ValueError("it is refused")
 
 
-def filling(fill: Callable[..., None]) -> tarn.Job:
-    job = tarn.Job("filling", dead_letters="failed")
-    messages = job.source("in", int).map(labels).key_by(lambda _: 0)
-    messages.process(fill).sink("out")
-    messages.map(as_dictionary).map(refuse).sink("none")
+def refusing() -> tarn.Job:
+    job = tarn.Job("refusing", dead_letters="failed")
+    job.source("in", int).map(labels).map(salted_dictionary).map(refuse).sink("out")
     return job
 
 
-def test_a_map_state_and_a_dead_letters_dictionary_may_have_any_order(tarn_run: Start) -> None:
-    run = tarn_run(partial(filling, fill_map), faults=False)
+def test_a_dead_letters_dictionary_may_have_any_order(tarn_run: Start) -> None:
+    run = tarn_run(refusing, faults=False)
     run.send("in", 1)
     assert len(run.take("failed")[0]["record"]) == 20
-
-
-def test_another_order_of_a_list_state_stops_a_replay() -> None:
-    run = TestRun(partial(filling, fill_list), faults=False)
-    run.send("in", 1)
-    run.step()
-    with pytest.raises(JobFailed, match='stage "fill_list" gave other output or kept other state'):
-        run.replay_in_fresh_process()

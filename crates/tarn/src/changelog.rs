@@ -15,6 +15,7 @@ use either::Either;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// A map that every task of a stage has a whole copy of. See [`Stream::process_with_broadcast`].
@@ -120,12 +121,17 @@ impl<T: Data, K: Data> Stream<T, K> {
         self.graph.borrow_mut().note_state(&broadcast.name, "broadcast state");
         self.graph.borrow_mut().note_type::<(B, V)>(&broadcast.name, STATE);
         self.graph.borrow_mut().replicas.insert(broadcast.name.clone(), empty_replica::<B, V>);
+        let takes_copy = AtomicBool::new(false);
         self.meet(&broadcast.name, broadcast.changes)
             .add_stage(&broadcast.name, |input, output, wiring| BroadcastState::new(input, output, wiring))
             .process(name, move |WithBroadcast { record, map }, state, cx| {
                 map.read(|map| match cx.is_trial() {
                     false => on_record(record, state, map, cx),
-                    true => on_record(afresh(&record), state, values_afresh(map).as_ref().unwrap_or(map), cx),
+                    true => {
+                        // A standby has read the values once more than this task, which can reorder even a fixed hasher's.
+                        let copy = takes_copy.fetch_not(Relaxed).then(|| values_afresh(map)).flatten();
+                        on_record(afresh(&record), state, copy.as_ref().unwrap_or(map), cx)
+                    }
                 })
             })
     }

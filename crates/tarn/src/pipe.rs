@@ -3,8 +3,7 @@
 //! In a step each operator runs once, in the order of the graph, over the whole batch that those before it left. That
 //! would lose the order of records which take different branches, so each record carries its [`Rank`].
 
-use crate::encoding::Data;
-use crate::encoding::fingerprint::{self, Tolerance};
+use crate::encoding::{Data, fingerprint};
 use crate::lineage::Lineage;
 use crate::rank;
 pub(crate) use crate::rank::Rank;
@@ -57,7 +56,7 @@ impl<T: Data> AnyPipe for Pipe<T> {
     fn witness(&self, sample_count: usize) -> u64 {
         let batch = self.batch.borrow();
         batch.iter().take(sample_count).fold(batch.len() as u64, |hash, (_, record)| {
-            xxh3_64_with_seed(&fingerprint::of(record, Tolerance::Sent).hash.to_le_bytes(), hash)
+            xxh3_64_with_seed(&fingerprint::of_value(record).to_le_bytes(), hash)
         })
     }
 

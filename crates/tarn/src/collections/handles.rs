@@ -6,7 +6,7 @@ use super::catalog::{Catalog, Layout, REMEDY};
 use super::chain::{Chain, Entry, NEVER, chain_name, lost_entry};
 use super::purges::Purges;
 use crate::context::StateContext;
-use crate::encoding::{Data, decode, decode_element, encode_element, encode_element_key, fingerprint, is_foreign};
+use crate::encoding::{Data, decode, decode_element, encode_element, encode_element_key, fingerprint};
 use crate::fault::{Fault, Result};
 use crate::interpreter::Interpreter;
 use crate::rows::Rows;
@@ -135,8 +135,8 @@ impl<K: Data, V: Data> Map<'_, K, V> {
     pub fn insert(&mut self, key: &K, value: &V) {
         let (id, last) = (encoded_key(key), self.0.chain.last());
         self.0.write(Some(&id), value);
-        // In Python it may be filled in any order, as a dictionary may. A Protobuf map has another in each process.
-        if self.0.chain.last() != last && !is_foreign::<K>() {
+        // Its place counts too, since `iter` shows it.
+        if self.0.chain.last() != last {
             self.0.chain.note_kept(&id, fingerprint::of_value(&last));
         }
     }
