@@ -30,9 +30,10 @@ const TIME_ALLOWED: Duration = Duration::from_millis(1);
 const QUICK: Duration = Duration::from_millis(10);
 /// Long enough for a clock that counts seconds to move.
 const LAST_RUN_AFTER: Duration = Duration::from_millis(1100);
-/// A set of two keeps its order in about three runs of five. So a task's first trials are run again this often, time allowing.
-const THOROUGH_RUNS: usize = 32;
-const THOROUGH_TRIALS: u32 = 64;
+/// A set of two keeps its order in about three runs of five. So a task's first few trials, one for each function in a step,
+/// are run up to this often. A running job gives that a tenth of [`TIME_ALLOWED`], and a test all of it.
+const THOROUGH_RUNS: u32 = 48;
+const THOROUGH_TRIALS: u32 = 32;
 const WAITING_MAX: usize = 256;
 /// Of all that one call emits.
 const RECORDS_COMPARED: usize = 256;
@@ -43,15 +44,18 @@ pub(crate) struct SpotChecks {
     calls_wanted: u32,
     spent: Duration,
     thorough_left: u32,
+    is_in_test: bool,
     /// For their last run, oldest first.
     waiting: VecDeque<(Trial, Hashes)>,
     interpreter: Option<Arc<dyn Interpreter>>,
 }
 
 impl SpotChecks {
-    pub fn new(interpreter: Option<Arc<dyn Interpreter>>) -> SpotChecks {
+    pub fn new(interpreter: Option<Arc<dyn Interpreter>>, is_in_test: bool) -> SpotChecks {
         let (calls_wanted, spent, waiting) = Default::default();
-        SpotChecks { calls_wanted, spent, thorough_left: THOROUGH_TRIALS, waiting, interpreter }
+        // An interpreter has one hash seed for its whole process.
+        let thorough_left = if interpreter.is_some() { 0 } else { THOROUGH_TRIALS };
+        SpotChecks { calls_wanted, spent, thorough_left, is_in_test, waiting, interpreter }
     }
 }
 
@@ -129,6 +133,23 @@ impl Trial {
         step.output.unrepeatable.push(Unrepeatable { stage: self.stage.clone(), difference });
         Ok(false)
     }
+
+    /// Runs it once more or, if it is to be thorough, until it differs. Its fastest run counts, since a busy machine slows some.
+    fn run_again_at_once(&mut self, first: Hashes, step: &mut Step<'_>) -> Result<()> {
+        let is_thorough = step.checks.thorough_left > 0 && step.checks.calls_wanted == CALLS_SAMPLED;
+        step.checks.thorough_left -= u32::from(is_thorough);
+        let allowed = if step.checks.is_in_test { TIME_ALLOWED } else { TIME_ALLOWED / 10 };
+        let mut fastest = self.made_at.elapsed();
+        for count in 1..=if is_thorough { THOROUGH_RUNS } else { 1 } {
+            let started = Instant::now();
+            let is_same = self.run_again(first, step)?;
+            fastest = fastest.min(started.elapsed());
+            if !is_same || fastest * count > allowed {
+                break;
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Step<'_> {
@@ -166,10 +187,8 @@ impl Step<'_> {
         };
         if let Some(first) = trial.run(&mut self.rows)? {
             let is_quick = made_at.elapsed() < QUICK;
-            let mut runs_left = if self.checks.thorough_left > 0 { THOROUGH_RUNS } else { 1 };
-            self.checks.thorough_left = self.checks.thorough_left.saturating_sub(1);
-            while is_quick && runs_left > 0 && trial.run_again(first, self)? && made_at.elapsed() < TIME_ALLOWED {
-                runs_left -= 1;
+            if is_quick || self.checks.is_in_test {
+                trial.run_again_at_once(first, self)?;
             }
             // A slow one may well be large too, so only one of those waits at a time.
             if self.checks.waiting.len() < if is_quick { WAITING_MAX } else { 1 } {

@@ -150,7 +150,7 @@ impl Task {
             watermark: is_awaited.then(Watermark::default),
             watch: Watch::default(),
             is_scrutinized: graph.is_scrutinized,
-            checks: SpotChecks::new(graph.interpreter.clone()),
+            checks: SpotChecks::new(graph.interpreter.clone(), graph.is_scrutinized),
             interpreter: graph.interpreter.clone(),
             schemas: Some(wiring.schemas).filter(Schemas::is_needed),
         }
