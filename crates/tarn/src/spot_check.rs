@@ -44,18 +44,19 @@ pub(crate) struct SpotChecks {
     calls_wanted: u32,
     spent: Duration,
     thorough_left: u32,
-    is_in_test: bool,
+    /// Whether it is in a test that looks for hidden nondeterminism.
+    pub is_scrutinized: bool,
     /// For their last run, oldest first.
     waiting: VecDeque<(Trial, Hashes)>,
     interpreter: Option<Arc<dyn Interpreter>>,
 }
 
 impl SpotChecks {
-    pub fn new(interpreter: Option<Arc<dyn Interpreter>>, is_in_test: bool) -> SpotChecks {
+    pub fn new(interpreter: Option<Arc<dyn Interpreter>>, is_scrutinized: bool) -> SpotChecks {
         let (calls_wanted, spent, waiting) = Default::default();
         // An interpreter has one hash seed for its whole process.
         let thorough_left = if interpreter.is_some() { 0 } else { THOROUGH_TRIALS };
-        SpotChecks { calls_wanted, spent, thorough_left, is_in_test, waiting, interpreter }
+        SpotChecks { calls_wanted, spent, thorough_left, is_scrutinized, waiting, interpreter }
     }
 }
 
@@ -138,7 +139,7 @@ impl Trial {
     fn run_again_at_once(&mut self, first: Hashes, step: &mut Step<'_>) -> Result<()> {
         let is_thorough = step.checks.thorough_left > 0 && step.checks.calls_wanted == CALLS_SAMPLED;
         step.checks.thorough_left -= u32::from(is_thorough);
-        let allowed = if step.checks.is_in_test { TIME_ALLOWED } else { TIME_ALLOWED / 10 };
+        let allowed = if step.checks.is_scrutinized { TIME_ALLOWED } else { TIME_ALLOWED / 10 };
         let mut fastest = self.made_at.elapsed();
         for count in 1..=if is_thorough { THOROUGH_RUNS } else { 1 } {
             let started = Instant::now();
@@ -187,7 +188,7 @@ impl Step<'_> {
         };
         if let Some(first) = trial.run(&mut self.rows)? {
             let is_quick = made_at.elapsed() < QUICK;
-            if is_quick || self.checks.is_in_test {
+            if is_quick || self.checks.is_scrutinized {
                 trial.run_again_at_once(first, self)?;
             }
             // A slow one may well be large too, so only one of those waits at a time.

@@ -22,6 +22,8 @@ mod shapes;
 mod sorted;
 mod state;
 mod tables;
+mod time_units;
+mod time_zones;
 mod timers;
 
 use serde::Serialize;

@@ -61,6 +61,17 @@ fn only_a_source_has_starting_offsets() {
     assert!(job.build().err().unwrap().to_string().contains("\"in\" has starting offsets but is no source"));
 }
 
+#[test]
+fn json_may_start_with_a_byte_order_mark() -> crate::Outcome {
+    let job = Job::new("test");
+    job.source::<u32>("read", "in", Json).sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    run.send("in", None, "\u{feff}7".as_bytes());
+    run.step()?;
+    assert_eq!(run.take_text("out"), ["7"]);
+    Ok(())
+}
+
 /// The keys of a message and of a dead letter whose records have this key, after a stage that keeps state for it.
 fn keys_written<K: Data + Send + Sync>(key: K, encoding: Option<KeyEncoding>) -> Option<Vec<u8>> {
     let job = Job::new("keys");

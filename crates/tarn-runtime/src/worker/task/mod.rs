@@ -611,10 +611,10 @@ impl TaskRunner {
     pub fn check_state(&self, logged: &[u8], replayed: &[u8]) -> Result<(), String> {
         let Some(index) = state_check::first_to_differ(logged, replayed) else { return Ok(()) };
         Err(format!(
-            "stage \"{}\" kept different state or timers when a step was replayed, so the job has stopped before any \
-             output could contradict what was committed. Most likely it, or a stage before it, reads a clock, a random \
-             source, a hash map's order or a service directly: use cx.now(), cx.random() and lookup instead. Other \
-             code, or a higher Job::version, need only give the same output",
+            "stage \"{}\" kept different state or timers, or made another request, when a step was replayed, so the job \
+             has stopped before any output could contradict what was committed. Most likely it, or a stage before it, \
+             reads a clock, a random source, a hash map's order or a service directly: use cx.now(), cx.random(), \
+             BTreeMap or BTreeSet, and lookup instead. Other code, or a higher Job::version, need only give the same output",
             self.stage_names()[index]
         ))
     }
