@@ -1,5 +1,7 @@
 # known-19: a replay checked output but not state
 
+**Ended** by [one rule for hash order](../hash-order.md). Every order but that of a whole map or set now counts, and so do a lookup's requests. What follows is how it stood before, with the files and tests of that time.
+
 **Showed.** A stage kept its process id in state, and gave no output that showed it. After a crash the replay passed, and the job went on with other state.
 
 **Cause.** A step's checksum covered its frames and its sink's messages alone.

@@ -1,5 +1,7 @@
 # operators-35: a hash set inside a converted type stopped a sound job
 
+**Ended** by [one rule for hash order](../hash-order.md). A type that lists a hash set is now reported as not repeatable, whatever its form. What follows is how it stood before, with the files and tests of that time.
+
 **Showed.** State with `serde(into)` of a struct that lists a `HashSet` in a `Vec`, or with a `HashMap` written as JSON text, failed at its first value with "does not read
 back what it writes". With a handwritten `Serialize` it failed at a takeover. All three ran before the second fix of [known-19](known-19-replay-checks-state.md), which was never released.
 

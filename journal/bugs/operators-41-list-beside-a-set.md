@@ -1,5 +1,7 @@
 # operators-41: a hash set no longer matched a list that was written beside it
 
+**Ended** by [one rule for hash order](../hash-order.md). Nothing but keys is sorted any more. What follows is how it stood before, with the files and tests of that time.
+
 **Showed.** A record's own `Serialize` wrote a `HashSet` of ids, and then a list with a code for each, in the set's order. The output had the ids sorted and the codes not,
 so a reader that matches them by place got wrong pairs. That came with the sorting of [tables-12](tables-12-protobuf-maps.md).
 

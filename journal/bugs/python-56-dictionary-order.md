@@ -1,5 +1,7 @@
 # python-56: state that was filled from a Protobuf map stopped a takeover
 
+**Ended** by [one rule for hash order](../hash-order.md). A stage now sees a Protobuf map in the order of its keys, and a test with faults compares state as a takeover does. What follows is how it stood before, with the files and tests of that time.
+
 **Showed.** A stage that copies a message's map into a dictionary in its state keeps other bytes in each process. With the second fix of
 [known-19](known-19-replay-checks-state.md), which was never released, that stopped its replay though no output depended on the order.
 

@@ -1,5 +1,7 @@
 # tables-12: the documented recipe for Protobuf types failed the job at a takeover, if a message had a map
 
+**Ended** by [one rule for hash order](../hash-order.md). A whole map now passes a replay in any order, however it is written, and only keys are sorted. What follows is how it stood before, with the files and tests of that time.
+
 **Showed.** A type that `prost-build` made by the recipe was copied from a source to a sink. The first kill failed the job with "gave different output".
 
 **Cause.** `prost-build` makes each map a `HashMap` unless it is told otherwise, and a replay cannot repeat that order.
