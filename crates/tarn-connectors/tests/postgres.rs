@@ -117,6 +117,19 @@ async fn fields_fill_their_columns_in_order_and_an_upsert_keeps_the_last() {
 }
 
 #[tokio::test]
+async fn an_upsert_takes_its_key_from_a_rows_sorted_form_and_nothing_else() {
+    let (database, output) = Database::start(&[]).await;
+    database.query("ALTER TABLE latest DROP shop, ADD cards int[] PRIMARY KEY, ADD seen int[]").await;
+    let (mut latest, _) = output.open(role(1, 1)).await.unwrap();
+    let (mut frame, sorted) = (Vec::new(), r#"{"cards":[1,2],"seen":[3,4]}"#.as_bytes());
+    for row in [r#"{"cards":[1,2],"seen":[3,4]}"#, r#"{"cards":[2,1],"seen":[4,3]}"#] {
+        Written { stream: 0, message: Message::new(Some(sorted), row.as_bytes()) }.append(&mut frame);
+    }
+    latest.commit(&[frame.into()], position(1)).await.unwrap();
+    assert_eq!(database.query("SELECT cards::text || seen::text FROM latest").await, ["{1,2}{4,3}"]);
+}
+
+#[tokio::test]
 async fn an_upsert_gives_the_default_to_a_column_that_the_record_leaves_out() {
     let (database, output) = Database::start(&[]).await;
     let columns = "ADD id int GENERATED ALWAYS AS IDENTITY, ADD twice bigint GENERATED ALWAYS AS (n * 2) STORED";

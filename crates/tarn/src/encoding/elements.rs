@@ -3,12 +3,11 @@
 //! A stage opens its collections only as it runs, which is too late to refuse the job. So an element that needs field
 //! names is given them, unasked.
 
+use super::keys::encode_and_check;
 use super::probe::{Finding, with_finding};
-use super::{
-    Data, Samples, SelfDescribing, check_written, decode, encode_as, encode_checked, encode_sorted, repeatably,
-    shape_of, shape_with,
-};
+use super::{Data, Samples, SelfDescribing, check_written, decode, encode, encode_checked, shape_of, shape_with};
 use crate::fault::Result;
+use std::convert::identity;
 use tarn_runtime::shape::Shape;
 
 /// `bytes` must be empty.
@@ -16,18 +15,16 @@ pub(crate) fn encode_element<T: Data>(element: &T, bytes: &mut Vec<u8>) -> Resul
     if !needs_names::<T>() {
         return encode_checked(element, bytes);
     }
-    encode_as::<T>(&SelfDescribing(element), bytes)?;
+    encode(&SelfDescribing(element), bytes)?;
     check_written::<SelfDescribing<T>>(element, bytes)
 }
 
 /// The same for a key of a map, which is found by its bytes.
 pub(crate) fn encode_element_key<T: Data>(key: &T, bytes: &mut Vec<u8>) -> Result<()> {
-    if !needs_names::<T>() {
-        repeatably(key, || encode_sorted(key, bytes))??;
-        return check_written::<T>(key, bytes);
+    match needs_names::<T>() {
+        false => encode_and_check::<T>(key, bytes, identity),
+        true => encode_and_check::<SelfDescribing<T>>(&SelfDescribing(key), bytes, identity),
     }
-    repeatably(key, || encode_sorted(&SelfDescribing(key), bytes))??;
-    check_written::<SelfDescribing<T>>(key, bytes)
 }
 
 pub(crate) fn decode_element<T: Data>(bytes: &[u8]) -> Result<T> {

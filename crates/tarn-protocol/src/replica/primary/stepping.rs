@@ -5,7 +5,6 @@ use crate::driver::{Offer, StepResult};
 use crate::log::Step;
 use crate::replica::{Activity, Backpressure, Cx, Shared};
 use crate::{JobPhase, Limits, Tick};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A replay yields to the worker's other tasks after this many steps, or this many messages' worth of output.
 const REPLAY_STEPS_MAX: usize = 64;
@@ -20,7 +19,7 @@ impl Primary {
         // Even a task that is idle or pushed back follows the ticks, so that the frontier never waits for it.
         self.advance(cx, cx.shared.heard)?;
         let phase = cx.progress().phase;
-        if !phase.allows_steps() || self.backpressure(cx.shared).is_some() {
+        if !phase.allows_steps() || cx.shared.record.is_restoring() || self.backpressure(cx.shared).is_some() {
             return Ok(false);
         }
         self.preview_arrivals(cx);
@@ -42,7 +41,7 @@ impl Primary {
         let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
         self.standstill.clear();
         let mut made = self.run(cx, &choices, &inputs)?;
-        let (checksum, witnesses) = (checksum(&made), std::mem::take(&mut made.witnesses));
+        let (checksum, witnesses) = (checksum(&mut made), std::mem::take(&mut made.witnesses));
         let (by, leaves_frame, kept) = (self.role.since, made.leaves_frame, std::mem::take(&mut made.kept));
         let step = Step { by, tick: self.clock, inputs, leaves_frame, choices, checksum, witnesses, kept };
         assert!(!step.is_seal(), "a live step has decisions");
@@ -80,9 +79,9 @@ impl Primary {
             {
                 return Ok(false);
             }
-            let made = self.run(cx, &step.choices, &step.inputs)?;
+            let mut made = self.run(cx, &step.choices, &step.inputs)?;
             // Rule 12. The output has not left yet, and now never will.
-            if checksum(&made) != step.checksum {
+            if checksum(&mut made) != step.checksum {
                 return Err(cx.driver.blame(self.role, &step.witnesses, &made.witnesses));
             }
             cx.driver.check_state(self.role, &step.kept, &made.kept)?;
@@ -199,12 +198,14 @@ impl Primary {
     /// Rule 12: only a sink's count can show that the ledger has lost the end of its log. Were it to report a tick
     /// before it had seen that count, other sinks could commit output that contradicts its own.
     fn awaits_sink_count(&self, cx: &Cx) -> bool {
-        self.role.since == cx.assignment().rollback && self.sink.as_ref().is_some_and(|sink| !sink.has_found_count())
+        cx.shared.record.is_restoring() && self.sink.as_ref().is_some_and(|sink| !sink.has_found_count())
     }
 
-    /// Rule 12: in the same way, only its consumers can show that a step which merely raised the watermark is lost.
+    /// Rule 12: in the same way, only its consumers can show that a step which merely raised the watermark is lost. And a
+    /// task that is restored again must hear how many frames they have from its predecessor, for rule 8's check.
     fn awaits_consumers(&self, cx: &Cx) -> bool {
-        self.role.since == cx.assignment().rollback && self.promises.is_some() && !self.outputs.are_located()
+        let must_hear = self.promises.is_some() || self.role.since > cx.assignment().rollback;
+        cx.shared.record.is_restoring() && must_hear && !self.outputs.are_located()
     }
 
     /// A replay keeps to the limit on output, but waits only for its sink's store and for replays of earlier ticks. Those
@@ -224,7 +225,7 @@ impl Primary {
     }
 }
 
-fn checksum(made: &StepResult) -> u32 {
-    let frames = made.frames.iter().map(|(channel, frame)| (*channel as u64 + 1, frame)).chain([(0, &made.sink)]);
-    frames.fold(0, |sum, (channel, frame)| xxh3_64_with_seed(frame, sum ^ channel)) as u32
+fn checksum(made: &mut StepResult) -> u32 {
+    let frames = made.frames.iter().map(|(channel, frame)| (*channel, &frame[..]));
+    std::mem::take(&mut made.stand_ins).checksum(frames, &made.sink)
 }
