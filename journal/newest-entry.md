@@ -19,10 +19,8 @@ another partition. They now go by the offset first.
 A key of a table from stored format 19 has no stamp, so its next entry wins, as it did then.
 
 **How it travels.** Only the edges that lead from sources to a changelog, through no stage with state, put a stamp in front of each record. Within a task it is found by
-the record's rank, so no stage carries it. After a stateful stage timestamps must not decide: a count that one task gives in order would lose to its own earlier value.
+the record's mention of its key, so only a lookup has to keep it. After a stateful stage timestamps must not decide: a count that one task gives in order would lose to its own earlier value.
 Two topics are not compared either, since one may be a snapshot that was written later than the changes that follow it.
 
 **Deletions** keep their stamp, or an older value would bring the key back. To keep it for ever would grow without bound. Kafka keeps tombstones for a day,
 but each costs a timer in memory here, and a thousand deletions a second would make 86 million. So it is an hour from when the deletion was read, and never less than the load takes.
-
-**Not done.** A lookup does not keep the stamps of the records that wait in it.

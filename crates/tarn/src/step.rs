@@ -75,6 +75,11 @@ impl Step<'_> {
         self.input.timers_max.map_or(STEP_TIMERS_MAX + set_count, |most| most as usize)
     }
 
+    /// Whether the running operator has run before in this step.
+    pub fn is_in_later_round(&self) -> bool {
+        self.rank_offset > 0
+    }
+
     /// Notes how many timers the running stage has fired.
     pub fn count_timers(&mut self, count: usize) {
         self.output.timers = self.output.timers.max(count);
@@ -101,6 +106,14 @@ impl Step<'_> {
 /// One mention of a key in a step. It travels beside a record, so that no stage encodes or hashes the key again.
 #[derive(Clone, Copy)]
 pub(crate) struct KeyId(u32);
+
+impl KeyId {
+    /// Its place among the step's mentions.
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
 
 /// A key's place in state, and its number among the keys that the step mentions more than once, if it is one of them.
 #[derive(Clone, Copy)]

@@ -3,6 +3,7 @@
 use crate::fault::Result;
 use crate::operators::timers::Timers;
 use crate::rows::Rows;
+use crate::step::Step;
 
 /// A step may remove this many entries, and more for each that it has written, so that removing keeps up.
 const STEP_ENTRIES: u64 = 1024;
@@ -13,9 +14,11 @@ pub(crate) struct Allowance(u64);
 impl Allowance {
     pub const BOUNDLESS: Allowance = Allowance(u64::MAX);
 
-    pub fn after_writing(entries: usize) -> Allowance {
+    pub fn after_writing(step: &Step<'_>, entries: usize) -> Allowance {
+        // A step may have tens of thousands of rounds.
+        let own = if step.is_in_later_round() { 0 } else { STEP_ENTRIES };
         // Each entry may have had a timer of its own, which is paid for as well.
-        Allowance(STEP_ENTRIES + 2 * entries as u64)
+        Allowance(own + 2 * entries as u64)
     }
 
     /// Spends that much, if it has it.

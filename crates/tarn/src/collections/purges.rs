@@ -4,7 +4,7 @@ use super::allowance::Allowance;
 use super::chain::Chain;
 use crate::fault::Result;
 use crate::operators::timers::Timers;
-use crate::rows::Rows;
+use crate::step::Step;
 
 /// What one stage has yet to remove.
 #[derive(Default)]
@@ -25,8 +25,9 @@ impl Purges {
     }
 
     /// Does this step's share.
-    pub fn end_step(&mut self, rows: &mut Rows<'_>, now_us: u64) -> Result<()> {
-        let mut allowance = Allowance::after_writing(std::mem::take(&mut self.written));
+    pub fn end_step(&mut self, step: &mut Step<'_>) -> Result<()> {
+        let mut allowance = Allowance::after_writing(step, std::mem::take(&mut self.written));
+        let (rows, now_us) = (&mut step.rows, step.input.clock_us);
         while let Some(name) = allowance.next_due(&mut self.timers, rows, now_us)? {
             let mut chain = Chain::open(rows.reborrow(), name)?;
             chain.purge(now_us, &mut allowance)?.into_iter().for_each(|next_us| self.timers.set(next_us, chain.name()));

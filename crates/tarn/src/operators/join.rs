@@ -102,7 +102,7 @@ impl Buckets {
     /// Nothing in a spent bucket can match, and removing it makes no output. So it may go a little at a time, and the
     /// watermark need not wait for that.
     fn remove_spent(&mut self, step: &mut Step<'_>, record_count: usize) -> Result<()> {
-        let (watermark_us, mut allowance) = (self.deadlines.follow(step), Allowance::after_writing(record_count));
+        let (watermark_us, mut allowance) = (self.deadlines.follow(step), Allowance::after_writing(step, record_count));
         while let Some(name) = allowance.next_due(&mut self.deadlines.timers, &mut step.rows, watermark_us)? {
             let mut chain = Chain::open(step.rows.reborrow(), name)?;
             chain.trim(&mut allowance)?;

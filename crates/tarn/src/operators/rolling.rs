@@ -185,7 +185,7 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
             }
             Ok(())
         })?;
-        let allowance = Allowance::after_writing(output.batch.len());
+        let allowance = Allowance::after_writing(step, output.batch.len());
         self.queues.purge(step, self.sorter.deadlines.passed_us(), allowance)
     }
 

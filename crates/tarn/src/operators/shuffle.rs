@@ -377,7 +377,7 @@ impl Operator for Entry {
         for &inlet in &self.stamped {
             arrivals[inlet]
                 .iter_mut()
-                .try_for_each(|(tag, record)| step.stamps.take(*tag, record))
+                .try_for_each(|(tag, record)| step.stamps.take(tag.key, record))
                 .ok_or_else(unreadable)?;
         }
         self.last_count = step.output.records as usize;

@@ -12,7 +12,7 @@ use crate::fault::Result;
 use crate::graph::Wiring;
 use crate::lineage::Lineage;
 use crate::pipe::Tag;
-use crate::step::Step;
+use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
 use tarn_state::{Row, State};
 
@@ -44,21 +44,27 @@ impl Stamp {
     }
 }
 
-/// The stamps that came in a step's frames, by the index of their records.
+/// The stamps of a step's records, by the mentions of their keys.
 #[derive(Default)]
-pub(crate) struct Stamps(Vec<Stamp>);
+pub(crate) struct Stamps(Vec<Option<Stamp>>);
 
 impl Stamps {
     /// Takes the stamp off the front of an encoded record.
-    pub fn take(&mut self, tag: Tag, record: &mut &[u8]) -> Option<()> {
-        let (index, (stamp, rest)) = (tag.rank.input()?, postcard::take_from_bytes(record).ok()?);
-        self.0.resize(self.0.len().max(index + 1), Stamp::default());
-        (self.0[index], *record) = (stamp, rest);
+    pub fn take(&mut self, key: KeyId, record: &mut &[u8]) -> Option<()> {
+        let (stamp, rest) = postcard::take_from_bytes(record).ok()?;
+        self.set(key, stamp);
+        *record = rest;
         Some(())
     }
 
-    pub fn of(&self, tag: Tag) -> Stamp {
-        tag.rank.input().and_then(|index| self.0.get(index).copied()).unwrap_or_default()
+    pub fn set(&mut self, key: KeyId, stamp: Stamp) {
+        self.0.resize(self.0.len().max(key.index() + 1), None);
+        self.0[key.index()] = Some(stamp);
+    }
+
+    #[inline]
+    pub fn of(&self, key: KeyId) -> Option<Stamp> {
+        *self.0.get(key.index())?
     }
 }
 
@@ -81,7 +87,7 @@ impl Stamper {
     }
 
     fn stamp_of(&self, step: &Step<'_>, tag: Tag) -> Stamp {
-        let Some(stream) = self.stream else { return step.stamps.of(tag) };
+        let Some(stream) = self.stream else { return step.stamps.of(tag.key).unwrap_or_default() };
         tag.rank.input().and_then(|index| step.input.messages.get(index)).map_or_else(Stamp::default, |fetched| Stamp {
             timestamp_ms: fetched.message.timestamp_ms.unwrap_or(0),
             stream: stream.child(step.input.origin).0 as u32,
@@ -123,7 +129,8 @@ impl Winners {
 
     /// Whether an entry wins its key, and so must be applied. If so, its stamp is kept.
     pub fn admit(&mut self, step: &mut Step<'_>, key: &[u8], tag: Tag, is_deletion: bool) -> Result<bool> {
-        let (new, now_us, state) = (step.stamps.of(tag), step.input.clock_us, step.rows.unwatched());
+        let (new, now_us, state) =
+            (step.stamps.of(tag.key).unwrap_or_default(), step.input.clock_us, step.rows.unwatched());
         let former = self.read(self.slot, state, key)?;
         if former.is_none() && new.timestamp_ms == 0 {
             return Ok(true);

@@ -272,7 +272,7 @@ where
         }
         memory.deadlines.iter_mut().for_each(|deadlines| deadlines.wait_or_hold_back(step, round_end_us.is_some()));
         memory.values.end_step(&mut step.rows)?;
-        memory.purges.end_step(&mut step.rows, step.input.clock_us)
+        memory.purges.end_step(step)
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {

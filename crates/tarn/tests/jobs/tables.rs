@@ -8,6 +8,7 @@ use std::time::Duration;
 use tarn::format::{Changelog, Json, RawMessage};
 use tarn::testing::TestRun;
 use tarn::{CallId, Job, Lookup, Service, Stream, Watermarks};
+use tarn_connectors::partition_of;
 use tokio::sync::watch;
 
 type Change = (u8, Option<u32>);
@@ -110,7 +111,7 @@ fn check_scattered(seed: u64, rounds: &[Vec<Written>]) -> Outcome {
             serial += 1;
             let timestamp_ms = 100 * timestamp_ms + serial;
             send_written(&mut run, ((key, value), message_key, timestamp_ms));
-            let entry = model.entry((key, tarn_connectors::partition_of(&[message_key], 3))).or_default();
+            let entry = model.entry((key, partition_of(&[message_key], 3))).or_default();
             *entry = (entry.0.max(timestamp_ms), value);
         }
         run.step()?;
@@ -186,6 +187,34 @@ impl Service for Gate {
     async fn call(&self, (): &(), _: CallId) -> Result<(), tarn::Error> {
         Ok(self.0.clone().wait_for(|is_open| *is_open).await.map(drop)?)
     }
+}
+
+#[test]
+fn the_newest_entry_wins_though_entries_wait_in_a_lookup() -> Outcome {
+    let (job, (opener, gate)) = (Job::new("test"), watch::channel(false));
+    let gate = Lookup::new(Gate(gate)).timeout(Duration::from_secs(600));
+    let changes = job.source::<Change>("read-changes", "changes", Json).key_by(|change| change.0);
+    let table = changes.lookup("gate", gate, |_| Some(()), |change, _| change);
+    keys(&job).join_table("join", table, |_, value| value.copied()).sink("out", Json);
+    let mut run = TestRun::new(job, 3)?;
+    let elsewhere = (1..u8::MAX).find(|key| partition_of(&[*key], 3) != partition_of(&[0], 3)).unwrap();
+    send_written(&mut run, ((1, Some(2)), 0, 20));
+    send(&mut run, "in", [1]);
+    run.step()?;
+    run.cut().and_then(|_| run.crash())?;
+    send_written(&mut run, ((1, Some(1)), elsewhere, 10));
+    run.step()?;
+    opener.send(true)?;
+    run.step_until(|run| run.written("out") > 0)?;
+    // A stop waits for the second answer.
+    let job = Job::new("test");
+    let changes = job.source::<Change>("read-changes", "changes", Json);
+    keys(&job).join_table("join", changes, |_, value| value.copied()).sink("out", Json);
+    run = run.restart_as(job, 3)?;
+    send(&mut run, "in", [1]);
+    run.step()?;
+    assert_eq!(run.take_text("out"), ["2", "2"]);
+    Ok(())
 }
 
 #[test]
