@@ -61,7 +61,7 @@ bench: build
 faults: build
 	@for sink in $(SINKS); do echo "sink=$$sink" >&2; $(FAULTS) --sink $$sink $(ARGS) || exit; done
 
-# Strikes real processes with overlapping faults, and checks docs/promises.md from outside. Needs root.
+# Strikes real processes with overlapping faults, and checks bench/audit/promises.md from outside. Needs root.
 audit: build
 	bench/audit/campaign/run $(or $(ARGS),1 --rounds 10 --test-the-checker)
 

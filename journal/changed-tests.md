@@ -154,3 +154,69 @@ A limit on time then binds in full on a quiet machine, and hardly at all on one 
 - The tests of audit-8, audit-30 and audit-35, with the rule of each switched off, and that of audit-36, with a job built before its fix.
 - The unit tests of wide-34 and audit-61, and audit-62's test in its present form, with the parts of each fix switched off in turn.
 - The test of known-58, with its rule switched off, and ten of the twelve cases in `test_kept.py`, with the first form of `_kept.py`.
+
+## Since 72ae7e51
+
+These are the accounts of whoever made each change. A review's verdict is given only where there has been one.
+
+### Saved jobs
+
+- Removed `a_leader_of_another_build_is_told_of_a_lost_broker_and_of_no_tally` and `a_worker_of_another_build_is_not_told_that_it_is_alone_nor_of_troubles`, and one assertion on `is_same_build`, with the code that they tested. Builds whose messages differ now refuse each other (`no_declaration_lets_in_another_release`, `releases::`).
+- `upgrades::on_a_cluster_the_new_processes_wait_...` has the same steps and assertions on a shared `Cluster` helper. Its processes no longer have TARN_EXIT_WITH_STDIN, as real ones started by hand do not.
+- The fuzzers of greetings and notices follow them to JSON. `a_record_in_another_format_is_refused...` now also tries the earlier format.
+
+### Hash order
+
+- `jobs/known_issues.rs` is deleted. Its two cases of known-19 must pass in `replays::whatever_type_holds_that_order`; those of tables-12 in `hash_order::whole_maps_and_sets_pass_in_any_order` and `so_does_a_hash_map_that_is_written_entry_by_entry_or_in_another_form`
+  (stricter: a refusal no longer counts); that of operators-41 in `a_list_beside_a_set_still_matches_it_wherever_it_is_written`. That of operators-35 asked that a listed set pass a replay, which the rule forbids: it must now be reported (`a_type_that_lists_a_hash_set_is_reported_with_no_replay`).
+- `jobs/copies.rs` and the old `jobs/hash_order.rs` demanded the refusals that sorting needed, and counted the copies behind them. Values must now come out right, and be reported (`hash_order.rs`); keys must still be refused, in more cases and at every place (`hash_keys.rs`).
+  `a_large_element_is_sampled_only_a_few_times_within_a_step` moved unchanged to `encoding.rs`.
+- `replays.rs`: three tests that a set written as a list passes a replay are gone, since that was known-19. `the_order_of_hash_maps_and_sets_is_no_difference` no longer pushes or adds entries in a set's order, and
+  `nor_is_it_in_a_list_that_is_emptied_...` empties its list after the pushes; another order of either must now stop the replay (`so_does_another_order_of_pushes_or_insertions`).
+- `avro/tests.rs::a_hash_map_is_written_in_the_same_order_each_time` is gone with the sorting. `hash_order::so_does_a_hash_map_in_avro` demands what it was for, that a replay passes.
+- `dead_letter.rs`: a letter's fields must be in the record's order, not the alphabet's.
+- `test_round_trips.py`: the test of a dictionary's order in state now runs with faults too (stricter).
+
+### Operators
+
+- `tables.rs`, `check_changes`: it advances the clock by an hour before it demands that no row is left, since a deletion is now remembered for that long. It still demands 0 rows.
+- `sorted.rs`: operators-19's expected failure became `timers_fire_a_share_in_each_step_and_in_order_wherever_their_stage_is`, with the same job and three more, a lower bound on a step's timers, crashes, and a check of the whole order.
+- `fuzz/rows.rs`: its job has a table and a second `reorder` too, and the workbench's messages have a timestamp.
+
+### Formats
+
+- `avro::tests::a_number_never_changes_its_unit_or_loses_digits` is now `..._its_meaning_...`. It demanded a refusal of another unit or scale. Those are now converted, so it demands the exact converted value, and still a refusal where a decimal would lose a digit or the kind of time differs.
+- `protobuf::tests`: the two assertions on `skip_path` went with that function; six new tests cover the indexes. The round trip's ids stop at 2^31 - 1, as registries' do.
+- `cli::formats`: Confluent's `Int64Value` messages now go to a source with `Protobuf::reader` (stream `tips`), since that is not its file's first type. The checks are the same.
+
+### Keys and refused output
+
+- `limits::a_dead_letter_always_fits_its_topic_and_other_output_says_how_to_make_it_fit` lost its second half, which expected a job *with* dead letters to fail on a large message. That half is now
+  `refusals::without_dead_letters_it_fails_the_job_which_resumes_with_them_or_with_a_higher_limit`, with the same size, the same remedy in the error and the same resumption, in a job without them.
+- `test_stages.py::test_each_stage_has_its_own_copy_and_keys_are_written_plainly` expects 258 big-endian. `test_keys.py` checks the little-endian bytes under the option.
+
+### Tripwires
+
+- `late::known_issues::*` (two): moved into `a_late_batch_is_refused_once_its_partition_is_moved_or_emptied_or_created_again` as its cases "emptied and moved" and "created again before Kafka 4.1", without `should_panic`. The proxy now keeps the replaced writer's connection open, so that only the successor's trip can pass the test.
+- `slow::a_late_answer_to_one_batch_makes_fewer_fetches_go_at_once_for_all`: removed with the clearances' back-off. `the_last_batches_of_quiet_partitions_are_looked_for_together` allows at most 16 fetches for the same 64 partitions, where the old test expected over 60.
+- `slow::a_sink_whose_answers_all_come_too_late_writes_nothing_and_says_so_...`: it demanded that nothing be written while answers took 3.1 s, which was the clearance. Under the same proxy, `a_sink_whose_answers_all_take_seconds_writes_all_the_same_without_being_opened_again` demands the output, once, with no reopening.
+- Renamed only: `fewer_fetches_go_at_once_if_their_own_queue_makes_them_late`, `a_batch_that_has_waited_long_for_its_clearance_still_clears_the_next`.
+- `slow::known_issues::a_takeover_does_not_take_a_fetch_for_each_partition` and `batches_that_a_broker_is_slow_to_answer_do_not_each_take_a_connection` pass with their limits unchanged, and have left `known_issues`.
+- Simulator: `a_successor_writes_only_what_each_partition_lacks_and_a_late_batch_is_refused` waits for `BatchTripped` in place of `CommitFenced`, since the wire now refuses that batch first. The audit is the same.
+- Simulator: with wires, no seed of 20,000 needed `FenceListed`, because the model's appends were visible at once. Taking it away now also hides a last batch that is not yet replicated, which is what the real marker is still for (278 of 1,500 seeds fail). The model draws more random numbers, so seeds that are pinned in `seeds.rs` take other paths where the store has partitions.
+
+### Compaction and restores
+
+- Three simulator scenarios forced a *second rollback* by killing one worker during the first one's restore, which now restores only that worker's tasks. Their assertions are unchanged; only the way to force the second rollback differs.
+  - `corners::a_rollback_forgets_a_frontier_that_no_reader_saw` and `corners::rollbacks_replay_through_the_last_complete_cut`: every worker is restarted instead.
+  - `local::a_second_rollback_leaves_a_task_where_it_is_being_downloaded`: the sink's worker is killed three times instead of once. That is stricter: it leaves no local copy at all, and showed a real gap, which is mended.
+- The nemesis has a new regime (6 in 100 seeds, taken from chaos), a new plot, two more ambushes, slow restores and a small archive. So seed numbers, the pinned ones too, now play other runs; no pinned number was changed.
+- `known-issues/cases/compacted_backlog.py` is now `compaction::a_rollback_replays_a_backlog_that_has_been_compacted_since` in `crates/tarn-cli/tests/cli`: the same 200 messages of 20 keys, real compaction, a kill of every process, and exact output, now with keys and tombstones too.
+
+### The test runner and etcd
+
+- Unit tests, and the tests of `tarn` and `tarn-sim`, run only with overflow checks; the seeds, scenarios and fuzzers ran twice before, with and without. Those of `tarn`, and the unit tests of `tarn-cli` and of four example jobs, are compiled without optimisation in `make test`. Every test still runs, and all tests with real processes use the optimised binaries.
+- `known-issues/cases/compacted_backlog.py` is deleted; `tarn-cli/tests/cli/compaction.rs` replaces it.
+- `test_the_readmes_job_runs_from_the_wheel_alone` is unchanged, but pip takes the wheel's dependencies from a folder that `pip download` has filled from the wheel's own metadata.
+- Clippy checks `tarn-python` with its feature in the workspace's run, and no longer in one of its own.
+- `scripts/python-unchecked.txt` lists the old scripts that were never linted. All other Python is.

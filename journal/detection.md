@@ -65,7 +65,7 @@ One worker's return used to give all others a new silence. Now it does so only i
 
 ## At tenth scale
 
-[The figures](../docs/scaling.md#a-worker-or-the-leader-fails) are of two long runs on 60 VMs. The first had a margin of three, and **evicted two workers in ten calm minutes.**
+[The figures](../bench/results/scaling.md#a-worker-or-the-leader-fails) are of two long runs on 60 VMs. The first had a margin of three, and **evicted two workers in ten calm minutes.**
 
 | its evidence | cost |
 | --- | --- |

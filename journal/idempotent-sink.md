@@ -57,9 +57,9 @@ refused. Tarn sets that on topics that it creates. [Tripwires](tripwires.md) cov
 
 ## On separate machines
 
-At [tenth scale](../docs/scaling.md#kafka-at-tenth-scale), in turn on the same VMs, the median wait fell from 266 and 268 ms to 156, and the p99 from 819 and 432 ms to 223.
+At [tenth scale](../bench/results/scaling.md#kafka-at-tenth-scale), in turn on the same VMs, the median wait fell from 266 and 268 ms to 156, and the p99 from 819 and 432 ms to 223.
 The sink was measured only together with the other changes of that time. `35d65e0` did far better there than the 399 ms above, which came from other VMs.
-[On one machine](../docs/scaling.md#on-one-machine), with 512 sinks and one broker, the p99 fell from 5 s or more to between 524 and 782 ms.
+[On one machine](../bench/results/scaling.md#on-one-machine), with 512 sinks and one broker, the p99 fell from 5 s or more to between 524 and 782 ms.
 At `1d50ed8` the fault suite's 58 cases other than the soak passed with each sink; the logs are in `bench/results`.
 
 ## An idle writer that had failed

@@ -23,7 +23,7 @@ Those are from 8 s of `totals` on four workers and six brokers, all on one overl
 broker was then frozen for 15 s and another killed. No worker was evicted, ledger writes went on, and the output was right.
 The test in `tests/kafka/pairs.rs` forbids Kafka to drop a broker at all, and every append is still confirmed.
 
-**The choice: both, always.** At [tenth scale](../docs/scaling.md#kafka-at-tenth-scale), each cell from one run:
+**The choice: both, always.** At [tenth scale](../bench/results/scaling.md#kafka-at-tenth-scale), each cell from one run:
 
 | | `both` | `hedged` |
 | --- | --- | --- |

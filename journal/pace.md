@@ -44,6 +44,6 @@ Cuts begin at ticks, so one may come an interval late. Watermarks travel with ti
 
 Half the time to finality was the first plan. It left the broker saturated in every case where it had been.
 
-The simulator's broker pays by the request, and real ones at [tenth scale](../docs/scaling.md#kafka-at-tenth-scale) hardly did. With the bound at 20 ms, a finality of 54 ms
+The simulator's broker pays by the request, and real ones at [tenth scale](../bench/results/scaling.md#kafka-at-tenth-scale) hardly did. With the bound at 20 ms, a finality of 54 ms
 stretched the tick to 48 ms. Holding it at 25 ms raised the ledger's writes from 1,584 a second to 2,391, and a broker used 1.24 cores against 1.29 (`s200` and `both`). The median waits were
 185 and 180 ms. So stretching bought nothing from brokers that were keeping up, and is now kept for those that are not. A shorter tick bought nothing either: at 15 ms the median was 155 ms, against 156.

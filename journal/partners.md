@@ -36,4 +36,4 @@ force a rollback. A consumer on another host can be carried the decisions instea
 So joining saves the records' bytes on the network, the relay, and the wait for a write to all links. It does not save a step: a worker
 with a cadence takes the partner's step one period after the source's. None of this has been timed in the simulator, whose keys never match.
 
-Nor do the runs at [tenth scale](../docs/scaling.md#kafka-at-tenth-scale) time it. With 60 workers and parallelism 60, every pair was already together.
+Nor do the runs at [tenth scale](../bench/results/scaling.md#kafka-at-tenth-scale) time it. With 60 workers and parallelism 60, every pair was already together.

@@ -1,6 +1,6 @@
 # Relays, the tree, and what 64 machines found
 
-[docs/scaling.md](../docs/scaling.md) describes the machines. Each figure is from one run.
+[bench/results/scaling.md](../bench/results/scaling.md) describes the machines. Each figure is from one run.
 
 ## Are relays and the tree worth having?
 

@@ -5,11 +5,11 @@ cores, round trips under load took 1 to 15 ms, and one clock was 77 ms off. So r
 Eight had two cores and one worker each, and two of those a coordinator too. Three had three cores, a Kafka 4.2.0 broker
 with three replicas and a member of etcd, and two of those MinIO too. The last had two clients, the risk service and the
 judge. The settings were the defaults, with `tolerate` 1 and parallelism 8. Each fault was struck once in a run.
-[docs/fleet.md](../docs/fleet.md) says how a run is started and checked.
+[bench/fleet.md](../bench/fleet.md) says how a run is started and checked.
 
 ## Twenty faults on sixteen machines, at 280,000 payments a second
 
-This run was on [other, larger VMs](../docs/scaling.md), at commit `83ac714`: 48 workers, three to a machine, with the
+This run was on [other, larger VMs](../bench/results/scaling.md), at commit `83ac714`: 48 workers, three to a machine, with the
 default settings but for `memory`, and Kafka's replicas in a ring. The rate is 70% of the 400,000 that sixteen machines had
 held earlier. In this run that rate had a p99 of 1.7 s. A fault came every 12.5 s, and took all three workers of a machine.
 All 99,298,969 verdicts were correct, on a second reading too. Nothing rolled back, and no healthy worker was evicted.

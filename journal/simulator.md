@@ -18,6 +18,7 @@ A seed picks the job (eight shapes, 1 to 3 tasks a vertex), 1 to 9 workers, ever
 | calm | none | nobody is replaced |
 | tolerable | at most f hosts at a time, each time from a protected job | no rollback |
 | lasting | one fault that never ends | the job gets round it |
+| flapping | one host keeps crashing through a rollback or an upgrade, whose restore outlasts its life | the restore ends, within five rollbacks |
 | chaos | twenty kinds, with loss, delay and failing stores, aimed at the middles of recoveries | no halt |
 | sabotage | chaos, and a nondeterministic stage, or a ledger or output store that loses data | a halt or the right output |
 

@@ -1,6 +1,6 @@
 # One run on two hundred machines
 
-[docs/scaling.md](../docs/scaling.md#200-machines) has the machines and the figures. We could afford one run of two minutes, so what follows
+[bench/results/scaling.md](../bench/results/scaling.md#200-machines) has the machines and the figures. We could afford one run of two minutes, so what follows
 is read from the judge's and the leader's logs, and none of the causes has been tested.
 
 | second | what happened |

@@ -1,7 +1,7 @@
 # Where a payment's wait goes on many machines
 
 **The problem.** On 16 and 64 machines the median wait was 400 to 570 ms, against an aim of 300 for the p99.
-[docs/scaling.md](../docs/scaling.md) describes the machines. The host took up to 38% of some VMs' time during these runs.
+[bench/results/scaling.md](../bench/results/scaling.md) describes the machines. The host took up to 38% of some VMs' time during these runs.
 Each figure is a mean over 8 s of one run, from timers in a build made for the purpose. So trust only large differences.
 
 ## The parts
@@ -36,7 +36,7 @@ for the slowest of all workers' writes to the ledger, and takes seven to eleven 
 
 ## Without transactions
 
-These are from [tenth scale](../docs/scaling.md#kafka-at-tenth-scale), with the idempotent sink unless they say otherwise. Each is the last 15 to 25 s of one run in
+These are from [tenth scale](../bench/results/scaling.md#kafka-at-tenth-scale), with the idempotent sink unless they say otherwise. Each is the last 15 to 25 s of one run in
 [kafka.jsonl](../bench/results/kafka.jsonl), in ms.
 
 | run | what differs | median | p99 | slowest append of input |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/scaling.png from scaling.jsonl. It needs matplotlib."""
+"""Draws scaling.png from scaling.jsonl. It needs matplotlib."""
 
 import json
 from pathlib import Path
@@ -35,4 +35,4 @@ for panel, title in zip(panels, PANELS):
 panels[0].set_ylim(0, 2500)
 panels[2].set_ylim(0, 6500)
 panels[2].legend(loc="lower right")
-figure.savefig(HERE / "../../docs/scaling.png", dpi=90)
+figure.savefig(HERE / "scaling.png", dpi=90)

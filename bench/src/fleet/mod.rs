@@ -1,4 +1,4 @@
-//! A run on many machines. `docs/fleet.md` shows how to start one.
+//! A run on many machines. `bench/fleet.md` shows how to start one.
 //!
 //! Every machine is given the same plan, and its operator starts there the roles that the plan gives it. Clients
 //! share the load and the checking. The judge tells them when to begin, and merges what they find. Only numbers pass
@@ -35,7 +35,7 @@ use std::{fs, thread};
 /// One machine's part in a run.
 #[derive(clap::Args)]
 pub struct Fleet {
-    /// A file of flags that is the same on every machine; see docs/fleet.md
+    /// A file of flags that is the same on every machine; see bench/fleet.md
     plan: PathBuf,
     /// What to run [default: every role that the plan gives this host]
     roles: Vec<Role>,

@@ -386,7 +386,7 @@ impl Fused {
     }
 }
 
-/// Bugs that are still open, and that the README lists.
+/// Bugs that are still open, and that `docs/known-issues.md` lists.
 mod known_issues {
     use super::*;
 

@@ -1,4 +1,4 @@
-//! Bugs that are still open, and that the README lists. Each test asks for the right behaviour, at the shipped timings,
+//! The open bugs of `docs/known-issues.md`. Each test asks for the right behaviour, at the shipped timings,
 //! and is expected to fail at its last assertion. A fix takes off `should_panic`, and moves the test to where it belongs.
 
 use super::*;
