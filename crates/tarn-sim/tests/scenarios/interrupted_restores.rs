@@ -102,6 +102,23 @@ fn a_restore_begins_again_if_a_full_archive_has_dropped_the_frames_that_a_lost_t
     assert_eq!(sim.count(Moment::RollbackOfRollback), 1);
 }
 
+/// A consumer lends credit for the frames that it is waiting for, so its credit alone does not show that it has them.
+#[test]
+fn so_it_does_if_the_archive_fills_while_that_task_waits_for_the_last_of_them() {
+    let (mut sim, opening) = chain_in_mid_restore(|setup| {
+        (setup.config.limits.kept_bytes, setup.input_interval) = (0, Duration::from_secs(3600));
+    });
+    sim.crash(sim.primary(MIDDLE));
+    sim.run_until_next(Moment::RestoredAgain);
+    let loss = sim.lose(|packet| matches!(packet.body(), Some(Body::Frames(frames)) if !frames.payloads.is_empty()));
+    sim.run_until_task(MIDDLE, TraceEvent::Settled);
+    sim.run_for_millis(100);
+    sim.fill_archives();
+    sim.run_until_task(SOURCE, TraceEvent::RestoreAbandoned);
+    [loss, opening].into_iter().for_each(|barrier| sim.lift(barrier));
+    sim.finish();
+}
+
 #[test]
 fn a_ledger_that_forgets_between_two_restores_of_one_task_stops_the_job() {
     for lost in [SOURCE, MIDDLE, SINK] {

@@ -243,7 +243,9 @@ impl Outputs {
                 output.owe_for_predecessor();
             }
         });
-        if self.outputs[channel].peer.credited >= self.outputs[channel].consumed {
+        // Credit is also lent for frames that a logged step is still waiting for.
+        let OutputChannel { peer, consumed, .. } = &self.outputs[channel];
+        if peer.credited.min(peer.flow.acked) >= *consumed {
             self.restored_again.remove(&channel);
         }
     }
