@@ -86,7 +86,7 @@ The archive is kept because without it a death during a replay throws away every
 ## What else showed
 
 - One of the next 20,000 seeds, 52008444, left a restore waiting for good. A producer took its consumer's credit as proof that the consumer had caught up, but a replay also lends credit for the frames that it is waiting for.
-  The archive then filled and dropped those frames, and nobody asked for a rollback. The producer now waits for the receipt too. A named scenario covers it, and SEEDS.
+  The archive then filled and dropped those frames, and nobody asked for a rollback. The producer now waits for the receipt too. A named scenario covers it.
 - A second rollback was meant to leave a task where it was being downloaded, but did so only if some worker had some local copy. It now always does.
 - Three disks that got room in the same moment could cost the third its place: the others' reports came first, and its own last one still said that it was full.
   A rollback's one more swap moved a scenario into that gap. A worker is now evicted for its disk only on a report that it gave while the others had room.
