@@ -1,13 +1,17 @@
 //! The etcd control store, against real servers.
 
 mod conformance;
+#[path = "servers/guarded_etcd.rs"]
+mod guarded_etcd;
 mod servers;
 
 use bytes::Bytes;
+use guarded_etcd::{GuardedEtcd, PASSWORD};
+use serde_json::json;
 use servers::{PORT, Servers, assert_fatal, eventually, unique};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
-use tarn_connectors::etcd::{Access, Etcd, SWAPS_PER_COMPACTION};
+use tarn_connectors::etcd::{self, Access, Etcd, SWAPS_PER_COMPACTION};
 use tarn_connectors::{ControlStore, Error};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -318,6 +322,110 @@ async fn a_user_logs_in_again_when_a_restart_has_voided_its_token() {
     assert_eq!(eventually("it has logged in again", async || store.read().await.ok()).await.version, 1);
 }
 
+fn connect_as_user(etcd: &GuardedEtcd, workers: u32) -> Etcd {
+    let access = Access { user: Some(("tarn".into(), PASSWORD.into())), workers, ..Access::default() };
+    Etcd::new(&etcd.0.endpoints, access, "job").unwrap()
+}
+
+/// So many that a worker's turn to log in does not come within a test.
+const COUNTLESS_WORKERS: u32 = u32::MAX;
+
+mod current_release {
+    use super::*;
+
+    static CURRENT: LazyLock<Servers> = LazyLock::new(|| Servers::start("etcd", &["--current"]));
+
+    struct Job(String);
+
+    impl conformance::Controls for Job {
+        fn connect(&self) -> Arc<dyn ControlStore> {
+            Arc::new(connect(&CURRENT, &self.0))
+        }
+    }
+
+    async fn new_job() -> Job {
+        Job(unique("job"))
+    }
+
+    conformance::control_tests!(new_job);
+}
+
+#[tokio::test]
+async fn a_process_logs_in_once_however_many_calls_need_that_and_however_soon_they_give_up() {
+    let etcd = GuardedEtcd::start("job", &["--set", "bcrypt-cost=13"]);
+    let store = connect_as_user(&etcd, COUNTLESS_WORKERS);
+    let impatient = async || tokio::time::timeout(Duration::from_millis(200), store.read()).await.ok()?.ok();
+    futures::future::join_all((0..8).map(|_| eventually("it has logged in", impatient))).await;
+    assert_eq!(etcd.logins(), 1);
+}
+
+#[tokio::test]
+async fn workers_that_start_together_each_log_in_once() {
+    const WORKERS: u32 = 30;
+    let etcd = GuardedEtcd::start("job", &[]);
+    let stores = Vec::from_iter((0..WORKERS).map(|_| connect_as_user(&etcd, WORKERS)));
+    let join = async |store: &Etcd| eventually("it has logged in", async || store.notices().await.ok()).await;
+    futures::future::join_all(stores.iter().map(join)).await;
+    assert_eq!(etcd.logins(), u64::from(WORKERS));
+}
+
+#[tokio::test]
+async fn a_worker_whose_token_is_void_waits_its_turn_unless_it_needs_the_record() {
+    let etcd = GuardedEtcd::start("job", &[]);
+    let store = connect_as_user(&etcd, COUNTLESS_WORKERS);
+    eventually("a notice is posted", async || store.announce("one", "here".into()).await.ok()).await;
+    assert_eq!(eventually("it is read", async || store.notices().await.ok()).await, ["here"]);
+    etcd.0.order("stop", "etcd").await;
+    assert!(matches!(store.notices().await, Err(Error::Unavailable(_))), "old notices hid that etcd is away");
+
+    etcd.0.order("start", "etcd").await;
+    assert_eq!(eventually("etcd is back", async || store.notices().await.ok()).await, ["here"]);
+    assert_eq!(etcd.logins(), 0);
+    eventually("the record is read", async || store.read().await.ok()).await;
+    assert_eq!(etcd.logins(), 1);
+}
+
+#[tokio::test]
+async fn a_token_that_one_member_has_forgotten_serves_at_the_others() {
+    let etcd = GuardedEtcd::start("job", &["--count", "3"]);
+    let (worker, leader) = (connect_as_user(&etcd, COUNTLESS_WORKERS), connect_as_user(&etcd, 1));
+    eventually("it has logged in", async || worker.read().await.ok()).await;
+    etcd.0.order("restart", "etcd-1").await;
+    eventually("a notice is posted", async || leader.announce("one", "here".into()).await.ok()).await;
+    eventually("it is read", async || worker.notices().await.ok().filter(|notices| *notices == ["here"])).await;
+}
+
+#[tokio::test]
+async fn a_wrong_password_is_reported_and_is_not_tried_with_every_call() {
+    let etcd = GuardedEtcd::start("job", &[]);
+    let access = Access { user: Some(("tarn".into(), "guess".into())), ..Access::default() };
+    let (store, began) = (Etcd::new(&etcd.0.endpoints, access, "job").unwrap(), Instant::now());
+    for _ in 0..50 {
+        assert_fatal(servers::settled(async || store.notices().await).await, "authentication failed");
+    }
+    assert!(etcd.logins() <= 3 + began.elapsed().as_secs() / 2, "it was tried {} times", etcd.logins());
+}
+
+#[tokio::test]
+async fn a_refused_compaction_is_a_warning_until_somebody_else_compacts() {
+    let etcd = GuardedEtcd::start("job", &["--set", "unsafe-no-fsync"]);
+    let store = connect_as_user(&etcd, 1);
+    eventually("it has logged in", async || store.read().await.ok()).await;
+    let swap_for_a_stretch = async |stretch: u64| {
+        for swap in 0..SWAPS_PER_COMPACTION {
+            assert_eq!(store.swap(stretch * SWAPS_PER_COMPACTION + swap, None, "cut".into()).await, Ok(true));
+        }
+    };
+    swap_for_a_stretch(0).await;
+    swap_for_a_stretch(1).await;
+    let warning = eventually("it warns", async || etcd::warning()).await;
+    assert!(warning.contains("--auto-compaction-retention") && warning.contains("permission denied"), "{warning}");
+
+    etcd.as_root("kv/compaction", json!({ "revision": SWAPS_PER_COMPACTION }));
+    swap_for_a_stretch(2).await;
+    eventually("the warning is over", async || etcd::warning().is_none().then_some(())).await;
+}
+
 #[tokio::test]
 async fn both_ends_check_certificates_over_tls() {
     let servers = Servers::start("etcd", &["--secure"]);
@@ -325,7 +433,7 @@ async fn both_ends_check_certificates_over_tls() {
     let endpoint = format!("https://{}:{}", servers.address, PORT + 6);
     let read = async |access| Etcd::new(&endpoint, access, "job").unwrap().read().await;
     let identity = Some((pem("server.crt"), pem("server.key")));
-    let access = Access { authorities: Some(pem("ca.pem")), identity, user: None };
+    let access = Access { authorities: Some(pem("ca.pem")), identity, ..Access::default() };
     assert!(read(access.clone()).await.is_ok());
     assert!(read(Access { identity: None, ..access.clone() }).await.is_err());
 
@@ -347,7 +455,7 @@ async fn a_renewed_client_certificate_is_used_with_no_restart() {
     assert!(made.status.success(), "{made:?}");
     let pem = |name: &str| servers.dir.join("etcd-tls").join(name);
     let identity = Some((certificate.clone(), key.clone()));
-    let access = Access { authorities: Some(pem("ca.pem")), identity, user: None };
+    let access = Access { authorities: Some(pem("ca.pem")), identity, ..Access::default() };
     let etcd = Etcd::new(&format!("https://{}:{}", servers.address, PORT + 6), access, "job").unwrap();
     assert!(etcd.read().await.is_err());
     std::fs::copy(pem("server.crt"), certificate).unwrap();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
-use tarn_connectors::{Error, Result, certificates, kafka};
+use tarn_connectors::{Error, Result, certificates, etcd, kafka};
 
 /// What this process has been retrying for a while. Each lasts as long as the [`Backoff`] that it belongs to keeps it.
 static TROUBLES: Mutex<Vec<Weak<str>>> = Mutex::new(Vec::new());
@@ -35,7 +35,7 @@ pub(crate) fn warn_for_good(warning: String) {
 pub(crate) fn warnings() -> Vec<String> {
     let distinct: BTreeSet<Arc<str>> = TROUBLES.lock().iter().filter_map(Weak::upgrade).collect();
     let retried = distinct.iter().take(WARNINGS_MAX).map(ToString::to_string);
-    retried.chain(certificates::warnings()).chain(kafka::usage::warnings()).collect()
+    retried.chain(certificates::warnings()).chain(etcd::warning()).chain(kafka::usage::warnings()).collect()
 }
 
 /// Waits that start short, since a takeover may be waiting, and stay short, so that a healed store is noticed.

@@ -27,7 +27,7 @@ pub fn control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn Cont
     if settings.etcd.is_empty() {
         return local_control_store(settings, job_name);
     }
-    Ok(Arc::new(Etcd::new(&settings.etcd.join(","), etcd::Access::from_environment(), job_name)?))
+    Ok(Arc::new(Etcd::new(&settings.etcd.join(","), etcd::Access::from_environment(settings.workers), job_name)?))
 }
 
 /// Where a job's data goes in and comes out.

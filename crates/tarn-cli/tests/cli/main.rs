@@ -9,10 +9,13 @@ mod certificates;
 mod checkpoints;
 mod clocks;
 mod compaction;
+mod etcd;
 mod features;
 mod floods;
 mod formats;
 mod fraud;
+#[path = "../../../tarn-connectors/tests/servers/guarded_etcd.rs"]
+mod guarded_etcd;
 mod harness;
 mod histories;
 mod http;

@@ -1,5 +1,6 @@
 //! Calls to the JSON gateway that etcd serves on its client port, with failover between members.
 
+use super::login::{Login, Urgency};
 use super::wire::{Refusal, Response};
 use crate::certificates::Renewable;
 use crate::{Error, Result};
@@ -9,11 +10,15 @@ use parking_lot::Mutex;
 use reqwest::{Certificate, Identity, Url};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use tokio::sync::Notify;
 
 /// Longer than an election, which takes one to two seconds with etcd's defaults, is not worth waiting.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// etcd would finish a login that was given up, so trying again sooner would only add to its work.
+const LOGIN_TIMEOUT: Duration = Duration::from_mins(2);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// etcd answers within milliseconds, and a takeover makes several calls in a row.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
@@ -23,6 +28,7 @@ const REPEAT_AFTER: Duration = Duration::from_millis(100);
 /// gRPC's status codes.
 const INVALID_ARGUMENT: u32 = 3;
 const PERMISSION_DENIED: u32 = 7;
+const RESOURCE_EXHAUSTED: u32 = 8;
 const UNAUTHENTICATED: u32 = 16;
 
 /// What it takes to be let in. It holds a password, and so it has no `Debug`.
@@ -34,18 +40,20 @@ pub struct Access {
     pub identity: Option<(PathBuf, PathBuf)>,
     /// A user's name and password.
     pub user: Option<(String, String)>,
+    /// How many workers log in as that user. They take turns, so that etcd has time for other calls.
+    pub workers: u32,
 }
 
 impl Access {
     /// Reads the variables that `etcdctl` does: `ETCDCTL_CACERT`, `_CERT`, `_KEY`, `_USER` and `_PASSWORD`.
-    pub fn from_environment() -> Access {
+    pub fn from_environment(workers: u32) -> Access {
         let variable = |name| std::env::var(format!("ETCDCTL_{name}")).ok();
         let path = |name| variable(name).map(PathBuf::from);
         let user = variable("USER").map(|user| match (variable("PASSWORD"), user.split_once(':')) {
             (None, Some((name, password))) => (name.to_owned(), password.to_owned()),
             (password, _) => (user, password.unwrap_or_default()),
         });
-        Access { authorities: path("CACERT"), identity: path("CERT").zip(path("KEY")), user }
+        Access { authorities: path("CACERT"), identity: path("CERT").zip(path("KEY")), user, workers }
     }
 }
 
@@ -65,6 +73,7 @@ pub enum Repeat<'a> {
 struct Failure {
     error: Error,
     may_have_run: bool,
+    needs_token: bool,
 }
 
 pub struct Gateway {
@@ -73,7 +82,8 @@ pub struct Gateway {
     /// The member to try first: the last that has not failed.
     preferred: AtomicUsize,
     user: Option<(String, String)>,
-    token: Mutex<Option<String>>,
+    login: Mutex<Login>,
+    login_ended: Notify,
 }
 
 impl Gateway {
@@ -86,7 +96,8 @@ impl Gateway {
         let http = Renewable::new(access.authorities.as_deref(), identity, move |authorities, identity| {
             http_client(authorities, identity, is_plain)
         })?;
-        Ok(Gateway { http, members, preferred: AtomicUsize::new(0), user: access.user, token: Mutex::default() })
+        let (login, login_ended) = (Mutex::new(Login::new(access.workers)), Notify::new());
+        Ok(Gateway { http, members, preferred: AtomicUsize::new(0), user: access.user, login, login_ended })
     }
 
     /// Has later calls use new connections.
@@ -94,14 +105,35 @@ impl Gateway {
         self.http.renew();
     }
 
+    /// Makes a call, and logs in at once if etcd asks for that.
+    pub async fn call(self: &Arc<Self>, path: &str, request: &Value, repeat: Repeat<'_>) -> Result<Response> {
+        self.call_members(path, request, repeat, Urgency::Urgent).await
+    }
+
+    /// Makes a call that may be repeated, and that fails until it is this process's turn to log in.
+    pub async fn call_routinely(self: &Arc<Self>, path: &str, request: &Value) -> Result<Response> {
+        self.call_members(path, request, Repeat::Freely, Urgency::Routine).await
+    }
+
+    /// If a call that `began` then has failed only for want of a login, gives the time of that login.
+    pub fn awaited_turn(&self, began: Instant) -> Option<Instant> {
+        self.login.lock().awaited_turn(began)
+    }
+
     /// Tries the members in turn. One that is slow to answer may have gone silent, so the next is asked as well.
     ///
     /// If the silent one was etcd's leader, the others have lost the call, and would answer it only after the election. So the
     /// turns go round again, for as long as some member has not answered its first try.
-    pub async fn call(&self, path: &str, request: &Value, repeat: Repeat<'_>) -> Result<Response> {
+    async fn call_members(
+        self: &Arc<Self>,
+        path: &str,
+        request: &Value,
+        repeat: Repeat<'_>,
+        urgency: Urgency,
+    ) -> Result<Response> {
         let (first, count) = (self.preferred.load(Ordering::Relaxed), self.members.len());
         let member = |turn: usize| (first + turn) % count;
-        let ask = |turn| async move { (turn, self.call_member(&self.members[member(turn)], path, request).await) };
+        let ask = |turn| async move { (turn, self.call_member(member(turn), path, request, urgency).await) };
         let is_open = |open_turns: &[usize], turn| open_turns.iter().any(|open| member(*open) == member(turn));
         let (mut asked, mut open_turns) = (FuturesUnordered::new(), Vec::new());
         let (mut next_turn, mut is_due, mut doubt) = (0, true, None);
@@ -136,7 +168,7 @@ impl Gateway {
                     return doubt.map_or(Ok(response), Err);
                 }
                 Ok(response) => return Ok(response),
-                Err(Failure { error, may_have_run }) => {
+                Err(Failure { error, may_have_run, .. }) => {
                     let is_in_doubt = may_have_run && !matches!(repeat, Repeat::Freely);
                     is_due = next_turn < count && !is_in_doubt && doubt.is_none();
                     let is_last = !is_due && open_turns.iter().all(|turn| *turn >= count);
@@ -149,18 +181,54 @@ impl Gateway {
         }
     }
 
-    async fn call_member(&self, member: &Url, path: &str, request: &Value) -> std::result::Result<Response, Failure> {
-        let known = self.token.lock().clone();
-        let token = match (known, &self.user) {
-            (None, Some((name, password))) => {
-                let login = json!({ "name": name, "password": password });
-                let login = self.post(member, "auth/authenticate", &login, None).await;
-                let token = login.map_err(|failure| Failure { may_have_run: false, ..failure })?.token;
-                Some(self.token.lock().insert(token).clone())
+    /// A login goes only to a member that has just answered, since one that is silent would hold it up for long.
+    async fn call_member(
+        self: &Arc<Self>,
+        member: usize,
+        path: &str,
+        request: &Value,
+        urgency: Urgency,
+    ) -> std::result::Result<Response, Failure> {
+        let post = |token| self.post(&self.members[member], path, request, token, CALL_TIMEOUT);
+        let (login_ended, token) = (self.login_ended.notified(), self.login.lock().token());
+        let refusal = match post(token.clone()).await {
+            Err(failure) if failure.needs_token => failure,
+            Err(failure) => return Err(failure),
+            Ok(response) => {
+                self.log_in_if_due(member, Urgency::Routine);
+                return Ok(response);
             }
-            (known, _) => known,
         };
-        self.post(member, path, request, token).await
+        self.login.lock().on_refusal(&token, Instant::now());
+        let has_started = self.log_in_if_due(member, urgency);
+        if urgency == Urgency::Urgent && (has_started || self.login.lock().error().is_none()) {
+            _ = tokio::time::timeout(CALL_TIMEOUT, login_ended).await;
+        }
+        let (newest, error) = {
+            let login = self.login.lock();
+            (login.token(), login.error())
+        };
+        match newest != token {
+            true => post(newest).await,
+            false => Err(Failure { error: error.unwrap_or(refusal.error), ..refusal }),
+        }
+    }
+
+    /// Says whether it has started a login. That is a task of its own, so it outlives a call that is given up.
+    fn log_in_if_due(self: &Arc<Self>, member: usize, urgency: Urgency) -> bool {
+        let Some((name, password)) = &self.user else { return false };
+        if !self.login.lock().try_start(member, urgency, Instant::now()) {
+            return false;
+        }
+        let (gateway, request) = (self.clone(), json!({ "name": name, "password": password }));
+        tokio::spawn(async move {
+            let answer =
+                gateway.post(&gateway.members[member], "auth/authenticate", &request, None, LOGIN_TIMEOUT).await;
+            let outcome = answer.map(|response| response.token).map_err(|failure| failure.error);
+            gateway.login.lock().on_outcome(member, outcome, Instant::now());
+            gateway.login_ended.notify_waiters();
+        });
+        true
     }
 
     async fn post(
@@ -169,10 +237,15 @@ impl Gateway {
         path: &str,
         request: &Value,
         token: Option<String>,
+        timeout: Duration,
     ) -> std::result::Result<Response, Failure> {
         let unavailable = |why: String| Error::Unavailable(format!("cannot use etcd at {member}: {why}"));
-        let lost = |why: reqwest::Error| Failure { may_have_run: !why.is_connect(), error: unavailable(causes(why)) };
-        let mut post = self.http.get().post(format!("{member}v3/{path}")).body(request.to_string());
+        let lost = |why: reqwest::Error| Failure {
+            may_have_run: !why.is_connect(),
+            error: unavailable(causes(why)),
+            needs_token: false,
+        };
+        let mut post = self.http.get().post(format!("{member}v3/{path}")).timeout(timeout).body(request.to_string());
         if let Some(token) = token {
             post = post.header("authorization", token);
         }
@@ -188,21 +261,23 @@ impl Gateway {
                 Err(_) => unavailable(format!("it answered {status}; is this etcd 3.4 or later, with its gateway on?")),
             },
         };
-        Err(Failure { error, may_have_run: true })
+        Err(Failure { error, may_have_run: true, needs_token: false })
     }
 
     fn refused(&self, member: &Url, Refusal { code, message }: Refusal) -> Failure {
         let text = format!("etcd at {member} refused a request: {message}");
         // A token expires, and is void once any user or role has changed.
-        if code == UNAUTHENTICATED || message.contains("revision of auth store is old") {
-            *self.token.lock() = None;
-            return Failure { error: Error::Unavailable(text), may_have_run: false };
+        let is_token_void = code == UNAUTHENTICATED || message.contains("revision of auth store is old");
+        if is_token_void || self.user.is_some() && message.contains("user name is empty") {
+            let error = Error::Unavailable(format!("{text}; it has not yet accepted a login"));
+            return Failure { error, may_have_run: false, needs_token: true };
         }
         let error = match code {
             INVALID_ARGUMENT | PERMISSION_DENIED => Error::Fatal(format!("{text}; see docs/etcd.md")),
+            RESOURCE_EXHAUSTED => Error::Unavailable(format!("{text}; see docs/etcd.md")),
             _ => Error::Unavailable(text),
         };
-        Failure { error, may_have_run: true }
+        Failure { error, may_have_run: true, needs_token: false }
     }
 }
 
@@ -211,7 +286,7 @@ fn http_client(
     identity: Option<(&Path, &Path)>,
     is_plain: bool,
 ) -> Result<reqwest::Client> {
-    let mut http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).timeout(CALL_TIMEOUT);
+    let mut http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
     if let Some(path) = authorities {
         let found = Certificate::from_pem_bundle(&read(path)?).map_err(|why| unusable(path, why))?;
         if found.is_empty() {

@@ -7,29 +7,37 @@
 //! | `coordinators/NAME` | A notice |
 //! | `compaction` | Nothing. Its revision is where history will next be cut |
 
+mod compaction;
 mod gateway;
+mod login;
 mod wire;
 
+pub use compaction::{SWAPS_PER_COMPACTION, warning};
 pub use gateway::Access;
 
 use crate::{ControlStore, Error, Result, Stored};
 use async_trait::async_trait;
 use bytes::Bytes;
+use compaction::Compactor;
 use gateway::{Gateway, Repeat};
 use parking_lot::Mutex;
 use serde_json::json;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use wire::{KeyValue, Response};
 
-/// About five minutes of cuts. History is kept for one to two such stretches, for the sake of etcd's other users.
-pub const SWAPS_PER_COMPACTION: u64 = 1500;
+/// How often the first reading of the notices is tried while a login is under way.
+const NOTICES_INTERVAL_MIN: Duration = Duration::from_millis(200);
 
 /// One job's [`ControlStore`] in an etcd cluster.
 pub struct Etcd {
     gateway: Arc<Gateway>,
+    compactor: Arc<Compactor>,
     prefix: String,
     /// The assignment as last read, so that it is fetched again only when it has changed.
     assignment: Mutex<KeyValue>,
+    /// The notices as last read.
+    notices: Mutex<Option<Vec<Bytes>>>,
 }
 
 impl Etcd {
@@ -41,7 +49,10 @@ impl Etcd {
             )));
         }
         let gateway = Arc::new(Gateway::new(endpoints, access)?);
-        Ok(Etcd { gateway, prefix: format!("/tarn/{job}/"), assignment: Mutex::default() })
+        let prefix = format!("/tarn/{job}/");
+        let [mark_key, progress_key] = ["compaction", "progress"].map(|name| wire::encode(format!("{prefix}{name}")));
+        let compactor = Arc::new(Compactor::new(gateway.clone(), mark_key, progress_key));
+        Ok(Etcd { gateway, compactor, prefix, assignment: Mutex::default(), notices: Mutex::default() })
     }
 
     fn key(&self, name: &str) -> String {
@@ -83,14 +94,15 @@ impl ControlStore for Etcd {
         let is_made = &|refusal: &Response| shows_swap(refusal, version + 1, assignment.as_ref(), &progress);
         let swapped = self.gateway.call("kv/txn", &request, Repeat::IfUnanswered { is_made }).await?.succeeded;
         if swapped && (version + 1).is_multiple_of(SWAPS_PER_COMPACTION) {
-            tokio::spawn(compact(self.gateway.clone(), self.key("compaction")));
+            tokio::spawn(self.compactor.clone().run());
         }
         Ok(swapped)
     }
 
     fn subrecord(&self, name: &str) -> Box<dyn ControlStore> {
         let prefix = format!("{}{name}/", self.prefix);
-        Box::new(Etcd { gateway: self.gateway.clone(), prefix, assignment: Mutex::default() })
+        let (gateway, compactor) = (self.gateway.clone(), self.compactor.clone());
+        Box::new(Etcd { gateway, compactor, prefix, assignment: Mutex::default(), notices: Mutex::default() })
     }
 
     async fn announce(&self, name: &str, notice: Bytes) -> Result<()> {
@@ -103,11 +115,26 @@ impl ControlStore for Etcd {
         self.gateway.call("kv/deleterange", &request, Repeat::Freely).await.map(drop)
     }
 
+    /// Every worker makes this call every few seconds, and seldom any other. So it alone waits for its turn to log in.
     async fn notices(&self) -> Result<Vec<Bytes>> {
         // '0' is the character after '/'.
         let request = json!({ "key": self.key("coordinators/"), "range_end": self.key("coordinators0") });
-        let response = self.gateway.call("kv/range", &request, Repeat::Freely).await?;
-        Ok(response.kvs.into_iter().map(|notice| notice.value).collect())
+        loop {
+            let began = Instant::now();
+            let error = match self.gateway.call_routinely("kv/range", &request).await {
+                Ok(response) => {
+                    let notices = response.kvs.into_iter().map(|notice| notice.value).collect();
+                    return Ok(self.notices.lock().insert(notices).clone());
+                }
+                Err(error) => error,
+            };
+            let turn = self.gateway.awaited_turn(began).ok_or(error)?;
+            // etcd has answered, and a worker that seemed to have lost it would be replaced.
+            if let Some(known) = self.notices.lock().clone() {
+                return Ok(known);
+            }
+            tokio::time::sleep_until(turn.max(began + NOTICES_INTERVAL_MIN).into()).await;
+        }
     }
 }
 
@@ -119,20 +146,4 @@ fn shows_swap(refusal: &Response, version: u64, assignment: Option<&Bytes>, prog
         let written_with_it = found(1).filter(|it| it.mod_revision == stored.mod_revision).map(|it| &it.value);
         stored.version == version && stored.value == progress && written_with_it == assignment
     })
-}
-
-/// Drops the history from before the last call, whichever coordinator made it. By default etcd keeps every old
-/// value, and stops taking writes when they come to 2 GiB.
-async fn compact(gateway: Arc<Gateway>, key: String) {
-    let compaction = async {
-        let marked = gateway.call("kv/put", &json!({ "key": key, "prev_kv": true }), Repeat::IfUnsent).await?;
-        let Response { prev_kv: Some(last), .. } = marked else { return Ok(()) };
-        gateway.call("kv/compaction", &json!({ "revision": last.mod_revision }), Repeat::IfUnsent).await.map(drop)
-    };
-    match compaction.await {
-        // Someone else has compacted further.
-        Err(error) if error.to_string().contains("has been compacted") => {}
-        Err(error) => tracing::warn!("cannot compact etcd's history: {error}"),
-        Ok(()) => {}
-    }
 }

@@ -31,6 +31,8 @@ pub struct KeyValue {
     #[serde(deserialize_with = "number")]
     pub version: u64,
     #[serde(deserialize_with = "number")]
+    pub create_revision: u64,
+    #[serde(deserialize_with = "number")]
     pub mod_revision: u64,
     #[serde(deserialize_with = "bytes")]
     pub value: Bytes,

@@ -37,8 +37,14 @@ pub(crate) fn conflict(job: &Job, record: &Record) -> Option<Refusal> {
     job.identity.conflict_with(&stored).map(Refusal)
 }
 
+/// Waits for a new worker's turn to log in to etcd. Any call but this one would log in at once, and so would all other workers.
+pub(crate) async fn await_login(job: &Job) -> Result<(), Refusal> {
+    read_notices(job).await.map(drop)
+}
+
 /// Refuses a worker whose name a live member has, since the leader would take that member for dead.
 pub(crate) async fn check_worker(job: &Job, me: &Member) -> Result<(), Refusal> {
+    await_login(job).await?;
     let record = read_record(job).await?;
     migration::require_stop(&record)?;
     let namesakes = record.assignment.members.iter().filter(|member| member.name == me.name);

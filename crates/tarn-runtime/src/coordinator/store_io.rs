@@ -11,12 +11,28 @@ use crate::refusal::exit_refused;
 use crate::retry::{Backoff, persist, warn_while_kept};
 use crate::stored_record;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use std::sync::Arc;
 use tarn_connectors::{Error, LedgerMark};
 use tarn_protocol::{Epoch, JobPhase, Record, Role, Tick, wire};
 use tarn_state::Flaw;
 
 const FENCES_AT_ONCE: usize = 64;
+
+/// Warns while swaps keep failing. A store that is full still answers reads, so nothing else would.
+#[derive(Default)]
+pub(crate) struct FailingSwaps(Mutex<Option<Backoff>>);
+
+impl FailingSwaps {
+    fn note(&self, swapped: &Result<bool, Error>) {
+        const WHAT: &str = "write the job's record, so no cut completes and no failed worker is replaced";
+        match swapped {
+            Ok(_) => *self.0.lock() = None,
+            // The protocol decides when to try again, so there is no wait.
+            Err(error) => drop(self.0.lock().get_or_insert_with(|| Backoff::new(WHAT)).wait(error)),
+        }
+    }
+}
 
 /// Waits until the control store shows that this job may use it. Until then this coordinator keeps out of sight, since
 /// a worker that met it would exit.
@@ -30,7 +46,9 @@ pub(crate) async fn read(process: Arc<Process>) {
 
 pub(crate) async fn swap(process: Arc<Process>, record: Record, new_epoch: bool) {
     let assignment = new_epoch.then(|| stored_record::encode_assignment(&record.assignment));
-    let outcome = match process.job.control.swap(record.version - 1, assignment, wire::encode(&record.progress)).await {
+    let swapped = process.job.control.swap(record.version - 1, assignment, wire::encode(&record.progress)).await;
+    process.failing_swaps.note(&swapped);
+    let outcome = match swapped {
         Ok(true) => Ok(record),
         Err(fatal @ Error::Fatal(_)) => Err(fatal),
         // It lost, or may have won unheard. Either way the store knows.

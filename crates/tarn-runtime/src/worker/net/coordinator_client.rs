@@ -179,6 +179,7 @@ async fn attempt_store_check(process: &Process) {
 }
 
 async fn keep_checking_stores(process: Arc<Process>) {
+    admission::await_login(&process.job).await.unwrap_or_else(|refusal| exit_refused(refusal));
     exit_refused(process.job.store_check.keep_up(&process.job).await)
 }
 
