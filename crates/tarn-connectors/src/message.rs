@@ -27,6 +27,12 @@ impl<'a> Message<'a> {
         Message { key, value, is_tombstone: false, headers: Headers(&[]), timestamp_ms: None }
     }
 
+    /// The bytes of its key, value and headers together.
+    #[inline]
+    pub fn size_bytes(&self) -> usize {
+        self.key.map_or(0, <[u8]>::len) + self.value.len() + self.headers.0.len()
+    }
+
     /// The value, or `None` for a tombstone.
     #[inline]
     pub fn nullable_value(&self) -> Option<&'a [u8]> {
@@ -90,6 +96,12 @@ impl fmt::Debug for Headers<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_map().entries(self.iter()).finish()
     }
+}
+
+/// JSON text without the byte order mark that .NET and Windows' editors put before UTF-8. JSON lets a reader skip it.
+#[inline]
+pub fn without_byte_order_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
 }
 
 /// A zigzag varint and that many bytes. The inner `None` is a negative length, which means null.

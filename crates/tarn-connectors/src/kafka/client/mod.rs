@@ -23,12 +23,12 @@ mod sasl;
 mod settings;
 mod shared_fetch;
 mod tls;
+mod topics;
 mod transaction;
 mod tripwire;
 mod turns;
 mod watch;
 
-pub use admin::TopicSettings;
 pub use deadline::Deadline;
 pub use fetch::{FOLLOW_BYTES_MAX, Fetched, Place, ScanEnd, Scanned, Search};
 pub use idempotent::{APPEND_PATIENCE, Sent};
@@ -37,6 +37,7 @@ pub use oauth::{OidcClient, TokenSource, Tokens};
 pub use produce::{Appended, Outbox};
 pub use sasl::{Credentials, Login, Mechanism};
 pub use tls::Tls;
+pub use topics::{IN_SYNC_MIN, TopicSettings, UNCLEAN_ELECTIONS, in_sync_wanted};
 pub use transaction::Producer;
 pub use tripwire::{Tripwire, Wiring};
 
@@ -52,6 +53,7 @@ use parking_lot::{Mutex, RwLock};
 use pool::{Pool, Terms};
 use produce::BrokerClock;
 use shared_fetch::SharedFetches;
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -79,6 +81,8 @@ pub struct Client {
     turn: AtomicUsize,
     /// Lowered when a topic turns out to have a smaller limit than Kafka's default.
     batch_bytes_max: AtomicUsize,
+    /// By name, the largest batch that each output took when its settings were last read.
+    pub batch_limits: RwLock<Option<HashMap<String, usize>>>,
     clock: Mutex<BrokerClock>,
     shared_requests: idempotent::SharedRequests,
     latency: Mutex<Latency>,
@@ -101,6 +105,7 @@ impl Client {
             refreshed_at: tokio::sync::Mutex::default(),
             turn: AtomicUsize::new(std::process::id() as usize),
             batch_bytes_max: AtomicUsize::new(produce::BATCH_BYTES_MAX),
+            batch_limits: RwLock::default(),
             clock: Mutex::new(BrokerClock::new()),
             shared_requests: Default::default(),
             latency: Mutex::default(),
