@@ -30,8 +30,9 @@ kafka_tool_class() {
     fi
 }
 
+# Java names its file of counters after its pid, which a JVM in another namespace may have too. So it keeps none.
 kafka_tool() {
-    java -XX:TieredStopAtLevel=1 -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp "$kafka_jars/*${plugins:-}" "$@"
+    java -XX:TieredStopAtLevel=1 -XX:-UsePerfData -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp "$kafka_jars/*${plugins:-}" "$@"
 }
 
 kafka_properties() {
@@ -105,7 +106,7 @@ kafka_launch() {
         # The tool does not sync, and a broker whose power is cut before the kernel does will never start again.
         sync data data/*
     fi
-    launch java "-Xmx$heap" -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -cp "$kafka_jars/*$plugins" \
+    launch java "-Xmx$heap" -XX:-UsePerfData -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -cp "$kafka_jars/*$plugins" \
         -Dorg.slf4j.simpleLogger.showDateTime=true -Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS \
         -Dorg.slf4j.simpleLogger.defaultLogLevel=warn -Dorg.slf4j.simpleLogger.log.kafka.server.KafkaRaftServer=info \
         kafka.Kafka server.properties

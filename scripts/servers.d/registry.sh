@@ -31,7 +31,7 @@ registry_launch() {
         flags+=("-Dquarkus.http.ssl-port=$((port + 6))" "-Dquarkus.http.ssl.certificate.files=$tls/server.crt")
         flags+=("-Dquarkus.http.ssl.certificate.key-files=$tls/server.key")
     fi
-    launch java -Xmx256m -XX:TieredStopAtLevel=1 "-Dquarkus.http.host=$(address 1)" "-Dquarkus.http.port=$port" \
+    launch java -Xmx256m -XX:-UsePerfData -XX:TieredStopAtLevel=1 "-Dquarkus.http.host=$(address 1)" "-Dquarkus.http.port=$port" \
         "${flags[@]}" -jar "$registry_jars/apicurio-registry-app-$registry_version-runner.jar"
 }
 

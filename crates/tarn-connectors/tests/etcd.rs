@@ -369,6 +369,36 @@ async fn workers_that_start_together_each_log_in_once() {
     assert_eq!(etcd.logins(), u64::from(WORKERS));
 }
 
+/// Prints how long the leader's swaps take meanwhile. To give etcd one core, run it under `taskset`.
+#[tokio::test]
+#[ignore = "takes minutes"]
+async fn six_hundred_workers_log_in_once_at_their_start_and_once_after_a_restart() {
+    const WORKERS: u32 = 600;
+    let etcd = GuardedEtcd::start("job", &[]);
+    let leader = connect_as_user(&etcd, WORKERS);
+    for store in (0..WORKERS).map(|_| connect_as_user(&etcd, WORKERS)) {
+        tokio::spawn(async move {
+            loop {
+                _ = store.notices().await;
+                tokio::time::sleep(Duration::from_secs(2)).await;
+            }
+        });
+    }
+    for event in ["the start", "a restart"] {
+        let (began, mut waits) = (Instant::now(), Vec::new());
+        while began.elapsed() < Duration::from_secs(80) {
+            let (asked, version) = (Instant::now(), async || Some(leader.read().await.ok()?.version));
+            eventually("a swap is made", async || leader.swap(version().await?, None, "cut".into()).await.ok()).await;
+            waits.push(asked.elapsed());
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        waits.sort();
+        println!("after {event}: median {:?}, worst {:?}", waits[waits.len() / 2], waits.last().unwrap());
+        assert_eq!(etcd.logins(), u64::from(WORKERS) + 1);
+        etcd.0.order("restart", "etcd").await;
+    }
+}
+
 #[tokio::test]
 async fn a_worker_whose_token_is_void_waits_its_turn_unless_it_needs_the_record() {
     let etcd = GuardedEtcd::start("job", &[]);
