@@ -49,17 +49,17 @@ def target_folder(name: str) -> dict[str, str]:
     return {"CARGO_TARGET_DIR": str(ROOT / "target" / (name if len(CORES) >= 8 else ""))}
 
 
-# The release build has the longest chain of crates, so the others yield to it.
+# The first two end last, so the other builds yield to them.
 RELEASE = Step("build", ["cargo", "build", *WHOLE, "--bins", "--examples", *test_flags(is_checked=False)])
 CHECKED = Step(
     "build-checked",
-    ["nice", "cargo", "--config=.cargo/overflow-checks.toml", "test", "--no-run", *WHOLE, "--lib", "--bins"]
-    + test_flags(is_checked=True),
+    ["cargo", "--config=.cargo/overflow-checks.toml", "--config=.ci/unoptimised.toml", "test", "--no-run", *WHOLE]
+    + ["--lib", "--bins", *test_flags(is_checked=True)],
     variables=target_folder("checked"),
 )
 EXTENSION = Step("build-python", ["nice", "scripts/python", "extension"], variables=target_folder("wheel"))
 SERVERS = Step("install-servers", ["scripts/servers", "install"])
-LINT = Step("lint-rust", ["nice", "make", "lint-rust"], variables=target_folder("lint"))
+LINT = Step("lint-rust", ["nice", "-n19", "make", "lint-rust"], variables=target_folder("lint"))
 
 
 def test_programs(build: Step) -> Iterator[Step]:
