@@ -17,6 +17,7 @@ mod fraud;
 #[path = "../../../tarn-connectors/tests/servers/guarded_etcd.rs"]
 mod guarded_etcd;
 mod harness;
+mod hash_order;
 mod histories;
 mod http;
 mod inside;
@@ -32,6 +33,7 @@ mod people;
 mod record_recovery;
 mod refusals;
 mod releases;
+mod restores;
 mod resuming;
 mod rows;
 mod saved;

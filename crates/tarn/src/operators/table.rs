@@ -5,7 +5,7 @@ use super::timers::{Purpose, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Restore};
 use crate::collections::chain::chain_name;
-use crate::encoding::{Data, decode};
+use crate::encoding::{Data, afresh, decode};
 use crate::fault::Result;
 use crate::graph::Wiring;
 use crate::migration::Migration;
@@ -55,7 +55,7 @@ impl<T: Data, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'static> Op
                         let (join, record, stored) =
                             (self.join.clone(), record.clone(), values.encoded(&step.rows, place)?);
                         step.spot_check(tag.key, move |sandbox| {
-                            sandbox.emit([join(record.clone(), decode::<Option<V>>(&stored)?.as_ref())]);
+                            sandbox.emit([join(afresh(&record), decode::<Option<V>>(&stored)?.as_ref())]);
                             Ok(())
                         })?;
                     }

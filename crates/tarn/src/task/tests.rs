@@ -158,6 +158,37 @@ fn a_source_that_starts_afresh_gives_the_same_offset_another_lineage() {
     assert_eq!(BTreeSet::from([("old", 0), ("old", 0), ("old", 1), ("new", 0)].map(frame)).len(), 3);
 }
 
+/// Other code is not held to the original's state, so the checksum of the output must show this.
+#[test]
+fn a_request_counts_as_output_only_if_its_answer_has_to_wait() {
+    struct Silent;
+
+    impl crate::Service for Silent {
+        type Request = u8;
+        type Answer = ();
+
+        async fn call(&self, _: &u8, _: crate::CallId) -> Result<(), crate::Error> {
+            Ok(())
+        }
+    }
+
+    // Of two records with one key, one is answered.
+    let checksum = |request: u8, answered_call: u8| {
+        let job = Job::new("test");
+        let keyed = job.source::<u8>("read", "in", Json).key_by(|_| ());
+        keyed.lookup("ask", crate::Lookup::new(Silent), move |_| Some(request), |it, _| it).sink("out", Json);
+        let bench = Bench::of(job);
+        let (frame, mut state, mut output) = (bench.frame(b"7").repeat(2), bench.state(), StepOutput::default());
+        let mut task = bench.task(1, &[], &mut state).unwrap();
+        task.run(StepInput { frames: &[(VertexId(0), &frame)], ..nothing() }, &mut state, &mut output).unwrap();
+        state.end_step();
+        task.run(StepInput { answers: &[1, answered_call, 0], ..nothing() }, &mut state, &mut output).unwrap();
+        output.stand_ins.checksum(std::iter::empty(), &output.sink)
+    };
+    assert_eq!(checksum(1, 0), checksum(2, 0));
+    assert_ne!(checksum(1, 1), checksum(2, 1));
+}
+
 #[test]
 fn timers_wait_for_a_history_that_an_upgrade_added_though_the_job_is_stopped_again_before_it_is_loaded() {
     let job = Job::new("test");
