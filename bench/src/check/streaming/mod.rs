@@ -6,7 +6,7 @@
 //! stretches in which merchants had so many flags (`flags`). The run must end with [`Workload::close_all`].
 //!
 //! Two things cannot be summed: how `burst` follows from the one before it, with its timer, and whether a random word
-//! comes twice. They are checked for a sample of the terminals and of the words. `bench/fleet.md` goes through the rules.
+//! comes twice. They are checked for a sample of the terminals and of the words. `bench/fleet.md` has the rules.
 
 mod flags;
 mod roads;
