@@ -10,7 +10,7 @@ import tarn
 from support import Start
 
 
-class Currency(enum.StrEnum):
+class Tender(enum.StrEnum):
     EUR = "eur"
 
 
@@ -23,7 +23,7 @@ STANDARD: list[tuple[Any, bytes]] = [
     (b"\xff\0", b"\xff\0"),
     (UUID(int=0xAB << 120 | 1), b"ab000000-0000-0000-0000-000000000001"),
 ]
-OTHERS: list[tuple[Any, bytes | None]] = [(None, None), (Currency.EUR, b"eur"), (("a", 1), b'["a",1]')]
+OTHERS: list[tuple[Any, bytes | None]] = [(None, None), (Tender.EUR, b"eur"), (("a", 1), b'["a",1]')]
 KEYS = [key for key, _ in STANDARD + OTHERS]
 
 
