@@ -51,6 +51,30 @@ After a takeover the others are asked again, about the record as it then is. And
 *An unchanged `HashMap` in state* would have other bytes at each write, and so be in every cut, and a default that has one would never be let go. So bytes of the same length and sum are decoded and compared by fingerprint.
 That leaves out only tables that are known by their types, since a skipped write of a reordered `IndexMap` would lose a change.
 
+## What it costs
+
+Nanoseconds for a record through a whole small job in a `TestRun`: the best of 100 steps of 2,000 records, as the median and range of three runs in turn, on four cores of a busy machine.
+"After" also has the other changes of its day. Each map has ten entries, with text for keys.
+
+| job | 72ae7e51 | after |
+| --- | --- | --- |
+| Keeps a number | 168 (105 to 169) | 149 (108 to 181) |
+| Keeps `[u64; 32]` | 239 (220 to 345) | 221 (165 to 236) |
+| Keeps a `Vec` of 256 numbers | 962 (928 to 976) | 648 (500 to 898) |
+| Keeps ten pairs with text | 477 (460 to 843) | 348 (335 to 533) |
+| Changes a `HashMap` in state | 1,021 (971 to 1,030) | 582 (569 to 606) |
+| Only reads one | 940 (933 to 984) | 953 (949 to 1,000) |
+| Sends one across a `key_by` | 1,206 (1,149 to 1,217) | 883 (846 to 890) |
+| Outputs one as JSON | 1,083 (956 to 1,267) | 781 (780 to 822) |
+| Outputs a plain struct as JSON | 198 (195 to 201) | 230 (169 to 277) |
+| Outputs a `serde_json::Value` of four fields | 289 (281 to 305) | 506 (494 to 746) |
+
+The last row is the price of letting maps pass that come entry by entry: each such record has two fingerprints and a second call of its format. Kestrel's speed and compile time were not measured.
+`encoding/` lost 1,235 lines and gained 721.
+
+**Checked.** Of the 36 tests in `hash_order.rs`, `hash_keys.rs`, `requests.rs` and `replays.rs`, 19 fail at 72ae7e51. A job that 72ae7e51 stopped, with hash maps and sets in its keys, `MapState` keys and default, went on
+with every count. A Python job that zips a lookup's answers with a Protobuf map gave each of 11,900 records rightly and once, through four kills.
+
 ## What is left
 
 - A stage whose order shows only on rare records is reported only once such a record is sampled. The same holds for a type with a handwritten `Serialize` and a derived `Deserialize`.
