@@ -60,7 +60,13 @@ refusal is shown at once, and ends the command after five seconds.
 The fixtures are real folders and real servers' data, 420 KB in all. etcd's keys cannot be dumped and loaded, since the record's version is the key's count of
 changes. The answers are compared with a batch computation, and not with an uninterrupted run, which would share the engine's mistakes.
 
+A fixture ages. With the clocks of Tarn and Kafka set 400 days ahead by libfaketime, the fixtures in memory and in Kafka still passed, in one run.
+
 Golden bytes of sample values miss a variant that no sample has. So the pins are layouts, traced by `serde-reflection`, and the fixtures are the bytes.
+
+Two builds whose messages really differ were tried once each by hand: one from before `Watermark` gained a field, and one from after it that had both numbers raised.
+The job read 100,000 messages from Kafka at about 5,000 a second, a third of them for one key. It was upgraded in mid-stream under the earlier `tarn run`, and as a cluster on etcd,
+where a new worker was then killed. Each upgrade reached its last step in 1.1 s, and all 200,000 outputs were right both times.
 
 Tried once by hand against 72ae7e51's binaries, under `tarn run` and as a cluster on Kafka and etcd, on a crowded machine:
 

@@ -341,3 +341,6 @@ impl<'a> Chain<'a> {
         self.rows.resolve(&entry_key(&self.name, id))
     }
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_collections: Head, Links);

@@ -157,3 +157,6 @@ impl Deadlines {
         Ok([postcard::to_stdvec(&times)?, self.timers.cut(state)?].concat())
     }
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_deadlines: Times);

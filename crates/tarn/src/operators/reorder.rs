@@ -330,3 +330,6 @@ impl<T> Line<T> {
         self.next = self.next.max(number.saturating_add(1));
     }
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_reorder: Line<u8>);

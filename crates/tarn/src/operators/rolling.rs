@@ -242,3 +242,6 @@ pub(crate) fn show<A: Data>(it: &mut Inspection<'_>) -> Result<()> {
     it.add("aggregates", &head.map(|head| Vec::from_iter(head.frames.into_iter().map(|frame| frame.accumulator))));
     Ok(())
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_rolling: Head<u8>);

@@ -175,3 +175,6 @@ fn join_session<T, A: Default>(
         merge(&mut session.value, later.value);
     }
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_sessions: Session<u8>);

@@ -252,3 +252,6 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
         self.sorter.deadlines.next_timer_us()
     }
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_sort: Header);

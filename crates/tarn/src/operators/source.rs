@@ -275,3 +275,6 @@ fn undecodable(stream: &str, message: Message<'_>, error: &crate::Error) -> Faul
     let start = if message.value.is_empty() { String::new() } else { format!(", which starts `{excerpt}`") };
     Fault::of_record(format!("stream \"{stream}\" has a message that cannot be decoded ({error}){start}"))
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_source_memo: Memo);

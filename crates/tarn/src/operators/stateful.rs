@@ -361,3 +361,6 @@ pub(crate) fn show<S: Data>(it: &mut Inspection<'_>) -> Result<()> {
     it.add("value", &value);
     Ok(())
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_stateful_memo: tarn_runtime::shape::Kind, Memo);

@@ -408,3 +408,6 @@ impl Stages for Task {
         blame(self.first_stage(), || Ok(postcard::to_stdvec(&memo)?))
     }
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_task_memo: Memo);

@@ -449,4 +449,7 @@ impl Part {
 }
 
 #[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_timers: Counts);
+
+#[cfg(test)]
 mod tests;
