@@ -7,6 +7,7 @@ An earlier trial gave Kafka 4.2.0 a slow tier, and killed the worker of a sink w
 | a remote read takes | 0 ms | 300 ms | 700 ms |
 | --- | --- | --- | --- |
 | At 72ae7e51, from that trial | 0.16 and 0.11 s | 0.48 and 0.41 s | No output in the 16 s that were watched |
+| With this change, on crowded cores | 0.15 and 0.11 s | 0.11 and 0.08 s | 0.07 and 0.08 s |
 
 A search also took such an empty answer for the partition's end, so the transactional sink could fail a job for output that was not lost. And a new *reader* looked back at the last message
 before its offset, which in a quiet input is in the tier too.

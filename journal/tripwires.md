@@ -78,7 +78,23 @@ A partition whose next batch did not fit goes again alone. The test that counted
 
 ## What it costs
 
-On crowded cores, with one broker, `figures_of_the_default_sink` had an open and its first commit take 58 ms at the median. The worst commit of 63 other sinks was 9 ms in a calm fifth of a second, and 18 ms in one with a takeover.
+72ae7e51 and 546b6be9 ran in turn, three times each, on a 32-core EPYC VM that ran nothing else, with Kafka 4.2.0. The VM's host was busy, so the runs vary. 546b6be9 has other changes too, to the ledger, keys and topics' settings.
+The crashes are `tarn-bench crash --workers 8 --rate 40000 --faults 10 --checkpoint-interval 4s` on three brokers. The connector's rows are `figures_of_the_default_sink` on the same brokers, and are medians. The last row is
+`tarn-bench saturate --workers 8 --seconds 12 --kafka`, on one broker. Every answer was right.
+
+| | 72ae7e51 | with tripwires |
+| --- | --- | --- |
+| A crash's worst wait, the median of ten, in ms | 205, 223, 202 | 178, 230, 217 |
+| The worst of the ten | 300, 2,399, 304 | 213, 330, 295 |
+| From noticing the crash to the first commit, the median of ten | 58, 61, 62 | **81, 111, 103** |
+| The connector: an open and its first commit | 23, 30, 28 | **63, 73, 71** |
+| The worst commit of 63 other sinks, in a calm fifth of a second | 11, 12, 12 | 9, 11, 13 |
+| The same, in one with a takeover | 9, 11, 11 | **26, 30, 29** |
+| A commit of ten messages, back to back | 3.2, 2.8, 2.6 | 2.9, 2.7, 2.6 |
+| Payments a second, saturated, in thousands | 1,000, 801, 967 | 982, 973, 997 |
+
+So a trip adds about 40 ms to a sink's open, and about 18 ms to one commit of each other sink. The change in the worst wait is within these runs' spread. Nothing shows in a steady commit or in throughput.
+An earlier trial put a trip alone at 33 ms on one broker, and a wire at 26 µs of the broker's time for each request. A job of hundreds of workers, and a real outage of the controller, have not been measured.
 
 ## In the simulator
 
