@@ -23,7 +23,7 @@ rollbacks gathered 18 to 25 of 36 primaries. It was then evicted as far too slow
 2. **A host that has lately failed twice more than the rest is given no task** in a rollback or a reshaping, if the others' disks have room. It stays a member, so its further deaths are counted, and cost only an epoch.
    Its probation stands still while the job is restoring, and its failures are not forgotten until the job is protected.
 3. **Deaths on one host do not add up to a failure** while the job has another host (`crash_loops/rollbacks.rs`). If a task is the cause, it moves, and the deaths that follow it are counted.
-4. **A local copy is preferred up to one and a half times a fair share**, of each vertex and of the whole job. Beyond that, a task is downloaded elsewhere.
+4. **A local copy is preferred up to twice a fair share**, of each vertex and of the whole job. Beyond that, a task is downloaded elsewhere.
 5. **A worker that is merely busy trades places with its standbys** (`placement/overwork.rs`). That is one which loses most of its time, yet uses twice the average and has two primaries more than some standby of its tasks.
    It is evicted only if it is still far too slow afterwards.
 
@@ -81,12 +81,13 @@ The archive is kept because without it a death during a replay throws away every
 | Restore the lost task's producers too, instead of archiving frames | Behind a `key_by`, those are all the tasks of every earlier vertex |
 | Leave out every host that is on probation | After two power cuts that is all of them, or all but a new one, which would get the whole job |
 | Count the failure that causes the rollback, so that two are enough | Tried. A host that had died once, and then was one of those that forced the rollback, lost its local copies' tasks, and one of 17 pairs of partners ended with its standbys apart. A death in the restore is cheap now, so the stored failures are enough |
+| Prefer local copies only up to one and a half shares | Tried, and the fault case `local-recovery` failed. With two disks of four lost, it downloaded 6 tasks where 4 had no copy. A worker's primaries and standbys together are two shares, so that limit stops only what has piled up |
 | Give a busy worker four more seconds before its eviction | The time may pass while the job is unprotected and no trade can begin |
 
 ## What else showed
 
 - One of the next 20,000 seeds, 52008444, left a restore waiting for good. A producer took its consumer's credit as proof that the consumer had caught up, but a replay also lends credit for the frames that it is waiting for.
-  The archive then filled and dropped those frames, and nobody asked for a rollback. The producer now waits for the receipt too. A named scenario covers it.
+  The archive then filled and dropped those frames, and nobody asked for a rollback. The producer now waits for the receipt too. A named scenario covers it, and 140,000 more seeds then passed, from 63,000,000 on.
 - A second rollback was meant to leave a task where it was being downloaded, but did so only if some worker had some local copy. It now always does.
 - Three disks that got room in the same moment could cost the third its place: the others' reports came first, and its own last one still said that it was full.
   A rollback's one more swap moved a scenario into that gap. A worker is now evicted for its disk only on a report that it gave while the others had room.

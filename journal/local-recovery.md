@@ -18,7 +18,7 @@ is not waited for: that would let one slow disk hold up checkpoints, to save a d
 
 The rest of a part (counts, frames in flight and the memo) is still read from the store, which is one small request for each task. So a rollback still waits for the store.
 
-A rollback puts primaries on their own copies first, since that placement was even, then on standbys' copies, up to one and a half times a fair share ([why](ending-a-restore.md)). Handovers mend whatever is uneven afterwards. If every worker has gone
+A rollback puts primaries on their own copies first, since that placement was even, then on standbys' copies, up to twice a fair share ([why](ending-a-restore.md)). Handovers mend whatever is uneven afterwards. If every worker has gone
 and some tasks' copies have yet to be heard of, it waits up to ten seconds for machines that are still booting.
 
 A local copy is also a [stale copy](returning-copies.md) at the checkpoint's cut, with no keys of its own. So a standby needed no new protocol. It offers the copy first and opens it

@@ -257,7 +257,7 @@ fn with_one_worker_doing_everything() -> (Sim, Node) {
 }
 
 #[test]
-fn a_worker_that_has_a_copy_of_nearly_everything_gets_no_more_than_half_again_its_share_of_a_rollback() {
+fn a_worker_that_has_a_copy_of_nearly_everything_gets_no_more_than_twice_its_share_of_a_rollback() {
     let (mut sim, sound) = with_one_worker_doing_everything();
     (0..2).for_each(|_| sim.run_until_next(Moment::Checkpoint));
     for other in workers(&sim).into_iter().filter(|worker| *worker != sound) {
@@ -270,7 +270,7 @@ fn a_worker_that_has_a_copy_of_nearly_everything_gets_no_more_than_half_again_it
     sim.run_until_next(Moment::Rollback);
     let mut shares = Vec::from_iter(workers(&sim).into_iter().map(|worker| tasks_of(&sim, worker).len()));
     shares.sort_unstable();
-    assert_eq!(shares, [2, 2, 3, 5]);
+    assert_eq!(shares, [2, 2, 2, 6]);
     sim.finish();
 }
 

@@ -47,8 +47,8 @@ impl Holders {
     /// of that one's tasks again.
     ///
     /// Primaries' own copies come first, as far as they are evenly spread. Any other copy is better than a download, up to
-    /// half as much again as a fair share. A task that has no copy stays where an unfinished rollback may have been
-    /// downloading it, or else goes where there is most room.
+    /// twice a fair share, which is what a worker's primaries and standbys come to. A task that has no copy stays where an
+    /// unfinished rollback may have been downloading it, or else goes where there is most room.
     pub fn place(&self, old: &Record, next: &mut Assignment, topology: &Topology, runners: &[Member]) {
         let (mut deal, mut tasks) = (Deal::new(topology, runners.len()), Vec::new());
         let index_of = |worker: WorkerId| runners.binary_search_by_key(&worker, |runner| runner.id).ok();
@@ -98,7 +98,7 @@ struct Deal<'a> {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Share {
     Fair,
-    /// Up to half as many again.
+    /// Up to twice as many.
     Large,
     Excessive,
 }
@@ -119,7 +119,7 @@ impl Deal<'_> {
     fn share_with(&self, task: TaskId, worker: usize) -> Share {
         let share = |held: usize, all: usize| match all.div_ceil(self.totals.len()) {
             fair if held < fair => Share::Fair,
-            fair if held < fair + fair.div_ceil(2) => Share::Large,
+            fair if held < 2 * fair => Share::Large,
             _ => Share::Excessive,
         };
         let vertex = self.topology.locate(task).0.0;
