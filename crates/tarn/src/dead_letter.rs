@@ -3,12 +3,13 @@
 //! A dead letter is output like any other, made by a step that goes on to its end. So it is committed once, and a
 //! replay of that step fails on the record in the same way and carries on in the same way.
 
-use crate::encoding::{Data, Sorted, rightly};
+use crate::encoding::fingerprint::{self, Tolerance};
+use crate::encoding::{Data, Rendered};
 use crate::fault::{Fault, Result, catch};
 use crate::pipe::{Tag, Writer};
 use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::RawValue;
 use std::any::Any;
 use std::collections::BTreeMap;
 use tarn_connectors::{Message, Written};
@@ -53,16 +54,18 @@ struct Outgoing<'a> {
 
 impl<'a> Outgoing<'a> {
     /// A letter that has at most `part_bytes` of the reason, and as much of the record.
-    fn within(stage: &'a str, reason: &str, record: &RawValue, part_bytes: usize) -> Outgoing<'a> {
+    fn within(stage: &'a str, reason: &str, record: &Rendered, part_bytes: usize) -> Outgoing<'a> {
         let reason = match reason.floor_char_boundary(REASON_BYTES_MAX.min(part_bytes)) {
             end if end < reason.len() => format!("{}... (truncated)", &reason[..end]),
             _ => reason.to_owned(),
         };
-        let record = match record.get().as_bytes() {
-            json if json.len() > part_bytes => truncated(&json[..part_bytes.min(SHOWN_BYTES_MAX)]),
-            _ => record.to_owned(),
+        let record = match record.text.as_bytes() {
+            json if json.len() > part_bytes => {
+                truncated(&json[..part_bytes.min(SHOWN_BYTES_MAX)], record.stand_in.is_some())
+            }
+            _ => record.text.clone(),
         };
-        Outgoing { stage, reason, record }
+        Outgoing { stage, reason, record: RawValue::from_string(record).unwrap_or_default() }
     }
 }
 
@@ -119,7 +122,7 @@ impl Step<'_> {
         output: &mut O,
         work: impl FnMut(&mut Self, &mut O, X, T) -> Result<()>,
     ) -> Result<()> {
-        self.attempt_showing(records, output, shown_rightly, |record| record, work)
+        self.attempt_showing(records, output, |record| shown(record), |record| record, work)
     }
 
     /// The same for records that stay where they are.
@@ -130,7 +133,7 @@ impl Step<'_> {
         output: &mut O,
         work: impl FnMut(&mut Self, &mut O, X, &'r T) -> Result<()>,
     ) -> Result<()> {
-        self.attempt_showing(records, output, |record| shown_rightly(*record), |record| *record, work)
+        self.attempt_showing(records, output, |record| shown(*record), |record| *record, work)
     }
 
     /// The same for anything that `show` can put in a dead letter. `as_record` gives what the job's functions know it as.
@@ -139,7 +142,7 @@ impl Step<'_> {
         &mut self,
         records: impl IntoIterator<Item = (X, T)>,
         output: &mut O,
-        show: impl Fn(&T) -> Box<RawValue>,
+        show: impl Fn(&T) -> Rendered,
         as_record: impl Fn(&T) -> &dyn Any,
         mut work: impl FnMut(&mut Self, &mut O, X, T) -> Result<()>,
     ) -> Result<()> {
@@ -173,7 +176,7 @@ impl Step<'_> {
 
     /// Writes the letter whole if its stream accepts that, and otherwise with half as much of each part until it does.
     #[cold]
-    fn write_dead_letter(&mut self, key: KeyId, reason: &str, record: Box<RawValue>) -> Result<()> {
+    fn write_dead_letter(&mut self, key: KeyId, reason: &str, record: Rendered) -> Result<()> {
         let stream = self.dead_letters.expect("a record is kept at hand only for a dead letter");
         let key = Some(self.keys.bytes(key)).filter(|key| !key.is_empty());
         let key = key.and_then(|key| self.message_keys.of(key, self.input.key_encoding)).map(<[u8]>::to_vec);
@@ -182,12 +185,22 @@ impl Step<'_> {
         loop {
             let letter = Outgoing::within(self.stage, reason, &record, part_bytes);
             let value = serde_json::to_vec(&letter).expect("it holds only text and JSON");
+            let stand_in = record.stand_in.map(|hash| fingerprint::of_value(&(self.stage, &letter.reason, hash)));
             // Under one key for all, compaction would keep only the last letter.
-            let made_up = (needs_key && key.is_none()).then(|| format!("{:016x}", xxh3_64(&value)));
+            let made_up =
+                (needs_key && key.is_none()).then(|| format!("{:016x}", stand_in.unwrap_or_else(|| xxh3_64(&value))));
             let key = key.as_ref().map(|key| &key[..key.len().min(SHOWN_BYTES_MAX).min(part_bytes)]);
             let message = Message::new(key.or(made_up.as_ref().map(String::as_bytes)), &value);
             match self.refusal(stream, message) {
-                None => break Written { stream, message }.append(&mut self.output.sink),
+                None => {
+                    let start = self.output.sink.len();
+                    Written { stream, message }.append(&mut self.output.sink);
+                    if let Some(hash) = stand_in {
+                        let hash = fingerprint::of_value(&(message.key, hash));
+                        self.output.stand_ins.replace(None, start..self.output.sink.len(), hash);
+                    }
+                    break;
+                }
                 Some(_) if part_bytes > PART_BYTES_MIN => part_bytes /= 2,
                 Some(refusal) => {
                     return Err(Fault::new(format!("{reason}; and its dead letter cannot be written: {refusal}")));
@@ -224,45 +237,40 @@ impl LetterWarnings {
 }
 
 #[cold]
-fn shown_rightly<T: Data>(record: &T) -> Box<RawValue> {
-    rightly(record, || shown(record))
-}
-
-#[cold]
-pub(crate) fn shown(record: &impl Serialize) -> Box<RawValue> {
+pub(crate) fn shown(record: &impl Serialize) -> Rendered {
     // Written to a buffer that cannot grow, since a record may be of any size.
     let mut json = std::io::Cursor::new(vec![0; RECORD_BYTES_MAX].into_boxed_slice());
-    let written = serde_json::to_writer(&mut json, &Sorted(record));
+    let written = serde_json::to_writer(&mut json, record);
+    let print = fingerprint::of(record, Tolerance::Kept);
     let json = &json.get_ref()[..json.position() as usize];
-    let shown = match written {
-        Ok(()) => serde_json::from_slice(json).and_then(|json| sorted(json, DEPTH_MAX)),
-        Err(error) if error.is_io() => Ok(truncated(&json[..SHOWN_BYTES_MAX])),
-        Err(error) => Err(error),
+    let text = match written {
+        Ok(()) => serde_json::from_slice::<&RawValue>(json)
+            .ok()
+            .filter(|json| is_shallow(json, DEPTH_MAX))
+            .map(RawValue::to_string),
+        Err(error) if error.is_io() => Some(truncated(&json[..SHOWN_BYTES_MAX], print.has_unordered)),
+        Err(_) => None,
     };
-    shown.unwrap_or_default()
+    Rendered::new(text.unwrap_or_else(|| "null".to_owned()), print)
 }
 
-/// Stands for a record of which only the start of its JSON is shown.
-fn truncated(start: &[u8]) -> Box<RawValue> {
-    let shown = serde_json::json!({"truncated": true, "start": String::from_utf8_lossy(start)});
-    to_raw_value(&shown).expect("it holds only text")
+/// Stands for a record of which only the `start` of its JSON is shown.
+///
+/// If the record has a hash map, a replay shows other entries. Its letter must have the same size all the same, so it is
+/// padded to what the escapes could take.
+fn truncated(start: &[u8], has_unordered: bool) -> String {
+    let text = serde_json::Value::from(String::from_utf8_lossy(start)).to_string();
+    let padding = if has_unordered { (2 * start.len() + 5).saturating_sub(text.len()) } else { 0 };
+    format!(r#"{{"start":{text},"truncated":true{}}}"#, " ".repeat(padding))
 }
 
-/// Puts each object's fields in order, since a replay must give the same letter for a record that has a hash map.
-fn sorted(json: &RawValue, depth_left: usize) -> serde_json::Result<Box<RawValue>> {
-    let depth_left = depth_left.checked_sub(1).ok_or_else(|| serde::ser::Error::custom("it is nested too deeply"))?;
-    match json.get().as_bytes().first() {
-        Some(b'{') => {
-            let fields: BTreeMap<String, &RawValue> = serde_json::from_str(json.get())?;
-            let fields = fields.into_iter().map(|(name, field)| Ok((name, sorted(field, depth_left)?)));
-            to_raw_value(&fields.collect::<serde_json::Result<BTreeMap<_, _>>>()?)
-        }
-        Some(b'[') => {
-            let items: Vec<&RawValue> = serde_json::from_str(json.get())?;
-            to_raw_value(&items.into_iter().map(|item| sorted(item, depth_left)).collect::<Result<Vec<_>, _>>()?)
-        }
-        _ => Ok(json.to_owned()),
-    }
+fn is_shallow(json: &RawValue, depth_left: usize) -> bool {
+    let parts = match json.get().as_bytes().first() {
+        Some(b'{') => serde_json::from_str(json.get()).map(|it: BTreeMap<String, _>| it.into_values().collect()),
+        Some(b'[') => serde_json::from_str(json.get()),
+        _ => Ok(Vec::new()),
+    };
+    depth_left > 0 && parts.is_ok_and(|parts| parts.into_iter().all(|part| is_shallow(part, depth_left - 1)))
 }
 
 #[cfg(test)]
@@ -307,9 +315,9 @@ mod tests {
     }
 
     #[test]
-    fn a_letters_record_has_its_numbers_as_they_were_and_its_fields_in_order() {
+    fn a_letters_record_has_its_numbers_as_they_were() {
         let record = RawValue::from_string(r#"[{"b":1234567890.123456789012,"a":{"d":1e999,"c":0}}]"#.into()).unwrap();
-        assert_eq!(shown(&record).get(), r#"[{"a":{"c":0,"d":1e999},"b":1234567890.123456789012}]"#);
-        assert_eq!(shown(&u128::MAX).get(), u128::MAX.to_string());
+        assert_eq!(shown(&record).text, record.get());
+        assert_eq!(shown(&u128::MAX).text, u128::MAX.to_string());
     }
 }

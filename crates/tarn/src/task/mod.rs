@@ -67,7 +67,6 @@ pub(crate) struct Task {
     checks: SpotChecks,
     /// If one of its formats uses a schema registry.
     schemas: Option<Schemas>,
-    scratch: Vec<u8>,
     /// Unless the task is inside it.
     interpreter: Option<Arc<dyn Interpreter>>,
 }
@@ -144,9 +143,8 @@ impl Task {
                 .follows_event_time()
                 .then_some(EventTime { idle_after, is_loaded_first: vertex.turn.is_awaited }),
             watermark: is_awaited.then(Watermark::default),
-            watch: Watch::new(graph.is_scrutinized),
-            checks: SpotChecks::new(graph.interpreter.clone()),
-            scratch: Vec::new(),
+            watch: Watch::default(),
+            checks: SpotChecks::new(graph.interpreter.clone(), graph.is_scrutinized),
             interpreter: graph.interpreter.clone(),
             schemas: Some(wiring.schemas).filter(Schemas::is_needed),
         }
@@ -380,7 +378,7 @@ impl Stages for Task {
         if input.is_sampled {
             blame(self.members[0].label.stage(), || step.finish_trials(|stage| StageMarker::of(stage).enter()))?;
         }
-        self.circuit.run(&mut self.members, &mut step, &mut self.scratch)?;
+        self.circuit.run(&mut self.members, &mut step)?;
         // Nothing that a replay could lack may be carried into the next step.
         step.rows.take_kept();
         self.watermark =

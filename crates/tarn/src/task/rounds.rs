@@ -81,29 +81,19 @@ impl Circuit {
         follower.reads(&ordered)
     }
 
-    pub fn run<'a>(
-        &'a self,
-        members: &mut [Member],
-        step: &mut Step<'a>,
-        scratch: &mut Vec<u8>,
-    ) -> Result<(), Failure> {
+    pub fn run<'a>(&'a self, members: &mut [Member], step: &mut Step<'a>) -> Result<(), Failure> {
         let Range { start, end } = self.repeated;
-        self.run_round(0..start, members, step, scratch)?;
+        self.run_round(0..start, members, step)?;
         if start < end {
-            self.run_rounds(members, step, scratch)?;
+            self.run_rounds(members, step)?;
         }
-        self.run_round(end..members.len(), members, step, scratch)
+        self.run_round(end..members.len(), members, step)
     }
 
-    fn run_rounds<'a>(
-        &'a self,
-        members: &mut [Member],
-        step: &mut Step<'a>,
-        scratch: &mut Vec<u8>,
-    ) -> Result<(), Failure> {
+    fn run_rounds<'a>(&'a self, members: &mut [Member], step: &mut Step<'a>) -> Result<(), Failure> {
         let later_inputs = || self.places[self.repeated.end..].iter().flat_map(|place| &place.inputs);
         let timers_before = std::mem::take(&mut step.output.timers);
-        self.run_round(self.repeated.clone(), members, step, scratch)?;
+        self.run_round(self.repeated.clone(), members, step)?;
         later_inputs().for_each(|pipe| pipe.gather(0));
 
         // Only the first round has the step's input, its answers among them.
@@ -116,7 +106,7 @@ impl Circuit {
             step.keys.begin_round();
             (step.output.timers, step.input.timers_max) = (0, Some((most - fired) as u32));
             step.rank_offset = Rank::of_input(records + round).start();
-            self.run_round(self.repeated.clone(), members, step, scratch)?;
+            self.run_round(self.repeated.clone(), members, step)?;
             later_inputs().for_each(|pipe| pipe.gather(step.rank_offset));
             (fired, round) = (fired + step.output.timers, round + 1);
         }
@@ -131,7 +121,6 @@ impl Circuit {
         indices: Range<usize>,
         members: &mut [Member],
         step: &mut Step<'a>,
-        scratch: &mut Vec<u8>,
     ) -> Result<(), Failure> {
         for index in indices {
             let Place { stage, marker, inputs, outputs, notifier, followers, .. } = &self.places[index];
@@ -144,9 +133,10 @@ impl Circuit {
             let member = &mut members[index];
             blame(stage, || {
                 member.operator.run(step)?;
+                step.report_type_in_hash_order();
                 notifier.note_diverted(step, outputs);
                 if member.is_stage() {
-                    member.witness = witness(member.witness, step, outputs, scratch);
+                    member.witness = witness(member.witness, step, outputs);
                     member.kept = member.kept.wrapping_add(step.rows.take_kept());
                 }
                 Ok(())
@@ -166,12 +156,12 @@ impl Place {
     }
 }
 
-/// A hash of a sample of what a stage has emitted in this step or, under scrutiny, of all that it has done.
-fn witness(earlier: u64, step: &mut Step<'_>, outputs: &Pipes, scratch: &mut Vec<u8>) -> u64 {
-    let (start, sample_count) = match step.rows.take_digest() {
-        Some(written) => (earlier.rotate_left(1) ^ written, usize::MAX),
-        None if earlier == 0 => (0, 1),
-        None => return earlier,
+/// A hash of a sample of what a stage has emitted in this step or, under scrutiny, of all of it.
+fn witness(earlier: u64, step: &Step<'_>, outputs: &Pipes) -> u64 {
+    let (start, sample_count) = match step.checks.is_scrutinized {
+        true => (earlier.rotate_left(1), usize::MAX),
+        false if earlier == 0 => (0, 1),
+        false => return earlier,
     };
-    outputs.iter().fold(start, |all, pipe| all.rotate_left(1) ^ pipe.witness(sample_count, scratch))
+    outputs.iter().fold(start, |all, pipe| all.rotate_left(1) ^ pipe.witness(sample_count))
 }

@@ -479,8 +479,9 @@ impl TaskRunner {
         outcome.map_err(stop_job)?;
         let checking = std::mem::take(&mut self.output.checking);
         if input.is_sampled {
-            self.sampling.finish(checking, std::mem::take(&mut self.output.unrepeatable));
+            self.sampling.finish(checking);
         }
+        self.output.unrepeatable.drain(..).for_each(sampling::report);
         state.end_step();
         state.pass(consumed_bytes);
         let sizes =
@@ -537,7 +538,7 @@ impl TaskRunner {
     }
 
     fn take_output(&mut self) -> StepResult {
-        let StepOutput { channels, written, spares, sink, witnesses, kept, records, .. } = &mut self.output;
+        let StepOutput { channels, written, spares, sink, stand_ins, witnesses, kept, records, .. } = &mut self.output;
         written.sort_unstable();
         let take = |channel: usize| {
             let frame = take_frame(&mut channels[channel]);
@@ -556,6 +557,7 @@ impl TaskRunner {
         counters.payload_bytes.add(frames.iter().map(|(_, frame)| frame.len()).sum());
         StepResult {
             frames,
+            stand_ins: std::mem::take(stand_ins),
             sink_parts: divide(sink),
             sink: take_frame(sink),
             witnesses: std::mem::take(witnesses),
@@ -609,10 +611,10 @@ impl TaskRunner {
     pub fn check_state(&self, logged: &[u8], replayed: &[u8]) -> Result<(), String> {
         let Some(index) = state_check::first_to_differ(logged, replayed) else { return Ok(()) };
         Err(format!(
-            "stage \"{}\" kept different state or timers when a step was replayed, so the job has stopped before any \
-             output could contradict what was committed. Most likely it, or a stage before it, reads a clock, a random \
-             source, a hash map's order or a service directly: use cx.now(), cx.random() and lookup instead. Other \
-             code, or a higher Job::version, need only give the same output",
+            "stage \"{}\" kept different state or timers, or made another request, when a step was replayed, so the job \
+             has stopped before any output could contradict what was committed. Most likely it, or a stage before it, \
+             reads a clock, a random source, a hash map's order or a service directly: use cx.now(), cx.random(), \
+             BTreeMap or BTreeSet, and lookup instead. Other code, or a higher Job::version, need only give the same output",
             self.stage_names()[index]
         ))
     }
