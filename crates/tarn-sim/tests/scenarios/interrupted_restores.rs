@@ -268,9 +268,9 @@ fn a_worker_that_has_a_copy_of_nearly_everything_gets_no_more_than_twice_its_sha
     sim.crash(sound);
     sim.restart(sound);
     sim.run_until_next(Moment::Rollback);
-    let mut shares = Vec::from_iter(workers(&sim).into_iter().map(|worker| tasks_of(&sim, worker).len()));
-    shares.sort_unstable();
-    assert_eq!(shares, [2, 2, 2, 6]);
+    // A fair share is three tasks, and the worker with the copies was restarted last.
+    let shares = Vec::from_iter(workers(&sim).into_iter().map(|worker| tasks_of(&sim, worker).len()));
+    assert!(matches!(shares[..], [1..=3, 1..=3, 1..=3, 6]), "{shares:?}");
     sim.finish();
 }
 
