@@ -176,6 +176,7 @@ These are the accounts of whoever made each change. A review's verdict is given 
 - `avro/tests.rs::a_hash_map_is_written_in_the_same_order_each_time` is gone with the sorting. `hash_order::so_does_a_hash_map_in_avro` demands what it was for, that a replay passes.
 - `dead_letter.rs`: a letter's fields must be in the record's order, not the alphabet's.
 - `test_round_trips.py`: the test of a dictionary's order in state now runs with faults too (stricter).
+- `test_keys.py`: its enum `Currency` is now `Tender`. It hid the renaming in `test_classes::test_an_upgrade_that_could_not_find_a_stored_key_again_is_refused` when both ran in one process. No assertion changed.
 
 ### Operators
 
