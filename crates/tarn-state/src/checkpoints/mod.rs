@@ -25,7 +25,8 @@
 //! Take an object that a complete checkpoint names, and go back from base to base. That passes every earlier complete
 //! checkpoint, and each one names the object, until one is older than the object. So no pruning for an earlier checkpoint
 //! removes it, whoever prunes and however late. A checkpoint that is given up is nobody's base and is never pruned for,
-//! so what a zombie or a replaced primary uploads for one is only litter.
+//! so what a zombie or a replaced primary uploads for one is only litter. An unfinished upload is aborted by the same
+//! rule: if it were finished, the same pruning would remove its object.
 //!
 //! This needs the true base, which a primary cannot know when it records the cut: the checkpoint before may have
 //! completed or been given up, and the news be on its way. So the protocol names the base later, from the record in
@@ -44,6 +45,8 @@ mod prune;
 mod scrub;
 mod send;
 mod spread;
+#[cfg(feature = "s3")]
+mod unfinished;
 mod upload;
 
 pub(crate) use copies::Copies;
@@ -82,6 +85,8 @@ pub struct Checkpoints {
     root: ObjectPath,
     /// Where `root` is, if the store is a folder.
     folder: Option<PathBuf>,
+    #[cfg(feature = "s3")]
+    unfinished: Option<Arc<unfinished::UnfinishedUploads>>,
     uploads: Arc<Semaphore>,
     /// Apart from `uploads`, so that a rollback never queues behind a checkpoint that it has voided.
     downloads: Arc<Semaphore>,
@@ -142,9 +147,12 @@ impl Checkpoints {
         // The caller retries for as long as it makes sense, so give up early and let it say what is wrong.
         let retry =
             object_store::RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
-        let store = s3.with_bucket_name(bucket).with_allow_http(true).with_retry(retry).build();
+        let s3 = s3.with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
+        let store = s3.clone().build().map_err(|error| refusal(url, error))?;
+        let s3 = s3.with_credentials(store.credentials().clone());
+        let unfinished = Some(Arc::new(unfinished::UnfinishedUploads::new(s3).map_err(|error| refusal(url, error))?));
         let root = root_under(ObjectPath::parse(prefix).map_err(|error| refusal(url, error))?, job, instance);
-        Ok(Checkpoints::on(store.map_err(|error| refusal(url, error))?, &format!("{origin}{bucket}/"), root, None))
+        Ok(Checkpoints { unfinished, ..Checkpoints::on(store, &format!("{origin}{bucket}/"), root, None) })
     }
 
     fn on(store: impl ObjectStore, origin: &str, root: ObjectPath, folder: Option<PathBuf>) -> Checkpoints {
@@ -154,6 +162,8 @@ impl Checkpoints {
             origin: origin.into(),
             root,
             folder,
+            #[cfg(feature = "s3")]
+            unfinished: None,
             uploads: limit(),
             downloads: limit(),
             upload_time: Duration::ZERO,

@@ -156,7 +156,7 @@ impl Rate {
     }
 }
 
-/// Aborts a multipart upload that fails or is cancelled, since S3 would keep its pieces, unlisted, for ever.
+/// Aborts a multipart upload that fails or is cancelled, so that its pieces need not wait for a pruning.
 struct Unfinished(Option<Box<dyn MultipartUpload>>);
 
 impl Unfinished {

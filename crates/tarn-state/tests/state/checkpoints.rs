@@ -17,7 +17,7 @@ use tempfile::TempDir;
 
 pub const TASK: TaskId = TaskId(7);
 pub const META: Bytes = Bytes::from_static(b"meta");
-const BUCKET: &str = "tarn-state-tests";
+pub const BUCKET: &str = "tarn-state-tests";
 
 pub fn tick(epoch: u32, span: u32) -> Tick {
     Tick { epoch: Epoch(epoch), span, beat: 0 }
@@ -25,6 +25,16 @@ pub fn tick(epoch: u32, span: u32) -> Tick {
 
 pub fn s3_settings(endpoint: &str) -> AmazonS3Builder {
     AmazonS3Builder::new().with_endpoint(endpoint).with_access_key_id("test").with_secret_access_key("test")
+}
+
+/// A server that has [`BUCKET`].
+pub fn s3_address() -> &'static str {
+    static S3: LazyLock<Servers> = LazyLock::new(|| Servers::start("s3", &[]));
+    let address = S3.endpoints.trim_start_matches("http://");
+    let mut server = std::net::TcpStream::connect(address).unwrap();
+    write!(server, "PUT /{BUCKET} HTTP/1.0\r\nHost: {address}\r\nContent-Length: 0\r\n\r\n").unwrap();
+    server.read_to_end(&mut Vec::new()).unwrap();
+    address
 }
 
 /// An empty place for checkpoints, with a way to look at it from outside.
@@ -47,12 +57,8 @@ impl Place {
         }
     }
 
-    fn s3(endpoint: &str) -> Place {
-        let address = endpoint.trim_start_matches("http://");
-        let mut server = std::net::TcpStream::connect(address).unwrap();
-        write!(server, "PUT /{BUCKET} HTTP/1.0\r\nHost: {address}\r\nContent-Length: 0\r\n\r\n").unwrap();
-        server.read_to_end(&mut Vec::new()).unwrap();
-
+    fn s3() -> Place {
+        let endpoint = &format!("http://{}", s3_address());
         let folder = TempDir::new().unwrap();
         let prefix = folder.path().file_name().unwrap().to_str().unwrap();
         let url = format!("s3://{BUCKET}/{prefix}");
@@ -67,8 +73,7 @@ impl Place {
     }
 
     pub fn all() -> impl Iterator<Item = Place> {
-        static S3: LazyLock<Servers> = LazyLock::new(|| Servers::start("s3", &[]));
-        [Place::folder(), Place::s3(&format!("http://{}", S3.endpoints.trim_start_matches("http://")))].into_iter()
+        [Place::folder(), Place::s3()].into_iter()
     }
 
     pub async fn objects(&self) -> BTreeMap<String, u64> {
@@ -106,7 +111,7 @@ impl Place {
     }
 }
 
-fn snapshot_of(state: &mut State, keys: u32, version: u8) -> Snapshot {
+pub fn snapshot_of(state: &mut State, keys: u32, version: u8) -> Snapshot {
     write(state, 0..keys, version).unwrap();
     snapshot(state)
 }

@@ -1,6 +1,7 @@
 //! Tests of the crate from outside, in one binary so that RocksDB is linked once.
 
 mod ahead;
+mod bucket;
 mod cache;
 mod chains;
 mod checkpoints;

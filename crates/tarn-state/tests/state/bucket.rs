@@ -1,0 +1,187 @@
+//! What only S3 does: it keeps unfinished uploads, and refuses requests.
+
+use crate::checkpoints::{BUCKET, META, TASK, s3_address, s3_settings, snapshot_of, tick};
+use crate::support::*;
+use futures::TryStreamExt;
+use object_store::ObjectStore;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::multipart::MultipartStore;
+use object_store::path::Path as ObjectPath;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tarn_protocol::Tick;
+use tarn_state::{Checkpoints, Result, Snapshot};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+
+const KEYS: u32 = 4000;
+const DENIED: (u16, &str) = (403, "<Error><Code>AccessDenied</Code></Error>");
+
+/// Given a request's first line, gives the status and the body with which to answer in the server's place.
+type Rule = Box<dyn FnMut(&str) -> Option<(u16, String)> + Send>;
+
+/// A task with one complete checkpoint, in a real server behind a proxy.
+struct Task {
+    store: Checkpoints,
+    rule: Arc<Mutex<Rule>>,
+    /// Bypasses the proxy.
+    outside: AmazonS3,
+    prefix: String,
+    snapshot: Snapshot,
+    _worker: Worker,
+}
+
+impl Task {
+    async fn new() -> Task {
+        Task::with_settings(s3_settings).await
+    }
+
+    async fn with_settings(settings: fn(&str) -> AmazonS3Builder) -> Task {
+        let (server, proxy) = (s3_address(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let prefix = format!("{:x}", fastrand::u64(..));
+        let settings = settings(&format!("http://{}", proxy.local_addr().unwrap()));
+        let store = Checkpoints::with_s3_settings(&format!("s3://{BUCKET}/{prefix}"), "a job", 1, settings).unwrap();
+        let rule = Arc::new(Mutex::new(Box::new(|_: &str| None) as Rule));
+        let shared = rule.clone();
+        tokio::spawn(async move {
+            while let Ok((client, _)) = proxy.accept().await {
+                tokio::spawn(relay(client, server, shared.clone()));
+            }
+        });
+        let outside = s3_settings(&format!("http://{server}")).with_bucket_name(BUCKET).with_allow_http(true);
+        let worker = Worker::new(ROOMY);
+        let snapshot = snapshot_of(&mut worker.create(), KEYS, 1);
+        store.upload(TASK, tick(1, 1), Tick::ZERO, &snapshot, META).await.unwrap();
+        Task { store, rule, outside: outside.build().unwrap(), prefix, snapshot, _worker: worker }
+    }
+
+    fn answer(&self, rule: impl FnMut(&str) -> Option<(u16, String)> + Send + 'static) {
+        *self.rule.lock() = Box::new(rule);
+    }
+
+    fn refuse(&self, (status, body): (u16, &'static str), mut is_refused: impl FnMut(&str) -> bool + Send + 'static) {
+        self.answer(move |request| is_refused(request).then(|| (status, body.to_owned())));
+    }
+
+    /// Makes the checkpoint at this span, and prunes for it.
+    async fn checkpoint(&self, span: u32) -> Result<()> {
+        self.store.upload(TASK, tick(1, span), tick(1, span - 1), &self.snapshot, META).await.unwrap();
+        self.store.prune(tick(1, span), &[TASK]).await
+    }
+
+    async fn objects(&self, kind: &str) -> Vec<ObjectPath> {
+        let listed = self.outside.list(Some(&self.path("a job", 1, kind)));
+        listed.map_ok(|object| object.location).try_collect().await.unwrap()
+    }
+
+    fn path(&self, job: &str, instance: u64, rest: &str) -> ObjectPath {
+        ObjectPath::parse(format!("{}/{job}/{instance:016x}/{rest}", self.prefix)).unwrap()
+    }
+
+    async fn begin_upload(&self, object: ObjectPath) -> (ObjectPath, String) {
+        let id = self.outside.create_multipart(&object).await.unwrap();
+        (object, id)
+    }
+
+    /// One that a dead worker has left, for a checkpoint that was given up.
+    async fn leave_upload(&self) -> (ObjectPath, String) {
+        self.begin_upload(self.path("a job", 1, &old_file())).await
+    }
+
+    async fn is_open(&self, (object, id): &(ObjectPath, String)) -> bool {
+        let mut server = TcpStream::connect(s3_address()).await.unwrap();
+        let request = format!("GET /{BUCKET}?uploads HTTP/1.0\r\nHost: {}\r\n", s3_address());
+        server.write_all(format!("{request}Authorization: AWS test:test\r\n\r\n").as_bytes()).await.unwrap();
+        let mut listing = String::new();
+        server.read_to_string(&mut listing).await.unwrap();
+        assert!(listing.contains("ListMultipartUploadsResult"), "{listing}");
+        listing.contains(object.as_ref()) && listing.contains(id)
+    }
+}
+
+fn old_file() -> String {
+    format!("files/000001.00000000.0_7_{:016x}", fastrand::u64(..))
+}
+
+/// Serves one request.
+async fn relay(client: TcpStream, server: &str, rule: Arc<Mutex<Rule>>) -> std::io::Result<()> {
+    let (mut client, mut head) = (BufReader::new(client), String::new());
+    while client.read_line(&mut head).await? > "\r\n".len() {}
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+    let mut body = vec![0; length.map_or(0, |length| length.parse().unwrap())];
+    client.read_exact(&mut body).await?;
+    let answer = rule.lock()(head.lines().next().unwrap_or_default());
+    if let Some((status, body)) = answer {
+        let answer = format!("HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        return client.write_all(answer.as_bytes()).await;
+    }
+    let mut server = TcpStream::connect(server).await?;
+    server.write_all(&[head.trim_end().as_bytes(), b"\r\nconnection: close\r\n\r\n", &body].concat()).await?;
+    tokio::io::copy(&mut server, &mut client).await.map(drop)
+}
+
+fn lists_uploads(request: &str) -> bool {
+    request.starts_with("GET") && request.contains("uploads=")
+}
+
+#[tokio::test]
+async fn pruning_aborts_the_uploads_that_no_checkpoint_can_need_and_no_others() {
+    let task = Task::new().await;
+    let left = [task.leave_upload().await, task.leave_upload().await];
+    let mut kept = Vec::new();
+    for object in [
+        // It is being sent again, or in the background.
+        task.objects("files").await.remove(0),
+        task.path("a job", 1, "files/000001.00000002.0_7_0123456789abcdef"),
+        task.path("a job", 1, "files/000001.00000003.0_7_0123456789abcdef"),
+        task.path("a job", 1, "files/notes"),
+        task.path("a job", 1, &format!("files/another job/0000000000000001/{}", old_file())),
+        task.path("a job", 2, &old_file()),
+        task.path("a job too", 1, &old_file()),
+    ] {
+        kept.push(task.begin_upload(object).await);
+    }
+    task.checkpoint(2).await.unwrap();
+    for upload in &left {
+        assert!(!task.is_open(upload).await, "{upload:?} is left");
+    }
+    for upload in &kept {
+        assert!(task.is_open(upload).await, "{upload:?} was aborted");
+    }
+}
+
+#[tokio::test]
+async fn uploads_on_every_page_are_aborted_though_one_has_ended_since() {
+    let task = Task::new().await;
+    let (ended, left) = ((task.path("a job", 1, &old_file()), "ended".to_owned()), task.leave_upload().await);
+    let pages = [ended, left.clone()];
+    task.answer(move |request| {
+        if request.starts_with("DELETE") && request.contains("uploadId=ended") {
+            return Some((404, "<Error><Code>NoSuchUpload</Code></Error>".to_owned()));
+        }
+        let is_first = !(request.contains("upload-id-marker=ended") && request.contains("key-marker="));
+        let (key, id) = &pages[usize::from(!is_first)];
+        let upload = format!("<Upload><Key>{key}</Key><UploadId>{id}</UploadId></Upload>");
+        lists_uploads(request).then(|| (200, format!("<Page><IsTruncated>{is_first}</IsTruncated>{upload}</Page>")))
+    });
+    task.checkpoint(2).await.unwrap();
+    assert!(!task.is_open(&left).await);
+}
+
+#[tokio::test]
+async fn a_bucket_that_refuses_to_list_or_abort_uploads_is_still_pruned_and_the_right_is_named() {
+    let task = Task::new().await;
+    let left = task.leave_upload().await;
+    let aborts: fn(&str) -> bool = |request| request.starts_with("DELETE") && request.contains("uploadId=");
+    for (span, is_refused, right) in
+        [(2, aborts, "s3:AbortMultipartUpload"), (3, lists_uploads, "s3:ListBucketMultipartUploads")]
+    {
+        task.refuse(DENIED, is_refused);
+        let error = task.checkpoint(span).await.unwrap_err().to_string();
+        assert!(error.contains(right) && error.contains("AccessDenied") && !error.contains("X-Amz"), "{error}");
+        assert_eq!(task.objects("parts").await.len(), 1);
+    }
+    task.answer(|_| None);
+    task.checkpoint(4).await.unwrap();
+    assert!(!task.is_open(&left).await);
+}
