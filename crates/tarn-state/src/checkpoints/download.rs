@@ -40,9 +40,9 @@ impl Checkpoints {
         transfer.begin(part.files.iter().map(|(listed, _)| listed.size_bytes).fold(0, u64::saturating_add));
         let (owned_dir, names) = (dir.to_owned(), part.files.iter().map(|(listed, _)| listed.name.clone()).collect());
         blocking(move || remove_all_but(&owned_dir, names).at(&owned_dir)).await?;
-        let files = part.files.into_iter();
+        let (files, store) = (part.files.into_iter(), self.patiently());
         let downloads: Vec<_> =
-            files.map(|(listed, contents)| self.download_file(listed, contents, dir, transfer)).collect();
+            files.map(|(listed, contents)| store.download_file(listed, contents, dir, transfer)).collect();
         let listing = stream::iter(downloads).buffer_unordered(TRANSFERS_MAX).try_collect().await?;
         let owned_dir = dir.to_owned();
         blocking(move || listing::write(&owned_dir, &listing)).await?;

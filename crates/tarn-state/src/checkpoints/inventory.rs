@@ -27,9 +27,10 @@ impl Checkpoints {
     pub(super) async fn flaws(&self, checkpoint: Tick, tasks: Vec<TaskId>) -> Result<Vec<Flaw>> {
         let files = self.store.list(Some(&self.root.clone().join(FILES))).map_ok(|it| (it.location, it.size));
         let sizes: &HashMap<ObjectPath, u64> = &files.try_collect().await.map_err(unavailable)?;
+        let store = &self.patiently();
         let look = |task| async move {
-            let (is_in_part, outcome) = match self.read_part(task, checkpoint).await {
-                Ok(part) => (false, self.find_files_of(&part, sizes).await),
+            let (is_in_part, outcome) = match store.read_part(task, checkpoint).await {
+                Ok(part) => (false, store.find_files_of(&part, sizes).await),
                 Err(error) => (true, Err(error)),
             };
             match outcome {

@@ -63,7 +63,7 @@ impl Materializer {
                 turns: &store.background_uploads,
                 sent_bytes: &store.uploaded.background_bytes,
             };
-            return store.send(&snapshot, file, &object, lane, self.scrub()).await;
+            return store.patiently().send(&snapshot, file, &object, lane, self.scrub()).await;
         }
     }
 }

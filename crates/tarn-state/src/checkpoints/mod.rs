@@ -75,11 +75,24 @@ const TRANSFERS_MAX: usize = 8;
 const BACKGROUND_TRANSFERS_MAX: usize = 2;
 /// How many parts are read at once, or objects looked for.
 const LOOKS_MAX: usize = 32;
+/// Each pause is drawn at random, up to `base` times the last. With the library's base of 2 they would hardly grow.
+#[cfg(feature = "s3")]
+const PATIENT_RETRIES: object_store::RetryConfig = object_store::RetryConfig {
+    backoff: object_store::BackoffConfig {
+        init_backoff: Duration::from_millis(100),
+        max_backoff: Duration::from_secs(4),
+        base: 4.0,
+    },
+    max_retries: 100,
+    retry_timeout: Duration::from_secs(60),
+};
 
 /// One job's checkpoints. Clones share their connections and their limits.
 #[derive(Clone, Debug)]
 pub struct Checkpoints {
     store: Arc<dyn ObjectStore>,
+    /// The same store, through a client that repeats a request for much longer. See [`Checkpoints::patiently`].
+    patient_store: Arc<dyn ObjectStore>,
     /// What comes before an object's path in its address.
     origin: Arc<str>,
     root: ObjectPath,
@@ -149,16 +162,23 @@ impl Checkpoints {
             object_store::RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
         let s3 = s3.with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
         let store = s3.clone().build().map_err(|error| refusal(url, error))?;
-        let s3 = s3.with_credentials(store.credentials().clone());
+        let s3 = s3.with_credentials(store.credentials().clone()).with_retry(PATIENT_RETRIES);
+        let patient_store = Arc::new(s3.clone().build().map_err(|error| refusal(url, error))?);
         let unfinished = Some(Arc::new(unfinished::UnfinishedUploads::new(s3).map_err(|error| refusal(url, error))?));
         let root = root_under(ObjectPath::parse(prefix).map_err(|error| refusal(url, error))?, job, instance);
-        Ok(Checkpoints { unfinished, ..Checkpoints::on(store, &format!("{origin}{bucket}/"), root, None) })
+        Ok(Checkpoints {
+            patient_store,
+            unfinished,
+            ..Checkpoints::on(store, &format!("{origin}{bucket}/"), root, None)
+        })
     }
 
     fn on(store: impl ObjectStore, origin: &str, root: ObjectPath, folder: Option<PathBuf>) -> Checkpoints {
         let limit = || Arc::new(Semaphore::new(TRANSFERS_MAX));
+        let store = Arc::new(store);
         Checkpoints {
-            store: Arc::new(store),
+            patient_store: store.clone(),
+            store,
             origin: origin.into(),
             root,
             folder,
@@ -173,6 +193,12 @@ impl Checkpoints {
             uploaded: Arc::default(),
             upload_memory: upload_memory(PIECE_BYTES * TRANSFERS_MAX as u64),
         }
+    }
+
+    /// For work of many requests, which would otherwise start again whenever a busy store refused one. The first
+    /// request of an upload, a download or an inspection goes without, so that a store that is away is reported at once.
+    fn patiently(&self) -> Checkpoints {
+        Checkpoints { store: self.patient_store.clone(), ..self.clone() }
     }
 
     fn damaged(&self, object: &ObjectPath, reason: impl Into<String>) -> Error {

@@ -165,9 +165,14 @@ impl Checkpoints {
         let (seen, is_sound) = match self.checksum_on(&object, seen.read_bytes..end, seen.checksum).await {
             Ok(checksum) if end < listed.size_bytes => (Seen { read_bytes: end, checksum, ..seen }, true),
             Ok(checksum) if checksum == listed.checksum => (Seen::sound(stamp), true),
-            Ok(_) => (Seen::default(), false),
-            // A store that checks its objects refuses a damaged one for good, while it answers all else.
-            Err(_) => self.has(object.clone()).await.map(|_| (Seen::default(), false))?,
+            Ok(_) | Err(Error::Checkpoint { .. }) => (Seen::default(), false),
+            // A refusal says nothing of the bytes, and to send them again would add to a busy store's load. But a store
+            // that checks its objects may refuse a damaged one for good.
+            Err(Error::Unavailable(why)) => {
+                let remedy = "if the store refuses no other, delete it and it is uploaded again";
+                return Err(Error::Unavailable(format!("cannot read back {}{object} ({remedy}): {why}", self.origin)));
+            }
+            Err(error) => return Err(error),
         };
         if !is_sound {
             tracing::warn!("{}{object} cannot be read back as it was written, and is replaced", self.origin);
@@ -181,7 +186,8 @@ impl Checkpoints {
         for start in stretch.clone().step_by(PIECE_BYTES as usize) {
             let end = stretch.end.min(start + PIECE_BYTES);
             let _room = self.upload_memory.acquire_many((end - start) as u32).await;
-            let piece = self.store.get_range(object, start..end).await.map_err(unavailable)?;
+            let piece =
+                self.store.get_range(object, start..end).await.map_err(|error| self.unreadable(object, error))?;
             checksum = crc32c::crc32c_append(checksum, &piece);
         }
         Ok(checksum)

@@ -69,7 +69,8 @@ impl Checkpoints {
         let changed = snapshot.keys_since(base);
         let former = changed.as_ref().map_or(task, |(keys, _)| keys.task);
         let base = self.read_base(former, base, snapshot.files().iter().any(is_large)).await?;
-        self.scrub_snapshot(scrub, snapshot, &base).await?;
+        let store = self.patiently();
+        store.scrub_snapshot(scrub, snapshot, &base).await?;
         let choose = |file: &SnapshotFile| is_large(file).then(|| self.choose_object(&file.copies, &base, task, tick));
         let objects: Vec<_> = snapshot.files().iter().map(choose).collect();
         let unsent = snapshot.files().iter().filter(|file| file.copies.owed().is_some());
@@ -81,9 +82,9 @@ impl Checkpoints {
             && let Some((chained, (keys, pool))) = base.part.as_ref().zip(changed)
             && chain::is_worthwhile(keys.row_bytes(), unsent_bytes, has_caught_up)
             && let Some(link) = chain::next_link(chained, snapshot, keys.row_bytes())
-            && self.is_sound(scrub, chained, &base).await?
+            && store.is_sound(scrub, chained, &base).await?
         {
-            let deltas = self.upload_deltas((task, tick), link, snapshot, pool, keys).await?;
+            let deltas = store.upload_deltas((task, tick), link, snapshot, pool, keys).await?;
             self.uploaded.chained_parts.fetch_add(1, Relaxed);
             (chained.files.iter().cloned().chain(deltas).collect(), objects.into_iter().flatten().collect())
         } else {
@@ -91,7 +92,7 @@ impl Checkpoints {
             let lane = Lane { rate, turns: &self.uploads, sent_bytes: &self.uploaded.awaited_bytes };
             let files = snapshot.files().iter().zip(objects);
             let uploads: Vec<_> =
-                files.map(|(file, object)| self.upload_file(snapshot, file, object, lane, scrub)).collect();
+                files.map(|(file, object)| store.upload_file(snapshot, file, object, lane, scrub)).collect();
             (stream::iter(uploads).buffer_unordered(TRANSFERS_MAX).try_collect().await?, Vec::new())
         };
         let part = Part { task, tick, meta, files, reserved };

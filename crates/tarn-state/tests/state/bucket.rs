@@ -3,19 +3,21 @@
 use crate::checkpoints::{BUCKET, META, TASK, s3_address, s3_settings, snapshot_of, tick};
 use crate::support::*;
 use futures::TryStreamExt;
-use object_store::ObjectStore;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::AmazonS3;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path as ObjectPath;
+use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
+use std::collections::HashMap;
 use std::sync::Arc;
 use tarn_protocol::Tick;
-use tarn_state::{Checkpoints, Result, Snapshot};
+use tarn_state::{Checkpoints, Error, Result, Snapshot};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
 const KEYS: u32 = 4000;
 const DENIED: (u16, &str) = (403, "<Error><Code>AccessDenied</Code></Error>");
+const SLOW_DOWN: (u16, &str) = (503, "<Error><Code>SlowDown</Code></Error>");
 
 /// Given a request's first line, gives the status and the body with which to answer in the server's place.
 type Rule = Box<dyn FnMut(&str) -> Option<(u16, String)> + Send>;
@@ -33,13 +35,9 @@ struct Task {
 
 impl Task {
     async fn new() -> Task {
-        Task::with_settings(s3_settings).await
-    }
-
-    async fn with_settings(settings: fn(&str) -> AmazonS3Builder) -> Task {
         let (server, proxy) = (s3_address(), TcpListener::bind("127.0.0.1:0").await.unwrap());
         let prefix = format!("{:x}", fastrand::u64(..));
-        let settings = settings(&format!("http://{}", proxy.local_addr().unwrap()));
+        let settings = s3_settings(&format!("http://{}", proxy.local_addr().unwrap()));
         let store = Checkpoints::with_s3_settings(&format!("s3://{BUCKET}/{prefix}"), "a job", 1, settings).unwrap();
         let rule = Arc::new(Mutex::new(Box::new(|_: &str| None) as Rule));
         let shared = rule.clone();
@@ -184,4 +182,63 @@ async fn a_bucket_that_refuses_to_list_or_abort_uploads_is_still_pruned_and_the_
     task.answer(|_| None);
     task.checkpoint(4).await.unwrap();
     assert!(!task.is_open(&left).await);
+}
+
+fn reads_a_file(request: &str) -> bool {
+    request.starts_with("GET") && request.contains("/files/")
+}
+
+#[tokio::test]
+async fn a_refused_reading_is_not_taken_for_damage() {
+    let task = Task::new().await;
+    let store = task.store.clone().with_full_scrub();
+    let upload = || store.upload(TASK, tick(1, 2), tick(1, 1), &task.snapshot, META);
+    task.refuse(DENIED, reads_a_file);
+    let (object, error) = (task.objects("files").await.remove(0), upload().await.unwrap_err());
+    assert!(matches!(&error, Error::Unavailable(why) if why.contains(object.as_ref())), "{error}");
+
+    task.refuse(DENIED, |request| request.starts_with("PUT") && request.contains("/files/"));
+    upload().await.expect("no file is sent again");
+
+    // The remedy that the error gives.
+    task.refuse(DENIED, reads_a_file);
+    task.outside.delete(&object).await.unwrap();
+    upload().await.unwrap();
+    assert_eq!(task.objects("files").await, [object]);
+}
+
+#[tokio::test]
+async fn an_object_that_goes_missing_as_it_is_read_back_is_sent_again() {
+    let task = Task::new().await;
+    let (store, sent) = (task.store.clone().with_full_scrub(), Arc::new(Mutex::new(false)));
+    let shared = sent.clone();
+    task.refuse((404, "<Error><Code>NoSuchKey</Code></Error>"), move |request| {
+        *shared.lock() |= request.starts_with("PUT") && request.contains("/files/");
+        reads_a_file(request)
+    });
+    store.upload(TASK, tick(1, 2), tick(1, 1), &task.snapshot, META).await.unwrap();
+    assert!(*sent.lock());
+}
+
+#[tokio::test]
+async fn a_busy_store_may_refuse_one_piece_again_and_again_and_no_work_starts_over() {
+    const REFUSALS: u32 = 4;
+    const MANY_KEYS: u32 = 20_000;
+    let (task, worker) = (Task::new().await, Worker::new(ROOMY));
+    let snapshot = snapshot_of(&mut worker.create(), MANY_KEYS, 2);
+    let counts = Arc::new(Mutex::new(HashMap::<&str, u32>::new()));
+    let shared = counts.clone();
+    task.refuse(SLOW_DOWN, move |request| {
+        let kinds = [("PUT", "partNumber=2"), ("HEAD", "/files/"), ("GET", "/files/0"), ("GET", "list-type")];
+        let kind = kinds.into_iter().find(|(method, word)| request.starts_with(method) && request.contains(word));
+        kind.is_some_and(|(_, word)| {
+            *shared.lock().entry(word).and_modify(|count| *count += 1).or_insert(1) <= REFUSALS
+        })
+    });
+    task.store.upload(TASK, tick(2, 1), tick(1, 1), &snapshot, META).await.unwrap();
+    task.store.prune(tick(2, 1), &[TASK]).await.unwrap();
+    let other = Worker::new(ROOMY);
+    task.store.download(TASK, tick(2, 1), &other.dir()).await.unwrap();
+    verify(&mut other.open().unwrap(), 0..MANY_KEYS, 2).unwrap();
+    assert_eq!(counts.lock().values().filter(|count| **count > REFUSALS).count(), 4, "{counts:?}");
 }
