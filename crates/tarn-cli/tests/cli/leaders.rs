@@ -175,3 +175,18 @@ fn a_leader_stops_trying_to_back_up_a_checkpoint_that_a_rollback_has_undone() {
     site.roll_back();
     site.await_status("it has stopped trying", |status| !is_trying(status));
 }
+
+#[test]
+fn a_pruning_that_fails_is_in_the_status_until_one_succeeds_and_checkpoints_go_on() {
+    let site = Site::start();
+    let is_warning = |status: &Value| status["warnings"].to_string().contains("cannot remove old checkpoints");
+    site.gates.iter().for_each(|gate| gate.refuse("GET", "uploads="));
+    site.assert_passes(10..20);
+    let warned = site.await_status("the leader warns", is_warning);
+    assert!(warned["warnings"].to_string().contains("s3:ListBucketMultipartUploads"), "{warned}");
+    site.assert_passes(20..30);
+    site.await_status("another checkpoint counts", |it| it["checkpoints"].as_u64() > warned["checkpoints"].as_u64());
+    site.gates.iter().for_each(|gate| gate.refusals.lock().unwrap().clear());
+    site.assert_passes(30..40);
+    site.await_status("the warning has gone", |status| !is_warning(status));
+}

@@ -34,6 +34,17 @@ impl FailingSwaps {
     }
 }
 
+/// Keeps in the status what the last tidying could not remove from the checkpoint store, which grows meanwhile.
+#[derive(Default)]
+pub(crate) struct TidyingWarnings(Mutex<Vec<Arc<str>>>);
+
+impl TidyingWarnings {
+    fn replace(&self, warnings: impl IntoIterator<Item = String>) {
+        let logged = warnings.into_iter().inspect(|warning| tracing::warn!("{warning}"));
+        *self.0.lock() = logged.map(warn_while_kept).collect();
+    }
+}
+
 /// Waits until the control store shows that this job may use it. Until then this coordinator keeps out of sight, since
 /// a worker that met it would exit.
 pub(crate) async fn check_in(job: &Job) -> anyhow::Result<Record> {
@@ -147,21 +158,23 @@ pub(crate) async fn tidy(
     if let Err(error) =
         tokio::try_join!(claiming::renew(&process, &instance), claiming::renew_custody(&process, &instance))
     {
-        return tracing::warn!("cannot tidy until the next checkpoint: {error}");
+        return process.tidying_warnings.replace([format!("cannot tidy until the next checkpoint: {error}")]);
     }
     if let Some(mark) = mark
         && let Err(error) = instance.stores.ledger.trim(&LedgerMark(mark)).await
     {
         tracing::warn!("cannot trim the ledger until the next checkpoint: {error}");
     }
+    let mut warnings = Vec::new();
     if let Err(error) = instance.checkpoints.prune(checkpoint, job.topology.task_count() as u32).await {
-        tracing::warn!("cannot remove old checkpoints until the next one: {error}");
+        warnings.push(format!("cannot remove old checkpoints until the next one: {error}"));
     }
     if let Some(backups) = Backups::of(&instance)
         && let Err(error) = backups.prune().await
     {
-        tracing::warn!("cannot remove old backups of the job's record until the next checkpoint: {error}");
+        warnings.push(format!("cannot remove old backups of the job's record until the next checkpoint: {error}"));
     }
+    process.tidying_warnings.replace(warnings);
     // A stopping point may be another job's, with other sources.
     if job.settings.retention().is_some()
         && !phase.is_at_stopping_point()
