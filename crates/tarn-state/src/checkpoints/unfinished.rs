@@ -17,6 +17,8 @@ use std::time::Duration;
 
 /// As long as S3 lets a client's clock be behind its own.
 const SIGNATURE_LIFE: Duration = Duration::from_secs(15 * 60);
+/// Between the tries of a listing that a busy store refuses. After those, the next pruning tries again.
+const PAUSES_MS: [u64; 6] = [100, 200, 400, 800, 1600, 3200];
 
 /// The unfinished uploads of one bucket.
 #[derive(Debug)]
@@ -114,7 +116,14 @@ impl UnfinishedUploads {
         }
         let mut request = HttpRequest::new(HttpRequestBody::empty());
         *request.uri_mut() = url.as_str().parse().map_err(|error| failed(&error))?;
-        let (head, body) = self.http.execute(request).await.map_err(|error| failed(&error))?.into_parts();
+        let mut pauses = PAUSES_MS.map(Duration::from_millis).into_iter();
+        let (head, body) = loop {
+            let answer = self.http.execute(request.clone()).await.map_err(|error| failed(&error))?;
+            match pauses.next() {
+                Some(pause) if answer.status().is_server_error() => tokio::time::sleep(pause).await,
+                _ => break answer.into_parts(),
+            }
+        };
         let body = body.bytes().await.map_err(|error| failed(&error))?;
         if !head.status.is_success() {
             let Refusal { code } = quick_xml::de::from_reader(&*body).unwrap_or_default();

@@ -223,13 +223,20 @@ async fn an_object_that_goes_missing_as_it_is_read_back_is_sent_again() {
 #[tokio::test]
 async fn a_busy_store_may_refuse_one_piece_again_and_again_and_no_work_starts_over() {
     const REFUSALS: u32 = 4;
-    const MANY_KEYS: u32 = 20_000;
     let (task, worker) = (Task::new().await, Worker::new(ROOMY));
-    let snapshot = snapshot_of(&mut worker.create(), MANY_KEYS, 2);
+    let (mut state, value) = (worker.create(), Vec::from_iter((0..10_000_000).map(|place| (place % 251) as u8)));
+    in_steps(&mut state, 0..1, |state, _, row| state.set(row, 0, &value)).unwrap();
+    let snapshot = snapshot(&mut state);
     let counts = Arc::new(Mutex::new(HashMap::<&str, u32>::new()));
     let shared = counts.clone();
     task.refuse(SLOW_DOWN, move |request| {
-        let kinds = [("PUT", "partNumber=2"), ("HEAD", "/files/"), ("GET", "/files/0"), ("GET", "list-type")];
+        let kinds = [
+            ("PUT", "partNumber=2"),
+            ("HEAD", "/files/"),
+            ("GET", "/files/0"),
+            ("GET", "list-type"),
+            ("GET", "uploads="),
+        ];
         let kind = kinds.into_iter().find(|(method, word)| request.starts_with(method) && request.contains(word));
         kind.is_some_and(|(_, word)| {
             *shared.lock().entry(word).and_modify(|count| *count += 1).or_insert(1) <= REFUSALS
@@ -239,6 +246,7 @@ async fn a_busy_store_may_refuse_one_piece_again_and_again_and_no_work_starts_ov
     task.store.prune(tick(2, 1), &[TASK]).await.unwrap();
     let other = Worker::new(ROOMY);
     task.store.download(TASK, tick(2, 1), &other.dir()).await.unwrap();
-    verify(&mut other.open().unwrap(), 0..MANY_KEYS, 2).unwrap();
-    assert_eq!(counts.lock().values().filter(|count| **count > REFUSALS).count(), 4, "{counts:?}");
+    in_steps(&mut other.open().unwrap(), 0..1, |state, _, row| assert!(state.get(row, 0) == Some(&value))).unwrap();
+    let counts = counts.lock();
+    assert_eq!(counts.values().filter(|count| **count > REFUSALS).count(), 5, "{counts:?}");
 }
