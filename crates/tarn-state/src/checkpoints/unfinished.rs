@@ -90,15 +90,17 @@ impl UnfinishedUploads {
         Ok(())
     }
 
+    /// Gives the uploads under `folder`, and perhaps others. It starts at the folder instead of asking for it as a
+    /// prefix, which MinIO would take for a whole name.
     async fn list(&self, folder: &ObjectPath) -> Result<Vec<Upload>> {
         let (prefix, mut uploads) = (format!("{folder}/"), Vec::<Upload>::new());
         loop {
-            let mut query = vec![("uploads", ""), ("prefix", &prefix)];
-            if let Some(last) = uploads.last() {
-                query.extend([("key-marker", &*last.key), ("upload-id-marker", &*last.upload_id)]);
-            }
+            let query = match uploads.last() {
+                None => vec![("uploads", ""), ("key-marker", &prefix)],
+                Some(last) => vec![("uploads", ""), ("key-marker", &last.key), ("upload-id-marker", &last.upload_id)],
+            };
             let page = self.read_page(query).await?;
-            let is_last = !page.is_truncated || page.uploads.is_empty();
+            let is_last = !page.is_truncated || !page.uploads.last().is_some_and(|last| last.key.starts_with(&prefix));
             uploads.extend(page.uploads);
             if is_last {
                 return Ok(uploads);

@@ -152,15 +152,16 @@ async fn pruning_aborts_the_uploads_that_no_checkpoint_can_need_and_no_others() 
 async fn uploads_on_every_page_are_aborted_though_one_has_ended_since() {
     let task = Task::new().await;
     let (ended, left) = ((task.path("a job", 1, &old_file()), "ended".to_owned()), task.leave_upload().await);
-    let pages = [ended, left.clone()];
+    let pages = [vec![ended], vec![left.clone(), (task.path("b job", 1, &old_file()), "foreign".to_owned())]];
     task.answer(move |request| {
         if request.starts_with("DELETE") && request.contains("uploadId=ended") {
             return Some((404, "<Error><Code>NoSuchUpload</Code></Error>".to_owned()));
         }
-        let is_first = !(request.contains("upload-id-marker=ended") && request.contains("key-marker="));
-        let (key, id) = &pages[usize::from(!is_first)];
-        let upload = format!("<Upload><Key>{key}</Key><UploadId>{id}</UploadId></Upload>");
-        lists_uploads(request).then(|| (200, format!("<Page><IsTruncated>{is_first}</IsTruncated>{upload}</Page>")))
+        assert!(!request.contains("upload-id-marker=foreign"), "it lists on past the job's folder");
+        let page = &pages[usize::from(request.contains("upload-id-marker=ended"))];
+        let upload = |(key, id): &(_, _)| format!("<Upload><Key>{key}</Key><UploadId>{id}</UploadId></Upload>");
+        let uploads = String::from_iter(page.iter().map(upload));
+        lists_uploads(request).then(|| (200, format!("<Page><IsTruncated>true</IsTruncated>{uploads}</Page>")))
     });
     task.checkpoint(2).await.unwrap();
     assert!(!task.is_open(&left).await);
