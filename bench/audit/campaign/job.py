@@ -78,7 +78,7 @@ class Cluster:
         self.folder, self.layout, self.program, self.settings, self.parallelism = folder, layout, program, settings, parallelism
         self.fixed_ports, self.tell, self.lock, self.is_over = fixed_ports, tell, threading.RLock(), False
         self.exits, self.answers, self.failure, self.states, self.level = [], {}, None, [], 1
-        self.renames, self.clocks = renames, clocks
+        self.renames, self.clocks, self.binaries = renames, clocks, BINARIES
         self.processes = self.make(parallelism)
         self.urls = [it.http for it in self.coordinators()]
         background(self.supervise)
@@ -171,7 +171,7 @@ class Cluster:
         while time.time() < deadline and not self.failure and not self.is_over:
             if url := self.status().get("url"):
                 try:
-                    done = subprocess.run([BINARIES / "tarn", *words, "--url", f"http://{url}"], capture_output=True, text=True,
+                    done = subprocess.run([self.binaries / "tarn", *words, "--url", f"http://{url}"], capture_output=True, text=True,
                                           timeout=max(1, deadline - time.time()))
                 except subprocess.TimeoutExpired as late:
                     return False, f"no end after {seconds} s: {(late.stdout or b'')[-200:]} {(late.stderr or b'')[-200:]}"

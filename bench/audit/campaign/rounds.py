@@ -17,6 +17,7 @@ import faults
 from job import Cluster
 from load import KafkaLoad
 from motley import KafkaMotley
+from sieve import KafkaSieve
 from tables import Tables
 from tide import KafkaTide
 
@@ -53,6 +54,7 @@ def fix_settings(it, flags, options):
     for name, value in (setting.split("=") for setting in options.set):
         (it if name in it else flags)[name] = value.split(",") if name == "groups" else json.loads(value) if name in it and name not in ("sink", "job") else value
     it["job"] = "loom" if it["python"] and it["job"] == "tide" else it["job"]
+    it["aborts"] &= it["job"] != "sieve"
     it["tables"] &= it["job"] == "loom" and not options.launcher and not it["python"]
 
 
@@ -98,7 +100,9 @@ class Round:
         layout += [(node, "coordinator", 0) for node in seats]
         self.nodes = list(dict.fromkeys(self.hosts + seats))
         self.disks = {node: Disk(self.folder / node.name) for node in self.nodes}
-        clients = {"loom": KafkaLoad, "tide": KafkaTide, "motley": KafkaMotley}[it["job"]]
+        clients = {"loom": KafkaLoad, "tide": KafkaTide, "motley": KafkaMotley, "sieve": KafkaSieve}[it["job"]]
+        for stream, settings in clients.TOPICS.items():
+            stores.make_topics([self.prefix + stream], it["outputs"] or 3 if stream in clients.OUTPUTS else it["partitions"], settings)
         stores.make_topics([self.prefix + side for side in clients.INPUTS + clients.TABLES], it["partitions"])
         if it["outputs"]:
             stores.make_topics([self.prefix + stream for stream in clients.OUTPUTS], it["outputs"])
@@ -126,7 +130,7 @@ class Round:
             time.sleep(0.1)
 
     def parallelism_shown(self):
-        return next((it["parallelism"] for it in self.job.status().get("vertices", []) if {"spin", "chain"} & set(it["stages"])), None)
+        return next((it["parallelism"] for it in self.job.status().get("vertices", []) if {"spin", "chain", "number"} & set(it["stages"])), None)
 
     def strike(self, function, draw):
         def guarded():
@@ -236,7 +240,7 @@ class Round:
             if not self.has_rare_checkpoints or is_last:
                 self.wait_out(lambda: self.job.status().get("checkpoints", 0) > checkpoints, "a checkpoint")
             self.wait_out(lambda: all(self.load.count(it) > counts[it] for it in self.load.BUSY_OUTPUTS), "more output")
-            self.wait_out(lambda: all(it.get("lag") is not None and it["lag"] < 500 for it in self.job.status().get("vertices", [{"source": 1}]) if it["source"]), "no lag")
+            self.wait_out(lambda: all(it.get("lag") is not None and it["lag"] < max(500, self.settings["rate"] // 2) for it in self.job.status().get("vertices", [{"source": 1}]) if it["source"]), "no lag")
             self.tally["recoveries"] += not self.breaches and not self.job.failure
         self.lasting.close()
         self.lost = []
@@ -285,7 +289,7 @@ class Round:
                     self.storm()
                     self.recover(left == 0)
                 # A checkpoint that is not whole shows only when it is all that there is.
-                if not self.job.failure and not self.breaches and self.MODE in ("cluster", "launcher") and (left == 0 or self.draw.random() < 0.3):
+                if not self.job.failure and not self.breaches and self.MODE in ("cluster", "launcher", "heavy", "saved") and (left == 0 or self.draw.random() < 0.3):
                     self.wipe_everything()
                     self.note_fault("wipe_everything")
                     self.tally["restores"] += 1

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Adds up the results.jsonl of the campaigns in the given folders, by the promises of docs/promises.md."""
+"""Adds up the results.jsonl of the campaigns in the given folders, by the promises of ../promises.md."""
 
 import json
 import sys

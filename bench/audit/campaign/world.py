@@ -148,7 +148,8 @@ class Stores:
     """Brokers, three etcd members, S3 and PostgreSQL, each on a node of its own."""
 
     SETTINGS = ["broker.session.timeout.ms=4500", "broker.heartbeat.interval.ms=500", "request.timeout.ms=5000", "num.partitions=3",
-                "replica.lag.time.max.ms=6000", "leader.imbalance.check.interval.seconds=15", "log.index.size.max.bytes=262144"]
+                "replica.lag.time.max.ms=6000", "leader.imbalance.check.interval.seconds=15", "log.index.size.max.bytes=262144",
+                "log.cleaner.backoff.ms=500"]
 
     def __init__(self, folder, brokers=3, settings=(), postgres=True):
         self.folder, self.kafka_lock, self.etcd_lock = folder, threading.Lock(), threading.Lock()
