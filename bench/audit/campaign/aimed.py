@@ -7,6 +7,7 @@ import time
 from world import HUB, PYTHON_LOOM, call, sh, wait_for
 
 import launcher
+from forgotten import ForgottenRound
 from launcher import LauncherRound
 from records import LostRecordRound
 from rounds import Round
@@ -177,4 +178,4 @@ class EditedRound(LauncherRound):
             super().storm()
 
 
-AIMED = {it.MODE: it for it in (DeposedRound, MendedRound, ReturnRound, ElectionRound, TradeRound, EditedRound)}
+AIMED = {it.MODE: it for it in (DeposedRound, MendedRound, ReturnRound, ElectionRound, TradeRound, ForgottenRound, EditedRound)}

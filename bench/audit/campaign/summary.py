@@ -8,13 +8,13 @@ from pathlib import Path
 
 # A breach begins with the name of the check that found it.
 CHECKS = {
-    "P1 exactly once": ("inputs", "rejects", "missing", "wrong", "input"),
-    "P2 P4 P5 P7 P9 P10 one history, in order": ("links", "branches", "cloth", "diamond", "state", "order"),
+    "P1 P56-P58 P60 P61 P64 exactly once": ("inputs", "rejects", "missing", "wrong", "input"),
+    "P2 P4 P5 P7 P9 P10 P65 P68 one history, in order": ("links", "branches", "cloth", "diamond", "state", "order"),
     "P2 P47 what readers saw stands": ("readers",),
     "P3 P18-P21 P26-P28 output resumes before healing": ("stall", "rivalry"),
     "P8 tarn state stands": ("tarn state",),
     "P22 no rollback within tolerate": ("rollback",),
-    "P24 P25 P38 P40 P48 the job recovers by itself": ("STUCK", "FAILED", "refused", "crash", "panic"),
+    "P24 P25 P38 P40 P48 P53 the job recovers by itself": ("STUCK", "FAILED", "refused", "crash", "panic"),
     "P29 lookups": ("lookups",),
     "P34 clocks and timers": ("clock", "timers"),
     "P35 no late records": ("late",),
