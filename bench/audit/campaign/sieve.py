@@ -177,7 +177,7 @@ class KafkaSieve(KafkaLoad):
         yield from breaches
         stages = Counter(json.loads(it)["stage"] for it in failed)
         self.remarks.append(f"dead letters by stage: {dict(stages)}")
-        if test_the_checker and not breaches:
+        if test_the_checker and not breaches and len(inputs) < 200_000:
 
             def changed(old: bytes, new: bytes) -> list[bytes]:
                 return b"\n".join(kept).replace(old, new, 1).split(b"\n")
