@@ -12,6 +12,8 @@ from typing import Any
 
 import faults
 from rounds import Round
+from sieve import COMPACTED
+from tide import Tide
 from world import BINARIES, PYTHON_LOOM, sh, wait_for
 
 RATES = {"sieve": 10_000, "loom": 2_000, "tide": 1_500}
@@ -98,6 +100,12 @@ class HeavyRound(Round):
         it |= {"job": job, "rate": RATES[job], "gap": 2, "large": 0.0002, "hosts": max(3, it["hosts"])}
         it["groups"] = ["processes", "network", "disks", "stores", "load", "operations", "wide"]
         flags |= {"rebuild-rate": "200MiB/s", "memory": "32MiB" if it["ballast"] and job == "loom" else "256MiB"}
+
+    def begin(self, it: Settings, flags: Settings, program: Any, *surroundings: Any) -> None:
+        _, stores, _ = surroundings
+        if it["job"] == "tide" and not self.options.former:
+            stores.make_topics([self.prefix + table for table in Tide.TABLES], it["partitions"], COMPACTED)
+        super().begin(it, flags, program, *surroundings)
 
 
 class SavedRound(HeavyRound):

@@ -74,11 +74,13 @@ class Process:
 class Cluster:
     """`layout` lists (node, role, index). `program` gives the command for a version of the job."""
 
+    binaries = BINARIES
+
     def __init__(self, folder, layout, program, settings, parallelism, fixed_ports, tell, renames=False, clocks=False):
         self.folder, self.layout, self.program, self.settings, self.parallelism = folder, layout, program, settings, parallelism
         self.fixed_ports, self.tell, self.lock, self.is_over = fixed_ports, tell, threading.RLock(), False
         self.exits, self.answers, self.failure, self.states, self.level = [], {}, None, [], 1
-        self.renames, self.clocks, self.binaries = renames, clocks, BINARIES
+        self.renames, self.clocks = renames, clocks
         self.processes = self.make(parallelism)
         self.urls = [it.http for it in self.coordinators()]
         background(self.supervise)

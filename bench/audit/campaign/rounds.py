@@ -10,7 +10,7 @@ import traceback
 from collections import Counter
 from contextlib import ExitStack
 
-from world import BINARIES, HUB, PYTHON_LOOM, PYTHON_MOTLEY, Disk, background, call, wait_for
+from world import BINARIES, HERE, HUB, PYTHON_LOOM, Disk, background, call, wait_for
 
 import check
 import faults
@@ -80,8 +80,8 @@ class Round:
         program = lambda level: [BINARIES / it["job"], "--prefix", self.prefix, *(arguments if it["job"] == "loom" else ["--level", str(level)])]
         if it["python"]:
             program = lambda _: [*PYTHON_LOOM, "--prefix", self.prefix, "--oracle", f"{HUB}:7000"]
-        if it["python"] and it["job"] == "motley":
-            program = lambda _: [*PYTHON_MOTLEY, "--prefix", self.prefix]
+        if it["python"] and it["job"] != "loom":
+            program = lambda _: [PYTHON_LOOM[0], HERE / f"{it['job']}_job.py", "--prefix", self.prefix]
         self.tables, self.lost, self.lasting, self.kinds, self.waits = None, [], ExitStack(), Counter(), []
         self.begin(it, flags, program, *surroundings)
         if it["job"] == "loom":

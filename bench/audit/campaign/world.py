@@ -21,7 +21,6 @@ ROOT = HERE.parents[2]
 SERVERS = Path(os.environ.get("TARN_SERVERS", ROOT / ".servers"))
 BINARIES = Path(os.environ.get("AUDIT_BINARIES", ROOT / "target/release"))
 PYTHON_LOOM = [ROOT / "target/python/environment/bin/python", HERE / "loom.py"]
-PYTHON_MOTLEY = [PYTHON_LOOM[0], HERE / "motley_job.py"]
 sys.path += [str(ROOT / "bench/audit"), str(SERVERS / "confluent")]
 sys.dont_write_bytecode = True
 HUB = "198.18.0.1"
