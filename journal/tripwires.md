@@ -96,6 +96,9 @@ The crashes are `tarn-bench crash --workers 8 --rate 40000 --faults 10 --checkpo
 So a trip adds about 40 ms to a sink's open, and about 18 ms to one commit of each other sink. The change in the worst wait is within these runs' spread. Nothing shows in a steady commit or in throughput.
 An earlier trial put a trip alone at 33 ms on one broker, and a wire at 26 µs of the broker's time for each request. A job of hundreds of workers, and a real outage of the controller, have not been measured.
 
+The fault suite's `broker-away` passed with both, side by side on the same four crowded cores. A killed broker made output wait 14.2 s at 72ae7e51 and 15.8 s with tripwires, and a frozen one 62 and 70 s. Another run with tripwires had 13.1 and 62 s.
+These are too few runs to show a difference or to rule one out.
+
 ## In the simulator
 
 A partition there forgets its fence whenever it could have been emptied. Seeds of 1,500 that gave wrong output, with each rule taken away:
