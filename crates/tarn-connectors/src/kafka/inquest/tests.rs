@@ -76,7 +76,8 @@ impl Broker {
             }
             ApiKey::Fetch => {
                 let data = PartitionData::default().with_records((self == Broker::Coordinator).then(abort_marker));
-                let topic = FetchableTopicResponse::default().with_partitions(vec![data]);
+                let topic = FetchableTopicResponse::default().with_topic_id(uuid::Uuid::from_u128(TOPIC_ID));
+                let topic = topic.with_partitions(vec![data]);
                 asked.reply(FetchResponse::default().with_responses(vec![topic]))
             }
             _ => panic!("an inquest has no use for {key:?}"),
