@@ -70,6 +70,7 @@ impl Paths {
 
 impl Graph {
     /// Readies two streams to be joined: a branch that has stayed behind follows the other. Gives whether any had to.
+    #[inline(never)]
     pub fn align_branches<L: Data, R: Data>(&mut self, left: &mut [Feed<L>], right: &mut [Feed<R>]) -> bool {
         let mut has_moved = false;
         while self.follow(left, right) || self.follow(right, left) {

@@ -44,6 +44,7 @@ impl<T: Data> Flow<T> {
     }
 
     /// Brings all of the stream's records to one port of `vertex`, which [`meeting_place`] chose.
+    #[inline(never)]
     pub fn place_in(&self, graph: &mut Graph, vertex: VertexId) -> Feed<T> {
         let arrived: Vec<Feed<T>> = self.0.take().into_iter().map(|feed| feed.move_to(graph, vertex)).collect();
         let joined = arrived.into_iter().reduce(|left, right| left.merge(graph, right, identity, identity));
@@ -60,6 +61,7 @@ pub(crate) fn meeting_place(graph: &mut Graph, homes: Vec<Option<VertexId>>) -> 
 }
 
 impl<T: Data> Feed<T> {
+    #[inline(never)]
     pub fn move_to(self, graph: &mut Graph, vertex: VertexId) -> Feed<T> {
         let from = self.port.vertex;
         if from == vertex {
@@ -93,6 +95,7 @@ impl<T: Data> Feed<T> {
     }
 
     /// Interleaves two feeds of one vertex.
+    #[inline(never)]
     pub fn merge<R: Data, U: Data>(
         self,
         graph: &mut Graph,

@@ -231,6 +231,7 @@ impl Graph {
     }
 
     /// Refuses the job if a `T` would not survive being encoded. `role` leads up to the stage, as "the state of" does.
+    #[inline(never)]
     pub fn check_stored<T: Data>(&mut self, role: &str, stage: &str) {
         let name = std::any::type_name::<T>();
         self.mistakes.push(match finding::<T>() {
@@ -244,6 +245,7 @@ impl Graph {
     }
 
     /// Notes the type of something that a stage keeps, so that other code can tell whether it may read that.
+    #[inline(never)]
     pub fn note_type<T: Data>(&mut self, stage: &str, (what, role): Kept) {
         self.check_stored::<T>(role, stage);
         self.succession.note_shape(stage, what, shape_with::<T>(&self.succession.samples));

@@ -36,8 +36,13 @@ pub struct PlanError {
 impl Job {
     /// An empty job. Jobs that share servers must have different names.
     pub fn new(name: impl Into<String>) -> Job {
+        Job::named(name.into())
+    }
+
+    #[inline(never)]
+    fn named(name: String) -> Job {
         let mut graph = Graph::default();
-        graph.name = name.into();
+        graph.name = name;
         Job { graph: Rc::new(RefCell::new(graph)) }
     }
 

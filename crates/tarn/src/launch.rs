@@ -46,7 +46,11 @@ pub fn try_main<A: Parser + Args>(describe: impl FnOnce(A) -> Result<Job, Error>
         Ok(job) => job,
         Err(error) => return tarn_runtime::exit_code(Err(anyhow::Error::from_boxed(error))),
     };
-    let shared = job.shared_arguments(&A::command(), &matches);
+    run(job, command, A::command(), matches)
+}
+
+fn run(job: Job, command: Command, own: clap::Command, matches: ArgMatches) -> ExitCode {
+    let shared = job.shared_arguments(&own, &matches);
     match job.build() {
         Ok(program) => tarn_runtime::run(command, program, shared),
         Err(error) => tarn_runtime::exit_code(Err(error.into())),
@@ -77,10 +81,19 @@ impl Job {
     }
 }
 
-fn parse<A: Parser + Args>(mut words: Vec<OsString>) -> Result<(A, Command, ArgMatches), clap::Error> {
+fn parse<A: Parser + Args>(words: Vec<OsString>) -> Result<(A, Command, ArgMatches), clap::Error> {
+    let (command, matches) = match_words(words, A::command(), A::augment_args)?;
+    Ok((A::from_arg_matches(&matches)?, command, matches))
+}
+
+/// `own` has the job's arguments, and `add_own` adds them to a subcommand.
+fn match_words(
+    mut words: Vec<OsString>,
+    own: clap::Command,
+    add_own: fn(clap::Command) -> clap::Command,
+) -> Result<(Command, ArgMatches), clap::Error> {
     let binary = words.first().map_or("JOB-BINARY".into(), |binary| binary.to_string_lossy());
     let advice = format!("This is a Tarn job. To run it on this machine:\n\n  tarn run -- {binary} [job's arguments]");
-    let own = A::command();
     let mut whole = Command::augment_subcommands(own.clone()).about(own.get_about().cloned().unwrap_or_default());
     whole = whole.long_about(None).after_help(&advice);
 
@@ -97,10 +110,10 @@ fn parse<A: Parser + Args>(mut words: Vec<OsString>) -> Result<(A, Command, ArgM
         return Err(clap::Error::raw(ErrorKind::ArgumentConflict, message));
     }
     let about = settings.get_about().cloned().unwrap_or_default();
-    let subcommand = A::augment_args(settings.next_help_heading("The job's arguments")).about(about).long_about(None);
+    let subcommand = add_own(settings.next_help_heading("The job's arguments")).about(about).long_about(None);
     let matches = clap::Command::new(own.get_name().to_owned()).subcommand(subcommand).try_get_matches_from(words)?;
     let (_, arguments) = matches.subcommand().expect("the subcommand is the first word");
-    Ok((A::from_arg_matches(arguments)?, Command::from_arg_matches(&matches)?, arguments.clone()))
+    Ok((Command::from_arg_matches(&matches)?, arguments.clone()))
 }
 
 /// The first word that names a subcommand and is not the value of one of the job's options.

@@ -71,6 +71,8 @@ mod operators;
 mod outline;
 mod pipe;
 mod ports;
+#[doc(hidden)]
+pub mod precompiled;
 mod queryable;
 mod rank;
 mod rows;

@@ -81,7 +81,12 @@ impl Inspection<'_> {
 
     /// Adds a field to the answer.
     pub fn add(&mut self, field: &'static str, value: &impl Serialize) {
-        self.fields.insert(field, json(value));
+        self.add_json(field, json(value));
+    }
+
+    #[inline(never)]
+    fn add_json(&mut self, field: &'static str, value: Json) {
+        self.fields.insert(field, value);
     }
 
     /// Adds a field that holds the first of `items`, up to the limit.
@@ -99,17 +104,24 @@ impl Inspection<'_> {
 }
 
 /// A value that JSON cannot hold, such as a map whose keys are tuples, is shown as it is stored.
+#[inline(never)]
 pub(crate) fn json(value: &impl Serialize) -> Json {
     to_raw_value(value).unwrap_or_else(|error| {
         let mut bytes = Vec::new();
         let _ = encode(value, &mut bytes);
-        let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
-        json(&serde_json::json!({ "not_json": error.to_string(), "bincode_hex": hex }))
+        not_json(&error, &bytes)
     })
+}
+
+#[inline(never)]
+fn not_json(error: &serde_json::Error, encoded: &[u8]) -> Json {
+    let hex: String = encoded.iter().map(|byte| format!("{byte:02x}")).collect();
+    json(&serde_json::json!({ "not_json": error.to_string(), "bincode_hex": hex }))
 }
 
 impl<T: Data, K: Data> Stream<T, K> {
     /// Makes `stage` queryable by this stream's keys, or adds to what it shows.
+    #[inline(never)]
     pub(crate) fn show_state(
         &self,
         stage: &str,

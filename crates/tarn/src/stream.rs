@@ -239,6 +239,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
         self.add_sink(stream, format, Some(crate::time::time_of));
     }
 
+    #[inline(never)]
     fn add_sink(self, stream: &str, format: impl Encode<T>, time_of: Option<fn(&T) -> u64>) {
         let graph = &mut *self.graph.borrow_mut();
         let feed = self.flow.place(graph);
@@ -269,6 +270,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
     }
 
     /// Adds a stage with one input and one output.
+    #[inline(never)]
     pub(crate) fn add_stage<U: Data, O: Operator + 'static>(
         self,
         name: &str,

@@ -122,6 +122,7 @@ fn is_same(value: &impl Serialize, other: &impl Serialize) -> bool {
 }
 
 #[cold]
+#[inline(never)]
 fn probe<T: Data>(is_plain: bool) -> Finding {
     let mut sampler = Sampler::new();
     let mut finding = if is_plain { Finding::Sound } else { Finding::Unproven };

@@ -61,6 +61,7 @@ struct Walk {
     is_plain: bool,
 }
 
+#[inline(never)]
 fn walk<T: Data>(samples: &Samples) -> Walk {
     walk_with(TypeId::of::<T>(), samples, |walker| drop(walker.read(PhantomData::<T>)))
 }
