@@ -44,22 +44,24 @@ def test_flags(is_checked: bool) -> list[str]:
     return ["--message-format=json-render-diagnostics", *(f"--test={name}" for name in tests)]
 
 
-def target_folder(name: str) -> dict[str, str]:
-    """Cargo runs one build at a time in a folder. A small machine does better to share one, and its dependencies."""
-    return {"CARGO_TARGET_DIR": str(ROOT / "target" / (name if len(CORES) >= 8 else ""))}
+def build_step(name: str, folder: str, command: list[str]) -> Step:
+    """Cargo runs one build at a time in a folder. On a small machine builds take turns in one, and share dependencies."""
+    if len(CORES) < 8:
+        return Step(name, command, cores=len(CORES))
+    return Step(name, command, variables={"CARGO_TARGET_DIR": str(ROOT / "target" / folder)})
 
 
-# The first two end last, so the other builds yield to them.
-RELEASE = Step("build", ["cargo", "build", *WHOLE, "--bins", "--examples", *test_flags(is_checked=False)])
-CHECKED = Step(
+RELEASE = build_step("build", "", ["cargo", "build", *WHOLE, "--bins", "--examples", *test_flags(is_checked=False)])
+CHECKED = build_step(
     "build-checked",
+    "checked",
     ["cargo", "--config=.cargo/overflow-checks.toml", "--config=.ci/unoptimised.toml", "test", "--no-run", *WHOLE]
     + ["--lib", "--bins", *test_flags(is_checked=True)],
-    variables=target_folder("checked"),
 )
-EXTENSION = Step("build-python", ["nice", "scripts/python", "extension"], variables=target_folder("wheel"))
+# Those two end last, so the other builds yield to them.
+EXTENSION = build_step("build-python", "wheel", ["nice", "scripts/python", "extension"])
+LINT = build_step("lint-rust", "lint", ["nice", "-n19", "make", "lint-rust"])
 SERVERS = Step("install-servers", ["scripts/servers", "install"])
-LINT = Step("lint-rust", ["nice", "-n19", "make", "lint-rust"], variables=target_folder("lint"))
 
 
 def test_programs(build: Step) -> Iterator[Step]:
@@ -93,7 +95,7 @@ def suites() -> list[Step]:
 
 
 def check(runner: Runner) -> None:
-    runner.run([RELEASE, CHECKED, EXTENSION, SERVERS, LINT])
+    runner.run([SERVERS, RELEASE, CHECKED, EXTENSION, LINT])
     if set(runner.failed) <= {LINT.name}:
         runner.run([Step("wheel", ["scripts/python", "wheel"], variables=EXTENSION.variables)])
         # Otherwise the suites' first syncs would wait behind gigabytes from the compiler.
