@@ -74,6 +74,8 @@ class Process:
 class Cluster:
     """`layout` lists (node, role, index). `program` gives the command for a version of the job."""
 
+    binaries = BINARIES
+
     def __init__(self, folder, layout, program, settings, parallelism, fixed_ports, tell, renames=False, clocks=False):
         self.folder, self.layout, self.program, self.settings, self.parallelism = folder, layout, program, settings, parallelism
         self.fixed_ports, self.tell, self.lock, self.is_over = fixed_ports, tell, threading.RLock(), False
@@ -171,7 +173,7 @@ class Cluster:
         while time.time() < deadline and not self.failure and not self.is_over:
             if url := self.status().get("url"):
                 try:
-                    done = subprocess.run([BINARIES / "tarn", *words, "--url", f"http://{url}"], capture_output=True, text=True,
+                    done = subprocess.run([self.binaries / "tarn", *words, "--url", f"http://{url}"], capture_output=True, text=True,
                                           timeout=max(1, deadline - time.time()))
                 except subprocess.TimeoutExpired as late:
                     return False, f"no end after {seconds} s: {(late.stdout or b'')[-200:]} {(late.stderr or b'')[-200:]}"
