@@ -51,17 +51,17 @@ def build_step(name: str, folder: str, command: list[str]) -> Step:
     return Step(name, command, variables={"CARGO_TARGET_DIR": str(ROOT / "target" / folder)})
 
 
+# Every build waits for RocksDB, which this one reaches first and compiles for all. So the others yield to it.
 RELEASE = build_step("build", "", ["cargo", "build", *WHOLE, "--bins", "--examples", *test_flags(is_checked=False)])
 CHECKED = build_step(
     "build-checked",
     "checked",
-    ["cargo", "--config=.cargo/overflow-checks.toml", "--config=.ci/unoptimised.toml", "test", "--no-run", *WHOLE]
-    + ["--lib", "--bins", *test_flags(is_checked=True)],
+    ["nice", "cargo", "--config=.cargo/overflow-checks.toml", "--config=.ci/unoptimised.toml", "test", "--no-run"]
+    + [*WHOLE, "--lib", "--bins", *test_flags(is_checked=True)],
 )
-# Those two end last, so the other builds yield to them.
 EXTENSION = build_step("build-python", "wheel", ["nice", "scripts/python", "extension"])
 LINT = build_step("lint-rust", "lint", ["nice", "-n19", "make", "lint-rust"])
-SERVERS = Step("install-servers", ["scripts/servers", "install"])
+SERVERS = Step("install-servers", ["nice", "scripts/servers", "install"])
 
 
 def test_programs(build: Step) -> Iterator[Step]:
