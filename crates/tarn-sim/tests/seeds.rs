@@ -49,6 +49,7 @@ fn a_cold_backlog_is_a_second_old_before_the_drill_stalls_its_worker() {
 }
 
 /// The one seed in a million that once gave wrong output: a sink committed from a replay that nobody had checked yet.
+/// A seed's run changes with the protocol and the nemesis, so a scenario in `found.rs` holds the case itself.
 #[test]
 fn a_ledger_that_forgets_between_two_rollbacks_gives_no_wrong_output() {
     assert_eq!(Trial::default().run(370_032).failure, None);
@@ -99,6 +100,7 @@ fn a_thousand_workers_survive_a_crash_a_pause_and_the_loss_of_their_leader() {
 }
 
 /// In these, two workers with a task's old files once won its seat from each other in every epoch.
+/// Their runs change with the protocol, so the protocol's `placement/tests.rs` holds the case itself.
 #[test]
 fn a_standby_that_reuses_old_files_keeps_its_seat() {
     for seed in [409_740, 448_860, 524_741] {

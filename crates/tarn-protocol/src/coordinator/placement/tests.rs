@@ -5,7 +5,8 @@ use super::returning::Displaced;
 use super::task_load::TaskLoads;
 use super::{balance, hot_tasks, pairs, standbys};
 use crate::coordinator::failover::takeover;
-use crate::message::LoadReport;
+use crate::coordinator::reports::Contacts;
+use crate::message::{LoadReport, Report};
 use crate::{Assignment, Member, Move, Placement, Progress, StandbySlot, TaskId, Topology, Vertex, VertexId, WorkerId};
 use std::collections::BTreeSet;
 
@@ -201,4 +202,21 @@ fn so_they_do_as_hosts_come_and_go() {
     }
     println!("{} peers", peers(&assignment));
     assert!(peers(&assignment) < 10.5);
+}
+
+#[test]
+fn a_standby_that_was_seated_for_its_old_files_keeps_its_seat_from_another_that_has_some() {
+    let (mut assignment, topology, loads) = measured(&[(0, None, 10)]);
+    let (mut contacts, mut reusing) = (Contacts::default(), BTreeSet::new());
+    let mut offer = |assignment: &mut Assignment, worker: usize, leftovers: Vec<TaskId>| {
+        let report = Report { leftovers, ..Report::default() };
+        contacts.on_report(&assignment.members[worker], report, assignment);
+        assignment.epoch = assignment.epoch.next();
+        standbys::reuse_leftovers(assignment, &topology, &loads, &contacts, 1, &mut reusing, |_| false)
+    };
+    assert!(offer(&mut assignment, 2, vec![TaskId(0)]));
+    // Files that are in use are no longer offered.
+    assert!(!offer(&mut assignment, 2, Vec::new()));
+    assert!(!offer(&mut assignment, 4, vec![TaskId(0)]));
+    assert_eq!(Vec::from_iter(assignment.tasks[0].standbys.iter().map(|it| it.worker)), [WorkerId(2)]);
 }
