@@ -8,12 +8,13 @@ import itertools
 import types
 import typing
 from collections.abc import Sequence
+from datetime import date
 from typing import Any
 
 from tarn import _hints, _native
 
 # A key of a class that derives from one of these is not equal to a key of the class itself.
-EXACT = (int, float, str, bytes, tuple)
+EXACT = (int, float, str, bytes, tuple, dict, date)
 # Keys with dictionaries or long tuples could have any number of types.
 SAMPLED_TYPES_MAX = 64
 
@@ -57,7 +58,7 @@ class Meeting:
 
     def _mismatch(self) -> str | None:
         sides = self.one.known, self.other.known
-        if not all(sides) or any(itertools.starmap(_may_be_equal, itertools.product(*sides))):
+        if not all(sides) or any(itertools.starmap(_may_be_one_key, itertools.product(*sides))):
             return None
         one, other = (" | ".join(map(_hints.describe, it)) for it in sides)
         return (
@@ -96,6 +97,11 @@ def _class_of(hint: Any) -> type | None:
     if typing.is_typeddict(cls):
         return dict
     return None if cls.__module__ in ("numpy", "numbers", "collections.abc") else cls
+
+
+def _may_be_one_key(one: Any, other: Any) -> bool:
+    """A whole key that is text, such as a member of a `StrEnum`, loses its class. A part of a key keeps it."""
+    return all(issubclass(_class_of(it) or object, str) for it in (one, other)) or _may_be_equal(one, other)
 
 
 def _may_be_equal(one: Any, other: Any) -> bool:

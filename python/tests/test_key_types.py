@@ -1,14 +1,20 @@
 """Stages that bring together keys which can never be equal."""
 
+import contextlib
 import enum
+import itertools
+from collections import Counter
 from collections.abc import Callable, Hashable
+from datetime import date, datetime
 from pathlib import Path
+from types import GenericAlias
 from typing import Any, Literal, NewType
 from uuid import UUID
 
 import pytest
 import tarn
 from support import JOBS, Launcher, wait_for
+from tarn.testing import TestRun
 
 Card = NewType("Card", str)
 
@@ -51,7 +57,8 @@ Describe = Callable[[tarn.Job, Any, Any], None]
         (int | None, float | None, "int and keys of type float"),
         (bytes, Card, "bytes and keys of type Card"),
         (UUID, str, "UUID and keys of type str"),
-        (Suit, str, "Suit and keys of type str"),
+        (tuple[Suit], tuple[str], "tuple[Suit] and keys of type tuple[str]"),
+        (datetime, date, "datetime and keys of type date"),
         (tuple[str, int], tuple[str, str], "tuple[str, int] and keys of type tuple[str, str]"),
         (tuple[str, int], list[Any], "tuple[str, int] and keys of type list[Any]"),
     ],
@@ -65,10 +72,30 @@ def test_keys_whose_types_can_never_be_equal_are_refused(describe: Describe, one
 @pytest.mark.parametrize("describe", [join_table, interval_join, union])
 def test_keys_that_may_be_equal_are_not_refused(describe: Describe) -> None:
     one: Any
-    for one in [str, Card, int | str, str | None, Any, object, Hashable, Literal["a"]]:
+    for one in [str, Card, Suit, int | str, str | None, Any, object, Hashable, Literal["a"]]:
         describe(tarn.Job("keys"), one, str)
     for one in [tuple, tuple[Any, int], tuple[int | str, int], tuple[int, ...]]:
         describe(tarn.Job("keys"), one, tuple[int, int])
+
+
+def test_a_stage_is_refused_exactly_if_the_engine_keeps_its_keys_apart() -> None:
+    keys: list[Any] = ["h", Suit.HEARTS, b"h", 1, 1.0, True, ("h",), (Suit.HEARTS,), ["h"], {"h": 1}, Counter("h")]
+    keys += [date(2030, 1, 1), datetime(2030, 1, 1)]
+
+    def indexes(index: int, earlier: list[int]) -> list[int]:
+        earlier.append(index)
+        return earlier.copy()
+
+    job = tarn.Job("keys")
+    job.source("in", int).key_by(lambda it: keys[it]).process(indexes, state=list).sink("out")
+    run = TestRun(job)
+    run.send("in", *range(len(keys)))
+    met = {pair for group in run.take("out") for pair in itertools.combinations(sorted(group), 2)}
+    assert met
+    hints = [GenericAlias(tuple, type(it[0])) if type(it) is tuple else type(it) for it in keys]
+    for one, other in itertools.combinations(range(len(keys)), 2):
+        with contextlib.nullcontext() if (one, other) in met else pytest.raises(tarn.PlanError):
+            interval_join(tarn.Job("keys"), hints[one], hints[other])
 
 
 def test_the_status_warns_of_such_keys_if_no_hint_shows_them_and_until_they_meet(tmp_path: Path) -> None:
