@@ -23,11 +23,11 @@ Only the last was built. The other rows are reasoning, and the fourth was the fi
   That is 2.7 seconds and 45 minutes of the made-up scale. The record is a dead letter, or stops the job, as an undecodable one does.
 - A time that is any other date from 2001 to 2100 in those units gets a warning. An old data set looks so, but so does a simulation that starts on day 15.
 - A whole second in the first range, or a whole hour in the second, passes. Real data with one record a day hits that once in 125.
-- Once a task has read an early time that is in neither range, its times are made up, and nothing more is checked. Zero does not count, since it often
-  stands for no time. The flag is one byte at the end of the source's memo, so a replay refuses the same records.
+- Once a task has read two different early times that are in neither range, its times are made up, and nothing more is checked. Zero does not count, since it often
+  stands for no time. That is kept at the end of the source's memo, so a replay refuses the same records.
 - `ahead_at_most` with the largest duration, which the documents already gave for made-up times, turns the check off.
 
-**What it misses.** Old data in the wrong unit that is sent anew gets only the warning. One sentinel time such as 1 turns a task's check off. A job that was
+**What it misses.** Old data in the wrong unit that is sent anew gets only the warning. Two different sentinel times turn a task's check off, as [one did at first](bugs/inputs-2-times-in-the-wrong-unit.md). A job that was
 stopped in stored format 19 with its watermark in 1970 counts as made up, so that no upgrade starts to refuse its input.
 
 **The cost** for an ordinary time is two comparisons. It was not measured.

@@ -78,3 +78,16 @@ Tried once by hand against 72ae7e51's binaries, under `tarn run` and as a cluste
 | A new coordinator after `tarn stop`, with the old processes still up | Exit 78 after 2.1 s, the time to see that they stay |
 | The same once they had gone | Migrated; 200 outputs for 100 inputs, as due |
 | 72ae7e51 on the migrated job | Its launcher and worker exit, naming format 20. Its coordinator stays up to show that in the status. The new job ran on |
+
+## Other jobs, tried by a reviewer
+
+72ae7e51 saved each job below in mid-input, and this build went on. Each was compared with 72ae7e51's uninterrupted run on the same 600 records, 40% of them for one key. Each ran once in three ways:
+stopped once; stopped twice, upgraded, then moved, rescaled and killed; and with all processes killed five times as the job opened, twice on the log line of the migration.
+
+| job | outcome |
+| --- | --- |
+| The README's two, both tutorials', and `examples/fraud` on Avro | The same messages and keys |
+| Python, with number keys, a table, sliding windows, an interval join, `reorder` and dead letters | The same, except for the keys of dead letters. Those were in a private form, and are now as a sink writes them |
+
+On Kafka, with either sink, a Python job that had failed was refused. It was then recovered and stopped by 72ae7e51, and went on through a kill, a renamed folder and a copy, with right counts and its little-endian keys.
+Trial copies with another output were refused before and after the migration.

@@ -1,7 +1,7 @@
 //! Decodes a source task's messages, and makes its watermark.
 
 use super::pacing::Pacing;
-use super::time_unit::{UnitCheck, is_early};
+use super::time_unit::{EarlyTimes, UnitCheck, is_early};
 use super::{Bequest, Operator, Restore};
 use crate::dead_letter;
 use crate::dead_letter::SHOWN_BYTES_MAX;
@@ -46,11 +46,12 @@ pub(crate) struct Source<T, F> {
     pub pacing: Pacing,
 }
 
-/// Its partitions, whether its turn has come, and which partitions are dormant. Then whether its times are made up.
+/// Its partitions, whether its turn has come, and which partitions are dormant. Its [`EarlyTimes`] follow.
 type Memo = (Option<BTreeMap<u32, Watermark>>, bool, BTreeSet<u32>);
 
 /// A partition's watermark in a memo. It has no read mark.
 type StoredWatermark = (u64, bool, u8);
+type StoredMemo = (Option<BTreeMap<u32, StoredWatermark>>, bool, BTreeSet<u32>, EarlyTimes);
 
 fn stored(partitions: &BTreeMap<u32, Watermark>) -> BTreeMap<u32, StoredWatermark> {
     partitions.iter().map(|(partition, it)| (*partition, (it.time_us, it.is_idle, it.loaded))).collect()
@@ -61,12 +62,13 @@ fn restored(partitions: BTreeMap<u32, StoredWatermark>) -> BTreeMap<u32, Waterma
     partitions.into_iter().map(|(partition, it)| (partition, watermark(it))).collect()
 }
 
-/// A memo of stored format 19 ends before the flag. Its job goes on with the times that it has had.
-fn read_memo(bytes: &[u8]) -> Result<(Memo, bool)> {
-    let ((partitions, has_started, dormant), flag): ((Option<_>, _, _), _) = postcard::take_from_bytes(bytes)?;
+/// A memo of stored format 19 ends before the early times. Its job goes on with the times that it has had.
+fn read_memo(bytes: &[u8]) -> Result<(Memo, EarlyTimes)> {
+    let ((partitions, has_started, dormant), rest): ((Option<_>, _, _), _) = postcard::take_from_bytes(bytes)?;
     let memo: Memo = (partitions.map(restored), has_started, dormant);
     let is_in_1970 = memo.0.iter().flatten().any(|(_, watermark)| is_early(watermark.time_us));
-    Ok((memo, if flag.is_empty() { is_in_1970 } else { postcard::from_bytes(flag)? }))
+    let assumed = if is_in_1970 { EarlyTimes::MadeUp } else { EarlyTimes::None };
+    Ok((memo, if rest.is_empty() { assumed } else { postcard::from_bytes(rest)? }))
 }
 
 pub(crate) type TimeOf<T> = Arc<dyn Fn(&T) -> u64 + Send + Sync>;
@@ -139,9 +141,9 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        let ((partitions, has_started, dormant), has_made_up_times) =
+        let ((partitions, has_started, dormant), early_times) =
             if from.memo.is_empty() { Default::default() } else { read_memo(from.memo)? };
-        self.unit_check.has_made_up_times = has_made_up_times;
+        self.unit_check.early_times = early_times;
         (self.partitions, self.dormant) = (partitions, dormant);
         self.pacing.has_started |= has_started;
         Ok(())
@@ -149,8 +151,8 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
 
     /// It waits for its turn again, since the new job may have more to load.
     fn inherit(&mut self, Bequest { memo, portion, .. }: Bequest<'_>) -> Result<()> {
-        let ((former, _, dormant), has_made_up_times) = read_memo(memo)?;
-        self.unit_check.has_made_up_times |= has_made_up_times;
+        let ((former, _, dormant), early_times) = read_memo(memo)?;
+        self.unit_check.early_times = self.unit_check.early_times.and(early_times);
         for (partition, watermark) in former.into_iter().flatten() {
             if (self.time_of.is_some() || self.pacing.turn.is_awaited)
                 && partition % portion.parallelism == portion.index
@@ -171,13 +173,10 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 
     fn cut(&mut self, _: &mut State) -> Result<Vec<u8>> {
-        let has_memo = self.partitions.is_some() || self.pacing.turn.number > 0 || self.unit_check.has_made_up_times;
-        let memo = (
-            self.partitions.as_ref().map(stored),
-            self.pacing.has_started,
-            &self.dormant,
-            self.unit_check.has_made_up_times,
-        );
+        let early_times = self.unit_check.early_times;
+        let has_memo = self.partitions.is_some() || self.pacing.turn.number > 0 || early_times != EarlyTimes::None;
+        let memo: StoredMemo =
+            (self.partitions.as_ref().map(stored), self.pacing.has_started, self.dormant.clone(), early_times);
         Ok(if has_memo { postcard::to_stdvec(&memo)? } else { Vec::new() })
     }
 
@@ -277,4 +276,4 @@ fn undecodable(stream: &str, message: Message<'_>, error: &crate::Error) -> Faul
 }
 
 #[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_source_memo: Memo);
+tarn_fuzz::golden!(Stored, golden_source_memo: EarlyTimes, StoredMemo);

@@ -4,6 +4,7 @@
 //! zero, or are round. See `journal/event-time-units.md`.
 
 use crate::fault::{Fault, Result};
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 use tarn_runtime::program::Fetched;
@@ -33,12 +34,32 @@ const UNITS: [Unit; 2] = [
     Unit { name: "milliseconds", micros: 1000, round_us: HOUR_US },
 ];
 
+/// Whether a task has read early times that make sense in no unit. A replay must refuse the same records, so this is in
+/// the source's memo.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum EarlyTimes {
+    #[default]
+    None,
+    /// Two that differ. Its times are made up, so any may follow.
+    MadeUp,
+    /// Only this one, which may stand for a missing time.
+    One(u64),
+}
+
+impl EarlyTimes {
+    pub fn and(self, other: EarlyTimes) -> EarlyTimes {
+        match (self, other) {
+            (EarlyTimes::None, only) | (only, EarlyTimes::None) => only,
+            _ if self == other => self,
+            _ => EarlyTimes::MadeUp,
+        }
+    }
+}
+
 /// One source task's check.
 #[derive(Default)]
 pub(crate) struct UnitCheck {
-    /// Whether the task has read an early time that makes sense in no unit. Then any time may follow. A replay must
-    /// refuse the same records, so this is in the source's memo.
-    pub has_made_up_times: bool,
+    pub early_times: EarlyTimes,
     /// With the step's clock when it was raised.
     warning: Option<(u64, Arc<str>)>,
 }
@@ -47,7 +68,7 @@ impl UnitCheck {
     /// Refuses a record whose time is the present in another unit, and warns of one whose time is any other plausible date.
     #[inline]
     pub fn check(&mut self, time_us: u64, stream: &str, fetched: &Fetched<'_>, clock_us: u64) -> Result<()> {
-        match is_early(time_us) && !self.has_made_up_times {
+        match is_early(time_us) && self.early_times != EarlyTimes::MadeUp {
             true => self.check_early(time_us, stream, fetched, clock_us),
             false => Ok(()),
         }
@@ -56,7 +77,7 @@ impl UnitCheck {
     #[cold]
     fn check_early(&mut self, time: u64, stream: &str, fetched: &Fetched<'_>, clock_us: u64) -> Result<()> {
         let Some(unit) = UNITS.iter().find(|unit| PLAUSIBLE_US.contains(&(time * unit.micros))) else {
-            self.has_made_up_times = true;
+            self.early_times = self.early_times.and(EarlyTimes::One(time));
             return Ok(());
         };
         if time.is_multiple_of(unit.round_us) {

@@ -44,7 +44,7 @@ fn a_time_that_is_the_present_in_another_unit_is_a_dead_letter_that_names_the_un
 fn made_up_times_that_began_near_zero_may_reach_any_value_even_after_a_crash_and_a_restart() -> Outcome {
     let mut run = TestRun::new(job(LAGGING()), 1)?;
     let times = in_other_units(&run);
-    send(&mut run, "in", [at(5)]);
+    send(&mut run, "in", [at(5), at(6)]);
     run.step()?;
     run.cut()?;
     run.crash()?;
@@ -53,7 +53,24 @@ fn made_up_times_that_began_near_zero_may_reach_any_value_even_after_a_crash_and
     let mut run = run.restart_as(job(LAGGING()), 2)?;
     send(&mut run, "in", times);
     run.step()?;
-    assert_eq!((run.written("out"), run.written("failed")), (5, 0));
+    assert_eq!((run.written("out"), run.written("failed")), (6, 0));
+    Ok(())
+}
+
+#[test]
+fn one_time_that_stands_for_a_missing_one_ends_no_check_even_after_a_crash_and_a_restart() -> Outcome {
+    for sentinel in [1, 946_684_800].map(at) {
+        let mut run = TestRun::new(job(LAGGING()), 1)?;
+        let [millis, seconds] = in_other_units(&run);
+        send(&mut run, "in", [sentinel, millis]);
+        run.step()?;
+        run.cut()?;
+        run.crash()?;
+        let mut run = run.restart_as(job(LAGGING()), 2)?;
+        send(&mut run, "in", [sentinel, seconds, sentinel, millis]);
+        run.step()?;
+        assert_eq!((run.written("out"), run.written("failed")), (3, 3));
+    }
     Ok(())
 }
 
@@ -70,4 +87,29 @@ fn round_times_and_those_that_are_declared_made_up_pass() -> Outcome {
         assert_eq!((run.written("out"), run.written("failed")), (2, 0));
     }
     Ok(())
+}
+
+/// A simulation could send the very same records, so Tarn cannot refuse them.
+mod known_issues {
+    use super::*;
+
+    fn assert_last_is_refused(times: impl Fn(&TestRun) -> Vec<Payment>) {
+        let mut run = TestRun::new(job(LAGGING()), 1).unwrap();
+        let times = times(&run);
+        send(&mut run, "in", times);
+        run.step().unwrap();
+        assert_eq!(run.written("failed"), 1, "a time in the wrong unit passes");
+    }
+
+    #[test]
+    #[should_panic(expected = "a time in the wrong unit passes")]
+    fn an_old_date_in_milliseconds_is_a_dead_letter() {
+        assert_last_is_refused(|_| vec![at(1_500_000_000_123)]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a time in the wrong unit passes")]
+    fn the_present_in_milliseconds_is_a_dead_letter_after_two_dates_before_2001() {
+        assert_last_is_refused(|run| vec![at(315_964_800_000), at(946_684_800_000), in_other_units(run)[0]]);
+    }
 }

@@ -44,14 +44,19 @@ impl Types {
             return FileDescriptorProto::decode(&descriptor[..]).map(Types).map_err(|error| error.to_string());
         }
         // The parser knows no editions. Their types are declared as in proto3, and nothing else is needed here.
-        let statements = schema.lines().map(|line| match line.trim_start().split_once(';') {
-            Some((statement, rest))
-                if statement.split(['=', ' ']).next() == Some("edition") && statement.ends_with('"') =>
-            {
-                format!("syntax = \"proto3\";{rest}\n")
-            }
-            _ => format!("{line}\n"),
-        });
+        let statements =
+            schema.trim_start_matches('\u{feff}').lines().map(|line| match line.trim_start().split_once(';') {
+                // An edition has no quotes around a reserved name.
+                Some((statement, rest)) if statement.starts_with("reserved ") && !statement.contains(['=', '/']) => {
+                    format!("{rest}\n")
+                }
+                Some((statement, rest))
+                    if statement.split(['=', ' ']).next() == Some("edition") && statement.ends_with(['"', '\'']) =>
+                {
+                    format!("syntax = \"proto3\";{rest}\n")
+                }
+                _ => format!("{line}\n"),
+            });
         protox_parse::parse("schema.proto", &String::from_iter(statements))
             .map(Types)
             .map_err(|error| error.to_string())

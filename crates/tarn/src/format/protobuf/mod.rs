@@ -57,6 +57,7 @@ impl Protobuf {
     /// The format for a sink whose records are the message type `name`, such as `Sale` or `Sale.Item`, of `schema`,
     /// which is the text of a `.proto` file.
     pub fn writer(registry: &SchemaRegistry, schema: &str, name: &str) -> Result<ProtobufWriter, Error> {
+        let schema = schema.trim_start_matches('\u{feff}');
         let invalid = |error| format!("a Protobuf schema is invalid ({error}); correct it");
         let file = protox_parse::parse("schema.proto", schema).map_err(invalid)?;
         let within_package = name.strip_prefix(&format!("{}.", file.package())).unwrap_or(name);

@@ -110,6 +110,15 @@ fn a_message_without_indexes_is_read_whole_if_its_schema_has_one_type() {
 }
 
 #[test]
+fn a_schema_may_have_a_byte_order_mark_or_an_editions_reserved_names() {
+    let marked = format!("\u{feff}{ONE_TYPE}");
+    for schema in [&marked[..], "edition = '2023';\nmessage Payment {\n  reserved pin, cvv;\n}"] {
+        assert_eq!(read(schema, "Payment", &[0, 8, 1]), Ok(vec![8, 1]));
+    }
+    assert!(Protobuf::writer(&SchemaRegistry::new("http://localhost").unwrap(), &marked, "Payment").is_ok());
+}
+
+#[test]
 fn indexes_follow_an_id_that_is_in_a_header() {
     let reader = Protobuf::reader(&SchemaRegistry::new("http://localhost").unwrap(), "Refund");
     let read = |indexes: &[u8]| {
@@ -138,4 +147,18 @@ fn any_bytes_are_read_or_refused() {
         let is_read = |header| unframe(input, header).and_then(|framed| reader.check(framed, &types)).is_ok();
         is_read(None) | is_read(Some(input))
     });
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Each file's first type has the same indexes, and only a registry knows what the schema ids stand for.
+    #[test]
+    #[should_panic(expected = "another type is read as the job's")]
+    fn without_a_registry_a_type_from_another_file_is_undecodable() {
+        let read = |id: u8| Decode::<Sale>::decode(&Protobuf, Message::new(None, &[0, 0, 0, 0, id, 0, 8, 2]));
+        let (sale, refund) = (read(1), read(2));
+        assert_eq!(sale.unwrap().cents, 1);
+        assert!(refund.is_err(), "another type is read as the job's");
+    }
 }

@@ -1,0 +1,20 @@
+# inputs-3: Protobuf schemas that could not be read, and types that cannot be told apart
+
+**Showed.** A source with a registry found every message undecodable if the writer's `.proto` file began with a byte order mark, had `edition = '2023'` in single quotes, or reserved a name as editions do, without quotes.
+A stand-in for a registry served those texts. A Python source that was given a registry had not read schemas before, so an upgrade would have turned its input into dead letters.
+
+**Cause.** The parser knows neither the mark nor editions.
+
+**Fix.** The mark is skipped, for a sink's schema too. A line that reserves names is dropped, since only the types' names and places are needed.
+
+**Still open.** A source with no registry reads the first type of any file as its own.
+
+| option | why not |
+| --- | --- |
+| Refuse a second schema id | Every new version of the job's own type has one |
+| Refuse fields that the job's type lacks | So has a newer version, and a refund may have exactly a payment's fields |
+| Demand a registry | It ends every Protobuf source that 72ae7e51 documented |
+
+**A limit.** If two nested types follow a map field, the indexes of the first are ambiguous, since clients differ on whether the map counts. A source with a registry then refuses such a message, and names both types.
+
+**Tests.** `a_schema_may_have_a_byte_order_mark_or_an_editions_reserved_names`, and `without_a_registry_a_type_from_another_file_is_undecodable`, which is expected to fail.
