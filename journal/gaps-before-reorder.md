@@ -13,16 +13,17 @@ number. And a failed job is mended by adding dead letters and replaying its log.
 | Each record carries a ticket from the stage that numbered it, and a dead letter sends that on | Tarn does not know which stage numbers, so every stateful stage would count for every key. Frames would change when dead letters are added, and the replay would fail. It cannot help input that brings its own numbers |
 | A barrier down every channel after a dead letter | It must start upstream of the failure, and nothing goes upstream |
 | An edge from each stage to the `reorder` | The plan would change when dead letters are added |
-| Try the job's key and number functions on the dead record | Exact and immediate, but only where the type is the same. **Built** |
-| A watermark that says how much of what was read has arrived | Exact for numbers that the job gave, whatever the types. But it cannot tell a lost record from input that is out of order. **Built**, for what the first cannot name |
+| Try the job's key and number functions on the dead record | Immediate, but only where the type is the same, and [not exact](bugs/operators-43-trusted-dead-letter.md). **Built**, and kept only as a guess at the key |
+| A watermark that says how much of what was read has arrived | Exact for numbers that the job gave, whatever the types. But it cannot tell a lost record from input that is out of order. **Built** |
 
 None of the options that were turned down was built. The reasons come from reading.
 
-**The choice.** A lost record makes a *notice*, with as much as is known: key and number, key alone, or neither. Notices travel in the
-frames, as records with a key that no record can have, so they are logged, replayed and cut like records and need no protocol. A
-named number is passed over. Otherwise the key, or every key, is suspect, and goes by the *read mark*: a source puts its clock in its
-watermark, and lookups and sorts hold that back as they hold records. A waiting record has a timer by the mark. When that fires, whatever
-was numbered earlier has come or is lost. Five seconds are added, for the workers' clocks and for input that is a little out of order.
+**The choice.** A lost record makes a *notice*, which names the keys that are now *suspect*: its own, or all. Notices travel in the
+frames, as records with a key that no record can have, so they are logged, replayed and cut like records and need no protocol.
+A suspect key goes by the *read mark*: a source puts its clock in its watermark, and lookups, sorts and earlier reorders hold that back
+as they hold records. A waiting record has a timer by the mark. When that fires, whatever was numbered earlier has come or is lost.
+Five seconds are added, for the workers' clocks and for input that is a little out of order. If the record had not passed its last
+`key_by`, its key is only a guess, and all other keys wait 35 seconds.
 
 **Wrong guesses.**
 
@@ -31,8 +32,8 @@ was numbered earlier has come or is lost. Five seconds are added, for the worker
   record is at the front depends on when cuts shelved the others, on which nothing may depend.
 - That the functions can be tried on any Python record, since all have one type. `it[1]` means something else two stages earlier, and
   names a wrong number without failing. So only records whose fields have names are read.
-- That a record's number can be trusted wherever it dies. Before the stage that numbers, the field holds a default. So a number counts
-  only if no stage with state lies ahead, and one that has had its turn makes the key suspect.
+- That a record's number can be trusted wherever it dies, or at least where no stage with state lies ahead. Any stage may change it,
+  so [no number is read](bugs/operators-43-trusted-dead-letter.md).
 
 **The cost.** A job in which Tarn can take nothing out before a `reorder` has no marks, timers or notices. It compares two bytes for each
 record that it unpacks, and tests a flag for each that waits. Any other steps twice a second while idle, and sets a timer for each record that waits.
@@ -40,5 +41,5 @@ record that it unpacks, and tests a flag for each that waits. Any other steps tw
 **Checked.** Three workers took 120,000 payments at about 3,000 a second, over uneven keys, of which 1,176 became dead letters that showed neither key nor number. Nine workers were killed, which made
 eight takeovers and a rollback. All 118,824 others came out once and in order (one run).
 
-**Limits.** Input that is more than five seconds out of order can come out so, once its key is suspect. A stage that changes the field which the last
-`key_by` reads makes the notice name the wrong key. No task can check a key that is not its own, so no remedy was found short of suspecting every key after every dead letter.
+**Limits.** Input that is more than five seconds out of order can come out so, once its key is suspect. Those are seconds of the job's
+clock, so a stop between two records counts. A stage of the job's own that keeps a record in state for longer does not hold the read mark back.

@@ -3,6 +3,7 @@
 import json
 from collections.abc import Mapping
 from functools import partial
+from typing import Any
 
 import pytest
 import tarn
@@ -53,15 +54,34 @@ def test_a_dead_letter_holds_no_key_back(tarn_run: Start, way: str) -> None:
     run.restart_as(partial(shares, way), parallelism=3)
 
 
-def test_a_gap_in_the_input_is_still_waited_for(tarn_run: Start) -> None:
+def test_a_gap_in_another_keys_input_is_waited_for_longer(tarn_run: Start) -> None:
     run = tarn_run(partial(shares, "input"))
-    run.send("in", Payment("a", 1, 2), Payment("b", 1, 2), Payment("a", 0, 1), Payment("b", 0, 3))
-    assert run.take("out") == [["a", 2]]
+    run.send("in", Payment("a", 1, 2), Payment("b", 1, 2), Payment("a", 0, 1))
     run.restart_as(partial(shares, "input"), parallelism=3)
-    run.advance(3600)
-    assert run.take("out") == []
-    run.send("in", Payment("b", 1, 1), Payment("b", 1, 4))
-    assert run.take("out") == [["b", 1], ["b", 2], ["b", 4]]
+    for _ in range(34):
+        run.advance(1)
+    assert run.take("out") == [["a", 2]]
+    run.send("in", Payment("b", 1, 1), Payment("b", 1, 3))
+    assert run.take("out") == [["b", 1], ["b", 2], ["b", 3]]
+
+
+def tidy(payment: dict[str, Any]) -> dict[str, Any]:
+    return {"card": payment["card"].upper(), "n": payment["n"] - 100, "share": 100 // payment["cents"]}
+
+
+def tidied() -> tarn.Job:
+    job = tarn.Job("tidied", dead_letters="dead")
+    payments = job.source("in", dict[str, Any]).map(tidy).key_by(lambda it: it["card"])
+    payments.reorder(lambda it: it["n"], first=1, name="reorder").map(lambda it: (it["card"], it["n"])).sink("out")
+    return job
+
+
+def test_nor_does_a_dead_letter_whose_key_and_number_would_have_changed_hold_a_key_back(tarn_run: Start) -> None:
+    run = tarn_run(tidied)
+    run.send("in", *({"card": "a", "n": n, "cents": cents} for n, cents in [(101, 0), (103, 1), (102, 1)]))
+    for _ in range(35):
+        run.advance(1)
+    assert run.take("out") == [["A", 2], ["A", 3]]
 
 
 def look_up(card: str, _: Card, states: Mapping[str, str]) -> str:

@@ -1,14 +1,18 @@
 //! Tells `reorder` of the records that Tarn itself takes out of its stream: dead letters, rejects and late records.
 //!
-//! Each such record makes a [`Notice`], which travels with the records, in their frames. It names the record's key and
-//! number as far as they can be known. `reorder` passes over a number that is named. For any other gap it waits until the
-//! [read mark](tarn_protocol::Watermark::read_us) shows that the missing records are no longer on their way.
+//! Each such record makes a [`Notice`], which travels with the records, in their frames. It says which keys may now have a
+//! gap. For those, `reorder` waits only until the [read mark](tarn_protocol::Watermark::read_us) shows that the missing
+//! records are no longer on their way.
+//!
+//! The stages that a lost record never reached might have changed it in any way, split it or dropped it. So its number is
+//! never read, and a key that is read from it is only a guess.
 //!
 //! No frame changes until a record is taken out. So a job that failed can be given dead letters, and still replay its log.
 
 use crate::encoding::Data;
-use crate::fault::{Result, catch};
+use crate::fault::catch;
 use crate::graph::{Graph, Port};
+use crate::operators::shuffle::KeyOf;
 use crate::pipe::AnyPipe;
 use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
@@ -18,19 +22,17 @@ use std::rc::Rc;
 use std::sync::Arc;
 use tarn_protocol::VertexId;
 
-/// One of the job's functions, for a record of any type. It gives nothing for a record that it was not written for.
+/// A `key_by`'s function, for a record of any type. It gives nothing for a record that it was not written for.
 ///
 /// The flag says that all records have one type, as they do in Python.
-type Reading<R> = Arc<dyn Fn(&dyn Any, bool) -> Option<R> + Send + Sync>;
+pub(crate) type AnyKeyOf = Arc<dyn Fn(&dyn Any, bool) -> Option<Vec<u8>> + Send + Sync>;
 
-pub(crate) type AnyKeyOf = Reading<Vec<u8>>;
-
-pub(crate) fn reading<T: Data, R>(read: impl Fn(&T) -> Result<R> + Send + Sync + 'static) -> Reading<R> {
+pub(crate) fn any_key_of<T: Data>(key_of: KeyOf<T>) -> AnyKeyOf {
     Arc::new(move |record, is_untyped| {
-        let record = record.downcast_ref::<T>()?;
+        let (record, mut key) = (record.downcast_ref::<T>()?, Vec::new());
         // A field that goes by its position may mean something else at an earlier stage.
         let has_names = || serde_json::to_vec(record).is_ok_and(|json| json.starts_with(b"{"));
-        catch(|| (!is_untyped || has_names()).then(|| read(record)).transpose()).ok()?
+        catch(|| (!is_untyped || has_names()).then(|| key_of(record, &mut key)).transpose()).ok()?.map(|()| key)
     })
 }
 
@@ -39,8 +41,16 @@ pub(crate) fn reading<T: Data, R>(read: impl Fn(&T) -> Result<R> + Send + Sync +
 pub(crate) struct Notice {
     /// Which of the job's, in the order of their description.
     pub reorder: usize,
-    /// The key that it would have had there, and its number. Without a key, every task of the stage is told.
-    pub record: Option<(Vec<u8>, Option<u64>)>,
+    pub suspects: Suspects,
+}
+
+/// The keys that may have a gap. Unless it names one, every task of the stage is told.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Suspects {
+    All,
+    Key(Vec<u8>),
+    /// Any, though that is unlikely. Another notice names the key that was guessed.
+    AllButUnlikely,
 }
 
 /// What the description of a job says of gaps.
@@ -59,35 +69,35 @@ impl Gaps {
 
 struct Described {
     vertex: VertexId,
+    output: usize,
     /// By each port that leads here, how to identify a record on which the operator that writes the port fails.
     clues: BTreeMap<usize, Clue>,
 }
 
-#[derive(Clone)]
-struct Clue {
-    /// The last `key_by` on the way, unless the record has its last key already.
-    key_of: Option<AnyKeyOf>,
-    /// Unless a stage with state is on the way, which may yet give the record another number.
-    number_of: Option<Reading<u64>>,
-}
+/// The last `key_by` on the way, unless the record has its last key already.
+type Clue = Option<AnyKeyOf>;
 
 impl Graph {
     /// Notes the `reorder` that writes `output`.
-    pub fn note_reorder<T: Data>(&mut self, output: Port<T>, number_of: impl Fn(&T) -> u64 + Send + Sync + 'static) {
-        let own = Clue { key_of: None, number_of: Some(reading(move |record| Ok(number_of(record)))) };
-        let (mut clues, mut ahead) = (BTreeMap::new(), BTreeMap::from([(output.number, own)]));
+    pub fn note_reorder<T>(&mut self, output: Port<T>) {
+        let (mut clues, mut ahead) = (BTreeMap::new(), BTreeMap::<_, Clue>::from([(output.number, None)]));
         while let Some((port, mut clue)) = ahead.pop_last() {
-            if port != output.number && self.ports.stateful.contains(&port) {
-                clue.number_of = None;
-            }
             // A changelog's entries are not among the records that its stage gives.
             for link in self.ports.links_into(port).filter(|link| !self.ports.changelogs.contains(&link.from)) {
-                clue.key_of = clue.key_of.or(link.key_of.clone());
-                ahead.entry(link.from).or_insert(clue.clone());
+                clue = clue.or(link.key_of.clone());
+                // A record that comes by two ways has its last key only if it has that on both.
+                let known = ahead.entry(link.from).or_default();
+                *known = known.take().or(clue.clone());
             }
             clues.insert(port, clue);
         }
-        self.gaps.reorders.push(Described { vertex: output.vertex, clues });
+        self.gaps.reorders.push(Described { vertex: output.vertex, output: output.number, clues });
+    }
+
+    /// Whether a later `reorder` goes by the read mark that this one passes on.
+    pub fn feeds_mark_reader(&self, reorder: usize) -> bool {
+        let output = self.gaps.reorders[reorder].output;
+        self.guarded().any(|(id, later)| id != reorder && later.clues.contains_key(&output))
     }
 
     /// Whether Tarn may take a record out on the way to this `reorder`.
@@ -153,13 +163,13 @@ impl Notifier {
     }
 
     fn note(&self, missed_by: &[(usize, Clue)], step: &mut Step<'_>, key: KeyId, record: &dyn Any) {
-        for (reorder, Clue { key_of, number_of }) in missed_by {
-            let key = match key_of {
-                Some(key_of) => key_of(record, self.is_untyped),
-                None => Some(step.keys.bytes(key).to_vec()),
+        for (reorder, clue) in missed_by {
+            let all = match clue.as_ref().map(|key_of| key_of(record, self.is_untyped)) {
+                None => vec![Suspects::Key(step.keys.bytes(key).to_vec())],
+                Some(Some(guess)) => vec![Suspects::Key(guess), Suspects::AllButUnlikely],
+                Some(None) => vec![Suspects::All],
             };
-            let number = || number_of.as_ref()?(record, self.is_untyped);
-            step.notices.0.insert(Notice { reorder: *reorder, record: key.map(|key| (key, number())) });
+            step.notices.0.extend(all.into_iter().map(|suspects| Notice { reorder: *reorder, suspects }));
         }
     }
 }

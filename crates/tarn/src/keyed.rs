@@ -187,9 +187,9 @@ impl<T: Data, K: Data> Stream<T, K> {
     /// before it have come. One whose number has been seen before is released too: nothing is dropped.
     ///
     /// It does not wait for a record that Tarn has taken out on the way: a [dead letter](crate::Job::dead_letters), a
-    /// reject or a late record. If that record is still a `T`, with no stateful stage ahead of it, its number is passed
-    /// over at once. Otherwise its key's records wait only for what the sources have read by five seconds after they came.
-    /// If its key cannot be told either, that holds for all keys from then on.
+    /// reject or a late record. From then on, that key's records wait only for what the sources have read by five seconds
+    /// after they came. If the record had not passed its last `key_by`, Tarn cannot be sure of its key. Then the same holds
+    /// for all keys, with 35 seconds for those that it seemed not to have.
     ///
     /// ```
     /// # use tarn::{Job, format::Json, testing::TestRun};
@@ -209,13 +209,11 @@ impl<T: Data, K: Data> Stream<T, K> {
         self.graph.borrow_mut().note_key::<K>(name);
         self.graph.borrow_mut().note_type::<T>(name, WAITING);
         self.show_state(name, move |it| reorder::show::<T>(it, first));
-        let number_of = Arc::new(number_of);
-        let (id, own_number_of) = (self.graph.borrow().gaps.reorder_count(), number_of.clone());
+        let (id, number_of) = (self.graph.borrow().gaps.reorder_count(), Arc::new(number_of));
         let ordered = self.add_stage(name, move |input, output, wiring| {
-            let id = Some(id).filter(|id| wiring.graph.may_make_gaps(*id));
-            Reorder::new(input, output, first, own_number_of.clone(), id)
+            Reorder::new(input, output, first, number_of.clone(), wiring.graph, id)
         });
-        ordered.graph.borrow_mut().note_reorder(ordered.flow.feeds()[0].port, move |record| number_of(record));
+        ordered.graph.borrow_mut().note_reorder(ordered.flow.feeds()[0].port);
         ordered.in_new_order()
     }
 }

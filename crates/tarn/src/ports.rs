@@ -2,7 +2,7 @@
 
 use crate::encoding::Data;
 use crate::flow::Feed;
-use crate::gaps::{AnyKeyOf, reading};
+use crate::gaps::{AnyKeyOf, any_key_of};
 use crate::graph::Port;
 use crate::operators::shuffle::Route;
 use std::collections::BTreeSet;
@@ -28,10 +28,7 @@ impl Ports {
     /// The records of `feed`, or what comes of them, go on to `port`.
     pub fn link<T: Data, U>(&mut self, feed: &Feed<T>, port: Port<U>) {
         let key_of = match feed.route.clone() {
-            Route::NewKey(key_of, _) => Some(reading(move |record: &T| {
-                let mut key = Vec::new();
-                key_of(record, &mut key).map(|()| key)
-            })),
+            Route::NewKey(key_of, _) => Some(any_key_of(key_of)),
             _ => None,
         };
         self.links.push(Link { from: feed.port.number, to: port.number, key_of });

@@ -116,8 +116,8 @@ fn rows() {
 #[test]
 fn stamps_and_notices() {
     let bench = Bench::of(job());
-    // On the first edge, and for the first reorder: the key 0 has lost the number 7.
-    let notice = vec![0, 0, 0x80, 0, 6, 0, 1, 1, 0, 1, 7];
+    // On the first edge, and for the first reorder: the key 0 is suspect.
+    let notice = vec![0, 0, 0x80, 0, 4, 0, 1, 1, 0];
     let fuzz = Fuzz::new("frames with stamps and notices").examples([bench.frame(b"20"), notice]);
     bench.run(fuzz, |frame, state| go_on(&bench, &[], state, frame, 100).is_ok());
 }

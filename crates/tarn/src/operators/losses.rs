@@ -1,18 +1,20 @@
 //! What a `reorder` has been [told](crate::gaps) of the records that will never come, and when it stops waiting for others.
 //!
-//! A number that a notice names is passed over when its turn comes. A notice without a number makes its key *suspect*,
-//! and one without a key makes every key suspect. That is for good, since the record after the gap may come at any time.
+//! A notice makes one key *suspect*, or every key. That is for good, since the record after the gap may come at any time.
 //!
 //! Each waiting record has a timer, which goes by the read mark. When it fires, every record that was numbered earlier has
 //! come or been taken out, however long a queue, a lookup or a failure has held it up. A suspect key then waits no more.
+//! Where the key of a lost record was guessed, any other key waits until its timer has fired three times.
 
 use super::timers::{Purpose, Timers};
 use super::{Bequest, ENGINE_SLOT};
 use crate::collections::chain::{self, chain_name};
 use crate::fault::Result;
+use crate::gaps::Suspects;
+use crate::graph::Graph;
 use crate::step::Step;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use tarn_state::{Row, State};
 
 /// A waiting record also waits for what the sources read this long after it came. That allows for the differences
@@ -20,6 +22,8 @@ use tarn_state::{Row, State};
 const PATIENCE_US: u64 = 5_000_000;
 /// While its key is not suspect, a record's timer is set again for twice as long, up to this many times.
 const DOUBLINGS_MAX: u8 = 4;
+/// After so many doublings, and so 35 seconds, a key that is unlikely to have lost a record waits no more either.
+const DOUBLINGS_IF_UNLIKELY: u8 = 2;
 /// No shelf's label is so short.
 const LABEL: &[u8] = b"lost";
 
@@ -31,6 +35,8 @@ pub(super) struct Losses {
     timers: Timers,
     /// The last step's read mark. It only asks for steps, so no memo has it.
     read_us: u64,
+    /// If a later `reorder` goes by the read mark.
+    hold: Option<Hold>,
 }
 
 /// Which kinds of notice have ever come.
@@ -38,16 +44,20 @@ pub(super) struct Losses {
 struct Heard {
     with_key: bool,
     without_key: bool,
+    with_guess: bool,
 }
 
-/// What one key has lost. It has a row of its own, named like a collection's so that it follows its key.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Lost {
-    /// Those whose turn has not come.
-    numbers: BTreeSet<u64>,
-    /// Whether the key is suspect.
-    pub has_unknown: bool,
+/// Keeps the read mark from overtaking the records that wait here, for as long as any key would wait for a lost record.
+/// A longer wait is for input that may never come, and must not stop the later stage for good.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Hold {
+    /// The read mark that the last step was given. The next step's records were read later.
+    read_us: u64,
+    /// How many records may be waiting, by that mark when they came.
+    counts: BTreeMap<u64, u64>,
 }
+
+type Memo<'a> = (Heard, &'a [u8], Option<Hold>);
 
 /// The timer of a record that had to wait.
 #[derive(Serialize, Deserialize)]
@@ -55,51 +65,58 @@ pub(super) struct Overdue {
     pub key: Vec<u8>,
     pub number: u64,
     doublings: u8,
+    /// Where a [`Hold`] counts it, if one does.
+    held_us: Option<u64>,
 }
 
-impl Lost {
-    /// Notes a loss, when it is the turn of `next`.
-    pub fn add(&mut self, number: Option<u64>, next: u64) {
-        match number {
-            Some(number) if number >= next => drop(self.numbers.insert(number)),
-            // A number that has had its turn explains no gap. The record may have been due to get another.
-            _ => self.has_unknown = true,
-        }
+impl Hold {
+    fn add(&mut self, read_us: u64) -> u64 {
+        *self.counts.entry(read_us).or_default() += 1;
+        read_us
     }
 
-    /// Whether the number whose turn it is was lost. It forgets that one, and all before it.
-    pub fn take(&mut self, turn: u64) -> bool {
-        self.numbers = self.numbers.split_off(&turn);
-        self.numbers.remove(&turn)
+    fn remove(&mut self, read_us: u64) {
+        match self.counts.get_mut(&read_us) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(self.counts.remove(&read_us)),
+        }
     }
 }
 
 impl Losses {
-    pub fn new(id: Option<usize>) -> Losses {
-        Losses { id, slot: 0, heard: Heard::default(), timers: Timers::default(), read_us: 0 }
-    }
-
-    /// Whether any key may have lost something of its own.
-    #[inline]
-    pub fn knows_keys(&self) -> bool {
-        self.heard.with_key
-    }
-
-    pub fn suspects_all(&self) -> bool {
-        self.heard.without_key
+    pub fn new(graph: &Graph, id: usize) -> Losses {
+        let id = Some(id).filter(|id| graph.may_make_gaps(*id));
+        let hold = id.filter(|id| graph.feeds_mark_reader(*id)).map(|_| Hold::default());
+        Losses { id, slot: 0, heard: Heard::default(), timers: Timers::default(), read_us: 0, hold }
     }
 
     /// A record has begun to wait.
     #[inline]
     pub fn note_waiting(&mut self, now_us: u64, key: &[u8], number: u64) {
         if self.id.is_some() {
-            self.set_timer(now_us, &Overdue { key: key.to_vec(), number, doublings: 0 });
+            let held_us = self.hold.as_mut().map(|hold| hold.add(hold.read_us));
+            self.set_timer(now_us, &Overdue { key: key.to_vec(), number, doublings: 0, held_us });
         }
     }
 
-    /// A record goes on waiting, since its key is not suspect. A notice may change that yet.
-    pub fn look_again(&mut self, now_us: u64, overdue: Overdue) {
-        self.set_timer(now_us, &Overdue { doublings: overdue.doublings.saturating_add(1), ..overdue });
+    /// Whether the records that an overdue one waits for must be taken for lost.
+    pub fn gives_up(&self, state: &mut State, overdue: &Overdue) -> Result<bool> {
+        let Heard { with_key, without_key, with_guess } = self.heard;
+        if without_key || with_guess && overdue.doublings >= DOUBLINGS_IF_UNLIKELY {
+            return Ok(true);
+        }
+        Ok(with_key && self.row(state, &overdue.key).map(|row| state.get(row, ENGINE_SLOT).is_some())?)
+    }
+
+    /// An overdue record has been looked at. If it still waits it is looked at again, since a notice may come yet.
+    pub fn note_looked(&mut self, now_us: u64, mut overdue: Overdue, is_waiting: bool) {
+        let released_us = overdue.held_us.take_if(|_| !is_waiting || overdue.doublings >= DOUBLINGS_IF_UNLIKELY);
+        if let (Some(hold), Some(read_us)) = (&mut self.hold, released_us) {
+            hold.remove(read_us);
+        }
+        if is_waiting {
+            self.set_timer(now_us, &Overdue { doublings: overdue.doublings.saturating_add(1), ..overdue });
+        }
     }
 
     fn set_timer(&mut self, now_us: u64, overdue: &Overdue) {
@@ -107,12 +124,20 @@ impl Losses {
         self.timers.set(now_us + (PATIENCE_US << overdue.doublings.min(DOUBLINGS_MAX)), &timer);
     }
 
-    /// Takes the step's notices, and gives those that name a key.
-    pub fn take_notices(&mut self, step: &mut Step<'_>) -> Vec<(Vec<u8>, Option<u64>)> {
-        let notices = step.notices.take(|reorder| Some(reorder) == self.id);
-        self.heard.with_key |= notices.iter().any(|notice| notice.record.is_some());
-        self.heard.without_key |= notices.iter().any(|notice| notice.record.is_none());
-        notices.into_iter().filter_map(|notice| notice.record).collect()
+    pub fn take_notices(&mut self, step: &mut Step<'_>) -> Result<()> {
+        for notice in step.notices.take(|reorder| Some(reorder) == self.id) {
+            match notice.suspects {
+                Suspects::All => self.heard.without_key = true,
+                Suspects::AllButUnlikely => self.heard.with_guess = true,
+                Suspects::Key(key) => {
+                    let state = step.rows.unwatched();
+                    let row = self.row(state, &key)?;
+                    state.set(row, ENGINE_SLOT, &[1]);
+                    self.heard.with_key = true;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Fires the timers that the read mark has reached. Most of their records have left long since.
@@ -126,53 +151,48 @@ impl Losses {
         Ok(overdue.into_iter().collect::<Result<_, _>>()?)
     }
 
-    pub fn of_key(&self, state: &mut State, key: &[u8]) -> Result<Lost> {
-        let row = self.row(state, key)?;
-        Ok(row.and_then(|row| state.get(row, ENGINE_SLOT)).map_or(Ok(Lost::default()), postcard::from_bytes)?)
-    }
-
-    pub fn store(&self, state: &mut State, key: &[u8], lost: &Lost) -> Result<()> {
-        let Some(row) = self.row(state, key)? else { return Ok(()) };
-        let bytes = (lost.has_unknown || !lost.numbers.is_empty()).then(|| postcard::to_stdvec(lost)).transpose()?;
-        match bytes {
-            _ if state.get(row, ENGINE_SLOT) == bytes.as_deref() => {}
-            Some(bytes) => state.set(row, ENGINE_SLOT, &bytes),
-            None => state.clear(row, ENGINE_SLOT),
+    /// Ends a step.
+    pub fn hold_read_mark(&mut self, step: &mut Step<'_>) {
+        if let Some(Hold { read_us, counts }) = &mut self.hold {
+            *read_us = step.watermark.read_us;
+            step.watermark.read_us = counts.keys().next().map_or(*read_us, |held_us| *held_us.min(read_us));
         }
-        Ok(())
     }
 
-    fn row(&self, state: &mut State, key: &[u8]) -> Result<Option<Row>> {
+    /// The row that a key has if it is suspect. It is named like a collection's, so that it follows its key.
+    fn row(&self, state: &mut State, key: &[u8]) -> Result<Row> {
         let mut rows = Vec::new();
-        if self.knows_keys() {
-            state.resolve(&[&chain_name(self.slot, key, &[LABEL])], &mut rows)?;
-        }
-        Ok(rows.pop())
+        state.resolve(&[&chain_name(self.slot, key, &[LABEL])], &mut rows)?;
+        Ok(rows[0])
     }
 
-    /// Whether one of the stage's rows holds a key's [`Lost`].
+    /// Whether one of the stage's rows marks a suspect key.
     pub fn has_row(row_key: &[u8]) -> bool {
         chain::owner_of(row_key).is_some_and(|(slot, key)| row_key == chain_name(slot, key, &[LABEL]))
     }
 
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        let memo = (self.heard, self.timers.cut(state)?);
+        let memo = (self.heard, self.timers.cut(state)?, self.hold.as_ref());
         Ok(if memo == Default::default() { Vec::new() } else { postcard::to_stdvec(&memo)? })
     }
 
     pub fn restore(&mut self, slot: u8, memo: &[u8]) -> Result<()> {
-        let (heard, timers) = if memo.is_empty() { Default::default() } else { postcard::from_bytes(memo)? };
+        let (heard, timers, hold): Memo =
+            if memo.is_empty() { Default::default() } else { postcard::from_bytes(memo)? };
         (self.slot, self.heard, self.timers) = (slot, heard, Timers::restore(slot, Purpose::Stage, timers)?);
+        self.hold = self.hold.take().map(|fresh| hold.unwrap_or(fresh));
         Ok(())
     }
 
     pub fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
-        let (heard, timers): (Heard, _) = postcard::from_bytes(from.memo)?;
+        let (heard, timers, _): Memo = postcard::from_bytes(from.memo)?;
         self.heard.with_key |= heard.with_key;
         self.heard.without_key |= heard.without_key;
+        self.heard.with_guess |= heard.with_guess;
         self.timers.inherit(Timers::restore(from.former_slot, Purpose::Stage, timers)?, from.state, |_, timer| {
-            let Overdue { key, .. } = postcard::from_bytes(timer).ok()?;
-            from.portion.has_key(&key).then(|| timer.to_vec())
+            let overdue = postcard::from_bytes(timer).ok().filter(|it: &Overdue| from.portion.has_key(&it.key))?;
+            let held_us = self.hold.as_mut().zip(overdue.held_us).map(|(hold, read_us)| hold.add(read_us));
+            postcard::to_stdvec(&Overdue { held_us, ..overdue }).ok()
         })
     }
 

@@ -6,12 +6,13 @@
 //!
 //! It does not wait for the records that Tarn has taken out of its stream. [`Losses`] knows of those.
 
-use super::losses::{Losses, Lost};
+use super::losses::{Losses, Overdue};
 use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, Operator, Restore};
 use crate::collections::chain::chain_name;
 use crate::encoding::{Data, as_stored, decode, encode, fingerprint};
 use crate::fault::{Result, catch};
+use crate::graph::Graph;
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Reader, Tag, Writer};
 use crate::queryable::Inspection;
@@ -73,9 +74,9 @@ impl<T> Default for Line<T> {
 }
 
 impl<T, F> Reorder<T, F> {
-    /// `id` is what notices call it, if it may get any.
-    pub fn new(input: Reader<T>, output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>, id: Option<usize>) -> Self {
-        let ((slot, shelves, decoded, decoded_bytes, buffer), losses) = (Default::default(), Losses::new(id));
+    /// `id` is what notices call it.
+    pub fn new(input: Reader<T>, output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>, graph: &Graph, id: usize) -> Self {
+        let ((slot, shelves, decoded, decoded_bytes, buffer), losses) = (Default::default(), Losses::new(graph, id));
         let lines = Lines { first, slot, shelves, losses, decoded, decoded_bytes, buffer };
         Reorder { input, output, number_of, lines }
     }
@@ -111,29 +112,14 @@ impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
                 let shelf = |number| lines.shelves.take(step.rows.unwatched(), key, number);
                 line.release(shelf, |lineage, other| output.push(Tag { lineage, ..tag }, other))?;
             }
-            if lines.losses.knows_keys() && line.is_waiting() {
-                let (state, leave) = (step.rows.unwatched(), |lineage, it| output.push(Tag { lineage, ..tag }, it));
-                lines.pass_gaps(state, key, &mut line, |_, _| None, leave)?;
-            }
             lines.put_back(&mut step.rows, key, row, line)
         })?;
-        for (key, number) in lines.losses.take_notices(step) {
-            lines.visit(step, &key, &mut output, |lost, next| {
-                lost.add(number, next);
-                None
-            })?;
-        }
+        lines.losses.take_notices(step)?;
         for overdue in lines.losses.take_overdue(step, record_count)? {
-            let (suspects_all, mut waits) = (lines.losses.suspects_all(), false);
-            lines.visit(step, &overdue.key, &mut output, |lost, next| {
-                let gives_up = (suspects_all || lost.has_unknown) && overdue.number.saturating_sub(next) <= GAP_MAX;
-                waits = overdue.number > next && !gives_up;
-                gives_up.then_some(overdue.number)
-            })?;
-            if waits {
-                lines.losses.look_again(step.input.clock_us, overdue);
-            }
+            let is_waiting = lines.end_wait(step, &overdue, &mut output)?;
+            lines.losses.note_looked(step.input.clock_us, overdue, is_waiting);
         }
+        lines.losses.hold_read_mark(step);
         if lines.decoded_bytes > DECODED_BYTES_MAX {
             lines.write_all(step.rows.unwatched())?;
         }
@@ -173,50 +159,26 @@ impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
 }
 
 impl<T: Data> Lines<T> {
-    /// Does [`pass_gaps`](Self::pass_gaps) for a key that has no record at hand.
-    fn visit(
-        &mut self,
-        step: &mut Step<'_>,
-        key: &[u8],
-        output: &mut Writer<'_, T>,
-        decide: impl FnOnce(&mut Lost, u64) -> Option<u64>,
-    ) -> Result<()> {
+    /// Passes over the numbers that are missing before an overdue record, if they may be lost. Gives whether it still waits.
+    fn end_wait(&mut self, step: &mut Step<'_>, overdue: &Overdue, output: &mut Writer<'_, T>) -> Result<bool> {
+        let (key, number) = (&overdue.key[..], overdue.number);
         let row = step.rows.resolve(key)?;
         let (mut line, mut id) = (self.take(&step.rows, key, row)?, None);
-        self.pass_gaps(step.rows.unwatched(), key, &mut line, decide, |lineage, record| {
-            let key = *id.get_or_insert_with(|| step.keys.add(key));
-            output.push(Tag { rank: Rank::FIRST, key, lineage }, record);
-        })?;
-        self.put_back(&mut step.rows, key, row, line)
-    }
-
-    /// Passes over the numbers that the key is known to have lost, and gives `leave` the records that this frees.
-    ///
-    /// First `decide` is shown what it has lost, and whose turn it is. If that gives a waiting record's number, all that
-    /// are missing before it are passed over too.
-    fn pass_gaps(
-        &mut self,
-        state: &mut State,
-        key: &[u8],
-        line: &mut Line<T>,
-        decide: impl FnOnce(&mut Lost, u64) -> Option<u64>,
-        mut leave: impl FnMut(Lineage, T),
-    ) -> Result<()> {
-        let mut lost = self.losses.of_key(state, key)?;
-        let until = decide(&mut lost, line.next).unwrap_or(0);
-        loop {
-            let turn = line.next;
-            if lost.take(turn) {
-                line.pass(turn);
-            } else if turn < until {
+        let gap = number.saturating_sub(line.next);
+        if (1..=GAP_MAX).contains(&gap) && self.losses.gives_up(step.rows.unwatched(), overdue)? {
+            while line.next < number {
                 // Only trying the shelves can tell which numbers they have.
                 let front = line.waiting.front().filter(|_| line.shelved == 0);
-                line.next = front.map_or(turn + 1, |(number, ..)| *number);
-            } else {
-                return self.losses.store(state, key, &lost);
+                line.next = front.map_or(line.next + 1, |(number, ..)| *number);
+                let shelf = |number| self.shelves.take(step.rows.unwatched(), key, number);
+                line.release(shelf, |lineage, record| {
+                    let key = *id.get_or_insert_with(|| step.keys.add(key));
+                    output.push(Tag { rank: Rank::FIRST, key, lineage }, record);
+                })?;
             }
-            line.release(|number| self.shelves.take(state, key, number), &mut leave)?;
         }
+        let is_waiting = line.next < number;
+        self.put_back(&mut step.rows, key, row, line).map(|()| is_waiting)
     }
 
     #[inline]

@@ -13,7 +13,7 @@ use crate::encoding::{
     take_field, take_number,
 };
 use crate::fault::{Fault, Result};
-use crate::gaps::Notice;
+use crate::gaps::{Notice, Suspects};
 use crate::graph::{Port, Wiring};
 use crate::lineage::Lineage;
 use crate::message_keys::KeyForm;
@@ -163,10 +163,10 @@ impl<T: Data> Exit<T> {
     fn send_notices(&self, step: &mut Step<'_>) -> Result<()> {
         for notice in step.notices.take(|reorder| self.reorders.contains_key(&reorder)) {
             let only = |consumer| consumer..consumer + 1;
-            let mut consumers = match (self.reorders[&notice.reorder], &notice.record) {
+            let mut consumers = match (self.reorders[&notice.reorder], &notice.suspects) {
                 (false, _) => only(self.own_index % self.consumers),
-                (true, Some((key, _))) => only(partition_of(key, self.consumers)),
-                (true, None) => 0..self.consumers,
+                (true, Suspects::Key(key)) => only(partition_of(key, self.consumers)),
+                (true, _) => 0..self.consumers,
             };
             consumers.try_for_each(|consumer| self.channels.put_notice(step.output, consumer, &notice))?;
         }

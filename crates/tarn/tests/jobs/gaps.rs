@@ -59,6 +59,11 @@ fn out(run: &mut TestRun) -> Vec<(u8, u64)> {
     take(run, "out")
 }
 
+/// Lets time pass second by second, as it does for a running job.
+fn tick(run: &mut TestRun, seconds: u32) -> Outcome {
+    (0..seconds).try_for_each(|_| wait(run, Duration::from_secs(1)))
+}
+
 fn wait(run: &mut TestRun, time: Duration) -> Outcome {
     run.advance(time);
     (0..3).try_for_each(|_| run.step())
@@ -109,7 +114,7 @@ fn whichever_stage_makes_a_dead_letter_its_keys_later_records_come_out_in_order(
 }
 
 #[test]
-fn a_dead_letter_that_shows_its_number_is_passed_over_at_once_and_no_other_gap_is() -> Outcome {
+fn the_key_that_a_dead_letter_shows_waits_five_seconds_and_any_other_waits_35() -> Outcome {
     let job = || {
         let job = with_letters();
         let checked = job.source("read", "in", Json).map("early", |it, _| check(1, it));
@@ -119,26 +124,124 @@ fn a_dead_letter_that_shows_its_number_is_passed_over_at_once_and_no_other_gap_i
     for seed in 0..4 {
         let mut run = TestRun::with_faults(job(), 3, seed)?;
         send(&mut run, "in", [payment(1, 1, 1), payment(1, 2, 0), payment(1, 5, 2), payment(1, 4, 0)]);
-        send(&mut run, "in", [payment(1, 6, 0), payment(2, 2, 0)]);
-        run.step()?;
-        assert_eq!(out(&mut run), [(1, 2)]);
+        send(&mut run, "in", [payment(1, 6, 0), payment(2, 2, 0), payment(3, 2, 0)]);
         run = run.restart_as(job(), 2)?;
-        wait(&mut run, LONG)?;
+        tick(&mut run, 4)?;
         assert_eq!(out(&mut run), []);
         send(&mut run, "in", [payment(1, 3, 0)]);
-        run.step()?;
-        assert_eq!(out(&mut run), [(1, 3), (1, 4), (1, 6)]);
-        send(&mut run, "in", [payment(2, 1, 2)]);
-        run.step()?;
-        assert_eq!(out(&mut run), [(2, 2)]);
+        tick(&mut run, 1)?;
+        assert_eq!(out(&mut run), [(1, 2), (1, 3), (1, 4), (1, 6)]);
+        tick(&mut run, 28)?;
+        send(&mut run, "in", [payment(2, 1, 0)]);
+        tick(&mut run, 1)?;
+        assert_eq!(out(&mut run), [(2, 1), (2, 2)]);
+        tick(&mut run, 1)?;
+        assert_eq!(out(&mut run), [(3, 2)]);
         wait(&mut run, LONG)?;
-        assert_eq!(run.rows()?, 2, "only each card's turn is left");
+        assert_eq!(run.rows()?, 4, "only each card's turn is left, and that one is suspect");
     }
     Ok(())
 }
 
 #[test]
-fn a_dead_letter_that_shows_only_its_key_leaves_other_keys_waiting() -> Outcome {
+fn a_gap_in_the_input_is_waited_for_while_nothing_has_been_taken_out() -> Outcome {
+    let job = with_letters();
+    finish(job.source("read", "in", Json).map("check", |it, _| check(1, it)));
+    let mut run = TestRun::with_faults(job, 2, 0)?;
+    send(&mut run, "in", [payment(1, 2, 0)]);
+    (0..8).try_for_each(|_| wait(&mut run, LONG))?;
+    assert_eq!(out(&mut run), []);
+    Ok(())
+}
+
+/// The first payment is a dead letter, and would have become what `change` makes of it.
+fn after_a_lost_change(
+    change: fn(Payment) -> Vec<Payment>,
+    payments: [Payment; 2],
+) -> Result<Vec<(u8, u64)>, tarn::Error> {
+    let job = with_letters();
+    finish(job.source("read", "in", Json).flat_map("change", move |it, _| change(check(1, it))));
+    let mut run = TestRun::with_faults(job, 3, 0)?;
+    send(&mut run, "in", payments);
+    tick(&mut run, 36)?;
+    let mut got = out(&mut run);
+    got.sort_by_key(|(card, _)| *card);
+    Ok(got)
+}
+
+#[test]
+fn a_dead_letter_holds_no_key_back_whatever_would_have_become_of_it() -> Outcome {
+    let pair = |number| [payment(1, number, 1), payment(1, number + 1, 0)];
+    assert_eq!(after_a_lost_change(|it| vec![Payment { card: 2, ..it }], pair(1))?, [(2, 2)]);
+    assert_eq!(after_a_lost_change(|it| vec![Payment { number: it.number - 100, ..it }], pair(101))?, [(1, 2)]);
+    assert_eq!(after_a_lost_change(|it| vec![it, Payment { card: 2, ..it }], pair(1))?, [(1, 2), (2, 2)]);
+    let halves = |it: Payment| [1, 0].map(|back| Payment { number: 2 * it.number - back, ..it }).to_vec();
+    assert_eq!(after_a_lost_change(halves, pair(1))?, [(1, 3), (1, 4)]);
+    Ok(())
+}
+
+#[test]
+fn a_dead_letter_that_would_have_been_dropped_does_not_upset_the_order() -> Outcome {
+    let job = with_letters();
+    let checked = job.source("read", "in", Json).map("check", |it, _| check(1, it));
+    finish(checked.filter("drop-refunds", |it, _| it.time_us == 0));
+    let mut run = TestRun::with_faults(job, 2, 0)?;
+    for next in [Payment { time_us: 1, ..payment(1, 1, 1) }, payment(1, 2, 0), payment(1, 1, 0)] {
+        send(&mut run, "in", [next]);
+        run.step()?;
+    }
+    assert_eq!(out(&mut run), [(1, 1), (1, 2)]);
+    Ok(())
+}
+
+#[test]
+fn a_dead_letter_that_would_have_come_under_two_keys_holds_neither_back() -> Outcome {
+    for is_swapped in [false, true] {
+        let job = with_letters();
+        let keyed = job.source("read", "in", Json).key_by(|it: &Payment| it.card).map("check", |it, _| check(1, it));
+        let mut ways = [keyed.clone(), keyed.key_by(|it| it.card + 100)];
+        ways.rotate_left(is_swapped.into());
+        let [one, other] = ways;
+        one.union(other)
+            .reorder("reorder", 1, |it| it.number)
+            .map("show", |it, cx| (cx.key(), it.number))
+            .sink("out", Json);
+        let mut run = TestRun::with_faults(job, 3, 0)?;
+        send(&mut run, "in", [payment(1, 1, 1), payment(1, 2, 0)]);
+        tick(&mut run, 36)?;
+        assert_eq!(BTreeMap::from_iter(out(&mut run)), [(1, 2), (101, 2)].into());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_record_that_waits_in_an_earlier_reorder_is_waited_for() -> Outcome {
+    let job = || {
+        let job = with_letters();
+        // The first puts each card's payments in order, and the second those of all cards, by their times.
+        let by_card =
+            job.source("read", "in", Json).key_by(|it: &Payment| it.card).reorder("by-card", 1, |it| it.number);
+        let checked = by_card.key_by(|_| ()).map("check", |it, _| check(1, it));
+        checked.reorder("by-time", 1, |it| it.time_us).map("show", |it, _| (it.card, it.time_us)).sink("out", Json);
+        job
+    };
+    let at = |time_us, payment| Payment { time_us, ..payment };
+    for seed in 0..4 {
+        let mut run = TestRun::with_faults(job(), 2, seed)?;
+        send(&mut run, "in", [at(1, payment(9, 1, 1)), at(2, payment(1, 2, 0)), at(3, payment(2, 1, 0))]);
+        tick(&mut run, 7)?;
+        run = run.restart_as(job(), 3)?;
+        tick(&mut run, 7)?;
+        // No payment ever ends the wait of the second of these.
+        send(&mut run, "in", [at(4, payment(1, 1, 0)), at(5, payment(3, 2, 0)), at(6, payment(4, 1, 0))]);
+        tick(&mut run, 36)?;
+        assert_eq!(out(&mut run), [(1, 2), (2, 3), (1, 4), (4, 6)]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dead_letter_that_has_its_last_key_leaves_other_keys_waiting() -> Outcome {
     let job = with_letters();
     let keyed = job.source("read", "in", Json).key_by(|it: &Payment| it.card);
     let unwrapped = keyed.map("wrap", |it, _| (it,)).map("unwrap", |(it,), _| check(1, it));
@@ -151,7 +254,7 @@ fn a_dead_letter_that_shows_only_its_key_leaves_other_keys_waiting() -> Outcome 
     send(&mut run, "in", (2..2000).rev().filter(|it| it % 100 > 1).chain([1 << 40]).map(|it| payment(1, it, 0)));
     run.step()?;
     run.cut()?;
-    wait(&mut run, LONG)?;
+    (0..4).try_for_each(|_| wait(&mut run, LONG))?;
     assert_eq!(out(&mut run), Vec::from_iter((2..2000).filter(|it| it % 100 > 1).map(|it| (1, it))));
     Ok(())
 }
@@ -233,18 +336,13 @@ fn a_dead_letter_on_another_branch_or_in_a_table_makes_no_gap() -> Outcome {
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Tarn reads a dead letter's key as the failing stage got it, and cannot tell that the stage would have changed it.
-    #[test]
-    #[should_panic(expected = "the card is held back")]
-    fn a_dead_letter_holds_no_key_back_though_its_stage_changes_the_key() {
-        let job = with_letters();
-        finish(job.source("read", "in", Json).map("rename", |it: Payment, _| Payment { card: 2, ..check(1, it) }));
-        let mut run = TestRun::new(job, 2).unwrap();
-        send(&mut run, "in", [payment(1, 1, 1), payment(1, 2, 0)]);
-        (0..3).for_each(|_| wait(&mut run, LONG).unwrap());
-        assert_eq!(out(&mut run), [(2, 2)], "the card is held back");
-    }
+#[test]
+fn a_dead_letter_holds_no_key_back_though_its_stage_changes_the_key() {
+    let job = with_letters();
+    finish(job.source("read", "in", Json).map("rename", |it: Payment, _| Payment { card: 2, ..check(1, it) }));
+    let mut run = TestRun::new(job, 2).unwrap();
+    send(&mut run, "in", [payment(1, 1, 1), payment(1, 2, 0)]);
+    run.step().unwrap();
+    (0..3).for_each(|_| wait(&mut run, LONG).unwrap());
+    assert_eq!(out(&mut run), [(2, 2)], "the card is held back");
 }
