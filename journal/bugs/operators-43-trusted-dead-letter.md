@@ -29,3 +29,6 @@ None of these was built. The wait of 35 seconds is counted in firings of a recor
 
 **Test.** `gaps::a_dead_letter_holds_no_key_back_whatever_would_have_become_of_it`, `a_dead_letter_that_would_have_been_dropped_does_not_upset_the_order`,
 `a_dead_letter_that_would_have_come_under_two_keys_holds_neither_back` and `a_record_that_waits_in_an_earlier_reorder_is_waited_for`, and `test_gaps_and_tables.py`.
+
+**Checked.** A Python job on three workers took 120,000 payments at about 3,000 a second, over uneven keys. A stage that changes both key and number made 1,186 of them dead letters.
+Six workers were killed, and halfway the job was stopped, in 1.5 s, and went on with another parallelism. All 118,814 others came out once and in order, the last within 38 s of the input's end (one run).

@@ -205,3 +205,6 @@ impl Losses {
         self.timers.next_us().filter(|due_us| *due_us <= self.read_us).map(|_| 0)
     }
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_losses: Heard, Hold, Overdue);
