@@ -40,7 +40,12 @@ impl<T: Data, F: Encode<T>> Operator for Sink<T, F> {
                     let message = Written { stream: 0, message: draft.stored() };
                     let stand_in = has_unordered.then(|| stand_in(message, &|draft| format.encode(&record, draft)));
                     match stand_in.flatten() {
-                        Some(hash) => sandbox.emit([(hash, draft.stored().value.len())]),
+                        Some(hash) => {
+                            // A replay must repeat the size of the whole message.
+                            let mut bytes = Vec::new();
+                            message.append(&mut bytes);
+                            sandbox.emit([(hash, bytes.len())]);
+                        }
                         None => sandbox.emit([RawMessage::from(draft.message())]),
                     }
                     Ok(())

@@ -287,6 +287,27 @@ fn a_format_that_wraps_json_passes_too_unless_it_follows_the_order_itself() {
 }
 
 #[test]
+fn a_format_whose_headers_size_follows_the_order_is_reported_at_its_first_record() {
+    /// Its header is as long as the first label says.
+    struct Signed;
+
+    impl Encode<HashMap<String, u8>> for Signed {
+        fn encode(&self, labels: &HashMap<String, u8>, draft: &mut Draft) -> Result<(), tarn::Error> {
+            Json.encode(labels, draft)?;
+            let signature = vec![0; draft.value()[2].into()];
+            draft.add_header("signature", Some(&signature))
+        }
+    }
+
+    // A replay alone would miss about one in six.
+    for _ in 0..30 {
+        let mut run = TestRun::with_faults(job_of(labels, |_, labels| labels.sink("out", Signed)), 1, 0).unwrap();
+        send(&mut run, "in", [6]);
+        assert_reported(run.step().map(|()| run), "make");
+    }
+}
+
+#[test]
 fn a_dead_letter_that_is_cut_short_passes_whichever_entries_it_shows() -> Outcome {
     let quoted =
         |_| HashMap::<u16, String>::from_iter((0..2000).map(|it| (it, ["\"", "é"][it as usize % 2].repeat(99))));
