@@ -13,6 +13,7 @@ public class ManagedPolicy implements CreateTopicPolicy {
         refuseIf(settings.containsKey("compression.type"), "compression.type");
         refuseIf(settings.containsKey("unclean.leader.election.enable"), "unclean.leader.election.enable");
         refuseIf(topic.numPartitions() == null && !topic.replicasAssignments().isEmpty(), "placement");
+        refuseIf(topic.topic().contains("threefold") && topic.replicationFactor() != 3, "replication factor");
         refuseIf(topic.topic().contains("forbidden"), "name");
     }
 

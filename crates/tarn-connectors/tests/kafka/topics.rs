@@ -2,7 +2,8 @@
 
 use crate::Job;
 use crate::conformance::streams::{claim_new, commit, role};
-use crate::servers::{Servers, assert_fatal, settled};
+use crate::losses::write;
+use crate::servers::{Servers, assert_fatal, script, settled};
 use bytes::Bytes;
 use tarn_connectors::{Ledger, Output};
 use tarn_protocol::TaskId;
@@ -63,4 +64,28 @@ async fn topics_are_created_with_as_much_as_a_managed_service_allows() {
 
     job.identity.name = "forbidden".to_owned();
     assert_fatal(claim_new(&job.process()).await, "this name is not allowed");
+}
+
+/// A cluster with ZooKeeper places replicas only on live brokers. One without does the same once a broker is unregistered.
+#[tokio::test]
+async fn a_sink_is_taken_over_while_too_few_brokers_are_left_for_a_topic_of_three_replicas() {
+    let policy = "create.topic.policy.class.name=ManagedPolicy";
+    let servers = Servers::start("kafka", &["--count", "3", "--heap", "256m", "--set", policy]);
+    let job = Job { options: Vec::new(), ..Job::on(&servers.endpoints) };
+    let mut managed = job.clone();
+    managed.identity.name = "threefold".to_owned();
+    managed.identity.outputs = vec!["managed".to_owned()];
+    for job in [&job, &managed] {
+        drop(write(&job.claim().await, 0..1, false).await);
+    }
+    let take_over = async |job: &Job| {
+        write(&job.process(), 0..2, true).await;
+        assert_eq!(job.outsider.consume(job.output(0), "%s"), ["0", "1"]);
+    };
+    // Where the policy allows no fewer than three replicas, wires get those.
+    take_over(&managed).await;
+
+    servers.order("stop", "kafka-3").await;
+    script(&["tool", "ClusterTool", "unregister", "--bootstrap-server", &servers.endpoints, "--id", "3"]);
+    take_over(&job).await;
 }

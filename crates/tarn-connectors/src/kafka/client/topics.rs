@@ -196,15 +196,14 @@ impl Client {
 
     /// Gives the controller's reason if it refuses the topic's settings or placement.
     async fn create(&self, topic: &Topic, creatable: CreatableTopic, is_trial: bool) -> Result<Option<String>> {
-        use ResponseError::{InvalidConfig, InvalidRequest, PolicyViolation, TopicAlreadyExists};
         let request = CreateTopicsRequest::default().with_topics(vec![creatable]).with_validate_only(is_trial);
         self.retry(|| async {
             let result = only(self.send(&self.controller()?, &request).await?.topics)?;
             let what = format!("create {topic} ({})", result.error_message.unwrap_or_default());
-            match ResponseError::try_from_code(result.error_code) {
-                Some(TopicAlreadyExists) => Ok(None),
-                Some(PolicyViolation | InvalidConfig | InvalidRequest) => Ok(Some(format!("Kafka could not {what}"))),
-                _ => check(result.error_code, what).map(|()| None),
+            match result.error_code {
+                code if code == ResponseError::TopicAlreadyExists.code() => Ok(None),
+                code if is_against_policy(code) => Ok(Some(format!("Kafka could not {what}"))),
+                code => check(code, what).map(|()| None),
             }
         })
         .await
@@ -216,7 +215,13 @@ pub fn in_sync_wanted(replicas: usize) -> usize {
     if replicas >= REPLICAS_WANTED { 2 } else { 1 }
 }
 
-fn with_setting(mut topic: CreatableTopic, name: &'static str, value: &str) -> CreatableTopic {
+/// Whether this is how a managed service refuses a new topic's settings.
+pub(super) fn is_against_policy(code: i16) -> bool {
+    use ResponseError::{InvalidConfig, InvalidRequest, PolicyViolation};
+    matches!(ResponseError::try_from_code(code), Some(PolicyViolation | InvalidConfig | InvalidRequest))
+}
+
+pub(super) fn with_setting(mut topic: CreatableTopic, name: &'static str, value: &str) -> CreatableTopic {
     topic.configs.retain(|config| config.name != *name);
     topic
         .configs

@@ -8,6 +8,7 @@
 
 use super::failure::{Attempt, Failure, check, only};
 use super::metadata::Broker;
+use super::topics::{IN_SYNC_MIN, in_sync_wanted, is_against_policy, with_setting};
 use super::{Client, Partition, Topic};
 use crate::kafka::records::{BatchBuilder, Stamp};
 use crate::{Error, Result};
@@ -39,7 +40,7 @@ const NEWS_PATIENCE: Duration = Duration::from_millis(100);
 pub struct Wiring {
     /// A request with transactional batches must name an id that its client may write with. No transaction uses this one.
     pub name: String,
-    /// Two topics that exist and that the client may write. Wires get as many replicas as the first has.
+    /// Two topics that exist and that the client may write. Wires' replicas are reckoned from the first's.
     pub topics: [Topic; 2],
 }
 
@@ -231,12 +232,22 @@ impl Client {
                 let result = only(self.send(broker, &request.with_timeout_ms(timeout_ms)).await?.results)?;
                 return Ok::<_, Failure>((result.error_code, result.error_message));
             }
+            let create = async |topic: CreatableTopic| {
+                let topic = topic.with_name(name.clone()).with_num_partitions(count);
+                let request = CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(timeout_ms);
+                let result = only(self.send(broker, &request).await?.topics)?;
+                Ok::<_, Failure>((result.error_code, result.error_message))
+            };
+            // Wires are tripped just when a broker has failed, and a cluster with ZooKeeper places replicas only on live
+            // brokers. So they get no more than a bookmark needs in sync, unless a managed service insists.
             let replicas = self.existing_layout(&wire.wiring.topics[0]).await?.replicas(0).len();
-            let topic = CreatableTopic::default().with_name(name.clone()).with_num_partitions(count);
-            let topic = topic.with_replication_factor(replicas as i16);
-            let request = CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(timeout_ms);
-            let result = only(self.send(broker, &request).await?.topics)?;
-            Ok((result.error_code, result.error_message))
+            let few = CreatableTopic::default().with_replication_factor(in_sync_wanted(replicas) as i16);
+            match create(with_setting(few, IN_SYNC_MIN, "1")).await? {
+                (code, _) if is_against_policy(code) || code == ResponseError::InvalidReplicationFactor.code() => {
+                    create(CreatableTopic::default().with_replication_factor(replicas as i16)).await
+                }
+                answer => Ok(answer),
+            }
         };
         // This broker has just answered, and passes the request on unless the cluster uses ZooKeeper.
         let (mut code, mut message) = ask(broker).await?;
