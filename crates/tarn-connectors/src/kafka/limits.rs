@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 
 const CLEANUP: &str = "cleanup.policy";
 const COMPRESSION: &str = "compression.type";
+const LEVELS: [(Compression, &str); 2] =
+    [(Compression::Gzip, "compression.gzip.level"), (Compression::Zstd, "compression.zstd.level")];
 const BATCH_SIZES: [&str; 2] = ["max.message.bytes", "segment.bytes"];
 const TIMESTAMP_TYPE: &str = "message.timestamp.type";
 const BEFORE: &str = "message.timestamp.before.max.ms";
@@ -21,8 +23,10 @@ const AFTER: &str = "message.timestamp.after.max.ms";
 const LAST_RESORT: Compression = Compression::Gzip;
 /// A batch's and a record's own bytes are fewer than this.
 const OVERHEAD_BYTES_MAX: usize = 128;
-/// A codec makes random bytes larger, and a broker's differs from Tarn's, by less than one part in this many.
+/// A codec makes random bytes larger by less than one part in this many.
 const CODEC_SLACK_PARTS: usize = 128;
+/// A broker has other libraries for the codecs, whose results and savings differ from Tarn's by less than one part in this many.
+const LIBRARY_SLACK_PARTS: usize = 16;
 
 /// How large a batch of one message may be.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +37,7 @@ pub struct BatchLimit {
     sent_as: Compression,
     /// The topic's own codec, if it has one. The limit then holds for both.
     stored_as: Option<Compression>,
+    stored_level: Option<i32>,
 }
 
 impl BatchLimit {
@@ -52,11 +57,12 @@ impl BatchLimit {
 
     #[cold]
     fn fits(&self, message: Message<'_>) -> bool {
-        let size_as = |codec| {
+        let batch = || {
             let mut batch = BatchBuilder::new();
             batch.push(message);
-            batch.compressed(codec).finish(None, 0).len()
+            batch
         };
+        let size_as = |codec| batch().compressed(codec).finish(None, 0).len();
         let fits = |size_bytes: usize| size_bytes + self.header_bytes <= self.bytes_max;
         let fits_packed = |codec| {
             let size_bytes = size_as(codec);
@@ -68,7 +74,16 @@ impl BatchLimit {
                 Compression::None => plain_bytes <= self.bytes_max && fits_packed(LAST_RESORT),
                 codec => fits_packed(codec),
             };
-        let can_be_stored = |codec| if codec == Compression::None { fits(plain_bytes) } else { fits_packed(codec) };
+        let can_be_stored = |codec| match codec {
+            Compression::None => fits(plain_bytes),
+            // The broker keeps a batch that comes in the topic's codec.
+            _ if codec == self.sent_as => fits_packed(codec),
+            _ => {
+                let size_bytes = batch().size_at_broker(codec, self.stored_level);
+                let doubtful_bytes = size_bytes.min(plain_bytes.saturating_sub(size_bytes));
+                fits(size_bytes + doubtful_bytes / LIBRARY_SLACK_PARTS + size_bytes / CODEC_SLACK_PARTS)
+            }
+        };
         can_be_sent && self.stored_as.is_none_or(can_be_stored)
     }
 }
@@ -90,6 +105,7 @@ impl Kafka {
     pub(super) async fn read_limits(&self) -> Result<Vec<Limits>> {
         let read = async |name: &String| -> Result<Limits> {
             let names = [CLEANUP, COMPRESSION, BATCH_SIZES[0], BATCH_SIZES[1], TIMESTAMP_TYPE, BEFORE, AFTER];
+            let names = [&names[..], &LEVELS.map(|(_, name)| name)].concat();
             Ok(self.limits_in(&self.client.topic_settings(&Topic::named(name), &names).await?.unwrap_or_default()))
         };
         let limits: Vec<Limits> = try_join_all(self.job.outputs.iter().map(read)).await?;
@@ -112,11 +128,14 @@ impl Kafka {
         // A topic that stamps messages itself ignores their timestamps.
         let checks_times = text(TIMESTAMP_TYPE) == "CreateTime";
         let time_ms = |name| text(name).parse().ok().filter(|limit_ms| checks_times && *limit_ms < i64::MAX as u64);
+        let stored_as = Compression::named(&text(COMPRESSION).replace("uncompressed", "none"));
+        let level = LEVELS.iter().find(|(codec, _)| Some(*codec) == stored_as);
         let batch = BATCH_SIZES.iter().filter_map(|name| text(name).parse().ok()).min().map(|bytes_max| BatchLimit {
             bytes_max,
             header_bytes: if self.is_transactional { 0 } else { HEADER_BYTES_MAX },
             sent_as: self.client.compression(),
-            stored_as: Compression::named(&text(COMPRESSION).replace("uncompressed", "none")),
+            stored_as,
+            stored_level: level.and_then(|(_, name)| text(name).parse().ok()),
         });
         Limits {
             needs_key: text(CLEANUP).contains("compact"),

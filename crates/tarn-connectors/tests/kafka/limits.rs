@@ -79,6 +79,35 @@ async fn the_largest_message_that_the_limits_allow_is_one_that_the_broker_takes(
 }
 
 #[tokio::test]
+async fn a_message_that_the_broker_compresses_anew_is_judged_by_the_brokers_codec_and_level() {
+    let random = |index: u32| murmur2::murmur2(&index.to_le_bytes(), 0);
+    let words = (0..40_000).map(|index| format!("word{} ", random(index) % (1 + random(!index) % 2000)));
+    let records = (0..20_000).map(|index| format!(r#"{{"id":{},"name":"user-{}"}},"#, index, random(index) % 50));
+    // Its repeats are further apart than half of a block of Java's Snappy.
+    let echoes = (0..50_000).flat_map(|index| random(index % 4_500).to_le_bytes());
+    let values = [String::from_iter(words).into_bytes(), String::from_iter(records).into_bytes(), echoes.collect()];
+    let level = |name, level| Some((name, level));
+    for (sent_as, stored_as, level) in [
+        ("zstd", "snappy", None),
+        ("zstd", "lz4", None),
+        ("zstd", "gzip", None),
+        ("zstd", "gzip", level("compression.gzip.level", "1")),
+        ("gzip", "zstd", level("compression.zstd.level", "-5")),
+    ] {
+        let settings = [("max.message.bytes", "20000"), ("compression.type", stored_as)].into_iter().chain(level);
+        let trial = Trial::new(&[("compression.type", sent_as)], &Vec::from_iter(settings)).await;
+        for (index, value) in values.iter().enumerate() {
+            let largest = trial.largest(value).await;
+            // Nor is much refused that the broker would take.
+            if level.is_none() && index < 2 {
+                let larger = Message::new(None, &value[..largest + largest / 6]);
+                assert!(!trial.is_committed(larger).await, "{stored_as} takes far more than {largest} bytes");
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn keys_and_timestamps_are_judged_as_the_broker_judges_them() {
     let (keyless, keyed) = (Message::new(None, b"value"), Message::new(Some(b""), b"value"));
     let hours_ms = |hours: u64| Duration::from_hours(hours).as_millis() as u64;

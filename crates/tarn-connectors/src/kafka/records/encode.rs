@@ -115,6 +115,12 @@ impl BatchBuilder {
         BatchBuilder { compression, ..self }
     }
 
+    /// About how large the batch is once a broker has compressed it anew, for a topic that has this codec and level.
+    pub fn size_at_broker(&self, codec: Compression, level: Option<i32>) -> usize {
+        let plain = &self.bytes[HEADER_BYTES..];
+        HEADER_BYTES + codec.size_at_broker(plain, level).unwrap_or(plain.len())
+    }
+
     /// Fills in the header. A batch without a stamp may be appended twice. `now_ms` is for messages without timestamps.
     pub fn finish(mut self, stamp: Option<Stamp>, now_ms: i64) -> Bytes {
         let unstamped = Stamp { producer_id: -1, producer_epoch: -1, first_sequence: -1, is_transactional: false };
