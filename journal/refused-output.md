@@ -23,6 +23,9 @@ fails before it is logged, so a filter, dead letters or a higher limit all resum
 ## How the limits reach a step
 
 - Every worker asks for them, also while it has only standbys, so that no takeover waits. A sink task takes no live step until its worker has one answer.
+  A job without dead letters asks as often. It would otherwise fail on a message that a raised limit allows, or pass one that a lowered limit refuses, after which no filter helps.
+- One request asks about all the outputs. At first each had its own. With 30 outputs and three idle workers, one broker then used 186 ms of processor time a second where 72ae7e51 took 57, and each worker had 44 to 48 sockets for 18.
+  With one output it was 53 against 45 (one run each, on a crowded machine).
 - A step logs them when they have changed, and so does the first step after each cut. Every replay starts at a cut, so they need no place in the memo,
   whose layout saved jobs depend on. Any other step logs one byte.
 - The launcher's own log has one limit, 480 MiB, which is what its protocol carries less the rest of a commit.
@@ -33,7 +36,7 @@ A false refusal loses a message to the dead letters, and a false pass fails the 
 limits allow, and has a real broker take it.
 
 - **Compression.** Kafka limits the batch as it is sent, and again as it is stored if the topic has a codec of its own. A message near or over the limit is therefore compressed on trial, with each.
-  The broker's codec is not Tarn's, so a compressed size counts one part in 128 more.
+  A compressed size counts one part in 128 more. That was at first all the allowance for the broker's own codec, and [was too little](bugs/kafka-43-the-brokers-codec.md).
 - **The header.** Its size is not known until the commit, so the most that it can take is counted. That alone would refuse the last hundred bytes or so of what any producer can write.
   So a batch that only the header puts over the limit is sent with gzip. Only a message that is both that large and incompressible is a dead letter.
   Compressing *any* oversize message was rejected: consumers would get messages larger than the topic's owner has allowed. So was a batch without a header, since an open finds the position by it.

@@ -62,6 +62,8 @@ which also took away the cause of [kafka-37](bugs/kafka-37-batches-swamp-a-slow-
 Partitions cannot be removed from a topic, and deleting the topic makes its wires good again. So each hour has a topic, which that hour's first trip creates. Its creator deletes those that no batch can bear any more: by default, those of four hours ago or earlier.
 The hour is the brokers', and nobody has to agree on it, since the bookmark names the wire. A job with no faults has no such topic. Past 100 trips in an hour, a writer waits 20 ms longer before each, so that a bad link cannot fill the cluster.
 
+Those topics have only as many replicas as a bookmark needs in sync, so that they [can grow while a broker is down](bugs/kafka-42-no-trip-without-a-broker.md).
+
 A topic that does not exist has no id, so output names its topics by name again, as it did before Kafka 4.1. A writer that was never replaced can therefore write once or a few times to an output that has just been created again, before it hears of that.
 Ids would need each hour's topic to exist beforehand, and so the controller once an hour in a job with no faults. Bookmarks bear no wire, and keep their ids.
 

@@ -5,7 +5,6 @@ use super::append::HEADER_BYTES_MAX;
 use super::client::{Client, Topic};
 use super::records::{BatchBuilder, Compression};
 use crate::{Limits, Message, Result, SizeLimit};
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -103,12 +102,11 @@ impl Client {
 impl Kafka {
     /// See [`Output::limits`](crate::Output::limits). A topic whose settings the job may not read has none.
     pub(super) async fn read_limits(&self) -> Result<Vec<Limits>> {
-        let read = async |name: &String| -> Result<Limits> {
-            let names = [CLEANUP, COMPRESSION, BATCH_SIZES[0], BATCH_SIZES[1], TIMESTAMP_TYPE, BEFORE, AFTER];
-            let names = [&names[..], &LEVELS.map(|(_, name)| name)].concat();
-            Ok(self.limits_in(&self.client.topic_settings(&Topic::named(name), &names).await?.unwrap_or_default()))
-        };
-        let limits: Vec<Limits> = try_join_all(self.job.outputs.iter().map(read)).await?;
+        let names = [CLEANUP, COMPRESSION, TIMESTAMP_TYPE, BEFORE, AFTER];
+        let names = [&names[..], &BATCH_SIZES, &LEVELS.map(|(_, name)| name)].concat();
+        let topics = Vec::from_iter(self.job.outputs.iter().map(|name| Topic::named(name)));
+        let settings = self.client.settings_of_each(&topics, &names).await?;
+        let limits = Vec::from_iter(settings.into_iter().map(|it| self.limits_in(&it.unwrap_or_default())));
         let batch_limits = self.job.outputs.iter().zip(&limits).filter_map(|(name, limits)| match &limits.size {
             SizeLimit::Batch(batch) => Some((name.clone(), batch.bytes_max)),
             _ => None,

@@ -147,6 +147,11 @@ async fn the_documented_acls_are_enough_and_an_unreadable_output_is_refused_at_t
     ledger.append(&[(TaskId(0), "step".into())]).await.unwrap();
     ledger.trim(&ledger.mark().await.unwrap()).await.unwrap();
     assert_eq!(ledger.read(TaskId(0)).await, Ok(Vec::new()));
+
+    // The broker then answers for the two outputs in the other order.
+    allow(&format!("--topic {} --operation DescribeConfigs", job.output(1)));
+    let are_known = kafka.limits().await.unwrap().into_iter().map(|limits| limits != Default::default());
+    assert_eq!(Vec::from_iter(are_known), [false, true]);
 }
 
 #[tokio::test]
