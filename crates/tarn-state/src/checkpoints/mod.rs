@@ -25,7 +25,8 @@
 //! Take an object that a complete checkpoint names, and go back from base to base. That passes every earlier complete
 //! checkpoint, and each one names the object, until one is older than the object. So no pruning for an earlier checkpoint
 //! removes it, whoever prunes and however late. A checkpoint that is given up is nobody's base and is never pruned for,
-//! so what a zombie or a replaced primary uploads for one is only litter.
+//! so what a zombie or a replaced primary uploads for one is only litter. An unfinished upload is aborted by the same
+//! rule: if it were finished, the same pruning would remove its object.
 //!
 //! This needs the true base, which a primary cannot know when it records the cut: the checkpoint before may have
 //! completed or been given up, and the news be on its way. So the protocol names the base later, from the record in
@@ -44,6 +45,8 @@ mod prune;
 mod scrub;
 mod send;
 mod spread;
+#[cfg(feature = "s3")]
+mod unfinished;
 mod upload;
 
 pub(crate) use copies::Copies;
@@ -72,16 +75,31 @@ const TRANSFERS_MAX: usize = 8;
 const BACKGROUND_TRANSFERS_MAX: usize = 2;
 /// How many parts are read at once, or objects looked for.
 const LOOKS_MAX: usize = 32;
+/// Each pause is drawn at random, up to `base` times the last. With the library's base of 2 they would hardly grow.
+#[cfg(feature = "s3")]
+const PATIENT_RETRIES: object_store::RetryConfig = object_store::RetryConfig {
+    backoff: object_store::BackoffConfig {
+        init_backoff: Duration::from_millis(100),
+        max_backoff: Duration::from_secs(4),
+        base: 4.0,
+    },
+    max_retries: 100,
+    retry_timeout: Duration::from_secs(60),
+};
 
 /// One job's checkpoints. Clones share their connections and their limits.
 #[derive(Clone, Debug)]
 pub struct Checkpoints {
     store: Arc<dyn ObjectStore>,
+    /// The same store, through a client that repeats a request for much longer. See [`Checkpoints::patiently`].
+    patient_store: Arc<dyn ObjectStore>,
     /// What comes before an object's path in its address.
     origin: Arc<str>,
     root: ObjectPath,
     /// Where `root` is, if the store is a folder.
     folder: Option<PathBuf>,
+    #[cfg(feature = "s3")]
+    unfinished: Option<Arc<unfinished::UnfinishedUploads>>,
     uploads: Arc<Semaphore>,
     /// Apart from `uploads`, so that a rollback never queues behind a checkpoint that it has voided.
     downloads: Arc<Semaphore>,
@@ -142,18 +160,30 @@ impl Checkpoints {
         // The caller retries for as long as it makes sense, so give up early and let it say what is wrong.
         let retry =
             object_store::RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
-        let store = s3.with_bucket_name(bucket).with_allow_http(true).with_retry(retry).build();
+        let s3 = s3.with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
+        let store = s3.clone().build().map_err(|error| refusal(url, error))?;
+        let s3 = s3.with_credentials(store.credentials().clone()).with_retry(PATIENT_RETRIES);
+        let patient_store = Arc::new(s3.clone().build().map_err(|error| refusal(url, error))?);
+        let unfinished = Some(Arc::new(unfinished::UnfinishedUploads::new(s3).map_err(|error| refusal(url, error))?));
         let root = root_under(ObjectPath::parse(prefix).map_err(|error| refusal(url, error))?, job, instance);
-        Ok(Checkpoints::on(store.map_err(|error| refusal(url, error))?, &format!("{origin}{bucket}/"), root, None))
+        Ok(Checkpoints {
+            patient_store,
+            unfinished,
+            ..Checkpoints::on(store, &format!("{origin}{bucket}/"), root, None)
+        })
     }
 
     fn on(store: impl ObjectStore, origin: &str, root: ObjectPath, folder: Option<PathBuf>) -> Checkpoints {
         let limit = || Arc::new(Semaphore::new(TRANSFERS_MAX));
+        let store = Arc::new(store);
         Checkpoints {
-            store: Arc::new(store),
+            patient_store: store.clone(),
+            store,
             origin: origin.into(),
             root,
             folder,
+            #[cfg(feature = "s3")]
+            unfinished: None,
             uploads: limit(),
             downloads: limit(),
             upload_time: Duration::ZERO,
@@ -163,6 +193,12 @@ impl Checkpoints {
             uploaded: Arc::default(),
             upload_memory: upload_memory(PIECE_BYTES * TRANSFERS_MAX as u64),
         }
+    }
+
+    /// For work of many requests, which would otherwise start again whenever a busy store refused one. The first
+    /// request of an upload, a download or an inspection goes without, so that a store that is away is reported at once.
+    fn patiently(&self) -> Checkpoints {
+        Checkpoints { store: self.patient_store.clone(), ..self.clone() }
     }
 
     fn damaged(&self, object: &ObjectPath, reason: impl Into<String>) -> Error {
