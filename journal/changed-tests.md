@@ -221,3 +221,29 @@ These are the accounts of whoever made each change. A review's verdict is given 
 - `test_the_readmes_job_runs_from_the_wheel_alone` is unchanged, but pip takes the wheel's dependencies from a folder that `pip download` has filled from the wheel's own metadata.
 - Clippy checks `tarn-python` with its feature in the workspace's run, and no longer in one of its own.
 - `scripts/python-unchecked.txt` lists the old scripts that were never linted. All other Python is.
+
+### The review of operators and hash order
+
+- `gaps.rs`, `a_dead_letter_that_shows_its_number_is_passed_over_at_once_and_no_other_gap_is`, and in Python `test_a_gap_in_the_input_is_still_waited_for`: they demanded that a dead letter's key and number be trusted,
+  which is the bug ([operators-43](bugs/operators-43-trusted-dead-letter.md)). **Weaker, on purpose:** their successors demand five seconds for that key, and 35 for another, to the second. A gap with no dead letter must still be waited for without limit.
+- `gaps::known_issues::..._though_its_stage_changes_the_key` must pass. It takes one step before it moves the clock, so that the record has begun to wait.
+- `a_dead_letter_that_shows_only_its_key_...` is now `a_dead_letter_that_has_its_last_key_...`, and waits four times as long before it demands that the other key is still held (stricter).
+
+Verdict on the entries "Hash order" and those of tables, sorts and the fuzzer, by reading the diff: `tables.rs`, `sorted.rs`, `fuzz/rows.rs`, `dead_letter.rs` and `test_round_trips.py` are as strict or stricter.
+In `replays.rs` and `copies.rs`, what had to pass or be refused must now be caught or reported, as the new rule says. `the_order_of_hash_maps_and_sets_is_no_difference` is narrower, and what it lost is demanded the other way in `so_does_another_order_of_pushes_or_insertions`.
+
+### The review of Kafka
+
+- The three simulator scenarios that force a second rollback: **as strict.** Each fails when its bug is put back: a frontier kept over a rollback, or a commit before the check
+  (`a_rollback_forgets_a_frontier_that_no_reader_saw`); `least_target` forgotten by the second rollback (`rollbacks_replay_through_the_last_complete_cut`); a download not left in place (`a_second_rollback_leaves_...`).
+- The pinned seed 370,032 (`a_ledger_that_forgets_between_two_rollbacks_gives_no_wrong_output`) **passes with its bug put back**, so it guards nothing now. The first scenario above does catch that bug. Whether the seed still caught it at 72ae7e51 was not tried.
+- By reading: `late::known_issues::*`, the two former known issues in `slow`, `a_successor_writes_only_what_each_partition_lacks_...` and `compacted_backlog.py`'s replacement are as strict or stricter.
+  The two `slow` tests that were replaced asserted the clearance, which is gone; their successors bound the same load, and demand the output.
+- `limits::a_dead_letter_always_fits_...`: its second half is in `refusals.rs` with the same size and resumption. It now fails in the step, so no test of the command resumes a job after the *broker* has refused a message (kafka-40's remedy).
+
+### The review of formats
+
+- `test_key_types.py` demanded that a `StrEnum` and a `str` be refused. That was wrong: the engine has them equal. It now demands that they pass, and that they be refused within a tuple. A new test compares the refusals with what the engine does.
+- `time_units::made_up_times_that_began_near_zero_...` sends two early times where it sent one, since one is now a sentinel. Its assertions are the same, and a new test covers the one.
+- `golden_source_memo` pinned a type that is not the stored one. It pins the stored one.
+- Verdict on the formats' entries: the Avro units test (exact values, and still refusals) and `cli::formats` (`tips`) are as strict as before. `avro::tests::a_hash_map_is_written_in_the_same_order_each_time` is gone, with the behaviour, which the changelog names. The three edits above have had no second reader.
