@@ -21,7 +21,6 @@ ROOT = HERE.parents[2]
 SERVERS = Path(os.environ.get("TARN_SERVERS", ROOT / ".servers"))
 BINARIES = Path(os.environ.get("AUDIT_BINARIES", ROOT / "target/release"))
 PYTHON_LOOM = [ROOT / "target/python/environment/bin/python", HERE / "loom.py"]
-PYTHON_MOTLEY = [PYTHON_LOOM[0], HERE / "motley_job.py"]
 sys.path += [str(ROOT / "bench/audit"), str(SERVERS / "confluent")]
 sys.dont_write_bytecode = True
 HUB = "198.18.0.1"
@@ -148,7 +147,8 @@ class Stores:
     """Brokers, three etcd members, S3 and PostgreSQL, each on a node of its own."""
 
     SETTINGS = ["broker.session.timeout.ms=4500", "broker.heartbeat.interval.ms=500", "request.timeout.ms=5000", "num.partitions=3",
-                "replica.lag.time.max.ms=6000", "leader.imbalance.check.interval.seconds=15", "log.index.size.max.bytes=262144"]
+                "replica.lag.time.max.ms=6000", "leader.imbalance.check.interval.seconds=15", "log.index.size.max.bytes=262144",
+                "log.cleaner.backoff.ms=500"]
 
     def __init__(self, folder, brokers=3, settings=(), postgres=True):
         self.folder, self.kafka_lock, self.etcd_lock = folder, threading.Lock(), threading.Lock()
