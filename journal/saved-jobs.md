@@ -91,3 +91,7 @@ stopped once; stopped twice, upgraded, then moved, rescaled and killed; and with
 
 On Kafka, with either sink, a Python job that had failed was refused. It was then recovered and stopped by 72ae7e51, and went on through a kill, a renamed folder and a copy, with right counts and its little-endian keys.
 Trial copies with another output were refused before and after the migration.
+
+Kestrel was stopped under load by 72ae7e51, and went on under this build through the rest of the fault case `rescale`, with all 152,285 verdicts right.
+
+The refusal of a trial copy of format 19 ended with the advice for a lost record: run it with the build that saved it. That would have shut the original out, so a trial copy now gets no such advice.

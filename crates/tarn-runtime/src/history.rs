@@ -62,12 +62,10 @@ pub(crate) async fn renew(job: &Job, store: &dyn ClaimStore, record: &Record) ->
 /// Refuses, before anything has been changed, a job whose output belongs to another history. Safety does not rest on
 /// this: a job that gets past it is refused when it claims the output.
 pub(crate) async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
+    vet_copy(job, record)?;
     let instance = job.instance(record.assignment.instance, record.assignment.generation());
     let Ok(instance @ Instance { stores, checkpoints, .. }) = &instance else { return Ok(()) };
     let is_at_stopping_point = record.progress.phase.is_at_stopping_point();
-    if is_at_stopping_point {
-        home::refuse_trial_copy(job, instance, record)?;
-    }
     let is_refused = async {
         if !record.progress.started {
             let vetted = stores.output.vet_new().await;
@@ -92,6 +90,15 @@ pub(crate) async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
         Ok(Err(Error::Fatal(reason))) => Err(Refusal(reason)),
         _ => Ok(()),
     }
+}
+
+/// The part of [`vet`] that refuses a trial copy.
+pub(crate) fn vet_copy(job: &Job, record: &Record) -> Result<(), Refusal> {
+    if !record.progress.phase.is_at_stopping_point() {
+        return Ok(());
+    }
+    let instance = job.instance(record.assignment.instance, record.assignment.generation());
+    instance.map_or(Ok(()), |instance| home::refuse_trial_copy(job, &instance, record))
 }
 
 fn admits(stored: &StoredClaim, record: &Record) -> bool {

@@ -70,6 +70,8 @@ impl Recovery {
 
 /// As [`history::vet`], but a refusal also says how to go on with the job's state, or why that cannot be done.
 pub(crate) async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
+    // A trial copy has lost no record, and must not be told how to take the job over.
+    history::vet_copy(job, record)?;
     let Err(Refusal(reason)) = history::vet(job, record).await else { return Ok(()) };
     Err(Refusal(match find_in_time(job).await {
         Ok(Some(recovery)) => format!(

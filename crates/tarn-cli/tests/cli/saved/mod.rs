@@ -68,6 +68,16 @@ fn so_does_one_that_is_stopped_and_reshaped_once_more() {
     });
 }
 
+/// The refusal must not go on to advise running the copy with its own release, which would shut the original out.
+fn assert_a_trial_is_refused(site: &Site) {
+    let own = site.command(&Build::this(), "");
+    let mut trial = Command::new(own.get_program());
+    trial.args(own.get_args().filter(|word| *word != "--tables"));
+    trial.envs(own.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let refusal = outcome(&mut trial, "").unwrap_err();
+    assert!(refusal.trim_end().ends_with("change them by `tarn upgrade`"), "{refusal}");
+}
+
 #[test]
 fn so_do_jobs_in_kafka_etcd_and_postgres_with_either_sink() {
     for_each_format(|_, folder| {
@@ -77,6 +87,7 @@ fn so_do_jobs_in_kafka_etcd_and_postgres_with_either_sink() {
             }
         });
         run(stores.psql().arg("-f").arg(folder.join("postgres.sql")));
+        assert_a_trial_is_refused(&restore(folder, "kafka", Layout::Kafka(&stores)));
         std::thread::scope(|scope| {
             scope.spawn(|| assert_goes_on(&restore(folder, "kafka", Layout::Kafka(&stores)), ""));
             assert_goes_on(&restore(folder, "transactional", Layout::Transactional(&stores)), "");
