@@ -114,3 +114,8 @@ A partition there forgets its fence whenever it could have been emptied. Seeds o
 
 **A wrong guess** was that the markers would still be needed as they were modelled. With wires, no seed of 20,000 needed them. What is left of their job is to show that the earlier batches are replicated, and so can be found. The model now hides a last batch from an open that wrote no marker.
 It has one broker, and so does not model leaders that hear of a trip late, the hourly topics, or the search before a repeat.
+
+## A second look
+
+Reading found no order of events that lets a late batch in or loses one. It did find [a wait](bugs/kafka-42-no-trip-without-a-broker.md). Two jobs were then run under load on a broker with `auto.create.topics.enable`, and neither repeated or missed a message.
+One had 15 takeovers around the change of the broker's hour. The other had its wires deleted, was rescaled, rolled back, and changed its sink twice.
