@@ -62,6 +62,8 @@ which also took away the cause of [kafka-37](bugs/kafka-37-batches-swamp-a-slow-
 Partitions cannot be removed from a topic, and deleting the topic makes its wires good again. So each hour has a topic, which that hour's first trip creates. Its creator deletes those that no batch can bear any more: by default, those of four hours ago or earlier.
 The hour is the brokers', and nobody has to agree on it, since the bookmark names the wire. A job with no faults has no such topic. Past 100 trips in an hour, a writer waits 20 ms longer before each, so that a bad link cannot fill the cluster.
 
+Those topics have only as many replicas as a bookmark needs in sync, so that they [can grow while a broker is down](bugs/kafka-42-no-trip-without-a-broker.md).
+
 A topic that does not exist has no id, so output names its topics by name again, as it did before Kafka 4.1. A writer that was never replaced can therefore write once or a few times to an output that has just been created again, before it hears of that.
 Ids would need each hour's topic to exist beforehand, and so the controller once an hour in a job with no faults. Bookmarks bear no wire, and keep their ids.
 
@@ -112,3 +114,8 @@ A partition there forgets its fence whenever it could have been emptied. Seeds o
 
 **A wrong guess** was that the markers would still be needed as they were modelled. With wires, no seed of 20,000 needed them. What is left of their job is to show that the earlier batches are replicated, and so can be found. The model now hides a last batch from an open that wrote no marker.
 It has one broker, and so does not model leaders that hear of a trip late, the hourly topics, or the search before a repeat.
+
+## A second look
+
+Reading found no order of events that lets a late batch in or loses one. It did find [a wait](bugs/kafka-42-no-trip-without-a-broker.md). Two jobs were then run under load on a broker with `auto.create.topics.enable`, and neither repeated or missed a message.
+One had 15 takeovers around the change of the broker's hour. The other had its wires deleted, was rescaled, rolled back, and changed its sink twice.
