@@ -8,6 +8,7 @@ from world import HUB, PYTHON_LOOM, call, sh, wait_for
 
 import launcher
 from forgotten import ForgottenRound
+from heavy import LeapRound
 from launcher import LauncherRound
 from records import LostRecordRound
 from rounds import Round
@@ -178,4 +179,4 @@ class EditedRound(LauncherRound):
             super().storm()
 
 
-AIMED = {it.MODE: it for it in (DeposedRound, MendedRound, ReturnRound, ElectionRound, TradeRound, ForgottenRound, EditedRound)}
+AIMED = {it.MODE: it for it in (DeposedRound, MendedRound, ReturnRound, ElectionRound, TradeRound, ForgottenRound, LeapRound, EditedRound)}

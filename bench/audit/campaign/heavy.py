@@ -146,3 +146,32 @@ class SavedRound(HeavyRound):
             for kind, key, _ in (json.loads(value) for _, value, _ in seen):
                 partitions[kind, key].add(partition)
         yield from (f"order: {key} is in partitions {it}" for key, it in partitions.items() if len(it) > 1)
+
+
+class LeapRound(HeavyRound):
+    """Every host's clock starts far behind Kafka's. Each storm puts them a minute forward, and the job's time follows."""
+
+    MODE = "leaps"
+
+    def adjust(self, it: Settings, flags: Settings) -> None:
+        super().adjust(it, flags)
+        it |= {"clocks": True, "rate": it["rate"] // 2}
+
+    def begin(self, it: Settings, flags: Settings, program: Any, *surroundings: Any) -> None:
+        *_, self.all_nodes = surroundings
+        self.offset_s = -60 * self.options.storms
+        self.set_clocks()
+        super().begin(it, flags, program, *surroundings)
+
+    def set_clocks(self) -> None:
+        for node in self.all_nodes:
+            (self.folder / "draft").write_text(f"{self.offset_s:+}")
+            (self.folder / "draft").replace(self.folder / f"{node.name}.clock")
+
+    def storm(self) -> None:
+        if self.wait_out(self.is_well, "the job to start"):
+            self.offset_s += 60
+            self.set_clocks()
+            self.note_fault("put every clock forward")
+            self.tell(f"every clock is {self.offset_s} s out")
+            time.sleep(16)
