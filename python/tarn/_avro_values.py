@@ -19,6 +19,7 @@ import msgspec
 from tarn import _hints
 from tarn._time import EPOCH
 
+# The engine uses this very object, which tells it from a map's key of the same text.
 BRANCH = "-type"
 LOGICAL_TYPES = (bytes, date, datetime, time, Decimal, UUID)
 LOCAL_EPOCH = EPOCH.replace(tzinfo=None)
@@ -91,7 +92,7 @@ class _Classes:
         options = _options(hint)
         if options.takes_any:
             return value
-        if isinstance(value, dict) and options.classes and (BRANCH in value or not options.mapping):
+        if isinstance(value, dict) and options.classes and (not options.mapping or any(it is BRANCH for it in value)):
             if cls := self._choose(value, options.classes):
                 return self._make_object(value, cls)
             if not options.mapping:
@@ -101,7 +102,7 @@ class _Classes:
                 )
         if isinstance(value, dict) and options.mapping:
             key_hint, item_hint = typing.get_args(options.mapping) or (Any, Any)
-            items = (it for it in value.items() if it[0] != BRANCH or item_hint in (Any, object))
+            items = (it for it in value.items() if it[0] is not BRANCH or item_hint in (Any, object))
             return {_convert(key, key_hint): self.make(item, item_hint) for key, item in items}
         if isinstance(value, list) and options.collection:
             origin, hints = (

@@ -202,6 +202,16 @@ def test_no_record_of_an_avro_union_is_taken_for_another(hint: Any, expected: li
     assert all("a bank.Refund is no Charge" in it for it in reasons)
 
 
+@pytest.mark.parametrize("hint", [dict[str, str], Charge | Refund | dict[str, str]])
+def test_an_avro_map_may_have_the_key_that_names_a_branch(hint: Any) -> None:
+    schema, entries = [*MOVES, {"type": "map", "values": "string"}], {"-type": "bank.Charge"}
+    with registry(schema) as schemas:
+        assert read(tarn.Avro(schemas, json.dumps(schema), hint), avro(1, schema, ("map", entries))) == (
+            [repr(entries)],
+            [],
+        )
+
+
 @pytest.mark.parametrize("hint", [Ledger, Any])
 def test_an_avro_sink_takes_back_the_branches_that_a_source_gave(hint: Any) -> None:
     own = LEDGER | {"fields": [*LEDGER["fields"], {"name": "note", "type": "string", "default": ""}]}

@@ -43,7 +43,8 @@ impl<'py> AvroBuilder for Objects<'_, 'py> {
     fn fields(&self, fields: Vec<(&str, Self::Value)>, branch: Option<&str>) -> Result<Self::Value, Error> {
         let (py, dict) = (self.0.py(), PyDict::new(self.0.py()));
         fields.into_iter().try_for_each(|(name, value)| dict.set_item(name, value)).or_reason(py)?;
-        branch.into_iter().try_for_each(|name| dict.set_item(intern!(py, "-type"), name)).or_reason(py)?;
+        let mark = |name| dict.set_item(self.0.getattr(intern!(py, "BRANCH"))?, name);
+        branch.into_iter().try_for_each(mark).or_reason(py)?;
         Ok(dict.into_any())
     }
 }
