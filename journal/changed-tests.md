@@ -247,3 +247,9 @@ In `replays.rs` and `copies.rs`, what had to pass or be refused must now be caug
 - `time_units::made_up_times_that_began_near_zero_...` sends two early times where it sent one, since one is now a sentinel. Its assertions are the same, and a new test covers the one.
 - `golden_source_memo` pinned a type that is not the stored one. It pins the stored one.
 - Verdict on the formats' entries: the Avro units test (exact values, and still refusals) and `cli::formats` (`tips`) are as strict as before. `avro::tests::a_hash_map_is_written_in_the_same_order_each_time` is gone, with the behaviour, which the changelog names. The three edits above have had no second reader.
+
+### After the reviews
+
+- The pinned seeds in `seeds.rs` still run, but their comments now say that the nemesis has changed since they were found. Seed 917,002,891's bug has a unit test,
+  `a_standby_that_was_seated_for_its_old_files_keeps_its_seat_from_another_that_has_some`, which fails with that bug put back.
+- `a_marker_is_not_taken_for_lost_on_the_word_of_a_deposed_leader`: its made-up broker now gives a topic id, as real ones do and as the client now demands. Its assertions are unchanged.
