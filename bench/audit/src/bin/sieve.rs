@@ -68,7 +68,7 @@ fn sieve(arguments: Arguments) -> Job {
             Numbered { grain, n: *n, word, chain: *chain, tally: tally.clone() }
         })
         .key_by(|it| it.word % 101)
-        // A failure in a stage with state tells `sort` only the key. One in `sift` tells it the number too.
+        // Records overtake one another here, and fail both with and without state.
         .try_process("count", |numbered, count: &mut u64, _| {
             *count += 1;
             pass("count", numbered).map(Some)
