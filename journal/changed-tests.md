@@ -253,3 +253,4 @@ In `replays.rs` and `copies.rs`, what had to pass or be refused must now be caug
 - The pinned seeds in `seeds.rs` still run, but their comments now say that the nemesis has changed since they were found. The bug of seeds 409,740, 448,860 and 524,741 has a unit test,
   `a_standby_that_was_seated_for_its_old_files_keeps_its_seat_from_another_that_has_some`, which fails with that bug put back.
 - `a_marker_is_not_taken_for_lost_on_the_word_of_a_deposed_leader`: its made-up broker now gives a topic id, as real ones do and as the client now demands. Its assertions are unchanged.
+- `await_in_sync`, in the Kafka tests, waited for three replicas of every partition, and so in vain once wires had two. It now waits until each partition's in-sync replicas are exactly its replicas.

@@ -12,6 +12,7 @@ use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::write_txn_markers_request::{WritableTxnMarker, WritableTxnMarkerTopic};
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
+use std::collections::BTreeSet;
 use std::io::{Read, Seek, Write};
 use std::net::TcpStream;
 use std::path::Path;
@@ -187,7 +188,7 @@ impl Outsider {
         assert_eq!(response.markers[0].topics[0].partitions[0].error_code, 0);
     }
 
-    /// Waits until every broker is up, and then until every partition has all its three replicas in sync.
+    /// Waits until every broker is up, and then until every partition has all its replicas in sync.
     pub async fn await_in_sync(&self, servers: &Servers) {
         let pids = || [1, 2, 3].map(|it| std::fs::read_to_string(servers.dir.join(format!("kafka-{it}/pid"))).unwrap());
         let launched = pids();
@@ -196,8 +197,11 @@ impl Outsider {
         crate::servers::eventually("all replicas are in sync", async || {
             let listing = Command::new("kcat").args(["-L", "-m", "1", "-b", &self.brokers]).output().unwrap().stdout;
             let listing = String::from_utf8(listing).unwrap();
-            let mut in_sync = listing.lines().filter_map(|line| line.split_once("isrs: ")).map(|(_, list)| list);
-            (listing.contains("3 brokers") && in_sync.all(|list| list.split(',').count() == 3)).then_some(())
+            let mut lists = listing.lines().filter_map(|line| line.split_once("replicas: ")?.1.split_once(", isrs: "));
+            let is_whole = |(replicas, in_sync): (&str, &str)| {
+                BTreeSet::from_iter(replicas.split(',')) == BTreeSet::from_iter(in_sync.split(','))
+            };
+            (listing.contains("3 brokers") && listing.contains("isrs: ") && lists.all(is_whole)).then_some(())
         })
         .await;
     }
