@@ -21,6 +21,11 @@ tarn-bench saturate --workers 8 --seconds 12 --embedded
 **The 23% between the medians through Kafka is no measured gain.** Both builds got faster with each turn, and the new one always ran second. With the embedded log the backlog was small, so the clients may have set the rate.
 [The tripwires' page](tripwires.md) has the waits after a crash. 9bdf551 was not timed.
 
+## The simulator
+
+100,000 seeds that had not been run before passed with overflow checks, on the code of f0ae7a82: 12,000 from 7,200,000 and 76,000 from 8,000,000, and 4,000 each
+with `--event-time`, `--operated` and `--drilled`.
+
 ## The fault suite
 
 Both runs were on a crowded machine, with a load of 90 to 250 on 32 cores. So their waits say little.
