@@ -254,3 +254,11 @@ In `replays.rs` and `copies.rs`, what had to pass or be refused must now be caug
   `a_standby_that_was_seated_for_its_old_files_keeps_its_seat_from_another_that_has_some`, which fails with that bug put back.
 - `a_marker_is_not_taken_for_lost_on_the_word_of_a_deposed_leader`: its made-up broker now gives a topic id, as real ones do and as the client now demands. Its assertions are unchanged.
 - `await_in_sync`, in the Kafka tests, waited for three replicas of every partition, and so in vain once wires had two. It now waits until each partition's in-sync replicas are exactly its replicas.
+
+A second reading, of the code alone:
+
+- `await_in_sync` is as strict about synchrony. It no longer implies three replicas, which `topics.rs` asserts for outputs.
+- The key types' test is stricter overall. That of time units is narrower, as its entry says.
+- `a_dead_letter_that_has_its_last_key_...` had also given its own key four times as long. It again demands that key after the first wait.
+- The account of the two weaker tests of gaps left out four things. Both successors drop the second key's own dead letter. The Rust one drops a step and an assertion before its restart,
+  and leaves four rows where it left two, one of which marks a suspect key for good. Only the Rust one checks the waits to the second, and the wait without limit.

@@ -36,4 +36,5 @@ Both runs were on a crowded machine, with a load of 90 to 250 on 32 cores. So th
 | Transactional | f0ae7a82 | 16, chosen for their use of Kafka | None |
 
 - `overload` found that its load "was no overload". It had searched for the peak rate while the machine was more crowded than afterwards (inferred).
-- `soak` met a rollback at its 68th fault, which cut off one worker. The logs show that another worker's loop had stood still for 433 ms just before, and that it had been evicted. So two had failed together. That the crowding stopped it is inferred.
+  It was run once more, on the product of 65e177f0 at a load of about 30, and passed. The known issue wide-31 can still fail it.
+- `soak` met a rollback at its 68th fault, which cut off one worker. The logs show that another worker's loop had stood still for 433 ms just before, and that it had been evicted. So two had failed together. That the crowding stopped it is inferred. It has not been run again.

@@ -97,7 +97,7 @@ def _fit_union(value: Any, branches: list[Any], named: Mapping[str, Any], path: 
     names = [it.get("name", it["type"]) for it in branches]
     if type(value) is tuple and len(value) == 2 and isinstance(value[0], str) and value[0] in names:
         return value[0], fit(value[1], branches[names.index(value[0])], named, path)
-    name = value.get(BRANCH, "") if isinstance(value, dict) else type(value).__name__
+    name = str(value.get(BRANCH, "")) if isinstance(value, dict) else type(value).__name__
     own = [it for it in branches if it.get("name") == name] or [
         it for it in branches if "name" in it and _short(it["name"]) == _short(name)
     ]

@@ -81,6 +81,11 @@ def _has_union_of_records(schemas: list[Any], records: set[str]) -> bool:
     return any(map(is_in, schemas))
 
 
+def _branch_of(value: dict[str, Any]) -> str:
+    """The full name of a record in a union with other records. Any other value has none."""
+    return next((name for key, name in value.items() if key is BRANCH), "")
+
+
 class _Classes:
     """msgspec refuses any type that holds a union of untagged classes. So this makes the classes and containers, choosing
     by the name of each branch, and msgspec checks only the values in them."""
@@ -92,11 +97,11 @@ class _Classes:
         options = _options(hint)
         if options.takes_any:
             return value
-        if isinstance(value, dict) and options.classes and (not options.mapping or any(it is BRANCH for it in value)):
+        if isinstance(value, dict) and options.classes and (_branch_of(value) or not options.mapping):
             if cls := self._choose(value, options.classes):
                 return self._make_object(value, cls)
             if not options.mapping:
-                name = value.get(BRANCH, "record")
+                name = _branch_of(value) or "record"
                 raise TypeError(
                     f"a {name} is no {_hints.describe(hint)}; give each record of a union a class of its name"
                 )
@@ -116,7 +121,7 @@ class _Classes:
 
     def _choose(self, value: dict[str, Any], classes: Sequence[Any]) -> Any:
         """The class with the branch's name or tag, or else the only one that stands for no other record."""
-        full_name = value.get(BRANCH, "")
+        full_name = _branch_of(value)
         names = (full_name, full_name.rpartition(".")[2])
         configs = [(it, getattr(it, "__struct_config__", None)) for it in classes]
         tagged = [(it, config) for it, config in configs if config and config.tag is not None]

@@ -212,6 +212,15 @@ def test_an_avro_map_may_have_the_key_that_names_a_branch(hint: Any) -> None:
         )
 
 
+def test_an_avro_map_is_not_taken_for_the_record_that_it_names() -> None:
+    schema = [*MOVES, {"type": "map", "values": ["string", "long"]}]
+    message = avro(1, schema, ("map", {"-type": "bank.Charge", "cents": 1}))
+    hint: Any = Charge | Refund
+    with registry(schema) as schemas:
+        records, [reason] = read(tarn.Avro(schemas, json.dumps(schema), hint), message)
+    assert records == [] and "a record is no" in reason
+
+
 @pytest.mark.parametrize("hint", [Ledger, Any])
 def test_an_avro_sink_takes_back_the_branches_that_a_source_gave(hint: Any) -> None:
     own = LEDGER | {"fields": [*LEDGER["fields"], {"name": "note", "type": "string", "default": ""}]}

@@ -254,8 +254,10 @@ fn a_dead_letter_that_has_its_last_key_leaves_other_keys_waiting() -> Outcome {
     send(&mut run, "in", (2..2000).rev().filter(|it| it % 100 > 1).chain([1 << 40]).map(|it| payment(1, it, 0)));
     run.step()?;
     run.cut()?;
-    (0..4).try_for_each(|_| wait(&mut run, LONG))?;
+    wait(&mut run, LONG)?;
     assert_eq!(out(&mut run), Vec::from_iter((2..2000).filter(|it| it % 100 > 1).map(|it| (1, it))));
+    (0..3).try_for_each(|_| wait(&mut run, LONG))?;
+    assert_eq!(out(&mut run), []);
     Ok(())
 }
 
