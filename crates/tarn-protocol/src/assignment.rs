@@ -144,8 +144,9 @@ pub struct Progress {
     pub halt: Option<String>,
     /// Whether it runs, or is on its way to a stopping point or from one.
     pub phase: JobPhase,
-    /// Whether its last stop was begun for successors that go on at once.
-    pub stops_to_upgrade: bool,
+    /// Whether its last stop did without reading the checkpoint back. Only an upgrade did when the layout was pinned.
+    #[serde(rename = "stops_to_upgrade")]
+    pub skips_verification: bool,
     /// Whether it was ended on request, with no stopping point.
     pub cancelled: bool,
     /// The epoch from which sinks have counted afresh because of a [`Waiver`], or 0. While the job is reshaping, that
@@ -185,9 +186,9 @@ impl Progress {
         self.phase.is_at_stopping_point() && self.has_ended()
     }
 
-    /// Whether the job is on its way to a stopping point that it may not go on from for a long time.
-    pub fn is_shutting_down(&self) -> bool {
-        matches!(self.phase, JobPhase::Stopping | JobPhase::AtRest(_)) && !self.stops_to_upgrade
+    /// Whether the job is on its way to a stopping point whose files must all be read back from the store.
+    pub fn is_verifying_stop(&self) -> bool {
+        matches!(self.phase, JobPhase::Stopping | JobPhase::AtRest(_)) && !self.skips_verification
     }
 
     /// Whether the job has failed, stopped or been cancelled. It starts again once all its workers have been replaced.

@@ -23,7 +23,13 @@ pub enum Command {
     /// Take a checkpoint now, and wait until it is complete
     Checkpoint(Target),
     /// Finish what is in flight, save the state, and end the job; other code or another parallelism can go on from there
-    Stop(Target),
+    Stop {
+        /// Read the saved state back from the checkpoint store, and mend any damage; this takes as long as a download
+        #[arg(long)]
+        verify: bool,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Replace the running job with new code or another parallelism, with only a short pause in its output
     Upgrade {
         /// Under `tarn run`: the new parallelism
@@ -68,7 +74,8 @@ pub enum Command {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Checkpoint(target) => see_through(&target, "/admin/checkpoint".into()).await,
-        Command::Stop(target) => end(&target, "/admin/stop", JobState::Stopped).await,
+        Command::Stop { verify: false, target } => end(&target, "/admin/stop", JobState::Stopped).await,
+        Command::Stop { verify: true, target } => end(&target, "/admin/stop?verify=true", JobState::Stopped).await,
         Command::Upgrade { parallelism: None, target, job, .. } if job.is_empty() => upgrade_cluster(&target).await,
         Command::Upgrade { parallelism, dir, target, mut job } => {
             // The launcher may have another working directory. A bare name is for it to find on its path.

@@ -109,25 +109,44 @@ fn a_file_that_the_store_has_lost_is_uploaded_again_before_the_job_stops() {
     assert_eq!(launcher.visit_pages(), [(2, PAGES)].into());
 }
 
+/// Flips a bit in each of the task's files, and gives them as they are then.
+fn damage_files(dir: &TempDir, task: u32, hides_the_change: bool) -> Vec<(PathBuf, Vec<u8>)> {
+    let damage = |path: PathBuf| {
+        let (mut bytes, modified_at) = (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap());
+        bytes[0] ^= 1;
+        fs::write(&path, &bytes).unwrap();
+        if hides_the_change {
+            fs::File::open(&path).unwrap().set_modified(modified_at).unwrap();
+        }
+        (path, bytes)
+    };
+    objects(dir, "files", task).into_iter().map(damage).collect()
+}
+
 #[test]
-fn a_file_whose_bytes_have_changed_in_the_store_is_uploaded_again_before_the_job_stops() {
+fn a_plain_stop_reads_back_only_the_files_that_the_store_says_have_changed() {
+    let dir = TempDir::new().unwrap();
+    let launcher = start(&dir, "--workers 1 --tolerate 0 --silence 2s");
+    launcher.visit_pages();
+    // The second reads the files back, so their next turn is an hour away.
+    (0..2).for_each(|_| _ = outcome(&mut launcher.tarn("checkpoint"), "").unwrap());
+    let damaged = [damage_files(&dir, 2, false), damage_files(&dir, 3, true)];
+    launcher.end("stop");
+    let is_left = |(path, bytes): &(PathBuf, Vec<u8>)| fs::read(path).is_ok_and(|now| now == *bytes);
+    assert_eq!(damaged.map(|files| files.iter().any(is_left)), [false, true]);
+}
+
+#[test]
+fn a_file_whose_bytes_have_changed_in_the_store_is_uploaded_again_before_a_verified_stop_ends() {
     // With one worker no task moves, which would upload other files.
     let (dir, flags) = (TempDir::new().unwrap(), "--workers 1 --tolerate 0 --silence 2s");
     let launcher = start(&dir, flags);
     launcher.visit_pages();
     // The second reads the files back, so that only the stop does so again.
     (0..2).for_each(|_| _ = outcome(&mut launcher.tarn("checkpoint"), "").unwrap());
-    for (task, hides_the_change) in [(2, false), (3, true)] {
-        for path in objects(&dir, "files", task) {
-            let (mut bytes, modified_at) = (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap());
-            bytes[0] ^= 1;
-            fs::write(&path, bytes).unwrap();
-            if hides_the_change {
-                fs::File::open(path).unwrap().set_modified(modified_at).unwrap();
-            }
-        }
-    }
-    launcher.end("stop");
+    damage_files(&dir, 2, false);
+    damage_files(&dir, 3, true);
+    launcher.end("stop --verify");
     fs::remove_dir_all(dir.path().join("worker-1")).unwrap();
     let launcher = start(&dir, flags);
     let is_settled = |status: &Value| status["state"] == "running" || status["state"] == "failed";

@@ -66,7 +66,7 @@ pub(crate) fn run(
         failed_starts: Vec::new(),
         needs_cut: false,
         lacks_room: false,
-        is_shutting_down: false,
+        is_verifying_stop: false,
     };
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
     let meter = Meter::start();
@@ -201,7 +201,7 @@ impl EventLoop {
     fn finish(&mut self, started: Instant, heard_until: Time) -> Duration {
         self.tell_of_local_copies();
         let EventLoop { process, worker, driver, .. } = self;
-        driver.is_shutting_down = worker.record().progress.is_shutting_down();
+        driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
         driver.scheduler.begin_steps(started, worker.record().progress.phase.awaits_checkpoint());
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         let round = driver.scheduler.end_steps(started, has_more);

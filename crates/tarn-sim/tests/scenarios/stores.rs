@@ -104,7 +104,7 @@ fn a_leader_that_alone_cannot_reach_the_checkpoint_store_is_replaced_once_and_no
 
 #[test]
 fn a_job_stops_and_is_upgraded_though_its_leader_cannot_reach_the_checkpoint_store() {
-    for ending in [Ending::Stop, Ending::Upgrade] {
+    for ending in [Ending::Stop, Ending::VerifiedStop] {
         let mut sim = settled(packed(&[3, 3], 1, 4));
         let leader = sim.leader();
         cut_from_checkpoints(&mut sim, leader);

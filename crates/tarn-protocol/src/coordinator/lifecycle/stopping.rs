@@ -6,10 +6,10 @@ use crate::{Assignment, JobPhase, Progress, TaskId, Tick, Time};
 /// How an operator wants the job to end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Ending {
-    /// At a stopping point, from which successors will go on at once.
-    Upgrade,
     /// At a stopping point.
     Stop,
+    /// At a stopping point whose files have all been read back from the store.
+    VerifiedStop,
     /// At once.
     Cancel,
 }
@@ -59,8 +59,8 @@ impl Coordinator {
         progress.is_checkpoint_wanted = self.ticker.checkpoint_wanted_after >= Some(progress.checkpoint);
         let cut_completes = progress.cut != self.record.progress.cut;
         match progress.phase {
-            JobPhase::Running if matches!(self.lifecycle.ending, Some(Ending::Upgrade | Ending::Stop)) => {
-                progress.stops_to_upgrade = self.lifecycle.ending == Some(Ending::Upgrade);
+            JobPhase::Running if matches!(self.lifecycle.ending, Some(Ending::Stop | Ending::VerifiedStop)) => {
+                progress.skips_verification = self.lifecycle.ending == Some(Ending::Stop);
                 progress.phase = JobPhase::Stopping
             }
             JobPhase::Stopping if cut_completes && self.ticker.rested() >= progress.cut => {

@@ -29,6 +29,8 @@ impl CoordinatorLoop {
         if self.coordinator.is_restarting(self.process.clock.now()) {
             return under_way("waiting for the job to start");
         }
+        let is_stopping_or_stopped =
+            matches!(progress.phase, JobPhase::Stopping | JobPhase::AtRest(_) | JobPhase::Stopped);
         match request {
             Request::Upgrade(from, after) => self.upgrade(from, after),
             Request::Waive(rollback, waiver) => {
@@ -38,6 +40,10 @@ impl CoordinatorLoop {
             _ if let Some(error) = explain_failure(progress) => {
                 Err((StatusCode::CONFLICT, format!("the job's state is failed, so it must run again first: {error}")))
             }
+            Request::End(Ending::VerifiedStop) if is_stopping_or_stopped && progress.skips_verification => Err((
+                StatusCode::CONFLICT,
+                "this stop was begun without --verify; once it has ended, start the job and stop it again".into(),
+            )),
             Request::End(_) if progress.phase == JobPhase::Stopped => {
                 done(format!("the job has stopped, at checkpoint {}", progress.checkpoint))
             }

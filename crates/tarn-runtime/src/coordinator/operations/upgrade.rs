@@ -99,7 +99,7 @@ impl CoordinatorLoop {
                 "the new version is ready; saving the state while the job runs on".into()
             }
             _ => {
-                self.coordinator.end(Ending::Upgrade);
+                self.coordinator.end(Ending::Stop);
                 "stopping the old version".into()
             }
         };

@@ -119,13 +119,12 @@ async fn readyz(State(process): State<Arc<Process>>) -> Response {
 /// Every route that changes anything.
 fn admin_routes() -> Router<Arc<Process>> {
     let drain = async |State(process), Path(name)| administer(process, Request::Drain(name)).await;
-    let end = |ending| post(async move |State(process)| administer(process, Request::End(ending)).await);
     Router::new()
         .route("/checkpoint", post(checkpoint))
-        .route("/stop", end(Ending::Stop))
+        .route("/stop", post(stop))
         .route("/upgrade", post(upgrade))
         .route("/upgrade/{from}", post(upgrade))
-        .route("/cancel", end(Ending::Cancel))
+        .route("/cancel", post(async |State(process)| administer(process, Request::End(Ending::Cancel)).await))
         .route("/drain/{worker}", post(drain))
         .route("/recover", post(async |State(process)| recover(process, None).await))
         .route("/recover/{consent}", post(consent))
@@ -155,6 +154,14 @@ async fn recover(process: Arc<Process>, consent: Option<u64>) -> Response {
             "the failure or the losses are no longer those that were shown; run `tarn recover` again".into(),
         ),
         assessed => respond(assessed.map(|waiver| recover::propose(&waiver))),
+    }
+}
+
+async fn stop(State(process): State<Arc<Process>>, RawQuery(query): RawQuery) -> Response {
+    match query.as_deref() {
+        None | Some("verify=false") => administer(process, Request::End(Ending::Stop)).await,
+        Some("verify=true") => administer(process, Request::End(Ending::VerifiedStop)).await,
+        Some(query) => problem(StatusCode::BAD_REQUEST, format!("a stop takes verify=true or nothing, not {query:?}")),
     }
 }
 

@@ -56,7 +56,7 @@ impl Checkpointing for WorkerDriver {
         let id = local_copies::id_in(&self.assignment, checkpoint, primary.task);
         // The local copy comes first, so that it is on the disk before the checkpoint can complete and a stop end the process.
         let keeping = store_io::keep_locally(process.clone(), id, true, kept.clone());
-        let store = if self.is_shutting_down { store.with_full_scrub() } else { store };
+        let store = if self.is_verifying_stop { store.with_full_scrub() } else { store };
         let upload = Upload { primary, id, kept, part, base, materializer };
         let upload = keeping.then(move |()| store_io::upload(process, store.with_upload_time(time), upload));
         self.uploads.start(primary.task, BackgroundTask::start(&self.process.bulk, upload), name_base);

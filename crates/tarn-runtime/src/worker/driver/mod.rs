@@ -56,8 +56,8 @@ pub(crate) struct WorkerDriver {
     pub needs_cut: bool,
     /// Whether the disk has no room for more of its standbys' changes.
     pub lacks_room: bool,
-    /// Whether a checkpoint may be the last for a long time, and outlive the workers' disks.
-    pub is_shutting_down: bool,
+    /// Whether an operator has asked that the stopping point be read back from the store.
+    pub is_verifying_stop: bool,
 }
 
 const NOT_STARTED: &str = "the task's stages could not be started";
