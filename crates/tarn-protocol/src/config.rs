@@ -63,8 +63,6 @@ pub struct Limits {
     pub logs_bytes: usize,
     /// Cuts that a standby has not confirmed.
     pub unheld_bytes: usize,
-    /// The keys that its latest cuts changed. A copy that has been away for longer than these cover is copied anew.
-    pub changed_keys_bytes: usize,
     /// The size at which messages are split. A larger frame travels alone.
     pub message_bytes: usize,
     /// The size at which a sink's transactions are split, and a standby's answer to a fellow that has been promoted.
@@ -105,22 +103,12 @@ pub enum Safeguard {
     PartialTarget,
     /// Rule 5: a cut records the output that is not known to be consumed.
     InFlightTail,
-    /// Rule 11: a copy that returns is sent the rows that it changed itself, and not only those that its primary did.
-    OwnKeys,
-    /// Rule 11: it counts from a cut that both copies have been at.
-    SharedCut,
-    /// Rule 11: one that begins from a checkpoint is also sent the rows that earlier primaries have changed since.
-    InheritedKeys,
-    /// Rule 11: it is a standby only from a cut that follows the last of those rows.
-    ResendFirst,
     /// Rule 6: a checkpoint waits for the parts of primaries that have since been replaced.
     FormerParts,
     /// Rule 6: a part builds on an earlier checkpoint only once no other can complete between the two.
     KnownBase,
-    /// Rule 9: a standby's local copy of a checkpoint is made when it has applied all of that cut.
+    /// Rule 11: a standby puts a checkpoint's files in the place of exactly the changes up to that cut.
     StandbyAtCut,
-    /// Rule 11: a new version's standby begins from the stopping point only if its primary took that on unchanged.
-    UnchangedHeir,
     /// A job stops only at a cut at which nothing is in flight.
     RestBeforeStop,
     /// Rule 10: a new incarnation ends the log that it inherited with a seal.
@@ -239,7 +227,6 @@ impl Default for Limits {
             unconfirmed_steps: 10_000,
             logs_bytes: 1024 * MIB,
             unheld_bytes: 64 * MIB,
-            changed_keys_bytes: 16 * MIB,
             message_bytes: 64 << 10,
             commit_bytes: 8 * MIB,
             probes: 32,

@@ -145,6 +145,6 @@ fn short_form(from: i32, task_message: &TaskMessage) -> Option<Form> {
 
 #[cfg(test)]
 tarn_fuzz::golden!(Sent, golden_link:
-    crate::JobPhase, crate::cut::Piece, crate::message::Seed, crate::message::ToStandby,
+    crate::JobPhase, crate::cut::Piece, crate::message::ToStandby,
     crate::message::FromStandby, crate::message::Body, Message, Form, Sign
 );

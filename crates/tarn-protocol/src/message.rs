@@ -8,7 +8,6 @@ use std::time::Duration;
 pub use crate::cut::Piece;
 pub use crate::flow::Receipt;
 pub use crate::log::{Fragments, Inventory, Step, Steps};
-pub use crate::replica::stale::StaleCopy;
 
 /// From one worker to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,7 +81,7 @@ impl Body {
     pub(crate) fn is_answer(&self) -> bool {
         match self {
             Body::Ack(ack) => ack.credited <= ack.receipt.received,
-            Body::FromStandby(FromStandby::Joins(_)) => false,
+            Body::FromStandby(FromStandby::Joins) => false,
             Body::Answer { .. } | Body::FromStandby(_) => true,
             Body::Frames(_) | Body::Ask | Body::ToStandby(_) => false,
         }
@@ -135,29 +134,16 @@ pub enum ToStandby {
         first: u64,
         /// The pieces.
         pieces: Vec<Piece>,
-        /// How a standby that has just joined comes by its state.
-        seed: Seed,
     },
     /// From a fellow that has been promoted: hand over what your log has beyond this (rule 7).
     Ask(Inventory),
 }
 
-/// Where a new standby's state comes from (rule 11).
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Seed {
-    /// From the snapshot of the first cut in its flow.
-    Snapshot,
-    /// From its stale copy. The rows that may differ come whole, among the changes, and not all have been sent yet.
-    StaleCopy,
-    /// The same, and all come before this cut.
-    StaleCopyUntil(Tick),
-}
-
 /// What a standby tells its primary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromStandby {
-    /// It has been seated, and has this copy of the task to begin with.
-    Joins(Option<StaleCopy>),
+    /// It has been seated, and asks to be fed.
+    Joins,
     /// How much of the log it holds.
     Steps(Receipt),
     /// How much of the flow of cuts it holds.
@@ -195,11 +181,9 @@ pub struct Report {
     pub awaits_frontier: bool,
     /// Its joining standbys that have nearly caught up.
     pub caught_up: Vec<Role>,
-    /// Those that never will, since their primaries send only changes to a copy that has proved damaged.
-    pub stuck: Vec<Role>,
-    /// The tasks for which it has a stale copy or old files, which would spare a new standby there most of the copying.
-    pub leftovers: Vec<TaskId>,
-    /// What its disk has of the latest checkpoints, which a rollback need not download.
+    /// The tasks of which it has files but no replica, which would spare a new standby there some of the copying.
+    pub spare_copies: Vec<TaskId>,
+    /// The snapshots that its disk has, which a rollback need not download.
     pub local: Vec<LocalCopies>,
     /// A takeover failed rule 8's check, so the job must roll back.
     pub lost_decisions: bool,
@@ -236,48 +220,15 @@ impl Report {
     }
 }
 
-/// The tasks whose state as of one checkpoint is on a worker's own disk (rule 9).
+/// The tasks whose state as of one cut is on a worker's own disk (rule 9).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LocalCopies {
     /// Of the job that made it. A worker that has just started does not know whether that is the present one.
     pub instance: u64,
-    /// The checkpoint, which need not be complete.
-    pub checkpoint: Tick,
+    /// That of a checkpoint or of a new standby's first snapshot. It need not be complete.
+    pub cut: Tick,
     /// Each task, and whether the copy was its primary's.
     pub tasks: Vec<(TaskId, bool)>,
-}
-
-impl LocalCopies {
-    /// Those of `all` that are of the last complete checkpoint.
-    pub(crate) fn restorable<'a>(all: &'a [LocalCopies], record: &Record) -> &'a [(TaskId, bool)] {
-        let wanted = (record.assignment.instance, record.progress.checkpoint);
-        all.iter().find(|copies| (copies.instance, copies.checkpoint) == wanted).map_or(&[], |copies| &copies.tasks)
-    }
-
-    /// The tasks that a new standby could begin from a local copy of, each with that copy's checkpoint, the later first.
-    ///
-    /// A new version has a checkpoint of its own before it has any standby, so the stopping point counts too.
-    pub(crate) fn reusable(all: &[LocalCopies], record: &Record) -> impl Iterator<Item = (TaskId, Tick)> {
-        let Record { assignment, progress, .. } = record;
-        let earlier = Some(assignment.stopping_point).filter(|tick| *tick != progress.checkpoint);
-        let of_checkpoint = move |tick: Tick| {
-            let copies = all.iter().filter(move |it| (it.instance, it.checkpoint) == (assignment.instance, tick));
-            copies.flat_map(move |copies| copies.tasks.iter().map(move |(task, _)| (*task, tick)))
-        };
-        [progress.checkpoint].into_iter().chain(earlier).flat_map(of_checkpoint)
-    }
-
-    /// The same for checkpoints that others have followed while the worker was away. The earliest comes first, since it is
-    /// the likeliest to have completed.
-    pub(crate) fn outdated(all: &[LocalCopies], record: &Record) -> Vec<(TaskId, Tick)> {
-        let is_outdated =
-            |it: &&LocalCopies| it.instance == record.assignment.instance && it.checkpoint < record.progress.checkpoint;
-        let copies =
-            all.iter().filter(is_outdated).flat_map(|it| it.tasks.iter().map(|(task, _)| (*task, it.checkpoint)));
-        let mut copies = Vec::from_iter(copies);
-        copies.sort_by_key(|(_, checkpoint)| *checkpoint);
-        copies
-    }
 }
 
 /// One of the servers that keep the job's input, output and ledger, or another store, which counts as one broker.

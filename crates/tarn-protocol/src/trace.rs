@@ -8,12 +8,6 @@ pub enum TraceEvent {
     Promoted,
     /// A primary became a standby, by a trade.
     Demoted,
-    /// A stale copy has been brought up to date, and is a standby.
-    Returned,
-    /// A new standby began with its worker's local copy of a checkpoint.
-    BeganAtCheckpoint,
-    /// A stale copy shared no cut with its primary, and was of no use.
-    TooStale,
     /// A part of a checkpoint was uploaded after its primary had been replaced.
     UploadedByFormer,
     /// A new primary has settled the log that it inherits, and starts to replay it.

@@ -75,8 +75,6 @@ pub(crate) struct Stages {
     task: TaskId,
     pub rows: Rows,
     changed: BTreeSet<u32>,
-    uncut: BTreeSet<u32>,
-    pub to_resend: BTreeSet<u32>,
     /// The next offset of its partition, if it is a source.
     offset: u32,
     /// How many records it has read of each producer's next frame, where that is any.
@@ -101,8 +99,6 @@ impl Stages {
             task,
             rows,
             changed: BTreeSet::new(),
-            uncut: BTreeSet::new(),
-            to_resend: BTreeSet::new(),
             offset,
             begun: if begun.is_empty() { BTreeMap::new() } else { decode(begun) },
             parallelism: vertices[vertex.0].parallelism,
@@ -194,34 +190,22 @@ impl Stages {
     /// The rows that changed since the last cut, one to a chunk.
     pub fn cut(&mut self, wanted: bool) -> Changed {
         let memo = if self.begun.is_empty() { encode(&self.offset) } else { encode(&(self.offset, &self.begun)) };
-        Changed { chunks: self.take_changes(wanted), keys: Some(self.take_keys()), memo }
+        Changed { chunks: self.take_changes(wanted), memo }
     }
 
     pub fn take_changes(&mut self, wanted: bool) -> Vec<Bytes> {
-        self.uncut.extend(&self.changed);
         let changed = std::mem::take(&mut self.changed).into_iter().filter(|_| wanted);
         changed.map(|key| encode(&(key, self.rows.get(&key)))).collect()
     }
-
-    /// The keys of the changes that have been taken since this was last called.
-    pub fn take_keys(&mut self) -> Bytes {
-        encode(&std::mem::take(&mut self.uncut))
-    }
-
-    /// Puts the next of the rows that are to be sent again among the changes.
-    pub fn resend_one(&mut self) {
-        self.changed.extend(self.to_resend.pop_first());
-    }
 }
 
-/// Applies one of a cut's chunks to a standby's rows, and gives its key.
-pub(crate) fn apply(rows: &mut Rows, chunk: &[u8]) -> u32 {
+/// Applies one of a cut's chunks to a standby's rows.
+pub(crate) fn apply(rows: &mut Rows, chunk: &[u8]) {
     let (key, row) = decode(chunk);
     match row {
         Some(row) => rows.insert(key, row),
         None => rows.remove(&key),
     };
-    key
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

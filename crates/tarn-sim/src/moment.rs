@@ -83,6 +83,12 @@ pub enum Moment {
     CheckpointPruned,
     /// A primary's state came from its worker's own disk, and not from the object store.
     RestoredLocally,
+    /// A new standby found some of its files on its worker's disk, and fetched only the rest.
+    KeptFiles,
+    /// A new standby fetched all its files.
+    CopiedWhole,
+    /// A standby moved on to its primary's files of a checkpoint.
+    FollowedFiles,
     /// A protected job lost as many hosts as it tolerates, or fewer, and became protected again.
     Tolerated,
 }

@@ -113,6 +113,8 @@ impl Sim {
             let roles =
                 record.assignment.tasks.iter().flat_map(Placement::workers).filter(|id| *id == worker.member.id);
             require(worker.replicas.len() == roles.count(), "a role was never retired")?;
+            let tasks = std::collections::BTreeSet::from_iter(worker.local.keys().map(|(_, task)| task));
+            require(worker.local.len() <= 2 * tasks.len(), "an old local copy was never removed")?;
             if let Some((role, backlog)) = worker.machine.backlogs().find(|(_, backlog)| *backlog != Backlog::default())
             {
                 return Err(format!("{role:?} never let go of {backlog:?}"));

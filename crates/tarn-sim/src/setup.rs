@@ -39,8 +39,7 @@ pub struct Setup {
     pub input_interval: Duration,
     /// How often, in a thousand, a task's driver is not ready for a step.
     pub balk_permille: u32,
-    /// Whether a role that ends leaves files for a later standby, as one with a large state does, and
-    /// workers keep local copies of checkpoints.
+    /// Whether a worker that dies leaves its files for the next on its host.
     pub leaves_files: bool,
     /// The thousandths of a core that each task is said to cost. Empty if workers say nothing of that.
     pub costs_permille: Vec<u16>,
@@ -216,8 +215,7 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         commit_bytes: pick(rng, &[100, 1000, usual.commit_bytes]),
         ..usual
     };
-    let changed_keys_bytes = if limits.unsent_bytes == 100 { 8 } else { usual.changed_keys_bytes };
-    Limits { probes: if limits.commit_bytes == 100 { 0 } else { usual.probes }, changed_keys_bytes, ..limits }
+    Limits { probes: if limits.commit_bytes == 100 { 0 } else { usual.probes }, ..limits }
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {

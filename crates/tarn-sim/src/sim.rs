@@ -136,7 +136,8 @@ impl Sim {
     fn start_worker(&mut self, slot: usize) -> Node {
         let index = self.workers.len();
         self.workers.push(WorkerNode::start(&mut self.world, index, slot));
-        if let Some(former) = self.workers[..index].iter().rposition(|worker| worker.process.slot == slot) {
+        let former = self.workers[..index].iter().rposition(|worker| worker.process.slot == slot);
+        if let Some(former) = former.filter(|_| self.world.setup.leaves_files) {
             self.workers[index].local = std::mem::take(&mut self.workers[former].local);
         }
         self.worker_ids.push(self.workers[index].member.id);

@@ -59,11 +59,10 @@ impl Trial {
         }
         let mut setup = Setup::draw(&mut rng);
         setup.config.adapts_silence = !setup.seed.is_multiple_of(4);
-        let regime =
-            match self.operated || matches!(self.without, Some(Safeguard::RestBeforeStop | Safeguard::UnchangedHeir)) {
-                true => Regime::draw_operated(&mut rng),
-                false => Regime::draw(&mut rng, &mut setup),
-            };
+        let regime = match self.operated || self.without == Some(Safeguard::RestBeforeStop) {
+            true => Regime::draw_operated(&mut rng),
+            false => Regime::draw(&mut rng, &mut setup),
+        };
         self.conduct(setup, |sim| {
             sim.world.trace(1, format_args!("{regime:?}"));
             Nemesis::attack(sim, regime, rng);

@@ -69,7 +69,7 @@ fn taking_away_any_safeguard_makes_some_seed_fail() {
         let trial = Trial { without: Some(safeguard), ..Trial::default() };
         let (seed, _) = trial.first_failure(0..20_000).unwrap_or_else(|| panic!("no seed needs {safeguard:?}"));
         let event_time = safeguard == Safeguard::WatermarkWait;
-        let operated = matches!(safeguard, Safeguard::RestBeforeStop | Safeguard::UnchangedHeir);
+        let operated = safeguard == Safeguard::RestBeforeStop;
         let kept = Trial { event_time, operated, drilled: is_drilled(safeguard), ..Trial::default() };
         assert_eq!(kept.run(seed).failure, None, "seed {seed} fails even with {safeguard:?}");
     }

@@ -130,9 +130,8 @@ impl Coordinator {
         next.members.extend(newcomers);
         next.members.sort_by_key(|member| member.id);
         changed |= cut_completes && balance::finish(&mut next, tolerate, cut);
-        changed |= standbys::drop_stuck(&mut next, &self.contacts, epoch);
         changed |= standbys::list(&mut next, &self.contacts, epoch, quiet >= silence);
-        changed |= standbys::reuse_leftovers(
+        changed |= standbys::reuse_copies(
             &mut next,
             &self.topology,
             &self.placer.loads,

@@ -29,14 +29,6 @@ pub trait Checkpointing {
     /// If the task's upload completes a checkpoint, the one before that is `base`. Its part may use that one's files.
     fn name_base(&mut self, task: TaskId, base: Tick);
 
-    /// This checkpoint is complete, so no earlier one will be a base again.
-    fn note_checkpoint(&mut self, complete: Tick);
-
     /// Gives up on a task's upload.
     fn cancel_upload(&mut self, task: TaskId);
-
-    /// All that a standby has been told to apply so far leads exactly to the cut of this checkpoint. Its state is to be
-    /// snapshotted there, before anything later is applied, and kept as a [local copy](super::Event::LocalCopies). Unless it
-    /// `is_awaited`, it may be written slowly.
-    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, is_awaited: bool);
 }

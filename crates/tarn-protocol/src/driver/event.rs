@@ -1,7 +1,7 @@
 //! How a driver tells its worker that slow work has ended.
 
 use crate::message::LocalCopies;
-use crate::{Record, Role, TaskId, Tick};
+use crate::{Record, Role, Tick};
 use bytes::Bytes;
 
 /// The end of some slow work. One for a role that has been retired is ignored.
@@ -25,18 +25,12 @@ pub enum Event {
         primary: Role,
         /// What it starts from, beside its rows.
         memo: Bytes,
-        /// Whether those are exactly the rows that the task of the same number had at the stopping point.
-        is_unchanged: bool,
     },
     /// A checkpoint's part is in the object store.
     Uploaded(Role, Tick),
     /// A new standby is ready to be listed.
     CaughtUp(Role),
-    /// A new standby's local copy of a checkpoint was damaged, so it will never catch up.
-    CopyUnusable(Role),
-    /// These are now the tasks whose [snapshots](super::Replication::copy_snapshot) it could copy cheaply, from old files.
-    Leftovers(Vec<TaskId>),
-    /// These are now the checkpoints' states that are on its disk. Each should stay for as long as the worker
+    /// These are now the snapshots that are whole on its disk. Each should stay for as long as the worker
     /// [needs it](crate::worker::Worker::needs_local_copy).
     LocalCopies(Vec<LocalCopies>),
     /// Frames have come back from the archive.

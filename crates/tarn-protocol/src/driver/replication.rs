@@ -9,18 +9,6 @@ pub trait Replication {
     /// [upload](super::Checkpointing::upload) goes on.
     fn retire(&mut self, role: Role);
 
-    /// Rule 11: as [`retire`](Replication::retire), but the state stays, with all that it was told to apply, until the role is
-    /// retired or [reused](Replication::reuse). Gives the [keys](Changed::keys) that it has changed since its last cut, or
-    /// `None` if they are not known or it has no state.
-    fn set_aside(&mut self, role: Role) -> Option<Bytes>;
-
-    /// The state that was set aside for the role `former` now belongs to a new standby. Ends in [`Event::CaughtUp`](super::Event::CaughtUp).
-    fn reuse(&mut self, former: Role, standby: Role);
-
-    /// As [`reuse`](Replication::reuse), for the state of a checkpoint of which it has a [local copy](super::Event::LocalCopies).
-    /// It may end in [`Event::CopyUnusable`](super::Event::CopyUnusable) instead.
-    fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick);
-
     /// Rule 7: a standby's state now belongs to a primary, and the standby's role has ended.
     fn promote(&mut self, standby: Role, primary: Role);
 
@@ -30,34 +18,23 @@ pub trait Replication {
     /// Rule 5: records a cut. Changes since the last one are only given if they are `wanted`. An error stops the job.
     fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String>;
 
-    /// The first chunks of the next cut's changes, if it would rather not keep them until then. Rows that are
-    /// [sent again](Replication::resend_rows) may add about `room_bytes` to them.
-    fn early_changes(&mut self, primary: Role, room_bytes: usize) -> Vec<Bytes>;
+    /// The first chunks of the next cut's changes, if it would rather not keep them until then.
+    fn early_changes(&mut self, primary: Role) -> Vec<Bytes>;
 
-    /// Rule 11: the [keys](Changed::keys) that have changed from the last complete checkpoint to the cut that has just been
-    /// made, under whichever primaries, and perhaps more. `None` if they are not known, or take more than `limit_bytes`.
-    fn keys_since(&mut self, primary: Role, checkpoint: Tick, limit_bytes: usize) -> Option<Bytes>;
-
-    /// Rule 11: puts the rows of these [keys](Changed::keys) among the changes, whole, a few at a time. A key that has no
-    /// row goes as a deletion.
-    fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>);
-
-    /// Whether some of those rows would not be in a cut that was recorded now.
-    fn is_resending_rows(&mut self, primary: Role) -> bool;
-
-    /// Rule 11: gives a new standby the snapshot that its primary keeps. Ends in [`Event::CaughtUp`](super::Event::CaughtUp), once that and
-    /// nearly all the changes given since are applied.
+    /// Rule 11: gives a new standby the snapshot that its primary keeps, by fetching the files that this disk lacks. Ends in
+    /// [`Event::CaughtUp`](super::Event::CaughtUp), once that and nearly all the changes given since are applied.
     fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick);
+
+    /// Rule 11: all that a standby has been told to apply so far leads exactly to the cut of this checkpoint. It is to fetch
+    /// the primary's snapshot in the same way, and put that in the place of those changes. Nothing waits for this, and it may
+    /// be given up.
+    fn follow_files(&mut self, standby: Role, from: WorkerId, checkpoint: Tick);
 
     /// Keeps a chunk of changes, which is never empty, for a cut that is not known to be complete.
     fn hold(&mut self, standby: Role, chunk: Bytes);
 
     /// Rule 6: the oldest `size_bytes` of held chunks are a complete cut's. Applies them in order, now or later.
     fn apply(&mut self, standby: Role, size_bytes: usize);
-
-    /// Applies a chunk to a [reused](Replication::reuse) state, now or later. It may change a part of a row that is stale or
-    /// missing here, and such a row will come whole.
-    fn apply_to_stale(&mut self, standby: Role, chunk: Bytes);
 
     /// Drops the other held chunks, since their primary has been replaced.
     fn forget(&mut self, standby: Role);
@@ -74,8 +51,6 @@ pub trait Replication {
 pub struct Changed {
     /// Changes to keyed state, in chunks for [`Replication::hold`].
     pub chunks: Vec<Bytes>,
-    /// The keys of those changes, wanted or not, in the driver's own format. `None` if there were too many to list.
-    pub keys: Option<Bytes>,
     /// The rest, for [`Stepping::start`](super::Stepping::start).
     pub memo: Bytes,
 }

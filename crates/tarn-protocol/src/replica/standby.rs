@@ -1,12 +1,15 @@
 //! A standby. It holds its task's last complete cut, later ones that may yet complete, and the log since.
 //! It runs no stage.
+//!
+//! Its state is a list of its primary's files and the changes since. It begins with the list of its first cut, and moves on
+//! to that of each checkpoint.
 
 use crate::cut::{Cut, Piece, Revision};
 use crate::flow::{Inflow, Receipt};
 use crate::log::Fragments;
-use crate::message::{Body, FromStandby, LocalCopies, Seed, StaleCopy, ToStandby};
-use crate::replica::{Backlog, Cx, StaleCopies};
-use crate::{Epoch, Role, Safeguard, TaskId, Tick, Time, TraceEvent};
+use crate::message::{Body, FromStandby, ToStandby};
+use crate::replica::{Backlog, Cx};
+use crate::{Epoch, Role, Safeguard, Tick, Time};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::mem::take;
@@ -15,14 +18,8 @@ pub(crate) struct Standby {
     pub role: Role,
     /// Whether the driver has copied the state and nearly caught up.
     pub caught_up: bool,
-    /// Whether it has found that it never can.
-    pub is_stuck: bool,
     /// The cut that the driver's state is at, or will be once it has done all that it was told.
     applied: Option<Cut>,
-    /// Whether the driver is bringing a stale copy up to date, which is at no cut meanwhile.
-    is_returning: bool,
-    /// The checkpoint whose local copy it has offered to begin with, for want of a stale copy, until it has a state.
-    pub offered_checkpoint: Option<Tick>,
     /// When it last told its primary that it joins.
     joined_at: Option<Time>,
     log: Fragments,
@@ -49,18 +46,8 @@ struct Feed {
 
 impl Standby {
     pub fn new(role: Role) -> Standby {
-        let (offered_checkpoint, log, feed) = Default::default();
-        Standby {
-            role,
-            caught_up: false,
-            is_stuck: false,
-            applied: None,
-            is_returning: false,
-            offered_checkpoint,
-            joined_at: None,
-            log,
-            feed,
-        }
+        let (log, feed) = Default::default();
+        Standby { role, caught_up: false, applied: None, joined_at: None, log, feed }
     }
 
     /// One that was the primary until a trade, and whose driver's state is still at `cut`.
@@ -73,11 +60,11 @@ impl Standby {
         while let Some((size_bytes, cut)) = self.feed.held.pop_front_if(|(_, cut)| cut.tick <= cx.progress().cut) {
             let is_exact = cx.config().keeps(Safeguard::StandbyAtCut);
             if cut.tick.is_checkpoint() && !is_exact {
-                self.reach_checkpoint(cx, cut.tick);
+                self.follow_files(cx, cut.tick);
             }
             cx.driver.apply(self.role, size_bytes);
             if cut.tick.is_checkpoint() && is_exact {
-                self.reach_checkpoint(cx, cut.tick);
+                self.follow_files(cx, cut.tick);
             }
             self.log.drop_before(cut.offset);
             self.applied.as_mut().expect("a cut is held only after the first").revise(cut);
@@ -91,8 +78,12 @@ impl Standby {
         }
     }
 
-    fn reach_checkpoint(&self, cx: &mut Cx, cut: Tick) {
-        cx.driver.reach_checkpoint(self.role, cut, cx.post.uploads.are_awaited(cx.progress(), cut));
+    /// A primary that has taken over since does not have the files of that checkpoint.
+    fn follow_files(&self, cx: &mut Cx, checkpoint: Tick) {
+        let placement = cx.placement(self.role.task);
+        if placement.incarnation == self.feed.from {
+            cx.driver.follow_files(self.role, placement.primary, checkpoint);
+        }
     }
 
     pub fn has_caught_up(&self) -> bool {
@@ -101,20 +92,12 @@ impl Standby {
 
     /// Asks to be fed until it is, and confirms the pieces that came while the driver was behind, once it no longer is.
     /// Says when the disk runs out of room, and when it has room again.
-    pub fn poll(&mut self, cx: &mut Cx, stale_copies: &StaleCopies) {
+    pub fn poll(&mut self, cx: &mut Cx) {
         if !self.has_state() && self.joined_at.is_none_or(|at| cx.now >= at + cx.config().probe_after()) {
-            let (task, record) = (self.role.task, &cx.shared.record);
             if self.joined_at.replace(cx.now).is_some() {
-                cx.doubt_copy(cx.placement(task).primary);
-            } else if stale_copies.get(task).is_none() {
-                // It chooses once, since it cannot know which of its offers the primary hears.
-                let (local, is_own) = (&cx.shared.local, |(own, _): &(TaskId, Tick)| *own == task);
-                let copy =
-                    LocalCopies::reusable(local, record).chain(LocalCopies::outdated(local, record)).find(is_own);
-                self.offered_checkpoint = copy.map(|(_, checkpoint)| checkpoint);
+                cx.doubt_copy(cx.placement(self.role.task).primary);
             }
-            let local = self.offered_checkpoint.map(|cut| StaleCopy { cuts: vec![cut], keys: Vec::new() });
-            self.reply(cx, FromStandby::Joins(local.or_else(|| stale_copies.get(task).cloned())));
+            self.reply(cx, FromStandby::Joins);
         }
         let has_unconfirmed = self.feed.confirmed < self.feed.pieces.received;
         if has_unconfirmed && !self.is_behind(cx) || self.feed.lacks_room != cx.driver.lacks_room() {
@@ -123,14 +106,9 @@ impl Standby {
         }
     }
 
-    /// Whether it has offered its primary the local copy of this checkpoint, or has yet to choose what to offer.
-    pub fn may_begin_at(&self, checkpoint: Tick) -> bool {
-        self.offered_checkpoint == Some(checkpoint) || !self.has_state() && self.joined_at.is_none()
-    }
-
     /// Whether the driver knows of this role.
     fn has_state(&self) -> bool {
-        self.applied.is_some() || self.is_returning
+        self.applied.is_some()
     }
 
     fn is_behind(&self, cx: &mut Cx) -> bool {
@@ -152,12 +130,6 @@ impl Standby {
         Some((self.applied.filter(|cut| cut.tick == named)?, self.log))
     }
 
-    /// Has the driver set its state aside, if that is at a cut.
-    pub fn into_stale_copy(self, cx: &mut Cx) -> Option<StaleCopy> {
-        let cut = self.applied?.tick;
-        Some(StaleCopy { cuts: vec![cut], keys: vec![cx.driver.set_aside(self.role)?] })
-    }
-
     pub fn applied(&self) -> Option<&Cut> {
         self.applied.as_ref()
     }
@@ -169,7 +141,7 @@ impl Standby {
     }
 
     /// An error stops the job: the packets were sound, so the primary itself is not.
-    pub fn handle(&mut self, cx: &mut Cx, message: ToStandby, stale_copies: &mut StaleCopies) -> Result<(), String> {
+    pub fn handle(&mut self, cx: &mut Cx, message: ToStandby) -> Result<(), String> {
         let reply = match message {
             ToStandby::Steps { floor, steps } => {
                 let flow = &mut self.feed.steps;
@@ -179,14 +151,11 @@ impl Standby {
                 }
                 FromStandby::Steps(flow.receipt())
             }
-            ToStandby::Pieces { floor, first, pieces, seed } => {
-                if !self.has_state() {
-                    self.begin(cx, seed, stale_copies)?;
-                }
+            ToStandby::Pieces { floor, first, pieces } => {
                 let flow = &mut self.feed.pieces;
                 flow.received = flow.received.max(floor);
                 if let Some(repeats) = flow.accept(first, pieces.len()) {
-                    pieces.into_iter().skip(repeats).try_for_each(|piece| self.take_piece(cx, piece, seed))?;
+                    pieces.into_iter().skip(repeats).try_for_each(|piece| self.take_piece(cx, piece))?;
                     // One that is joining holds up no cut, so this one may be complete already.
                     self.follow(cx);
                 }
@@ -206,29 +175,8 @@ impl Standby {
         cx.send(cx.placement(task).primary, task, task, Body::FromStandby(reply));
     }
 
-    /// Reuses its stale copy or discards it, as the primary has chosen.
-    fn begin(&mut self, cx: &mut Cx, seed: Seed, stale_copies: &mut StaleCopies) -> Result<(), String> {
-        let (task, offered_checkpoint) = (self.role.task, self.offered_checkpoint.take());
-        if seed == Seed::Snapshot {
-            stale_copies.discard(cx, task);
-            return Ok(());
-        }
-        if let Some(checkpoint) = offered_checkpoint {
-            cx.driver.reuse_checkpoint(self.role, checkpoint);
-            cx.driver.mark(task, TraceEvent::BeganAtCheckpoint);
-        } else {
-            let former =
-                stale_copies.take(task).ok_or_else(|| format!("task {task} counts on a copy that nobody offered"))?;
-            cx.driver.reuse(former, self.role);
-        }
-        self.is_returning = true;
-        Ok(())
-    }
-
-    fn take_piece(&mut self, cx: &mut Cx, piece: Piece, seed: Seed) -> Result<(), String> {
+    fn take_piece(&mut self, cx: &mut Cx, piece: Piece) -> Result<(), String> {
         match piece {
-            // Their cut need never complete, for the same reason as a snapshot's.
-            Piece::Changes(chunk) if self.is_returning => cx.driver.apply_to_stale(self.role, chunk),
             Piece::Changes(chunk) => {
                 self.feed.change_bytes += chunk.len();
                 cx.driver.hold(self.role, chunk);
@@ -238,7 +186,7 @@ impl Standby {
                 self.feed.slices.extend_from_slice(&bytes);
                 if last {
                     let (bytes, frames) = (take(&mut self.feed.slices), take(&mut self.feed.tails));
-                    Revision::assemble(&bytes, frames).and_then(|cut| self.hold(cx, cut, seed)).map_err(|error| {
+                    Revision::assemble(&bytes, frames).and_then(|cut| self.hold(cx, cut)).map_err(|error| {
                         let task = self.role.task;
                         format!("task {task} sent its standby a bad cut ({error}); run one build of the job everywhere")
                     })?;
@@ -248,13 +196,10 @@ impl Standby {
         Ok(())
     }
 
-    fn hold(&mut self, cx: &mut Cx, cut: Revision, seed: Seed) -> Result<(), String> {
+    fn hold(&mut self, cx: &mut Cx, cut: Revision) -> Result<(), String> {
         if let Some(applied) = &self.applied {
             applied.check(self.feed.held.iter().map(|(_, held)| held), &cut)?;
             self.feed.held.push_back((take(&mut self.feed.change_bytes), cut));
-            return Ok(());
-        }
-        if self.is_returning && seed != Seed::StaleCopyUntil(cut.tick) {
             return Ok(());
         }
         let mut first = Cut::blank(&cx.shared.topology, self.role.task);
@@ -264,13 +209,7 @@ impl Standby {
         }
         // A new standby's flow starts at a cut for which its primary keeps a snapshot. That cut need never complete:
         // any later one includes it, and a standby that is not yet promotable goes when its primary does.
-        match take(&mut self.is_returning) {
-            true => cx.driver.mark(self.role.task, TraceEvent::Returned),
-            false => cx.driver.copy_snapshot(self.role, cx.placement(self.role.task).primary, cut.tick),
-        }
-        if cut.tick.is_checkpoint() {
-            self.reach_checkpoint(cx, cut.tick);
-        }
+        cx.driver.copy_snapshot(self.role, cx.placement(self.role.task).primary, cut.tick);
         first.revise(cut);
         self.applied = Some(first);
         Ok(())

@@ -15,8 +15,6 @@ pub(crate) struct Uploads {
     unfinished: BTreeMap<TaskId, Tick>,
     /// Those of them whose base the driver has yet to be told.
     baseless: BTreeSet<TaskId>,
-    /// The last complete checkpoint that the driver has been told of.
-    complete: Tick,
     /// The last two checkpoints that it has had parts of, the later first.
     begun: [Tick; 2],
 }
@@ -61,9 +59,6 @@ impl Uploads {
         self.baseless.retain(|task| self.unfinished.contains_key(task));
         for task in self.baseless.extract_if(.., |task| self.unfinished[task] == progress.uploading) {
             driver.name_base(task, progress.checkpoint);
-        }
-        if std::mem::replace(&mut self.complete, progress.checkpoint) != progress.checkpoint {
-            driver.note_checkpoint(progress.checkpoint);
         }
     }
 

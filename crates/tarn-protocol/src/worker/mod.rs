@@ -8,6 +8,7 @@
 mod departure;
 mod gate;
 mod ledger;
+mod local_copies;
 mod roles;
 mod store_watch;
 mod tally;
@@ -22,12 +23,11 @@ pub use crate::replica::{Activity, Backlog, Backpressure};
 pub use store_watch::StoreWatch;
 pub use tally::Tally;
 
-use crate::message::{Beat, Body, LocalCopies, Message, Order, ProgressReport, Report, RollCall, Tallies, TaskMessage};
+use crate::message::{Beat, Body, Message, Order, ProgressReport, Report, RollCall, Tallies, TaskMessage};
 use crate::replica::primary::{Primary, Survey};
-use crate::replica::{Cx, Outgoing, Shared, StaleCopies};
+use crate::replica::{Cx, Outgoing, Shared};
 use crate::{
-    Config, CoordinatorId, JobPhase, Placement, Record, Role, Safeguard, TaskId, Tick, Time, Topology, TraceEvent,
-    Watermarks, WorkerId,
+    Config, CoordinatorId, Record, Role, Safeguard, TaskId, Tick, Time, Topology, TraceEvent, Watermarks, WorkerId,
 };
 use departure::Departure;
 use gate::Gate;
@@ -43,12 +43,10 @@ pub struct Worker {
     shared: Shared,
     post: Outgoing,
     roles: Roles,
-    stale_copies: StaleCopies,
     gate: Gate,
     tree: Tree,
     turns: Turns,
     ledger: LedgerWriter,
-    leftovers: Vec<TaskId>,
     /// When the leader last spoke. `None` if it never has, or its connection has been reset since.
     led_at: Option<Time>,
     roll_call: Option<RollCall>,
@@ -70,12 +68,10 @@ impl Worker {
             shared: Shared { me, config, topology, record, heard, frontier, watermarks, as_of, local, has_full_logs },
             post: Outgoing::default(),
             roles: Roles::default(),
-            stale_copies: StaleCopies::default(),
             gate: Gate::default(),
             tree: Tree::default(),
             turns: Turns::default(),
             ledger: LedgerWriter::default(),
-            leftovers: Vec::new(),
             led_at: None,
             roll_call: None,
             troubles: Troubles::default(),
@@ -134,27 +130,6 @@ impl Worker {
     pub fn uncut_steps(&self, primary: Role) -> Option<std::ops::Range<u64>> {
         let RoleState::Primary(held) = self.roles.0.get(&primary.task)? else { return None };
         held.uncut_steps().filter(|_| held.role == primary)
-    }
-
-    /// Rule 9: whether the local copy of a task's state at `checkpoint` could yet be restored. It could if that is the last
-    /// complete one or may become so, or if a new standby has offered it to its primary, or may yet.
-    pub fn needs_local_copy(&self, instance: u64, checkpoint: Tick, task: TaskId) -> bool {
-        let Record { version, assignment, progress } = self.record();
-        let may_complete = checkpoint > progress.cut && checkpoint.epoch >= assignment.epoch;
-        let is_offered = matches!(self.roles.0.get(&task), Some(RoleState::Standby(it)) if it.may_begin_at(checkpoint));
-        // Rule 11: it is seated for its copies as it joins.
-        let awaits_seats = checkpoint < progress.checkpoint
-            && assignment.member(self.shared.me).is_none()
-            && progress.phase == JobPhase::Running;
-        let is_current = [progress.checkpoint, progress.uploading].contains(&checkpoint);
-        let lacks_standby =
-            |placement: &Placement| placement.promotable(progress.cut).count() < self.shared.config.tolerate;
-        let may_offer = checkpoint == assignment.stopping_point
-            && !matches!(self.roles.0.get(&task), Some(RoleState::Primary(_)))
-            && assignment.tasks.get(task.index()).is_some_and(lacks_standby);
-        *version == 0
-            || instance == assignment.instance
-                && (is_current || may_complete || is_offered || may_offer || awaits_seats)
     }
 
     /// Whether the last [`poll`](Worker::poll) left frames waiting for a standby's word (rule 2).
@@ -226,16 +201,10 @@ impl Worker {
         let (roles, cx) = (&mut self.roles, &mut Cx { now, shared: &self.shared, post: &mut self.post, driver });
         match event {
             Event::InLedger(write) => self.ledger.confirm(write, roles),
-            Event::Leftovers(tasks) => self.leftovers = tasks,
             Event::LocalCopies(local) => self.shared.local = local,
             Event::CaughtUp(role) => {
                 if let Some(RoleState::Standby(standby)) = roles.0.get_mut(&role.task) {
                     standby.caught_up |= standby.role == role;
-                }
-            }
-            Event::CopyUnusable(role) => {
-                if let Some(RoleState::Standby(standby)) = roles.0.get_mut(&role.task) {
-                    standby.is_stuck |= standby.role == role;
                 }
             }
             Event::Restored { primary, part, pages } => {
@@ -244,9 +213,9 @@ impl Worker {
                 *role_state = RoleState::after(cx, primary, survey);
             }
             Event::LedgerRead(primary, entries) => roles.take_ledger_page(cx, primary, entries),
-            Event::Inherited { primary, memo, is_unchanged } => {
+            Event::Inherited { primary, memo } => {
                 let Some(role_state) = roles.restoring(primary) else { return };
-                *role_state = RoleState::Primary(Box::new(Primary::inherit(cx, primary, memo, is_unchanged)));
+                *role_state = RoleState::Primary(Box::new(Primary::inherit(cx, primary, memo)));
             }
             Event::Uploaded(role, checkpoint) => {
                 cx.post.uploads.on_uploaded(role.task, checkpoint);
@@ -283,7 +252,7 @@ impl Worker {
                 }
             }
             if let Some(RoleState::Standby(standby)) = self.roles.0.get_mut(&task) {
-                standby.poll(&mut Cx { now, shared: &self.shared, post: &mut self.post, driver }, &self.stale_copies);
+                standby.poll(&mut Cx { now, shared: &self.shared, post: &mut self.post, driver });
             }
             while let Some(task_message) = self.post.local.pop_front() {
                 self.open(now, driver, self.shared.me, task_message);
@@ -299,8 +268,6 @@ impl Worker {
     /// What the coordinators should know now.
     pub fn report(&self, now: Time) -> Report {
         let Shared { config, record, local, .. } = &self.shared;
-        let reusable = LocalCopies::reusable(local, record).map(|(task, _)| task);
-        let unused = reusable.filter(|task| !self.roles.0.contains_key(task));
         let mut report = Report {
             epoch: record.assignment.epoch,
             leader: record.assignment.leader,
@@ -310,7 +277,7 @@ impl Worker {
             unreachable: self.post.links.unreachable(now, config),
             lacks_links: self.post.links.has_strangers(),
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
-            leftovers: self.stale_copies.tasks().chain(self.leftovers.iter().copied()).chain(unused).collect(),
+            spare_copies: self.spare_copies(),
             local: local.clone(),
             misses_leader: self.led_at.is_none_or(|at| now >= at + config.least_silence()),
             leaving: self.departure.is_some(),
@@ -332,7 +299,6 @@ impl Worker {
                     let joining = placement.seat(self.shared.me).is_some_and(|seat| seat.listed.is_none());
                     let is_ready =
                         || standby.has_caught_up() && !self.post.links.lacks_fellow(&record.assignment, placement);
-                    report.stuck.extend(standby.is_stuck.then_some(standby.role));
                     report.caught_up.extend((joining && is_ready()).then_some(standby.role));
                 }
                 RoleState::Appointed(_) | RoleState::Restoring(_) | RoleState::Surveying(_) => {}
@@ -418,16 +384,13 @@ impl Worker {
         if has_ended || was_reshaped {
             self.roles.retire_all(cx);
         }
-        if has_ended || was_reshaped || cx.assignment().rollback != old.rollback {
-            self.stale_copies.discard_all(cx);
-        }
         if has_ended {
             return;
         }
         if new_epoch {
             cx.post.links.follow_assignment(cx.assignment(), cx.shared.me);
             self.tree = Tree::new(cx.assignment(), cx.shared.me);
-            self.roles.follow_assignment(cx, &mut self.stale_copies);
+            self.roles.follow_assignment(cx);
             self.ledger.follow_assignment(&mut self.roles);
             self.turns.forget_tasks();
         }
@@ -462,7 +425,7 @@ impl Worker {
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         match (self.roles.0.get_mut(&task_message.to), task_message.body) {
             (Some(RoleState::Standby(standby)), Body::ToStandby(message)) => {
-                if let Err(reason) = standby.handle(cx, message, &mut self.stale_copies) {
+                if let Err(reason) = standby.handle(cx, message) {
                     let role = standby.role;
                     self.roles.0.insert(role.task, RoleState::Halted(role, reason));
                 }
@@ -483,7 +446,6 @@ impl Worker {
         self.tell_of_departure(now, driver);
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         self.roles.primaries_mut().for_each(|primary| primary.sweep(cx));
-        self.stale_copies.sweep(cx);
         self.post.links.ping(now, driver, &self.shared.record.assignment, self.shared.me);
     }
 }

@@ -1,8 +1,8 @@
 //! The roles that a worker holds, and how they follow the assignment.
 
+use crate::replica::Cx;
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::standby::Standby;
-use crate::replica::{Cx, StaleCopies};
 use crate::{JobPhase, Role, TaskId, TraceEvent};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -94,7 +94,7 @@ impl Roles {
     }
 
     /// Starts, promotes and ends roles to match a new assignment.
-    pub fn follow_assignment(&mut self, cx: &mut Cx, stale_copies: &mut StaleCopies) {
+    pub fn follow_assignment(&mut self, cx: &mut Cx) {
         let me = cx.shared.me;
         for (task, placement) in cx.assignment().placements() {
             let is_primary = placement.primary == me;
@@ -107,10 +107,7 @@ impl Roles {
                     Some(promote(cx, *standby, role))
                 }
                 (old, wanted) => {
-                    old.into_iter().for_each(|old| end(cx, old, stale_copies));
-                    if is_primary {
-                        stale_copies.discard(cx, task);
-                    }
+                    old.into_iter().for_each(|old| cx.driver.retire(old.role()));
                     wanted.map(|role| appoint(cx, role, is_primary))
                 }
             };
@@ -142,21 +139,6 @@ impl Roles {
                 | RoleState::Halted(..) => {}
             }
         }
-    }
-}
-
-/// Ends a role, and keeps its state if a later standby could begin with it.
-fn end(cx: &mut Cx, role_state: RoleState, stale_copies: &mut StaleCopies) {
-    let role = role_state.role();
-    let copy = match role_state {
-        _ if role.since < cx.assignment().rollback => None,
-        RoleState::Primary(primary) => primary.into_stale_copy(cx),
-        RoleState::Standby(standby) => standby.into_stale_copy(cx),
-        _ => None,
-    };
-    match copy {
-        Some(copy) => stale_copies.add(cx, role, copy),
-        None => cx.driver.retire(role),
     }
 }
 

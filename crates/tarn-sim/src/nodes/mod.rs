@@ -3,8 +3,8 @@
 mod appender;
 mod coordinator;
 mod driver;
+pub(crate) mod files;
 mod greetings;
-pub(crate) mod key_log;
 mod worker;
 
 pub(crate) use coordinator::CoordinatorNode;

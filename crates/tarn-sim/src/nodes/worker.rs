@@ -5,7 +5,7 @@ use super::greetings::Greetings;
 use super::{Life, Process};
 use crate::FailureKind;
 use crate::world::{Cargo, Due, Node, Reply, Store, World};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tarn_protocol::message::{Broker, Disk, LoadReport, LocalCopies, Order, Reach, Report, StoreReach};
 use tarn_protocol::worker::{Event, Tally};
@@ -24,7 +24,6 @@ pub(crate) struct WorkerNode {
     pub member: Member,
     pub machine: Worker,
     pub replicas: Holdings,
-    leftovers: BTreeSet<TaskId>,
     pub local: LocalCheckpoints,
     uploads: BTreeMap<TaskId, Upload>,
     /// Since when its event loop has stood still, while its heartbeats go on.
@@ -58,7 +57,6 @@ impl WorkerNode {
             member: Member { id, name, host, ..Member::default() },
             machine: Worker::new(id, world.setup.config.clone(), world.setup.topology.clone()),
             replicas: Holdings::default(),
-            leftovers: BTreeSet::new(),
             local: LocalCheckpoints::new(),
             uploads: BTreeMap::new(),
             hung_at: None,
@@ -139,7 +137,6 @@ impl WorkerNode {
             version: self.process.version,
             world,
             replicas: &mut self.replicas,
-            leftovers: &mut self.leftovers,
             local: &mut self.local,
             uploads: &mut self.uploads,
             has_stepped: false,
@@ -166,8 +163,6 @@ impl WorkerNode {
                 },
             }
         }
-        let leftovers = Event::Leftovers(driver.leftovers.iter().copied().collect());
-        machine.on_event(now, &mut driver, leftovers);
         let instance = driver.world.stores.record.assignment.instance;
         driver.local.retain(|(checkpoint, task), _| machine.needs_local_copy(instance, *checkpoint, *task));
         let local = Event::LocalCopies(describe(driver.local, instance));
@@ -252,5 +247,5 @@ fn describe(local: &LocalCheckpoints, instance: u64) -> Vec<LocalCopies> {
     for ((checkpoint, task), (_, is_primarys)) in local {
         by_checkpoint.entry(*checkpoint).or_default().push((*task, *is_primarys));
     }
-    by_checkpoint.into_iter().map(|(checkpoint, tasks)| LocalCopies { instance, checkpoint, tasks }).collect()
+    by_checkpoint.into_iter().map(|(cut, tasks)| LocalCopies { instance, cut, tasks }).collect()
 }

@@ -1,8 +1,7 @@
 //! What travels between processes and stores.
 
 use super::partitions::{Bookmark, Opening, Write};
-use crate::job::Rows;
-use crate::nodes::key_log::KeyLog;
+use crate::nodes::files::Files;
 use bytes::Bytes;
 use tarn_protocol::message::{Body, LoadReport, Message, Order, Report, StoreReach, Tallies, TaskMessage};
 use tarn_protocol::worker::Event;
@@ -61,6 +60,8 @@ pub(crate) enum Cargo {
     Reply(Reply),
     /// A new standby asks for its primary's snapshot.
     Fetch(Role, Tick),
+    /// A standby that has a state asks for its primary's files of a checkpoint.
+    Follow(Role, Tick),
     /// A worker has read a part of a checkpoint from its own disk, and can send it.
     Upload(TaskId, Tick),
     /// A worker's own disk gets round to reading the archive.
@@ -108,7 +109,7 @@ pub(crate) enum Call {
         primary: Role,
         checkpoint: Tick,
         base: Tick,
-        rows: Rows,
+        files: Files,
         part: Bytes,
     },
     Download(Role, Tick),
@@ -157,11 +158,11 @@ pub(crate) enum Reply {
         order: u64,
     },
     /// `None` if the part is not there.
-    Downloaded(Role, Option<(Rows, Bytes)>),
+    Downloaded(Role, Option<(Files, Bytes)>),
     /// A task's part of a checkpoint again, and its ledger entries in pages.
     LedgerRead(Role, Option<Bytes>, Vec<Vec<Bytes>>),
     /// `None` if the primary does not keep it.
-    Fetched(Role, Tick, Option<(Rows, KeyLog)>),
+    Fetched(Role, Tick, Option<Files>),
     Stored(Option<Record>),
     /// One sink has been, and then all.
     SinkFenced,
@@ -207,6 +208,11 @@ impl Packet {
     /// Whether it asks the output store to fence a sink's earlier writers, on behalf of that sink.
     pub fn opens_sink(&self) -> bool {
         matches!(self.cargo, Cargo::Call(Call::Open(_)))
+    }
+
+    /// Whether it is a standby's request for the files of a checkpoint.
+    pub fn follows_files(&self) -> bool {
+        matches!(self.cargo, Cargo::Follow(..))
     }
 
     /// Whether it is a new standby's request for a snapshot.

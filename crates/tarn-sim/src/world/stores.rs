@@ -1,7 +1,7 @@
 //! The control store, the ledger and the checkpoints, and how calls to any store succeed and fail.
 
 use super::{Call, Cargo, Due, Node, Packet, Reply, Store, World};
-use crate::job::Rows;
+use crate::nodes::files::Files;
 use crate::{Fencing, Moment};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
@@ -17,7 +17,7 @@ pub(crate) struct Stores {
     /// Each entry with its number.
     pub ledger: VecDeque<(u64, TaskId, Bytes)>,
     pub ledger_end: u64,
-    pub checkpoints: BTreeMap<(Tick, TaskId), (Rows, Bytes)>,
+    pub checkpoints: BTreeMap<(Tick, TaskId), (Files, Bytes)>,
     /// The checkpoint whose files each part uses. At worst the next uses none of them, and pruning for it takes them all.
     bases: BTreeMap<(Tick, TaskId), Tick>,
     pruned: Tick,
@@ -148,10 +148,10 @@ impl World {
                 }
                 Some(Reply::Event(if committed { Event::Committed(sink, count) } else { Event::CommitFailed(sink) }))
             }
-            Call::Upload { primary, checkpoint, base, rows, part } => {
+            Call::Upload { primary, checkpoint, base, files, part } => {
                 if base >= *pruned || checkpoint <= *pruned {
                     bases.insert((checkpoint, primary.task), base);
-                    checkpoints.insert((checkpoint, primary.task), (rows, part));
+                    checkpoints.insert((checkpoint, primary.task), (files, part));
                 }
                 Some(Reply::Event(Event::Uploaded(primary, checkpoint)))
             }

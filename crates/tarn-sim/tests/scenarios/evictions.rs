@@ -234,7 +234,7 @@ fn a_worker_that_is_cut_off_does_not_get_the_workers_of_one_host_evicted_in_turn
     check_that_the_job_gets_round_any_worker(&[1, 1], &[0, 0, 0]);
 }
 
-/// Holds up every snapshot, and the rows that would bring the stale copies of a `returning` worker up to date.
+/// Holds up every snapshot, and the cuts for a `returning` worker.
 fn hold_new_standbys(sim: &mut Sim, returning: Node) -> BarrierId {
     sim.hold(move |packet| packet.fetches_snapshot() || packet.to == returning && has_pieces(packet))
 }

@@ -15,23 +15,6 @@ fn a_hang_of_a_worker_that_a_backlog_has_left_short_of_time_costs_under_two_seco
     assert!(stall <= 2000, "output stood still for {stall} ms");
 }
 
-/// audit-53. A worker that was paused offers a copy of the cut at which it was replaced. A task's second new primary knows
-/// only the checkpoints before its own takeover, and the cuts since. The worker could offer its local copy instead.
-#[test]
-#[should_panic(expected = "too stale")]
-fn a_paused_worker_whose_task_has_moved_again_is_sent_no_snapshot_of_it() {
-    let mut sim = settled(Setup { leaves_files: true, ..packed(&[4, 4, 4], 1, 4) });
-    let sleeper = sim.primary(MIDDLE);
-    sim.pause(sleeper);
-    sim.run_for_millis(5000);
-    sim.crash(sim.primary(MIDDLE));
-    sim.run_for_millis(5000);
-    sim.resume(sleeper);
-    sim.run_for_millis(20_000);
-    let copies = sim.count(tarn_protocol::TraceEvent::TooStale);
-    assert!(copies == 0, "{copies} of its copies were too stale");
-}
-
 /// waits-43. Coordinators take the lead from each other for as long as most members hear none of them, and each counts
 /// afresh. No tally is kept meanwhile, since the fault may be the network's. The control store could keep the count.
 #[test]

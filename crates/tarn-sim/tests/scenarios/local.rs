@@ -19,10 +19,9 @@ fn names_of_copies(sim: &Sim, task: TaskId) -> Vec<String> {
 }
 
 #[test]
-fn after_every_worker_has_restarted_each_copy_is_where_it_was_and_needs_no_snapshot() {
+fn after_every_worker_has_restarted_each_copy_is_where_it_was_and_keeps_its_files() {
     let mut sim = checkpointed();
     let before = TASKS.map(|task| names_of_copies(&sim, task));
-    let copies = sim.hold(Packet::fetches_snapshot);
     let mut workers: Vec<Node> = sim.living().into_iter().filter(|node| node.is_worker()).collect();
     // Those that have the sink boot last.
     workers.sort_by_key(|worker| (sim.standbys(SINK).contains(worker), sim.primary(SINK) == *worker));
@@ -34,8 +33,7 @@ fn after_every_worker_has_restarted_each_copy_is_where_it_was_and_needs_no_snaps
     sim.run_until(|sim| sim.count(Moment::Rollback) > 0);
     sim.run_until_protected();
     assert_eq!(TASKS.map(|task| names_of_copies(&sim, task)), before);
-    assert_eq!((sim.count(Moment::RestoredLocally), sim.count(TraceEvent::BeganAtCheckpoint)), (3, 3));
-    sim.lift(copies);
+    assert_eq!((sim.count(Moment::RestoredLocally), sim.count(Moment::KeptFiles)), (3, 3));
     sim.crash(sim.primary(MIDDLE));
     sim.finish();
 }
@@ -78,13 +76,37 @@ fn a_second_rollback_leaves_a_task_where_it_is_being_downloaded() {
 fn a_standby_that_has_restarted_returns_from_its_checkpoint() {
     let mut sim = checkpointed();
     let standby = sim.standbys(MIDDLE)[0];
-    let copies = sim.hold(Packet::fetches_snapshot);
     sim.crash(standby);
     sim.restart(standby);
-    sim.run_until_task(MIDDLE, TraceEvent::BeganAtCheckpoint);
+    sim.run_until_task(MIDDLE, Moment::KeptFiles);
     sim.run_until_protected();
-    sim.lift(copies);
     sim.crash(sim.primary(MIDDLE));
     sim.finish();
     assert_eq!(sim.count(Moment::Rollback), 0);
+}
+
+#[test]
+fn a_standby_that_never_gets_a_checkpoints_files_holds_nothing_up_and_can_take_over() {
+    let mut sim = checkpointed();
+    let following = sim.hold(Packet::follows_files);
+    (0..3).for_each(|_| sim.run_until_next(Moment::Checkpoint));
+    sim.crash(sim.primary(MIDDLE));
+    sim.run_until_next(Moment::Checkpoint);
+    assert_eq!(sim.count(Moment::Rollback), 0);
+    sim.lift(following);
+    sim.crash_every_copy(MIDDLE);
+    sim.finish();
+}
+
+#[test]
+fn a_rollback_puts_a_task_beside_its_older_files_if_no_disk_has_the_checkpoint() {
+    let mut sim = checkpointed();
+    let (heir, following) = (sim.standbys(SINK)[0], sim.hold(Packet::follows_files));
+    (0..2).for_each(|_| sim.run_until_next(Moment::Checkpoint));
+    sim.crash(sim.primary(SINK));
+    sim.crash_every_copy(MIDDLE);
+    sim.run_until_next(Moment::Rollback);
+    assert_eq!(sim.primary(SINK), heir);
+    sim.lift(following);
+    sim.finish();
 }

@@ -88,7 +88,7 @@ fn a_new_version_restores_from_workers_own_disks_and_its_standbys_begin_there_to
     sim.run_until_next(Moment::Operator(Operation::Reshaping));
     sim.run_until_protected();
     assert_eq!(sim.count(Moment::RestoredLocally), 3);
-    assert!(sim.count(tarn_protocol::TraceEvent::BeganAtCheckpoint) > 0);
+    assert!(sim.count(Moment::KeptFiles) > 0);
     sim.crash(sim.primary(MIDDLE));
     sim.finish();
 }

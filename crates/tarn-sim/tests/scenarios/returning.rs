@@ -1,4 +1,4 @@
-//! Rule 11: a copy that loses its role returns by what has changed.
+//! Rule 11: a worker that returns keeps the files that it has, and fetches only the rest.
 
 use super::*;
 use std::cell::Cell;
@@ -6,9 +6,9 @@ use std::rc::Rc;
 use tarn_protocol::{Member, TraceEvent};
 use tarn_sim::Moment;
 
-/// Pauses a worker until it has been replaced. No snapshot gets through from then on.
+/// Pauses a worker until it has been replaced. No other worker gets a snapshot from then on.
 fn evict_by_pause(sim: &mut Sim, worker: Node) -> BarrierId {
-    let copies = sim.hold(Packet::fetches_snapshot);
+    let copies = sim.hold(move |packet| packet.fetches_snapshot() && packet.from != worker);
     sim.pause(worker);
     sim.run_until_next(Moment::Alarm);
     sim.run_for_millis(1500);
@@ -16,14 +16,14 @@ fn evict_by_pause(sim: &mut Sim, worker: Node) -> BarrierId {
 }
 
 #[test]
-fn a_former_primary_or_standby_returns_with_no_snapshot_and_can_take_over() {
+fn a_former_primary_or_standby_returns_with_its_files_and_can_take_over() {
     for was_primary in [true, false] {
         let mut sim = Sim::protected(chain(1));
         let sleeper = if was_primary { sim.primary(MIDDLE) } else { sim.standbys(MIDDLE)[0] };
         evict_by_pause(&mut sim, sleeper);
         sim.resume(sleeper);
         sim.run_until_protected();
-        assert_eq!((sim.standbys(MIDDLE), sim.count(TraceEvent::Returned)), (vec![sleeper], 1));
+        assert_eq!((sim.standbys(MIDDLE), sim.count(Moment::KeptFiles)), (vec![sleeper], 1));
         sim.crash(sim.primary(MIDDLE));
         sim.finish();
         assert_eq!(sim.count(Moment::Rollback), 0);
@@ -42,17 +42,34 @@ fn a_copy_returns_to_a_job_that_has_gone_idle() {
 }
 
 #[test]
-fn a_copy_that_was_away_for_longer_than_its_primary_remembers_gets_a_snapshot() {
+fn a_worker_whose_files_have_all_been_merged_away_meanwhile_copies_the_task_whole() {
     let mut setup = chain(1);
-    setup.config.limits.changed_keys_bytes = 8;
+    setup.config.checkpoint_interval = Duration::from_millis(200);
     let mut sim = Sim::protected(setup);
     let sleeper = sim.primary(MIDDLE);
-    let copies = evict_by_pause(&mut sim, sleeper);
+    evict_by_pause(&mut sim, sleeper);
+    (0..130).for_each(|_| sim.run_until_next(Moment::Checkpoint));
+    let before = whole_copies(&sim, sleeper);
     sim.resume(sleeper);
-    sim.run_until_task(MIDDLE, TraceEvent::TooStale);
-    sim.lift(copies);
+    sim.run_until_protected();
+    assert_eq!((whole_copies(&sim, sleeper) - before, sim.count(Moment::KeptFiles)), (1, 0));
+    sim.crash(sim.primary(MIDDLE));
     sim.finish();
-    assert_eq!(sim.count(TraceEvent::Returned), 0);
+}
+
+#[test]
+fn a_standby_is_rebuilt_while_the_object_store_is_away() {
+    let mut sim = Sim::protected(chain(1));
+    sim.run_until_next(Moment::Checkpoint);
+    let outage = sim.hold(|packet| is_for(packet, Store::Checkpoints));
+    for _ in 0..2 {
+        sim.crash(sim.primary(MIDDLE));
+        sim.run_until_next(Moment::Takeover);
+        sim.run_until_protected();
+    }
+    sim.lift(outage);
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
 }
 
 #[test]
@@ -72,58 +89,7 @@ fn a_ledger_write_that_was_stuck_when_a_worker_was_evicted_holds_up_none_of_its_
     sim.finish();
 }
 
-/// An idle job with cuts far apart, whose primary has just begun to send a returning standby its rows. The other standby,
-/// which is given too, is sent them as well. It keeps them until a cut, and lacks room.
-fn resending_to_a_full_disk() -> (Sim, Node) {
-    let (mut setup, long) = (Setup { balk_permille: 300, ..packed(&[1], 2, 3) }, Duration::from_secs(30));
-    (setup.config.cut_interval, setup.config.checkpoint_interval) = (long, long * 2);
-    let mut sim = Sim::protected(setup);
-    let (primary, [sleeper, full]) = (sim.primary(SOURCE), sim.standbys(SOURCE).try_into().unwrap());
-    sim.run_for_millis(3000);
-    evict_by_pause(&mut sim, sleeper);
-    go_idle(&mut sim);
-    // No other disk has room either, so nothing is moved.
-    sim.set_disk(primary, 0, false);
-    sim.set_disk(full, 0, true);
-    sim.run_for_millis(1000);
-    assert_eq!(uncut_bytes(&sim, full), 0);
-    sim.resume(sleeper);
-    sim.run_until(|sim| uncut_bytes(sim, full) > 0);
-    (sim, full)
-}
-
-fn uncut_bytes(sim: &Sim, worker: Node) -> usize {
-    sim.backlogs(worker).map(|backlog| backlog.cut_bytes).sum()
-}
-
-#[test]
-fn rows_that_are_sent_again_get_cuts_for_as_long_as_they_wait_on_a_standby_that_lacks_room() {
-    let (mut sim, full) = resending_to_a_full_disk();
-    sim.run_for_millis(15_000);
-    assert_eq!(uncut_bytes(&sim, full), 0, "no cut has freed them");
-    let cut = sim.record().progress.cut;
-    sim.run_for_millis(5000);
-    assert_eq!(sim.record().progress.cut, cut);
-    (0..3).for_each(|worker| sim.set_disk(Node::Worker(worker), 100 << 30, false));
-    sim.finish();
-    assert_eq!(sim.count(TraceEvent::Returned), 1);
-}
-
-#[test]
-fn no_more_of_them_are_sent_while_no_cut_can_complete() {
-    let (mut sim, full) = resending_to_a_full_disk();
-    let outage = sim.lose(|packet| is_for(packet, Store::Control));
-    sim.run_for_millis(300);
-    let held_bytes = uncut_bytes(&sim, full);
-    sim.run_for_millis(10_000);
-    assert_eq!(uncut_bytes(&sim, full), held_bytes);
-    sim.lift(outage);
-    (0..3).for_each(|worker| sim.set_disk(Node::Worker(worker), 100 << 30, false));
-    sim.finish();
-    assert_eq!(sim.count(TraceEvent::Returned), 1);
-}
-
-/// It needs one cut to start from, and another once it has been sent its rows.
+/// It needs a cut to start from.
 #[test]
 fn a_copy_that_returns_or_is_new_does_not_wait_out_the_cut_interval() {
     let mut waits = Vec::new();
@@ -153,30 +119,24 @@ fn a_copy_that_returns_or_is_new_does_not_wait_out_the_cut_interval() {
         sim.run_for_millis(5000);
         assert_eq!(sim.record().progress.cut, cut, "cuts go on, though nobody needs them");
         sim.finish();
-        assert_eq!(sim.count(TraceEvent::Returned), usize::from(returns));
+        assert_eq!(sim.count(Moment::KeptFiles), usize::from(returns));
     }
     assert!(waits.iter().all(|wait| *wait <= 3000), "protection returned after {waits:?} ms");
 }
 
-/// Counts the snapshots that a worker asks for from now on.
-fn count_fetches(sim: &mut Sim, worker: Node) -> Rc<Cell<usize>> {
-    let fetches = Rc::new(Cell::new(0));
-    let count = fetches.clone();
-    sim.hold(move |packet| {
-        count.set(count.get() + usize::from(packet.from == worker && packet.fetches_snapshot()));
-        false
-    });
-    fetches
+/// How many tasks a worker has had to copy whole.
+fn whole_copies(sim: &Sim, worker: Node) -> usize {
+    sim.traffic().whole_copies.get(&worker).copied().unwrap_or(0)
 }
 
 fn primaries(sim: &Sim) -> Vec<Node> {
     sim.record().assignment.placements().map(|(task, _)| sim.primary(task)).collect()
 }
 
-/// Pauses a worker for so long after it has been replaced, and checks that it then gets its tasks back with no snapshot.
+/// Pauses a worker for so long after it has been replaced, and checks that it then gets its tasks back with no whole copy.
 #[track_caller]
 fn pause_and_return(sim: &mut Sim, sleeper: Node, millis: u64, meanwhile: fn(&mut Sim)) {
-    let (before, fetches) = (primaries(sim), count_fetches(sim, sleeper));
+    let (before, copies) = (primaries(sim), whole_copies(sim, sleeper));
     sim.pause(sleeper);
     sim.run_until_next(Moment::Alarm);
     sim.run_for_millis(millis);
@@ -185,12 +145,12 @@ fn pause_and_return(sim: &mut Sim, sleeper: Node, millis: u64, meanwhile: fn(&mu
     sim.run_for_millis(30_000);
     let assignment = &sim.record().assignment;
     let case = (assignment.tasks.len(), assignment.members.len(), sleeper, millis);
-    assert_eq!(fetches.get(), 0, "it fetched snapshots: {case:?}");
+    assert_eq!(whole_copies(sim, sleeper), copies, "it copied whole tasks: {case:?}");
     assert_eq!(primaries(sim), before, "{case:?}");
 }
 
 #[test]
-fn a_worker_that_returns_after_its_standbys_were_rebuilt_elsewhere_is_sent_no_snapshot() {
+fn a_worker_that_returns_after_its_standbys_were_rebuilt_elsewhere_copies_no_task_whole() {
     let shapes: [(&[u32], _, _); 5] =
         [(&[2, 2, 2], 1, 3), (&[4, 4, 4], 1, 4), (&[3, 5], 1, 4), (&[8, 8], 1, 5), (&[4, 4], 2, 5)];
     for (parallelisms, tolerate, workers) in shapes {
@@ -213,45 +173,61 @@ fn so_it_is_under_another_leader_and_on_probation() {
 }
 
 /// Kills a worker soon after a checkpoint, and restarts it with its disk. Gives the job once it has settled, the tasks that
-/// the worker had standbys of, and how many snapshots it has fetched.
+/// the worker had standbys of, and how many tasks it has copied whole.
 fn restart_after(millis: u64) -> (Sim, Vec<TaskId>, usize) {
     let mut setup = Setup { leaves_files: true, ..packed(&[4, 4, 4], 1, 4) };
     setup.config.checkpoint_interval = Duration::from_secs(30);
     let mut sim = settled(setup);
     sim.run_until_next(Moment::Checkpoint);
     sim.run_for_millis(2000);
-    let (victim, fetches) = (sim.primary(MIDDLE), count_fetches(&mut sim, Node::Worker(4)));
+    let victim = sim.primary(MIDDLE);
     let covered = Vec::from_iter((0..12).map(TaskId).filter(|task| sim.standbys(*task) == [victim]));
     sim.crash(victim);
     sim.run_for_millis(millis);
     sim.restart(victim);
     sim.run_for_millis(20_000);
     assert!(primaries(&sim).contains(&Node::Worker(4)), "it was given no work");
-    (sim, covered, fetches.get())
+    let copies = whole_copies(&sim, Node::Worker(4));
+    (sim, covered, copies)
 }
 
 #[test]
 fn a_restarted_worker_begins_its_former_standbys_from_its_disk_though_they_were_rebuilt_elsewhere() {
     let (mut sim, covered, _) = restart_after(5000);
     assert!(!covered.is_empty());
-    assert_eq!(sim.count(TraceEvent::BeganAtCheckpoint), covered.len() + 3, "it had three primaries too");
+    assert_eq!(sim.count(Moment::KeptFiles), covered.len() + 3, "it had three primaries too");
     sim.finish();
 }
 
 /// After half a minute another checkpoint has completed, and after a minute two have.
 #[test]
-fn a_worker_that_restarts_within_a_minute_is_sent_no_snapshot() {
-    for millis in [0, 1000, 20_000, 29_000, 35_000, 60_000] {
-        let (mut sim, _, fetches) = restart_after(millis);
-        assert!(fetches == 0, "after {millis} ms it fetched {fetches} snapshots");
+fn a_worker_that_restarts_within_minutes_copies_no_task_whole() {
+    for millis in [0, 1000, 20_000, 29_000, 35_000, 60_000, 200_000] {
+        let (mut sim, _, copies) = restart_after(millis);
+        assert!(copies == 0, "after {millis} ms it copied {copies} tasks whole");
         sim.finish();
     }
 }
 
 #[test]
-fn a_worker_that_restarts_much_later_is_sent_snapshots_and_not_seated_for_its_old_copies() {
-    let (mut sim, _, fetches) = restart_after(200_000);
-    assert!(fetches > 0 && sim.count(TraceEvent::BeganAtCheckpoint) == 0);
+fn a_paused_worker_whose_task_has_moved_again_keeps_its_files_of_it() {
+    let mut sim = settled(Setup { leaves_files: true, ..packed(&[4, 4, 4], 1, 4) });
+    let sleeper = sim.primary(MIDDLE);
+    let tasks_of_sleeper = |sim: &Sim| {
+        let is_held = |task: &TaskId| sim.primary(*task) == sleeper || sim.standbys(*task).contains(&sleeper);
+        Vec::from_iter((0..12).map(TaskId).filter(is_held))
+    };
+    let (before, copies) = (tasks_of_sleeper(&sim), whole_copies(&sim, sleeper));
+    sim.pause(sleeper);
+    sim.run_for_millis(5000);
+    sim.crash(sim.primary(MIDDLE));
+    sim.run_for_millis(5000);
+    sim.resume(sleeper);
+    sim.run_for_millis(20_000);
+    let after = tasks_of_sleeper(&sim);
+    let new_to_it = after.iter().filter(|task| !before.contains(task)).count();
+    assert!(after.contains(&MIDDLE));
+    assert_eq!(whole_copies(&sim, sleeper) - copies, new_to_it, "it had {before:?}, and has {after:?}");
     sim.finish();
 }
 

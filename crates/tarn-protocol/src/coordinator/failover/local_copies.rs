@@ -3,23 +3,30 @@
 //! Safety does not depend on it: a worker that turns out to have no sound copy downloads one.
 
 use crate::coordinator::Coordinator;
-use crate::message::LocalCopies;
-use crate::{Assignment, JobPhase, Member, Record, TaskId, Topology, WorkerId};
+use crate::{Assignment, JobPhase, Member, Record, TaskId, Tick, Topology, WorkerId};
 use std::collections::BTreeMap;
 
 /// For each task, the workers that have its state as of the last checkpoint, and whether each had it as the primary.
+/// If none has, they are those with another snapshot of the task, which may share most of its files.
 pub(crate) struct Holders(Vec<Vec<(WorkerId, bool)>>);
 
 impl Coordinator {
     /// What these workers last said of their disks.
     pub(crate) fn holders<'a>(&self, workers: impl IntoIterator<Item = &'a Member>) -> Holders {
-        let mut holders: BTreeMap<TaskId, Vec<_>> = BTreeMap::new();
-        for Member { id, .. } in workers {
+        let Record { assignment, progress, .. } = &self.record;
+        let (mut exact, mut holders): (BTreeMap<TaskId, Vec<_>>, BTreeMap<TaskId, Vec<_>>) = Default::default();
+        for Member { id, .. } in workers.into_iter().filter(|_| progress.checkpoint != Tick::ZERO) {
             let report = self.contacts.get(*id).and_then(|contact| contact.report.as_ref());
-            for (task, was_primary) in report.map_or(&[][..], |it| LocalCopies::restorable(&it.local, &self.record)) {
-                holders.entry(*task).or_default().push((*id, *was_primary));
+            for copies in report.iter().flat_map(|it| &it.local).filter(|it| it.instance == assignment.instance) {
+                for (task, was_primary) in &copies.tasks {
+                    match copies.cut == progress.checkpoint {
+                        true => exact.entry(*task).or_default().push((*id, *was_primary)),
+                        false => holders.entry(*task).or_default().push((*id, false)),
+                    }
+                }
             }
         }
+        holders.extend(exact);
         // In the checkpoint of a job of another shape, the same numbers are other tasks.
         let is_reshaping = self.record.progress.phase == JobPhase::Reshaping;
         let number =

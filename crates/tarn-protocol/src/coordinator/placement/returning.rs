@@ -3,13 +3,11 @@
 //! As it joins it is seated for each of them, in place of the standby that was made meanwhile. Then it trades places with
 //! the primaries that replaced its own. That is the spread from before the failure, so nothing else has to move.
 //!
-//! A primary knows the changed keys only from the checkpoint before it took over. If a task moved on again, the copy
-//! could be of no use. So for as long as the worker may return, the others are not evened out among themselves.
+//! So for as long as the worker may return, the others are not evened out among themselves: those copies would be wasted.
 
 use super::balance::{move_standby, send_primary};
 use super::load::Load;
 use crate::coordinator::Coordinator;
-use crate::message::LocalCopies;
 use crate::{Assignment, Member, Placement, TaskId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -80,7 +78,7 @@ impl Coordinator {
     pub(crate) fn reseat_newcomers(&self, next: &mut Assignment) {
         let trusted = next.members.iter().filter(|it| !self.health.is_slow_again(&it.host));
         let newcomers = trusted.filter(|it| self.record.assignment.member(it.id).is_none());
-        let offers = newcomers.flat_map(|it| self.useful_copies(it).into_iter().map(|task| (it.id, task)));
+        let offers = newcomers.flat_map(|it| self.spare_copies_of(it).iter().map(|task| (it.id, *task)));
         let mut load = None;
         for (worker, task) in Vec::from_iter(offers) {
             let is_still = |it: &&Placement| it.moving.is_none() && it.standbys.len() == self.config.tolerate;
@@ -93,14 +91,7 @@ impl Coordinator {
         }
     }
 
-    /// The tasks that a worker has copies of. Those of earlier checkpoints count only if it is expected back, since no
-    /// primary remembers changed keys for much longer.
-    fn useful_copies(&self, worker: &Member) -> Vec<TaskId> {
-        let Some(report) = self.contacts.report(worker.id, self.record.assignment.epoch) else { return Vec::new() };
-        let mut copies = report.leftovers.clone();
-        if self.placer.displaced.0.values().any(|home| home.name == worker.name) {
-            copies.extend(LocalCopies::outdated(&report.local, &self.record).into_iter().map(|(task, _)| task));
-        }
-        copies
+    fn spare_copies_of(&self, worker: &Member) -> &[TaskId] {
+        self.contacts.report(worker.id, self.record.assignment.epoch).map_or(&[], |report| &report.spare_copies)
     }
 }

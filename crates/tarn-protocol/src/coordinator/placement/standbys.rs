@@ -34,7 +34,7 @@ pub(crate) fn fill(next: &mut Assignment, topology: &Topology, loads: &TaskLoads
 
 /// Seats a missing standby, or one that is still copying, on a member that has the task's old files instead. Returns
 /// whether it seated any. One that `is_doubtful` may soon be evicted, and the copy that it had ended would begin again.
-pub(crate) fn reuse_leftovers(
+pub(crate) fn reuse_copies(
     next: &mut Assignment,
     topology: &Topology,
     loads: &TaskLoads,
@@ -47,15 +47,11 @@ pub(crate) fn reuse_leftovers(
     let seats = |task: TaskId| next.tasks.get(task.index()).into_iter().flat_map(|placement| &placement.standbys);
     reusing.retain(|role| seats(role.task).any(|seat| seat.since == role.since));
     let report = |worker| contacts.get(worker).and_then(|contact| contact.report.as_ref());
-    let leftovers = |worker| report(worker).map_or(&[][..], |report| &report.leftovers);
+    let spare_copies = |worker| report(worker).map_or(&[][..], |report| &report.spare_copies);
     let staying = next.members.iter().filter(|member| !next.leaving.contains(&member.id) && !is_doubtful(member));
-    let offers = staying.flat_map(|member| leftovers(member.id).iter().map(|task| (member.id, *task)));
+    let offers = staying.flat_map(|member| spare_copies(member.id).iter().map(|task| (member.id, *task)));
     let mut seated = false;
-    let mut offers = Vec::from_iter(offers);
-    // A local copy of a checkpoint can return by changed keys, where other files must be compared row by row.
-    let local = |worker| report(worker).into_iter().flat_map(|report| &report.local).flat_map(|copies| &copies.tasks);
-    offers.sort_by_cached_key(|(worker, task)| !local(*worker).any(|(own, _)| own == task));
-    for (worker, task) in offers {
+    for (worker, task) in Vec::from_iter(offers) {
         let Some(mut placement) = next.tasks.get(task.index()).filter(|it| it.moving.is_none()).cloned() else {
             continue;
         };
@@ -65,7 +61,7 @@ pub(crate) fn reuse_leftovers(
             let has_caught_up = |report: &Report| report.caught_up.contains(&role);
             seat.listed.is_none()
                 && !reusing.contains(&role)
-                && !leftovers(seat.worker).contains(&task)
+                && !spare_copies(seat.worker).contains(&task)
                 && !report(seat.worker).is_some_and(has_caught_up)
         };
         if placement.standbys.len() >= tolerate {
@@ -77,7 +73,11 @@ pub(crate) fn reuse_leftovers(
             continue;
         }
         let load = load.get_or_insert_with(|| Load::of(next, topology, loads));
-        if load.has_disk_for(task, load.index(worker)) {
+        // A source has little state to copy, so its files are no reason to part its standby from its partner's.
+        let partner = load.partner_beside(task).filter(|_| topology.input_count(task) == 0);
+        let comes_too =
+            |it: TaskId| next.tasks[it.index()].seat(worker).is_some() || spare_copies(worker).contains(&it);
+        if partner.is_none_or(comes_too) && load.has_disk_for(task, load.index(worker)) {
             load.add_standby(task, placement.primary, worker);
             placement.standbys.push(StandbySlot::joining(worker, next.epoch));
             reusing.insert(Role { task, since: next.epoch });
@@ -85,19 +85,6 @@ pub(crate) fn reuse_leftovers(
         }
     }
     seated
-}
-
-/// Unseats the joining standbys that say that they will never catch up. Returns whether there were any.
-pub(crate) fn drop_stuck(next: &mut Assignment, contacts: &Contacts, now: Epoch) -> bool {
-    let mut dropped = false;
-    for (task, placement) in (0..).map(TaskId).zip(&mut next.tasks) {
-        let is_stuck = |seat: &mut StandbySlot| {
-            let stuck = contacts.report(seat.worker, now).map_or(&[][..], |report| &report.stuck);
-            seat.listed.is_none() && stuck.contains(&Role { task, since: seat.since })
-        };
-        dropped |= placement.standbys.extract_if(.., is_stuck).count() > 0;
-    }
-    dropped
 }
 
 /// Lists the joining standbys that have caught up, by their reports of the epoch `now`. Each epoch costs a cut, so

@@ -208,11 +208,11 @@ fn so_they_do_as_hosts_come_and_go() {
 fn a_standby_that_was_seated_for_its_old_files_keeps_its_seat_from_another_that_has_some() {
     let (mut assignment, topology, loads) = measured(&[(0, None, 10)]);
     let (mut contacts, mut reusing) = (Contacts::default(), BTreeSet::new());
-    let mut offer = |assignment: &mut Assignment, worker: usize, leftovers: Vec<TaskId>| {
-        let report = Report { leftovers, ..Report::default() };
+    let mut offer = |assignment: &mut Assignment, worker: usize, spare_copies: Vec<TaskId>| {
+        let report = Report { spare_copies, ..Report::default() };
         contacts.on_report(&assignment.members[worker], report, assignment);
         assignment.epoch = assignment.epoch.next();
-        standbys::reuse_leftovers(assignment, &topology, &loads, &contacts, 1, &mut reusing, |_| false)
+        standbys::reuse_copies(assignment, &topology, &loads, &contacts, 1, &mut reusing, |_| false)
     };
     assert!(offer(&mut assignment, 2, vec![TaskId(0)]));
     // Files that are in use are no longer offered.

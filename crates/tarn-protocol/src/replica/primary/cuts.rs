@@ -3,7 +3,6 @@
 use super::standbys::Standbys;
 use super::{Phase, Primary};
 use crate::cut::{Cut, Piece, Revision, Tail};
-use crate::message::StaleCopy;
 use crate::replica::Cx;
 use crate::{JobPhase, Safeguard, Tick, TraceEvent, wire};
 use bytes::Bytes;
@@ -21,8 +20,6 @@ pub(super) struct Cuts {
     fed_early_at: Option<Tick>,
     /// Whether the next would let a standby get on with joining, and is too far off to be waited for.
     pub is_wanted: bool,
-    /// Whether the next is the first since it took over from another primary.
-    pub follow_takeover: bool,
     /// The latest cut at which the job was stopping, and the task had nothing in flight.
     pub rested: Tick,
 }
@@ -67,11 +64,7 @@ impl Primary {
     /// Sends changes ahead of their cut, so that they do not pile up here when cuts are far apart. A standby that is
     /// not being fed yet will find them in its snapshot.
     pub(super) fn feed_early_changes(&mut self, cx: &mut Cx) {
-        // A returning standby's rows may be most of the state. They get half of the queue, so that steps do not wait for them.
-        let room_bytes = (cx.config().limits.unheld_bytes / 2).saturating_sub(self.standbys.unheld_bytes);
-        // The other standbys keep those rows too. While one lacks room, a cut must free them before more are sent.
-        let awaits_cut = self.standbys.lack_room() && self.cuts.has_fed_early();
-        let chunks = cx.driver.early_changes(self.role, if awaits_cut { 0 } else { room_bytes });
+        let chunks = cx.driver.early_changes(self.role);
         if self.standbys.any_fed() && !chunks.is_empty() {
             self.cuts.fed_early_at = Some(self.clock);
             chunks.into_iter().for_each(|chunk| self.standbys.push(Piece::Changes(chunk)));
@@ -80,25 +73,17 @@ impl Primary {
 
     /// Where cuts are frequent anyway, standbys that join one after another share them.
     pub(super) fn review_joining(&mut self, cx: &mut Cx) {
-        self.cuts.is_wanted = cx.config().cut_interval > cx.config().silence
-            && self.standbys.await_cut()
-            && (self.standbys.await_first_cut() || !cx.driver.is_resending_rows(self.role));
+        self.cuts.is_wanted = cx.config().cut_interval > cx.config().silence && self.standbys.await_cut();
     }
 
     fn record_cut(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), String> {
-        let has_resent = !cx.driver.is_resending_rows(self.role) || !cx.config().keeps(Safeguard::ResendFirst);
         let changed = cx.driver.cut(self.role, self.standbys.any_fed())?;
         changed.chunks.into_iter().for_each(|chunk| self.standbys.push(Piece::Changes(chunk)));
-        if std::mem::take(&mut self.cuts.follow_takeover) {
-            self.inherit_keys(cx);
-        }
-        self.changed_keys.add(tick, changed.keys, cx.config().limits.changed_keys_bytes);
         self.cuts.is_wanted = false;
-        let has_returned = has_resent && self.standbys.finish_returns(tick);
-        self.standbys.start_feeding(cx, self.role, tick, &self.changed_keys);
+        self.standbys.start_feeding(tick);
         // A new standby's state has those changes in it already, but it knows no earlier tail.
         let seeds = self.standbys.needs_snapshot(tick);
-        if seeds || has_returned {
+        if seeds {
             self.cuts.sent_ends.clear();
         }
         let cut = self.describe_changes(cx, tick, changed.memo);
@@ -126,20 +111,6 @@ impl Primary {
         let pieces_end = self.standbys.pieces_end();
         self.cuts.recorded.push_back(Recorded { tick, offset: self.offset, tail_firsts, pieces_end });
         Ok(())
-    }
-
-    /// Rule 11: learns what changed before the takeover, as far back as the checkpoints that a restarted worker may have.
-    /// The cuts of both are complete, so they lie on the way to the one that it took over at.
-    fn inherit_keys(&mut self, cx: &mut Cx) {
-        let (progress, limit_bytes) = (cx.progress(), cx.config().limits.changed_keys_bytes);
-        let Some(start) = self.changed_keys.only_cut().filter(|start| progress.checkpoint < *start) else { return };
-        let Some(keys) = cx.driver.keys_since(self.role, progress.checkpoint, limit_bytes) else { return };
-        let mut earlier = vec![progress.checkpoint, progress.uploading];
-        earlier.retain(|cut| *cut != Tick::ZERO && *cut < start);
-        let keys = if cx.config().keeps(Safeguard::InheritedKeys) { keys } else { Bytes::new() };
-        if !earlier.is_empty() {
-            self.changed_keys.reach_back(&earlier, keys);
-        }
     }
 
     /// If this holds for every task at one cut, no frame or answer is left to cause another step.
@@ -181,7 +152,6 @@ impl Primary {
     pub fn follow_progress(&mut self, cx: &mut Cx) {
         let complete = cx.progress().cut;
         self.standstill.drop_before(complete);
-        self.changed_keys.complete = complete;
         self.cuts.fed_early_at.take_if(|at| *at < complete);
         while let Some(cut) = self.cuts.recorded.pop_front_if(|cut| cut.tick <= complete) {
             self.count_final(complete);
@@ -192,11 +162,6 @@ impl Primary {
             self.outputs.cut_again(&cut.tail_firsts);
             cx.driver.mark(self.role.task, TraceEvent::CutAbandoned);
         }
-    }
-
-    /// Has the driver set its state aside.
-    pub fn into_stale_copy(self, cx: &mut Cx) -> Option<StaleCopy> {
-        Some(self.changed_keys.into_stale_copy(cx.driver.set_aside(self.role)?))
     }
 
     /// Lets go of the snapshots that no joining standby needs.

@@ -25,7 +25,6 @@ use crate::cut::Cut;
 use crate::driver::Event;
 use crate::log::{Fragments, Log, Steps};
 use crate::message::{Ack, Body, FromStandby};
-use crate::replica::stale::ChangedKeys;
 use crate::replica::{Backlog, Cx};
 use crate::{Epoch, LEDGER_LOSS, Role, Safeguard, TaskId, Tick, Time, TraceEvent, WorkerId};
 use bytes::Bytes;
@@ -61,7 +60,6 @@ pub(crate) struct Primary {
     sink: Option<Sink>,
     standbys: Standbys,
     cuts: Cuts,
-    changed_keys: ChangedKeys,
     standstill: Standstill,
     /// If a later task goes by event time.
     promises: Option<Promises>,
@@ -91,19 +89,13 @@ impl Primary {
     pub fn take_over(cx: &mut Cx, role: Role, cut: Cut, log: Fragments) -> Primary {
         let mut primary = Primary::new(cx, role, cut);
         primary.phase = Phase::Gathering(Gathering::new(log, primary.outputs.len()));
-        primary.cuts.follow_takeover = true;
         primary
     }
 
     /// Starts from another job's stopping point, with no log and every count at zero. The ledger may still have that
     /// job's steps under this task's number, and the seal hides them as it would a zombie's (rule 10).
-    pub fn inherit(cx: &mut Cx, role: Role, memo: Bytes, is_unchanged: bool) -> Primary {
-        let mut primary = Primary::without_log(cx, role, Cut { memo, ..Cut::default() });
-        // Rule 11: a standby can then begin with its local copy of the stopping point.
-        if is_unchanged || !cx.config().keeps(Safeguard::UnchangedHeir) {
-            primary.changed_keys = ChangedKeys::starting_at(cx.progress().checkpoint);
-        }
-        primary
+    pub fn inherit(cx: &mut Cx, role: Role, memo: Bytes) -> Primary {
+        Primary::without_log(cx, role, Cut { memo, ..Cut::default() })
     }
 
     fn without_log(cx: &mut Cx, role: Role, cut: Cut) -> Primary {
@@ -114,7 +106,7 @@ impl Primary {
     }
 
     fn new(cx: &mut Cx, role: Role, cut: Cut) -> Primary {
-        let Cut { tick, offset, by, taken, tails, promised, memo } = cut;
+        let Cut { offset, by, taken, tails, promised, memo, .. } = cut;
         cx.driver.start(role, memo);
         // The empty cut in which a job starts lists no inputs and no channels.
         let mut tails = tails.into_iter().chain(std::iter::repeat_with(Default::default));
@@ -136,7 +128,6 @@ impl Primary {
             sink: tails.next().filter(|_| is_sink).map(|tail| Sink::open(cx, role, tail)),
             standbys: Standbys::new(role.task),
             cuts: Cuts::default(),
-            changed_keys: ChangedKeys::starting_at(tick),
             standstill: Standstill::default(),
             promises: cx.driver.has_watermarks(role.task).then(|| Promises::new(promised)),
         }
@@ -156,7 +147,7 @@ impl Primary {
             Body::Ack(ack) => self.on_ack(cx, from, ack),
             Body::Ask => self.on_ask(cx, from),
             Body::Answer { carried, needs } => self.on_consumer_answer(cx, from, carried, needs),
-            Body::FromStandby(FromStandby::Joins(copy)) => self.standbys.on_joins(sender, copy),
+            Body::FromStandby(FromStandby::Joins) => self.standbys.on_joins(sender),
             Body::FromStandby(FromStandby::Answer { steps, is_all }) => {
                 self.on_fellow_answer(cx, sender, steps, is_all)
             }

@@ -5,11 +5,9 @@
 use crate::cut::Piece;
 use crate::flow::{Outflow, Receipt, take_bytes};
 use crate::log::{Log, Steps};
-use crate::message::{Body, Seed, StaleCopy, ToStandby};
+use crate::message::{Body, ToStandby};
 use crate::replica::Cx;
-use crate::replica::stale::ChangedKeys;
-use crate::{Epoch, Role, Safeguard, TaskId, Tick, TraceEvent, WorkerId};
-use bytes::Bytes;
+use crate::{Epoch, TaskId, Tick, WorkerId};
 use std::collections::VecDeque;
 
 /// How many messages' worth of pieces may be in flight to one standby.
@@ -39,25 +37,14 @@ struct Flows {
 
 /// How far a standby is in coming by its state.
 enum Joining {
-    /// It has yet to say what it has.
+    /// It has yet to ask to be fed.
     Unheard,
-    /// It has said so, and waits for the next cut.
-    Offers(Option<StaleCopy>),
+    /// It has asked, and waits for the next cut.
+    AwaitsCut,
     /// It copies the snapshot of this cut.
     Copies(Tick),
-    /// It is being sent the rows in which its stale copy may differ, or has been by this cut.
-    Returns(Option<Tick>),
     /// It is listed.
     Done,
-}
-
-impl Joining {
-    fn seed(&self) -> Seed {
-        match self {
-            Joining::Returns(until) => until.map_or(Seed::StaleCopy, Seed::StaleCopyUntil),
-            _ => Seed::Snapshot,
-        }
-    }
 }
 
 impl Standbys {
@@ -113,43 +100,23 @@ impl Standbys {
         self.standbys.iter().any(|standby| standby.pieces.is_some())
     }
 
-    pub fn on_joins(&mut self, worker: WorkerId, copy: Option<StaleCopy>) {
+    pub fn on_joins(&mut self, worker: WorkerId) {
         let is_new = |standby: &&mut Flows| standby.worker == worker && matches!(standby.joining, Joining::Unheard);
         if let Some(standby) = self.standbys.iter_mut().find(is_new) {
-            standby.joining = Joining::Offers(copy);
+            standby.joining = Joining::AwaitsCut;
         }
     }
 
     /// Whether a standby needs a cut, even one with no changes, in order to join.
     pub fn await_cut(&self) -> bool {
-        self.standbys.iter().any(|standby| matches!(standby.joining, Joining::Offers(_) | Joining::Returns(None)))
+        self.standbys.iter().any(|standby| matches!(standby.joining, Joining::AwaitsCut))
     }
 
-    /// Whether one needs it before it can be sent anything.
-    pub fn await_first_cut(&self) -> bool {
-        self.standbys.iter().any(|standby| matches!(standby.joining, Joining::Offers(_)))
-    }
-
-    /// Notes that the returning standbys have had all their rows before `cut`. Returns whether there were any.
-    pub fn finish_returns(&mut self, cut: Tick) -> bool {
-        let returning = self.standbys.iter_mut().filter(|standby| matches!(standby.joining, Joining::Returns(None)));
-        returning.map(|standby| standby.joining = Joining::Returns(Some(cut))).count() > 0
-    }
-
-    /// Starts feeding the standbys that are new, from the next piece on. One whose stale copy is of no use gets the
-    /// snapshot of `cut`, which is the last that `changed` has.
-    pub fn start_feeding(&mut self, cx: &mut Cx, primary: Role, cut: Tick, changed: &ChangedKeys) {
+    /// Starts feeding the standbys that are new, from the next piece on. They begin with the snapshot of `cut`.
+    pub fn start_feeding(&mut self, cut: Tick) {
         let first = self.pieces_end();
-        for standby in &mut self.standbys {
-            let Joining::Offers(copy) = &mut standby.joining else { continue };
-            standby.pieces = Some(Outflow::starting_at(first));
-            standby.joining = match copy.take().and_then(|copy| keys_to_resend(cx, self.task, copy, changed)) {
-                Some(keys) => {
-                    cx.driver.resend_rows(primary, keys);
-                    Joining::Returns(None)
-                }
-                None => Joining::Copies(cut),
-            };
+        for standby in self.standbys.iter_mut().filter(|standby| matches!(standby.joining, Joining::AwaitsCut)) {
+            (standby.pieces, standby.joining) = (Some(Outflow::starting_at(first)), Joining::Copies(cut));
         }
     }
 
@@ -210,8 +177,7 @@ impl Standbys {
                 let first = flow.sent;
                 flow.sent += pieces.len() as u64;
                 flying += pieces.iter().map(Piece::size_bytes).sum::<usize>();
-                let seed = standby.joining.seed();
-                tell(cx, self.task, standby.worker, ToStandby::Pieces { floor: flow.acked, first, pieces, seed });
+                tell(cx, self.task, standby.worker, ToStandby::Pieces { floor: flow.acked, first, pieces });
             }
         }
     }
@@ -230,7 +196,6 @@ impl Standbys {
                 floor,
                 first,
                 pieces: Vec::new(),
-                seed: standby.joining.seed(),
             });
             for probe in steps.into_iter().chain(pieces) {
                 tell(cx, self.task, standby.worker, probe);
@@ -248,16 +213,6 @@ impl Standbys {
             self.first_piece += 1;
         }
     }
-}
-
-/// Rule 11: the keys in which a stale copy may differ from the primary's last cut, if that can be told.
-fn keys_to_resend(cx: &mut Cx, task: TaskId, copy: StaleCopy, changed: &ChangedKeys) -> Option<Vec<Bytes>> {
-    let Some(mut keys) = changed.since_any(&copy.cuts) else {
-        cx.driver.mark(task, TraceEvent::TooStale);
-        return (!cx.config().keeps(Safeguard::SharedCut)).then_some(copy.keys);
-    };
-    keys.extend(copy.keys.into_iter().filter(|_| cx.config().keeps(Safeguard::OwnKeys)));
-    Some(keys)
 }
 
 pub(super) fn tell(cx: &mut Cx, task: TaskId, standby: WorkerId, message: ToStandby) {

@@ -2,7 +2,6 @@
 
 use super::{Replica, SimDriver, Upload};
 use crate::job::Rows;
-use crate::nodes::key_log::KeyLog;
 use crate::world::{Call, Cargo, Due, Node, Packet};
 use bytes::Bytes;
 use std::time::Duration;
@@ -23,24 +22,23 @@ impl SimDriver<'_> {
 
 impl Checkpointing for SimDriver<'_> {
     fn restore(&mut self, primary: Role, checkpoint: Tick, _: Option<&tarn_protocol::Waiver>) {
-        let (is_empty, local_rows) = (checkpoint == Tick::ZERO, self.open_local(primary.task, checkpoint));
-        let key_log = if is_empty { KeyLog::default() } else { KeyLog::at(checkpoint) };
-        self.begin(primary, Replica { rows: is_empty.then(Rows::new), local_rows, key_log, ..Replica::default() });
+        let is_empty = checkpoint == Tick::ZERO;
+        self.begin(primary, Replica { rows: is_empty.then(Rows::new), restored: checkpoint, ..Replica::default() });
         let call = if is_empty { Call::ReadLedger(primary, None) } else { Call::Download(primary, checkpoint) };
         self.call_to_restore(call);
     }
 
     /// Every version of the simulated job has the same tasks, so each inherits from its namesake.
     fn inherit(&mut self, primary: Role, _: &str, checkpoint: Tick, _: Option<&tarn_protocol::Waiver>) {
-        let local_rows = self.open_local(primary.task, checkpoint);
-        self.begin(primary, Replica { is_inheriting: true, local_rows, ..Replica::default() });
+        self.begin(primary, Replica { is_inheriting: true, restored: checkpoint, ..Replica::default() });
         self.call_to_restore(Call::Download(primary, checkpoint));
     }
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick, _: bool) {
-        let (rows, replica) = (self.stages(primary).rows.clone(), self.replica(primary));
-        replica.key_log.note_cut(cut);
-        assert!(replica.snapshots.insert(cut, (rows, replica.key_log.clone())).is_none(), "a cut is recorded once");
+        let mut files = self.replica(primary).files.clone();
+        files.write((primary, cut), &self.stages(primary).rows);
+        assert!(self.replica(primary).snapshots.insert(cut, files.clone()).is_none(), "a cut is recorded once");
+        self.take_files(primary, cut, files, true);
     }
 
     fn release_snapshot(&mut self, primary: Role, cut: Tick) {
@@ -49,9 +47,8 @@ impl Checkpointing for SimDriver<'_> {
 
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
         let replica = self.replica(primary);
-        let rows = replica.snapshots.get(&checkpoint).expect("only a kept snapshot is uploaded").0.clone();
-        self.keep_locally(primary.task, checkpoint, rows.clone(), true);
-        let contents = Some((primary, rows, part));
+        let files = replica.snapshots.get(&checkpoint).expect("only a kept snapshot is uploaded").clone();
+        let contents = Some((primary, files, part));
         self.uploads.insert(primary.task, Upload { checkpoint, contents, is_awaited, base: Tick::ZERO });
     }
 
@@ -63,18 +60,7 @@ impl Checkpointing for SimDriver<'_> {
         self.world.schedule(delay, Due::Arrival(Packet { from: self.me, to: self.me, cargo }));
     }
 
-    fn note_checkpoint(&mut self, complete: Tick) {
-        self.replicas.values_mut().for_each(|replica| replica.key_log.trim_before(complete));
-    }
-
     fn cancel_upload(&mut self, task: TaskId) {
         self.uploads.remove(&task).expect("only an upload that has begun is cancelled");
-    }
-
-    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, _: bool) {
-        if let Some(rows) = self.replica(standby).rows.clone() {
-            self.replica(standby).key_log.note_cut(checkpoint);
-            self.keep_locally(standby.task, checkpoint, rows, false);
-        }
     }
 }

@@ -8,25 +8,23 @@ mod scheduling;
 mod stepping;
 
 use super::appender::Appender;
-use super::key_log::KeyLog;
+use super::files::{Files, Name};
 use super::node_of;
 use crate::event_time::EventTime;
 use crate::job::{self, Rows, Stages};
 use crate::world::{Call, Cargo, Due, Node, Packet, Reply, World};
 use crate::{FailureKind, Moment};
 use bytes::Bytes;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tarn_protocol::message::{Body, Message};
-use tarn_protocol::worker::{Changed, Driver, Event};
+use tarn_protocol::worker::{Driver, Event};
 use tarn_protocol::{Role, TaskId, Tick, TraceEvent, WorkerId, first_offset_in, memo_at_rest};
 
 const CHANGED_HEIR_PERMILLE: u32 = 300;
 
 /// How many bytes of frames a step takes, unless the driver balks.
 pub(super) const ROOM_BYTES: usize = 1000;
-/// How often a round sends a row again. So that often takes several cuts.
-const RESEND_PERMILLE: u32 = 100;
 /// What the protocol counts for a frame beside its records.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 
@@ -45,56 +43,44 @@ pub(crate) struct Replica {
     pub is_live: bool,
     /// How much output it held at the last heartbeat, if a limit held for that then.
     pub output_bytes: Option<usize>,
-    pub snapshots: BTreeMap<Tick, (Rows, KeyLog)>,
-    key_log: KeyLog,
+    /// Those of its last snapshot.
+    files: Files,
+    pub snapshots: BTreeMap<Tick, Files>,
+    /// The checkpoint whose files a standby is fetching, and the rows that it had at that cut.
+    following: Option<(Tick, Rows)>,
     /// By channel and number.
     pub archive: BTreeMap<(usize, u64), Bytes>,
     ledger_pages: Vec<Vec<Bytes>>,
     is_inheriting: bool,
-    /// Its rows stand for a local copy that could not be opened, and must never be used.
-    is_damaged: bool,
-    /// What a restore found on the worker's disk. Only the rest of the part then comes from the store.
-    local_rows: Option<Rows>,
+    /// The checkpoint that it restores.
+    restored: Tick,
     writer: Option<u64>,
     /// In its place, if the output store has no transactions.
     appender: Option<Appender>,
 }
 
 impl Replica {
-    fn restore(&mut self, downloaded: Rows) {
-        self.rows = self.local_rows.take().or(Some(downloaded));
-    }
-
     fn apply(&mut self, chunk: &[u8]) {
-        let key = job::apply(self.rows.as_mut().expect("changes are applied only once the rows are here"), chunk);
-        self.key_log.extend([key]);
-    }
-
-    /// Cuts a primary that has started.
-    fn cut(&mut self, wanted: bool) -> Changed {
-        let changed = self.stages.as_mut().expect("it has started").cut(wanted);
-        self.key_log.extend(changed.keys.iter().flat_map(|keys| job::decode::<Vec<u32>>(keys)));
-        changed
+        job::apply(self.rows.as_mut().expect("changes are applied only once the rows are here"), chunk);
     }
 }
 
 /// A part that is being sent to the object store, which it reaches only if its worker lives for long enough.
 pub(crate) struct Upload {
     checkpoint: Tick,
-    contents: Option<(Role, Rows, Bytes)>,
+    contents: Option<(Role, Files, Bytes)>,
     is_awaited: bool,
     base: Tick,
 }
 
-/// The states of checkpoints on a worker's disk, and whether each was a primary's.
-pub(crate) type LocalCheckpoints = BTreeMap<(Tick, TaskId), (Rows, bool)>;
+/// The snapshots on a worker's disk, and whether each was a primary's.
+pub(crate) type LocalCheckpoints = BTreeMap<(Tick, TaskId), (Files, bool)>;
 
 pub(super) struct SimDriver<'a> {
     pub me: Node,
     pub version: u64,
     pub world: &'a mut World,
     pub replicas: &'a mut Holdings,
-    pub leftovers: &'a mut BTreeSet<TaskId>,
     pub local: &'a mut LocalCheckpoints,
     pub uploads: &'a mut BTreeMap<TaskId, Upload>,
     pub has_stepped: bool,
@@ -106,18 +92,19 @@ impl SimDriver<'_> {
     /// Takes the next part of some slow work. Gives the event that ends it, or why it never can end.
     pub fn carry_on(&mut self, from: Node, cargo: Cargo) -> Result<Option<Event>, (Role, String)> {
         match cargo {
-            Cargo::Fetch(standby, cut) => {
+            Cargo::Fetch(standby, cut) | Cargo::Follow(standby, cut) => {
                 let mut of_task = self.replicas.iter().filter(|(role, _)| role.task == standby.task);
-                let rows = of_task.find_map(|(_, replica)| replica.snapshots.get(&cut)).cloned();
-                self.world.reply(self.me, from, Reply::Fetched(standby, cut, rows));
+                let kept = of_task.find_map(|(_, replica)| replica.snapshots.get(&cut));
+                let files = kept.or(self.local.get(&(cut, standby.task)).map(|(files, _)| files)).cloned();
+                self.world.reply(self.me, from, Reply::Fetched(standby, cut, files));
                 Ok(None)
             }
             Cargo::Upload(task, checkpoint) => {
                 let upload = self.uploads.get_mut(&task).filter(|upload| upload.checkpoint == checkpoint);
                 if let Some(Upload { contents, base, .. }) = upload
-                    && let Some((primary, rows, part)) = contents.take()
+                    && let Some((primary, files, part)) = contents.take()
                 {
-                    self.world.call(self.me, Call::Upload { primary, checkpoint, base: *base, rows, part });
+                    self.world.call(self.me, Call::Upload { primary, checkpoint, base: *base, files, part });
                 }
                 Ok(None)
             }
@@ -133,17 +120,17 @@ impl SimDriver<'_> {
                 Ok(Some(Event::Unarchived { primary, channel, first, frames }))
             }
             Cargo::Reply(Reply::Downloaded(primary, None)) => Err((primary, "its checkpoint is gone".to_owned())),
-            Cargo::Reply(Reply::Downloaded(primary, Some((rows, part))))
+            Cargo::Reply(Reply::Downloaded(primary, Some((files, part))))
                 if self.replicas.get(&primary).is_some_and(|replica| replica.is_inheriting) =>
             {
-                self.replica(primary).restore(rows);
+                self.open_checkpoint(primary, files);
                 let memo = memo_at_rest(&part).map_err(|reason| (primary, reason))?;
                 // As when keys change owner, a new version may start with rows that the stopping point does not have.
-                let is_unchanged = !self.world.chance(CHANGED_HEIR_PERMILLE);
-                if let Some(rows) = self.replica(primary).rows.as_mut().filter(|_| !is_unchanged) {
+                let is_changed = self.world.chance(CHANGED_HEIR_PERMILLE);
+                if let Some(rows) = self.replica(primary).rows.as_mut().filter(|_| is_changed) {
                     rows.insert(u32::MAX - primary.since.0, Default::default());
                 }
-                Ok(Some(Event::Inherited { primary, memo, is_unchanged }))
+                Ok(Some(Event::Inherited { primary, memo }))
             }
             Cargo::Reply(reply) => Ok(self.take_reply(from, reply)),
             cargo => unreachable!("a worker was sent {cargo:?}"),
@@ -177,8 +164,8 @@ impl SimDriver<'_> {
             Reply::Waited { sink, writer, order } => {
                 appender(self.replicas, sink, writer)?.on_waited(self.world, order)
             }
-            Reply::Downloaded(primary, Some((rows, part))) => {
-                self.replicas.get_mut(&primary)?.restore(rows);
+            Reply::Downloaded(primary, Some((files, part))) => {
+                self.replicas.contains_key(&primary).then(|| self.open_checkpoint(primary, files))?;
                 self.world.call(self.me, Call::ReadLedger(primary, Some(part)));
                 None
             }
@@ -188,14 +175,26 @@ impl SimDriver<'_> {
                 self.replicas.get_mut(&primary)?.ledger_pages = pages;
                 Some(event)
             }
-            Reply::Fetched(standby, cut, rows) => {
-                let replica = self.replicas.get_mut(&standby)?;
-                let Some((rows, key_log)) = rows else {
-                    self.later(from, Cargo::Fetch(standby, cut));
-                    return None;
-                };
-                (replica.rows, replica.key_log) = (Some(rows), key_log);
+            Reply::Fetched(standby, cut, files) if self.replicas.get(&standby)?.rows.is_some() => {
+                let (_, rows) = self.replica(standby).following.take_if(|(checkpoint, _)| *checkpoint == cut)?;
+                let files = files?;
+                assert!(files.rows() == rows, "a checkpoint's files take the place of just the changes that they hold");
+                self.take_files(standby, cut, files, false);
+                self.world.note(Moment::FollowedFiles, Some(standby.task));
+                None
+            }
+            Reply::Fetched(standby, cut, None) => {
+                self.later(from, Cargo::Fetch(standby, cut));
+                None
+            }
+            Reply::Fetched(standby, cut, Some(files)) => {
+                let has_any = files.names().any(|name| self.has_file(name));
+                self.world.note(if has_any { Moment::KeptFiles } else { Moment::CopiedWhole }, Some(standby.task));
+                *self.world.traffic.whole_copies.entry(self.me).or_default() += usize::from(!has_any);
+                let replica = self.replica(standby);
+                replica.rows = Some(files.rows());
                 std::mem::take(&mut replica.pending_changes).iter().for_each(|chunk| replica.apply(chunk));
+                self.take_files(standby, cut, files, false);
                 Some(Event::CaughtUp(standby))
             }
             reply => unreachable!("a worker was told {reply:?}"),
@@ -220,16 +219,23 @@ impl SimDriver<'_> {
         assert!(self.replicas.insert(role, replica).is_none(), "a role starts once");
     }
 
-    fn keep_locally(&mut self, task: TaskId, checkpoint: Tick, rows: Rows, is_primarys: bool) {
-        if self.world.setup.leaves_files {
-            self.local.insert((checkpoint, task), (rows, is_primarys));
-        }
+    /// Makes `files`, which hold the state at `cut`, a replica's own and a local copy.
+    fn take_files(&mut self, role: Role, cut: Tick, files: Files, is_primarys: bool) {
+        self.local.insert((cut, role.task), (files.clone(), is_primarys));
+        self.replica(role).files = files;
     }
 
-    fn open_local(&mut self, task: TaskId, checkpoint: Tick) -> Option<Rows> {
-        let (rows, _) = self.local.get(&(checkpoint, task))?;
-        self.world.note(Moment::RestoredLocally, Some(task));
-        Some(rows.clone())
+    fn has_file(&self, name: Name) -> bool {
+        self.local.values().any(|(files, _)| files.names().any(|own| own == name))
+    }
+
+    fn open_checkpoint(&mut self, primary: Role, files: Files) {
+        if files.names().all(|name| self.has_file(name)) {
+            self.world.note(Moment::RestoredLocally, Some(primary.task));
+        }
+        self.replica(primary).rows = Some(files.rows());
+        let checkpoint = self.replica(primary).restored;
+        self.take_files(primary, checkpoint, files, true);
     }
 
     fn check_split(&mut self, what: &str, frames: &[Bytes], limit_bytes: usize) {
