@@ -91,6 +91,9 @@ impl State {
             let hash = self.cache.prepare(record.key);
             if self.cache.find(hash, record.key).is_none() {
                 self.apply_record(hash, &record, Stored::Already).expect("a whole record always fits");
+                if record.body_bytes > 0 {
+                    self.count_row_back();
+                }
             }
         }
         assert!(records.is_empty(), "a page is made of whole records");

@@ -95,8 +95,13 @@ impl State {
         cached.header.set(Flag::InStore, true);
         self.changes.get_mut(row).before = Before::Cold;
         if !body.is_empty() {
-            self.rows_on_disk_alone = self.rows_on_disk_alone.and_then(|rows| rows.checked_sub(1));
+            self.count_row_back();
         }
+    }
+
+    /// Notes that a row which only the store had is in the cache again.
+    pub(super) fn count_row_back(&mut self) {
+        self.rows_on_disk_alone = self.rows_on_disk_alone.and_then(|rows| rows.checked_sub(1));
         if self.holds_all() {
             self.ahead.forget_rows();
         }
