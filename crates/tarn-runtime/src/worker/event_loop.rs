@@ -2,7 +2,9 @@
 //!
 //! Packets cost far more than bytes. So a round that did any work is not followed by another until the flush interval
 //! has passed, unless there is a backlog: at any rate, a link gets at most one write in that time. A large worker
-//! also keeps a pacer (`schedule/pacer.rs`).
+//! also keeps a pacer (`pacing/pacer.rs`).
+
+mod background;
 
 use super::Process;
 use super::driver::WorkerDriver;
@@ -10,15 +12,14 @@ use super::health::load_meter::Meter;
 use super::inbox::{Note, WAKER};
 use super::intake::Intake;
 use super::metrics::gauges::Gauges;
-use super::metrics::readings;
 use super::net::coordinator_client::CoordinatorClient;
 use super::net::links::Links;
 use super::net::sent_log_files::Archive;
-use super::replica::Replica;
+use super::pacing::Pacing;
 use super::replica::queries::Queries;
 use super::schedule::Scheduler;
 use super::schedule::maintenance::Maintenance;
-use super::schedule::memory_limit::{Headroom, resident_bytes};
+use super::schedule::memory_limit::Headroom;
 use crate::admission::upgrade;
 use crate::stores::Stores;
 use crate::threads::{die, exit};
@@ -29,7 +30,7 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 use tarn_protocol::message::Order;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Record, Role, Time, Worker};
+use tarn_protocol::{Record, Time, Worker};
 
 struct EventLoop {
     process: Arc<Process>,
@@ -61,6 +62,7 @@ pub(crate) fn run(
         coordinators,
         uploads: Default::default(),
         intake: Intake::new(notes),
+        pacing: Pacing::new(&process.job.settings, Instant::now()),
         scheduler: Scheduler::new(&process.job.settings, Instant::now()),
         ledger_writes: Vec::new(),
         failed_starts: Vec::new(),
@@ -188,7 +190,7 @@ impl EventLoop {
         }
         self.driver.links.follow(&record.assignment);
         let (links, primaries) = self.driver.links.size();
-        let mut fetch_interval = self.driver.scheduler.resize(links, primaries);
+        let mut fetch_interval = self.driver.pacing.resize(links, primaries);
         if let Some(kafka) = self.driver.instance.as_ref().and_then(|instance| instance.stores.kafka.as_ref()) {
             // It paces a broker's partitions together.
             kafka.set_fetch_interval(std::mem::take(&mut fetch_interval));
@@ -202,20 +204,19 @@ impl EventLoop {
         self.tell_of_local_copies();
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_shutting_down = worker.record().progress.is_shutting_down();
-        driver.scheduler.begin_steps(started, worker.record().progress.phase.awaits_checkpoint());
+        driver.pacing.begin_steps(started);
+        driver.scheduler.begin_round(worker.record().progress.phase.awaits_checkpoint());
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
-        let round = driver.scheduler.end_steps(started, has_more);
+        let round = driver.pacing.end_steps(started, has_more);
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
-        let writes = driver.links.flush(driver.scheduler.take_turn_to_write(round, worker.awaits_standbys()));
+        let writes = driver.links.flush(driver.pacing.take_turn_to_write(round, worker.awaits_standbys()));
         // However long this round has taken, nobody's silence is known of beyond its start.
         driver.coordinators.report(worker, heard_until);
         process.counters.rounds.add(1);
-        let next_round = driver.scheduler.begin_background(round, writes, self.meter.crowding());
-        let has_chores = self.do_background_work(started);
+        let (next_round, is_paced) = driver.pacing.next_round(round, writes, self.meter.crowding());
+        let has_chores = self.do_background_work(started, next_round);
         // Spare time is not all for maintenance: the worker's other threads, and other workers, may share the core.
-        if let Some(next_round) = next_round
-            && !self.driver.replicas.values().any(Replica::is_pressing)
-        {
+        if is_paced && !self.has_pressing_background_work() {
             let pause = next_round.saturating_duration_since(Instant::now());
             self.meter.wait(pause, || std::thread::sleep(pause));
         }
@@ -224,56 +225,6 @@ impl EventLoop {
         }
         let timers = self.driver.replicas.values().filter_map(|replica| replica.startup.running()?.next_timer_us());
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
-        self.driver.scheduler.idle_wait(
-            round,
-            until_timer.map(Duration::from_micros),
-            self.driver.links.has_unwritten(),
-        )
-    }
-
-    /// The work that no record waits for. Returns whether there is more.
-    fn do_background_work(&mut self, started: Instant) -> bool {
-        let EventLoop { process, worker, driver, maintenance, headroom, .. } = self;
-        let memo_of = |role| worker.applied_memo(role).map(|memo| &memo[..]);
-        let lacks_memory = || headroom.is_overdrawn(resident_bytes().unwrap_or(0));
-        let has_more = maintenance.run(driver.replicas.values_mut().collect(), &driver.scheduler)
-            | driver.mirrors.tend(&mut driver.replicas, memo_of, &driver.scheduler, lacks_memory)
-            | driver.uploads.maintain(&process.leftovers);
-        driver.take_standbys_snapshots();
-        let caught_up: Vec<Role> = driver
-            .replicas
-            .iter_mut()
-            .filter_map(|(role, it)| it.take_news_of_joining(started).then_some(*role))
-            .collect();
-        let uncut_bytes = driver.replicas.values().filter_map(|replica| Some(replica.state.as_ref()?.uncut_bytes()));
-        driver.needs_cut = uncut_bytes.sum::<usize>() >= process.job.uncut_bytes_max();
-        let stranded_bytes = driver.replicas.values().map(|replica| replica.pending_changes.stranded_bytes()).sum();
-        driver.lacks_room = process.disk_space.lacks_room(stranded_bytes);
-        caught_up.into_iter().for_each(|role| worker.on_event(process.clock.now(), driver, Event::CaughtUp(role)));
-        let backpressure = driver.backpressure();
-        driver.gauges.sample(started, worker, &driver.replicas, backpressure);
-        if self.meter.elapsed() >= process.job.settings.silence / 2 {
-            readings::take(process, worker, driver, &mut self.meter, headroom);
-            self.review_leftovers();
-            self.process.local.review(&self.worker, &self.process.pool, &self.process.bulk);
-        }
-        has_more | self.queries.tend(&self.worker, &mut self.driver.replicas)
-    }
-
-    /// They may be needed until this worker is a member of a job that has all its standbys, and its own have joined.
-    fn review_leftovers(&mut self) {
-        let EventLoop { process, worker, driver, .. } = self;
-        let record = worker.record();
-        let is_whole = record.assignment.member(process.me.id).is_some()
-            && record.is_protected(process.job.settings.tolerate as usize)
-            && record.assignment.tasks.iter().filter_map(|it| it.seat(process.me.id)).all(|it| it.listed.is_some());
-        let tasks = process.leftovers.review(!is_whole && !process.disk_space.is_short());
-        worker.on_event(process.clock.now(), driver, Event::Leftovers(tasks));
-    }
-
-    fn tell_of_local_copies(&mut self) {
-        if let Some(copies) = self.process.local.take_news() {
-            self.worker.on_event(self.process.clock.now(), &mut self.driver, Event::LocalCopies(copies));
-        }
+        self.driver.pacing.idle_wait(round, until_timer.map(Duration::from_micros), self.driver.links.has_unwritten())
     }
 }

@@ -15,6 +15,7 @@ use super::metrics::gauges::Gauges;
 use super::net::coordinator_client::CoordinatorClient;
 use super::net::links::Links;
 use super::net::sent_log_files::{Archive, Request};
+use super::pacing::Pacing;
 use super::replica::broadcast_cache::Mirrors;
 use super::replica::{Replica, Startup};
 use super::sink::Sink;
@@ -42,6 +43,7 @@ pub(crate) struct WorkerDriver {
     /// Those of its roles, and the states that were set aside when others ended.
     pub replicas: BTreeMap<Role, Replica>,
     pub mirrors: Mirrors,
+    pub pacing: Pacing,
     pub scheduler: Scheduler,
     pub links: Links,
     pub coordinators: CoordinatorClient,
@@ -133,7 +135,7 @@ impl WorkerDriver {
             self.failed_starts.push((primary, reason));
         }
         let replica = &self.replicas[&primary];
-        self.scheduler.note_backlog(
+        self.pacing.note_backlog(
             matches!(replica.startup, Startup::Loading(_)) || replica.is_mirror_behind() && replica.is_up_to_date(),
         );
     }

@@ -59,7 +59,7 @@ impl Replication for WorkerDriver {
     fn early_changes(&mut self, primary: Role, room_bytes: usize) -> Vec<Bytes> {
         let deadline = self.scheduler.deadline(Work::Resend);
         let is_left = self.replica(primary).resend_until(deadline, room_bytes);
-        self.scheduler.note_backlog(is_left);
+        self.pacing.note_backlog(is_left);
         self.at_work(primary).map_or(Vec::new(), |(_, state)| state.take_early_chunks())
     }
 

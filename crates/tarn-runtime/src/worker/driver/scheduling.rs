@@ -7,11 +7,11 @@ use tarn_protocol::worker::Scheduling;
 
 impl Scheduling for WorkerDriver {
     fn is_step_time(&self) -> bool {
-        self.scheduler.is_step_time()
+        self.pacing.is_step_time()
     }
 
     fn has_time(&mut self) -> bool {
-        self.scheduler.has_time()
+        self.pacing.has_time()
     }
 
     fn unread_age(&mut self, primary: Role) -> Option<Duration> {

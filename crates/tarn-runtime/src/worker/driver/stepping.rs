@@ -34,7 +34,7 @@ impl Stepping for WorkerDriver {
         let slice = self.scheduler.slice(Work::Recover);
         // Steps that were quick with a warm cache may be slow with a cold one.
         if self.at_work(primary).is_some_and(|(running, _)| running.has_replayed_for(slice)) {
-            self.scheduler.note_backlog(true);
+            self.pacing.note_backlog(true);
             return false;
         }
         self.may_step(primary)
@@ -77,13 +77,13 @@ impl Stepping for WorkerDriver {
     }
 
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String> {
-        self.scheduler.note_step();
+        self.pacing.note_step();
         let (running, state) = self.replicas.get_mut(&primary).and_then(Replica::at_work).ok_or(NOT_STARTED)?;
         let (intake, links) = (&mut self.intake, &mut self.links);
         let answer_pings = RefCell::new(|| intake.answer_pings(links, self.process.me.id));
         let made = running.run(state, choices, frames, &|| answer_pings.borrow_mut()())?;
         let (is_live, was_full) = (running.is_live, running.was_full);
-        self.scheduler.note_backlog(was_full);
+        self.pacing.note_backlog(was_full);
         if is_live && !was_full && std::mem::take(&mut self.replica(primary).is_catching_up) {
             self.coordinators.mention(FromWorker::Reached(primary.since, Phase::CaughtUp));
         }

@@ -6,7 +6,7 @@ pub(crate) mod state_check;
 
 use super::Process;
 use super::net::connection::PACKET_BYTES_MAX;
-use super::schedule::step_budget::{Budget, STEP_BYTES_MAX};
+use super::pacing::step_budget::{Budget, STEP_BYTES_MAX};
 use super::sink::limits::LoggedLimits;
 use super::source::logged_input::LoggedRead;
 use super::source::starting_offsets::{Began, Starting};

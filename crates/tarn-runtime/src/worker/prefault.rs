@@ -4,7 +4,7 @@
 //! megabytes at once, and paying for them then makes queues longer, which needs more. So a busy worker has some of its
 //! allocator's free memory touched in advance.
 
-use super::memory_limit::resident_bytes;
+use super::schedule::memory_limit::resident_bytes;
 use crate::threads;
 use crate::worker::{FRUGAL_BELOW_BYTES, Process};
 use anyhow::{Context, Result};

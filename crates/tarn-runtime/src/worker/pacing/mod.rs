@@ -1,0 +1,109 @@
+//! When a worker's rounds start, which of them take steps, and which write to its links.
+
+mod pacer;
+pub(crate) mod step_budget;
+
+use crate::settings::Settings;
+use pacer::Pacer;
+use std::time::{Duration, Instant};
+use step_budget::ROUND_TIME;
+
+/// A round that writes to more links than this is followed by a longer wait, which bounds a worker's packets a second.
+const WRITES_PER_FLUSH_INTERVAL: u32 = 10;
+/// A round that took no step and wrote to no more links than this, as when it only acknowledged, costs no wait.
+const FREE_WRITES: u32 = 2;
+
+/// What a round's steps came to.
+#[derive(Clone, Copy)]
+pub(crate) struct Round {
+    started: Instant,
+    has_stepped: bool,
+    /// Whether there is more for the next round to do at once.
+    pub is_busy: bool,
+}
+
+pub(crate) struct Pacing {
+    pacer: Pacer,
+    flush_interval: Duration,
+    silence: Duration,
+    is_step_time: bool,
+    first_step_at: Option<Instant>,
+    has_backlog: bool,
+}
+
+impl Pacing {
+    pub fn new(settings: &Settings, now: Instant) -> Pacing {
+        Pacing {
+            pacer: Pacer::new(now),
+            flush_interval: settings.flush_interval,
+            silence: settings.silence,
+            is_step_time: true,
+            first_step_at: None,
+            has_backlog: false,
+        }
+    }
+
+    /// Follows the worker's size. Gives the least time between a source's small fetches.
+    pub fn resize(&mut self, links: usize, primaries: usize) -> Duration {
+        self.pacer.resize(links, primaries, self.flush_interval, self.silence / 16);
+        (self.pacer.period / 2).max(self.flush_interval)
+    }
+
+    pub fn begin_steps(&mut self, started: Instant) {
+        self.is_step_time = self.pacer.may_step(started);
+    }
+
+    /// Whether this round may take live steps.
+    pub fn is_step_time(&self) -> bool {
+        self.is_step_time
+    }
+
+    /// Whether this round may start another task's steps.
+    pub fn has_time(&self) -> bool {
+        self.first_step_at.is_none_or(|at| at.elapsed() < ROUND_TIME)
+    }
+
+    pub fn note_step(&mut self) {
+        self.first_step_at.get_or_insert_with(Instant::now);
+    }
+
+    /// Notes whether some work was left for the next round.
+    pub fn note_backlog(&mut self, is_left: bool) {
+        self.has_backlog |= is_left;
+    }
+
+    /// Ends the steps of the round that `started` then. `has_more` is a backlog that it has not been told of.
+    pub fn end_steps(&mut self, started: Instant, has_more: bool) -> Round {
+        let is_busy = has_more | std::mem::take(&mut self.has_backlog);
+        let has_stepped = self.first_step_at.take().is_some();
+        // A replay steps at any time, and must not keep putting off the live tasks' turn.
+        if has_stepped && self.is_step_time {
+            self.pacer.on_stepped(started, is_busy);
+        }
+        Round { started, has_stepped, is_busy }
+    }
+
+    /// Whether the round writes to all links, and not only to those that have something urgent.
+    pub fn take_turn_to_write(&mut self, round: Round, awaits_standbys: bool) -> bool {
+        !self.pacer.has_period() || self.pacer.take_turn_to_write(round.started, awaits_standbys)
+    }
+
+    /// When the round after one that wrote to so many links is due, and whether it must not start sooner.
+    /// `crowding` is the share of its core that the worker has lately lost.
+    pub fn next_round(&self, round: Round, writes: u32, crowding: f32) -> (Instant, bool) {
+        let is_paced = !round.is_busy && (round.has_stepped || writes > FREE_WRITES || self.pacer.has_period());
+        let writes = if self.pacer.has_period() { 0 } else { writes };
+        let pace = (self.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL).max(self.flush_interval);
+        // Short rounds would use up whatever the records leave of a shared core, and background work needs that.
+        let pace = pace.max(self.flush_interval.mul_f32(1.0 + crowding)).max(self.pacer.pace);
+        let next_round = round.started + pace.min(self.silence / 16);
+        (if round.is_busy { round.started } else { next_round }, is_paced)
+    }
+
+    /// How long the next round may wait for something to happen, if this one has left nothing to do.
+    pub fn idle_wait(&self, round: Round, until_timer: Option<Duration>, has_unwritten: bool) -> Duration {
+        // A timer that is overdue belongs to a task that is pushed back, and must not make the loop spin.
+        let until_timer = until_timer.unwrap_or(Duration::MAX).max(Duration::from_millis(1));
+        until_timer.min(self.silence / 8).min(self.pacer.patience(round.started, has_unwritten))
+    }
+}
