@@ -22,6 +22,7 @@
 //! | Watermarks never overtake records | `replica/primary/watermarks.rs` |
 
 mod assignment;
+pub mod background;
 mod checksum;
 mod config;
 pub mod coordinator;

@@ -4,6 +4,7 @@ use crate::cache::Spares;
 use crate::disk::Disk;
 use crate::error::{Error, Result};
 use crate::threads::Threads;
+use crate::{Chore, Slack};
 use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -47,6 +48,7 @@ struct Shared {
     store_reads: AtomicU64,
     awaited_reads: AtomicU64,
     disk: Arc<Disk>,
+    slack: Slack,
     waker: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Jobs that all its states' stores have yet to finish.
     jobs_queued: AtomicUsize,
@@ -78,6 +80,7 @@ impl Pool {
             store_reads: AtomicU64::new(0),
             awaited_reads: AtomicU64::new(0),
             disk: Arc::default(),
+            slack: Slack::default(),
             waker: OnceLock::new(),
             jobs_queued: AtomicUsize::new(0),
             usages: Mutex::default(),
@@ -129,8 +132,14 @@ impl Pool {
     /// everything, a busy machine would leave the task unprotected for minutes.
     pub async fn run_copy<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
         let (reply, outcome) = tokio::sync::oneshot::channel();
-        self.0.copiers.run(move || _ = reply.send(work()));
+        let slack = self.slack().clone();
+        self.0.copiers.run(move || _ = reply.send(slack.run(Chore::Rebuild, work)));
         outcome.await.unwrap_or(Err(Error::Abandoned))
+    }
+
+    /// Where its background work asks for a turn.
+    pub fn slack(&self) -> &Slack {
+        &self.0.slack
     }
 
     pub(crate) fn wake(&self) {

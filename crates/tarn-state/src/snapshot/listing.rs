@@ -68,6 +68,7 @@ pub(crate) fn pump(
     let mut buffer = vec![0; size_bytes.min(PIECE_BYTES as u64) as usize];
     let (mut left_bytes, mut checksum) = (size_bytes, 0);
     while left_bytes > 0 {
+        crate::pace();
         let piece = &mut buffer[..left_bytes.min(PIECE_BYTES as u64) as usize];
         from.read_exact(piece).map_err(&blame)?;
         checksum = crc32c::crc32c_append(checksum, piece);

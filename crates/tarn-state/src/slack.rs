@@ -1,0 +1,180 @@
+//! Where background work asks for its turn. The worker's scheduler says how much time each [`Chore`] may take.
+//!
+//! Work that a step waits for, such as a spill or a read, never asks.
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tarn_protocol::background::{Allowance, Chore};
+
+/// Work that waits looks this often whether its share has risen.
+const GLANCE: Duration = Duration::from_millis(10);
+/// Moving so many bytes over a disk or a network counts as a second of a core.
+const MOVED_BYTES_PER_SECOND: f64 = 500e6;
+
+thread_local! {
+    static RUNNING: RefCell<Option<Running>> = const { RefCell::new(None) };
+}
+
+/// A handle to the time that one worker's records leave over. It holds nothing back until it is given shares.
+#[derive(Clone, Debug)]
+pub struct Slack {
+    origin: Instant,
+    accounts: Arc<[Account; Chore::ALL.len()]>,
+}
+
+#[derive(Debug, Default)]
+struct Account {
+    allowance: Mutex<Allowance>,
+    spent: Mutex<Duration>,
+    /// Held by the thread whose turn is next, so that the others sleep until then.
+    queue: Mutex<()>,
+}
+
+/// A slice of work on the event loop. Its time is charged when it is dropped.
+#[derive(Debug)]
+pub struct Turn {
+    slack: Slack,
+    chore: Chore,
+    began: Duration,
+}
+
+/// The chore that a thread is doing.
+struct Running {
+    slack: Slack,
+    chore: Chore,
+    /// The thread's processor time when it was last charged.
+    charged_until: Duration,
+}
+
+impl Default for Slack {
+    fn default() -> Slack {
+        Slack { origin: Instant::now(), accounts: Arc::default() }
+    }
+}
+
+impl Slack {
+    /// Does blocking `work` on this thread, and charges its processor time to `chore`. It waits wherever it calls [`pace`].
+    pub fn run<T>(&self, chore: Chore, work: impl FnOnce() -> T) -> T {
+        /// A pool's thread outlives work that panics.
+        struct Restore(Option<Running>);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                switch_to(self.0.take());
+            }
+        }
+        let _outer = Restore(switch_to(Some(Running { slack: self.clone(), chore, charged_until: Duration::ZERO })));
+        work()
+    }
+
+    /// For the event loop, which cannot wait: a turn for about a millisecond of work, if `chore` has time left.
+    pub fn try_turn(&self, chore: Chore) -> Option<Turn> {
+        self.wait(chore).is_none().then(|| Turn { slack: self.clone(), chore, began: thread_time() })
+    }
+
+    /// For async work, whose cost is the network's or the disk's: waits for a turn to move so many bytes.
+    pub async fn admit_bytes(&self, chore: Chore, size_bytes: u64) {
+        while let Some(wait) = self.wait(chore) {
+            tokio::time::sleep(wait).await;
+        }
+        self.charge(chore, Duration::from_secs_f64(size_bytes as f64 / MOVED_BYTES_PER_SECOND));
+    }
+
+    /// From now on, `chore` may take so many cores.
+    pub fn set_share(&self, chore: Chore, cores: f64) {
+        self.account(chore).allowance.lock().set_share(self.origin.elapsed(), cores);
+    }
+
+    /// All the time that has been charged to `chore`.
+    pub fn spent(&self, chore: Chore) -> Duration {
+        *self.account(chore).spent.lock()
+    }
+
+    fn account(&self, chore: Chore) -> &Account {
+        &self.accounts[chore as usize]
+    }
+
+    fn charge(&self, chore: Chore, cost: Duration) {
+        self.account(chore).allowance.lock().charge(self.origin.elapsed(), cost);
+        *self.account(chore).spent.lock() += cost;
+    }
+
+    fn wait(&self, chore: Chore) -> Option<Duration> {
+        let wait = self.account(chore).allowance.lock().wait(self.origin.elapsed());
+        (!wait.is_zero()).then(|| wait.min(GLANCE))
+    }
+}
+
+/// Waits for the turn of the chore that this thread [runs](Slack::run). On any other thread it does nothing, so code that a
+/// restore or the event loop shares may call it too. Call it about once for each millisecond of work, and hold no lock.
+pub fn pace() {
+    RUNNING.with_borrow_mut(|running| {
+        let Some(running) = running else { return };
+        running.charge();
+        let _first = running.slack.account(running.chore).queue.lock();
+        while let Some(wait) = running.slack.wait(running.chore) {
+            std::thread::sleep(wait);
+        }
+    });
+}
+
+/// Gives what the thread was doing before.
+fn switch_to(next: Option<Running>) -> Option<Running> {
+    let mut before = RUNNING.replace(next.map(|next| Running { charged_until: thread_time(), ..next }));
+    before.iter_mut().for_each(Running::charge);
+    before
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.slack.charge(self.chore, thread_time().saturating_sub(self.began));
+    }
+}
+
+impl Running {
+    fn charge(&mut self) {
+        let before = std::mem::replace(&mut self.charged_until, thread_time());
+        self.slack.charge(self.chore, self.charged_until.saturating_sub(before));
+    }
+}
+
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a thread's time is not negative")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    /// One whose rebuilding has a debt that would take years to pay.
+    fn overdrawn() -> Slack {
+        let slack = Slack::default();
+        slack.set_share(Chore::Rebuild, 1e-9);
+        slack.admit_bytes(Chore::Rebuild, 1 << 30).now_or_never().unwrap();
+        slack
+    }
+
+    #[test]
+    fn only_the_chore_that_is_in_debt_waits() {
+        let slack = overdrawn();
+        assert_eq!(Chore::ALL.map(|chore| slack.try_turn(chore).is_some()), [false, true, true]);
+        slack.run(Chore::Rebuild, || slack.run(Chore::Checkpoint, pace));
+        pace();
+    }
+
+    #[test]
+    fn a_thread_waits_until_its_share_rises() {
+        let slack = overdrawn();
+        std::thread::scope(|scope| {
+            let copy = scope.spawn(|| slack.run(Chore::Rebuild, pace));
+            while !slack.account(Chore::Rebuild).queue.is_locked() {
+                assert!(!copy.is_finished(), "it did not wait");
+                std::thread::yield_now();
+            }
+            slack.set_share(Chore::Rebuild, Allowance::UNLIMITED_CORES);
+        });
+    }
+}
