@@ -6,7 +6,7 @@
 //! leave out what is usual.
 
 use crate::message::{Ack, Body, Frames, FromStandby, Message, Receipt, Steps, TaskMessage, ToStandby};
-use crate::{Epoch, Reliance, TaskId, Tick};
+use crate::{Epoch, Reliance, Stamp, TaskId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ enum Form {
         from: i32,
         to: TaskId,
         first: u64,
+        /// How far its origin is from the last frame's.
+        origin: i64,
         payload: Bytes,
     },
     /// All that has arrived has been consumed by final steps.
@@ -58,6 +60,7 @@ pub struct LinkCodec {
     epoch: Epoch,
     from: TaskId,
     tick: Tick,
+    origin: Stamp,
 }
 
 impl LinkCodec {
@@ -66,7 +69,9 @@ impl LinkCodec {
         let mut put = |form| put(&Sign(form));
         let Message::Task(task_message) = message else { return put(Form::Whole(message.clone())) };
         let from = task_message.from.0.wrapping_sub(self.from.0).cast_signed();
-        let Some(form) = short_form(from, task_message) else { return put(Form::Whole(message.clone())) };
+        let Some(form) = short_form(from, &mut self.origin, task_message) else {
+            return put(Form::Whole(message.clone()));
+        };
         if std::mem::replace(&mut self.epoch, task_message.epoch) != task_message.epoch {
             put(Form::Epoch(task_message.epoch));
         }
@@ -98,8 +103,18 @@ impl LinkCodec {
         let (to, body) = match form {
             Form::Whole(message) => return Some(message),
             Form::Epoch(_) | Form::Tick(_) => return None,
-            Form::Frame { to, first, payload, .. } => {
-                (to, Body::Frames(Frames { first, payloads: vec![payload], tick: self.tick, carried: None }))
+            Form::Frame { to, first, origin, payload, .. } => {
+                self.origin = Stamp(self.origin.0.wrapping_add_signed(origin));
+                (
+                    to,
+                    Body::Frames(Frames {
+                        first,
+                        payloads: vec![payload],
+                        tick: self.tick,
+                        origin: self.origin,
+                        carried: None,
+                    }),
+                )
             }
             Form::Consumed { to, count, .. } => (to, ack(count, count)),
             Form::Taken { to, count, consumed, .. } => (to, ack(count, consumed)),
@@ -114,11 +129,12 @@ impl LinkCodec {
     }
 }
 
-fn short_form(from: i32, task_message: &TaskMessage) -> Option<Form> {
+fn short_form(from: i32, last_origin: &mut Stamp, task_message: &TaskMessage) -> Option<Form> {
     let (to, is_within_task) = (task_message.to, task_message.from == task_message.to);
     Some(match task_message.body {
-        Body::Frames(Frames { first, ref payloads, carried: None, .. }) if payloads.len() == 1 => {
-            Form::Frame { from, to, first, payload: payloads[0].clone() }
+        Body::Frames(Frames { first, origin, ref payloads, carried: None, .. }) if payloads.len() == 1 => {
+            let origin = origin.0.wrapping_sub(std::mem::replace(last_origin, origin).0).cast_signed();
+            Form::Frame { from, to, first, origin, payload: payloads[0].clone() }
         }
         Body::Ack(Ack {
             receipt: Receipt { received: count, resend: false },

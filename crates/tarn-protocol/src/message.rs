@@ -1,6 +1,8 @@
 //! Everything that workers and coordinators say to each other. Any of it may be lost, repeated or late.
 
-use crate::{CoordinatorId, Epoch, Progress, Record, Reliance, Role, TaskId, Tick, Time, Watermarks, WorkerId};
+use crate::{
+    CoordinatorId, Epoch, Lag, Progress, Record, Reliance, Role, Stamp, TaskId, Tick, Time, Watermarks, WorkerId,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -98,6 +100,8 @@ pub struct Frames {
     pub payloads: Vec<Bytes>,
     /// The tick of the step that made the last.
     pub tick: Tick,
+    /// When the oldest input behind them could first have been read.
+    pub origin: Stamp,
     /// Decisions for the consumer to keep until they are final (rule 2).
     pub carried: Option<Steps>,
 }
@@ -360,12 +364,15 @@ pub struct ProgressReport {
     pub rested: Tick,
     /// Their watermarks. Unless `tick` is of the present epoch, some may be missing.
     pub watermarks: Watermarks,
+    /// How late they were as they reported `tick`, or since.
+    pub lag: Lag,
 }
 
 impl ProgressReport {
     /// What holds for two sets of primaries together.
     pub(crate) fn lower(mut self, other: ProgressReport) -> ProgressReport {
         self.watermarks.merge(&other.watermarks);
+        self.lag = self.lag.worse(other.lag);
         self.combine(other, Tick::min)
     }
 
@@ -381,6 +388,7 @@ impl ProgressReport {
             uploaded: pick(self.uploaded, other.uploaded),
             rested: pick(self.rested, other.rested),
             watermarks: self.watermarks,
+            lag: self.lag,
         }
     }
 }
@@ -450,4 +458,8 @@ pub struct Beat {
     pub watermarks: Watermarks,
     /// If there are any, a tick that each task had reported with its watermark.
     pub as_of: Option<Tick>,
+    /// When it was sent.
+    pub sent: Stamp,
+    /// How late the whole job is.
+    pub lag: Lag,
 }

@@ -183,6 +183,8 @@ pub(crate) struct Readings {
     pub positions: BTreeMap<TaskId, TaskPosition>,
     pub progress: Vec<(TaskId, Progress)>,
     pub commit_delays: Delays,
+    /// The whole wait of the oldest input of each of those commits.
+    pub latencies: Delays,
     /// The size of each part that it has uploaded, and its checkpoint.
     pub uploads: Vec<(Tick, u64)>,
     pub errors: Vec<String>,

@@ -293,6 +293,9 @@ pub trait Stages {
     /// Whether any record waits for the answer to a lookup.
     fn awaits_answers(&self) -> bool;
 
+    /// The clock of the step that made the earliest of the calls that are unanswered.
+    fn earliest_call_us(&self) -> Option<u64>;
+
     /// Whether it, or any task after it, goes by event time. The answer never changes.
     fn event_time(&self) -> Option<EventTime>;
 
@@ -520,6 +523,8 @@ pub struct StepOutput {
     pub kept: Vec<u32>,
     /// How many records came in, for the metrics.
     pub records: u64,
+    /// The clock of the step that made the earliest of the calls whose answers it took.
+    pub earliest_answered_us: Option<u64>,
     /// The most timers that any one stage fired.
     pub timers: usize,
     /// How many records the running stage has found late. The stages empty it as each one ends.

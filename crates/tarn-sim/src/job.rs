@@ -78,7 +78,7 @@ pub(crate) struct Stages {
     uncut: BTreeSet<u32>,
     pub to_resend: BTreeSet<u32>,
     /// The next offset of its partition, if it is a source.
-    offset: u32,
+    pub offset: u32,
     /// How many records it has read of each producer's next frame, where that is any.
     begun: BTreeMap<TaskId, usize>,
     parallelism: u32,

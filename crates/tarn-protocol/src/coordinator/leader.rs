@@ -22,7 +22,7 @@ impl Coordinator {
             self.propose(now, change);
         }
         if self.ticker.beat(now, &self.config, &self.record.progress, !self.store.is_busy) {
-            let beat = self.last_beat();
+            let beat = self.last_beat(now);
             match self.ticker.audience(now, &self.config) {
                 Some(heads) => self.actions.extend(heads.iter().map(|head| Action::Send(*head, beat.clone()))),
                 None => self.actions.push_back(Action::Broadcast(beat)),
@@ -175,12 +175,12 @@ impl Coordinator {
         if self.ticker.frontier > before {
             let waiting = self.reports().filter(|(_, report)| report.awaits_frontier).map(|(worker, _)| worker);
             let told = waiting.chain(self.ticker.heads_to_hasten().iter().copied());
-            let sends: Vec<Action> = told.map(|worker| Action::Send(worker, self.last_beat())).collect();
+            let sends: Vec<Action> = told.map(|worker| Action::Send(worker, self.last_beat(now))).collect();
             self.actions.extend(sends);
         }
     }
 
-    fn last_beat(&self) -> Order {
+    fn last_beat(&self, now: Time) -> Order {
         let (Record { version, progress, .. }, Ticker { tick, frontier, .. }) = (&self.record, &self.ticker);
         let watermarks = self.ticker.watermarks();
         Order::Beat(Beat {
@@ -191,6 +191,8 @@ impl Coordinator {
             progress: progress.clone(),
             watermarks,
             as_of: self.ticker.watermarks_as_of(),
+            sent: self.ticker.clock.read(now),
+            lag: self.ticker.lag,
         })
     }
 }

@@ -16,7 +16,7 @@ pub use committing::Committing;
 pub use event::Event;
 pub use logging::Logging;
 pub use replication::{Changed, Replication};
-pub use scheduling::Scheduling;
+pub use scheduling::{Scheduling, Waits};
 pub use stepping::{Offer, StepResult, Stepping};
 
 use crate::message::Message;
@@ -32,5 +32,6 @@ pub trait Driver: Stepping + Replication + Checkpointing + Committing + Logging 
     fn mark(&mut self, task: TaskId, mark: TraceEvent);
 
     /// Notes that a step's output has been committed, this long after the step.
-    fn note_commit_delay(&mut self, delay: Duration);
+    /// Its oldest input had then waited for `whole_wait`, if that is known.
+    fn note_commit(&mut self, delay: Duration, whole_wait: Option<Duration>);
 }

@@ -11,6 +11,17 @@ pub trait Scheduling {
     /// Whether this round has time for another task's steps. It must have, until some task has taken one.
     fn has_time(&mut self) -> bool;
 
-    /// If a source has more to read than its last step could take, how long ago the next message was written.
-    fn unread_age(&mut self, primary: Role) -> Option<Duration>;
+    /// How long a live primary's input has waited, where only the driver can see it.
+    fn waits(&mut self, primary: Role) -> Waits;
+}
+
+/// The ages of the oldest things that one primary has yet to deal with.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Waits {
+    /// A message that a source could read. If it came before the primary began, its age may be overstated without limit.
+    pub unread: Option<Duration>,
+    /// The same for a message that it may not read yet, because of event time or a table that is being loaded.
+    pub paused: Option<Duration>,
+    /// A call that is unanswered.
+    pub call: Option<Duration>,
 }

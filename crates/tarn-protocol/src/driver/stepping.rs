@@ -2,6 +2,7 @@
 
 use crate::{Reliance, Role, TaskId, Tick, Watermark, Watermarks};
 use bytes::Bytes;
+use std::time::Duration;
 
 /// Running a primary's stages, live or in a replay.
 pub trait Stepping {
@@ -92,4 +93,8 @@ pub struct StepResult {
     /// Whether the step had a single frame and did not read to its end. The next step that takes a frame of that producer
     /// is then given the same one, also after a takeover. The driver's memo must say how much of it has been read.
     pub leaves_frame: bool,
+    /// How long the oldest message that it read had waited, as in [`Waits::unread`](super::Waits::unread).
+    pub message_age: Option<Duration>,
+    /// How long ago the earliest call was made, of those whose answers it took.
+    pub answer_age: Option<Duration>,
 }

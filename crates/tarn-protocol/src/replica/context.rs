@@ -3,8 +3,11 @@
 use super::routes::Links;
 use super::uploads::Uploads;
 use crate::driver::Driver;
+use crate::lag::StampClock;
 use crate::message::{Body, Message, TaskMessage};
-use crate::{Assignment, Config, Placement, Progress, Record, TaskId, Tick, Time, Topology, Watermarks, WorkerId};
+use crate::{
+    Assignment, Config, Lag, Placement, Progress, Record, Stamp, TaskId, Tick, Time, Topology, Watermarks, WorkerId,
+};
 use std::collections::VecDeque;
 
 /// What all of a worker's roles share.
@@ -20,6 +23,9 @@ pub(crate) struct Shared {
     /// Those that came with `heard`, unless a rollback has begun since.
     pub watermarks: Watermarks,
     pub as_of: Option<Tick>,
+    /// The clock and the whole job's lag, which come with each tick.
+    pub clock: StampClock,
+    pub lag: Lag,
     /// What its disk has of checkpoints.
     pub local: Vec<crate::message::LocalCopies>,
     /// Whether its primaries' logs had used up their share of [`logs_bytes`](crate::Limits::logs_bytes) as this round began.
@@ -54,6 +60,10 @@ pub(crate) struct Cx<'a> {
 impl<'a> Cx<'a> {
     pub fn config(&self) -> &'a Config {
         &self.shared.config
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.shared.clock.read(self.now)
     }
 
     pub fn assignment(&self) -> &'a Assignment {

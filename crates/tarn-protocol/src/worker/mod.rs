@@ -17,6 +17,7 @@ mod turns;
 
 pub use crate::driver::{
     Changed, Checkpointing, Committing, Driver, Event, Logging, Offer, Replication, Scheduling, StepResult, Stepping,
+    Waits,
 };
 pub use crate::replica::{Activity, Backlog, Backpressure};
 pub use store_watch::StoreWatch;
@@ -26,7 +27,7 @@ use crate::message::{Beat, Body, LocalCopies, Message, Order, ProgressReport, Re
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::{Cx, Outgoing, Shared, StaleCopies};
 use crate::{
-    Config, CoordinatorId, JobPhase, Placement, Record, Role, Safeguard, TaskId, Tick, Time, Topology, TraceEvent,
+    Config, CoordinatorId, JobPhase, Lag, Placement, Record, Role, Safeguard, TaskId, Tick, Time, Topology, TraceEvent,
     Watermarks, WorkerId,
 };
 use departure::Departure;
@@ -59,15 +60,31 @@ pub struct Worker {
     leavers: BTreeSet<WorkerId>,
     /// What the driver said at the last poll.
     archive_needs_cut: bool,
+    /// How late its primaries are, and the tick that it reported and the time when it measured that.
+    lag: Lag,
+    lag_measured: (Tick, Time),
 }
 
 impl Worker {
     /// A worker that has no roles and has read no assignment.
     pub fn new(me: WorkerId, config: Config, topology: Topology) -> Worker {
         let (record, heard, frontier) = (Record::default(), Tick::ZERO, Tick::ZERO);
-        let (watermarks, as_of, local, has_full_logs) = Default::default();
+        let (watermarks, as_of, clock, lag, local, has_full_logs) = Default::default();
         Worker {
-            shared: Shared { me, config, topology, record, heard, frontier, watermarks, as_of, local, has_full_logs },
+            shared: Shared {
+                me,
+                config,
+                topology,
+                record,
+                heard,
+                frontier,
+                watermarks,
+                as_of,
+                clock,
+                lag,
+                local,
+                has_full_logs,
+            },
             post: Outgoing::default(),
             roles: Roles::default(),
             stale_copies: StaleCopies::default(),
@@ -83,6 +100,8 @@ impl Worker {
             departure: None,
             leavers: BTreeSet::new(),
             archive_needs_cut: false,
+            lag: Lag::default(),
+            lag_measured: Default::default(),
         }
     }
 
@@ -290,10 +309,24 @@ impl Worker {
             }
         }
         self.ledger.poll(self.shared.heard, self.shared.config.limits.log_window_bytes(), &mut self.roles, driver);
+        self.measure_lag(now, driver);
         if self.tree.has_head() {
             self.tree.pass_up(driver, self.standing());
         }
         busy
+    }
+
+    /// A change of lag is news, so it is measured when there is a new tick to report anyway, or else once in a sweep.
+    fn measure_lag(&mut self, now: Time, driver: &mut dyn Driver) {
+        let (Shared { config, heard, .. }, (last_tick, last_at)) = (&self.shared, self.lag_measured);
+        let tick =
+            self.roles.primaries_mut().map(|it| it.reportable_tick(config).unwrap_or_default()).fold(*heard, Tick::min);
+        if tick != last_tick || now >= last_at + config.sweep_interval() {
+            let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
+            self.lag =
+                self.roles.primaries_mut().map(|primary| primary.measure_lag(cx)).fold(Lag::default(), Lag::worse);
+            self.lag_measured = (tick, now);
+        }
     }
 
     /// What the coordinators should know now.
@@ -375,21 +408,23 @@ impl Worker {
             _ => Some(ProgressReport::default()),
         };
         let (cut_held, uploaded, rested) = (Tick::MAX, self.post.uploads.finished(record), Tick::MAX);
-        let unhindered = ProgressReport { tick: *heard, cut_held, uploaded, rested, ..ProgressReport::default() };
+        let unhindered =
+            ProgressReport { tick: *heard, cut_held, uploaded, rested, lag: self.lag, ..ProgressReport::default() };
         let standing = self.roles.0.values().filter_map(of).fold(unhindered, ProgressReport::lower);
         if record.progress.has_ended() { ProgressReport::default() } else { standing }
     }
 
     fn on_beat(&mut self, now: Time, driver: &mut dyn Driver, beat: Beat) {
-        let Shared { record, heard, frontier, watermarks, as_of, .. } = &mut self.shared;
+        let Shared { record, heard, frontier, watermarks, as_of, clock, lag, .. } = &mut self.shared;
         // Rule 1. A later epoch's assignment is on its way, since the leader sees this worker's epoch in its reports.
         if (beat.tick.epoch, beat.leader) != (record.assignment.epoch, record.assignment.leader) {
             return;
         }
         self.tree.pass_down(driver, &beat);
         self.led_at = Some(now);
+        clock.follow(now, beat.leader, beat.sent);
         if beat.tick > *heard {
-            (*heard, *watermarks, *as_of) = (beat.tick, beat.watermarks, beat.as_of);
+            (*heard, *watermarks, *as_of, *lag) = (beat.tick, beat.watermarks, beat.as_of, beat.lag);
         }
         *frontier = beat.frontier.max(*frontier);
         let record = Record { version: beat.version, assignment: record.assignment.clone(), progress: beat.progress };
@@ -479,7 +514,6 @@ impl Worker {
             self.post.links.forgive_all();
         }
         (self.swept_at, self.post.probes) = (now, 0);
-        self.turns.note_tick(now, self.shared.heard);
         self.tell_of_departure(now, driver);
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         self.roles.primaries_mut().for_each(|primary| primary.sweep(cx));

@@ -2,43 +2,25 @@
 //!
 //! Usually all do. But with equal turns, a task that has been taken over gets only the time that the others leave, and
 //! its backlog may grow while theirs stay empty. So while one has much older input than the rest, they wait for it.
+//! Input is as old as its [origin](crate::Lag), so a backlog drains oldest first, and waits do not add up along the way.
 //! And a round that has run out of time leaves its other tasks to the next, which starts with them.
 
 use crate::replica::Cx;
 use crate::replica::primary::Primary;
-use crate::{Config, TaskId, Tick, Time};
-use std::collections::{BTreeMap, VecDeque};
-
-/// Sixteen silences' worth. Frames that are older still count as equally old.
-const TICKS_KEPT: usize = 128;
+use crate::{Config, TaskId, Time};
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(super) struct Turns {
-    /// The highest tick that had been heard at each sweep. It tells the age of a frame, whoever has held it meanwhile.
-    ticks: VecDeque<(Tick, Time)>,
-    /// The tasks that stepped at their last turn, and were left with old input.
-    behind: BTreeMap<TaskId, Input>,
+    /// The tasks that stepped at their last turn, and were left with input of this age.
+    behind: BTreeMap<TaskId, Time>,
     /// Since when each task has been waiting for one of those.
     waiting: BTreeMap<TaskId, Time>,
     /// The first task for which this round had no time.
     next_first: Option<TaskId>,
 }
 
-/// A task's oldest input.
-#[derive(Clone, Copy)]
-struct Input {
-    age: Time,
-    is_of_source: bool,
-}
-
 impl Turns {
-    pub fn note_tick(&mut self, now: Time, heard: Tick) {
-        if self.ticks.len() == TICKS_KEPT {
-            self.ticks.pop_front();
-        }
-        self.ticks.push_back((heard, now));
-    }
-
     pub fn forget_tasks(&mut self) {
         self.behind.clear();
         self.waiting.clear();
@@ -63,96 +45,59 @@ impl Turns {
             return primary.poll(cx, true);
         }
         // All output waits for a replay, so a replay waits for nobody.
-        let oldest = (!self.behind.is_empty() && primary.is_live()).then(|| self.oldest_input(primary, cx));
-        if oldest.is_some_and(|input| self.must_wait(cx.now, cx.config(), task, input)) {
+        let oldest = (!self.behind.is_empty() && primary.is_live()).then(|| input_age(primary, cx));
+        if oldest.is_some_and(|age| self.must_wait(cx.now, cx.config(), task, age)) {
             return primary.poll(cx, false).map(|_| true);
         }
         self.waiting.remove(&task);
         self.behind.remove(&task);
         let (before, has_more) = (primary.offset(), primary.poll(cx, true)?);
         if primary.offset() > before {
-            let input = self.oldest_input(primary, cx);
-            self.behind.extend((input.age > margin(cx.config())).then_some((task, input)));
+            let age = input_age(primary, cx);
+            self.behind.extend(is_much_older(cx.config(), age, Time::ZERO).then_some((task, age)));
         }
         Ok(has_more)
     }
 
-    fn oldest_input(&self, primary: &Primary, cx: &mut Cx) -> Input {
-        let is_of_source = cx.shared.topology.input_count(primary.role.task) == 0;
-        let age = match is_of_source {
-            true => cx.driver.unread_age(primary.role),
-            false => primary.oldest_frame().map(|tick| self.age_of(cx.now, tick)),
-        };
-        Input { age: age.unwrap_or_default(), is_of_source }
-    }
-
-    fn age_of(&self, now: Time, tick: Tick) -> Time {
-        let first_later = self.ticks.get(self.ticks.partition_point(|(heard, _)| *heard <= tick));
-        first_later.map_or(Time::ZERO, |(_, heard_at)| now.saturating_sub(*heard_at))
-    }
-
-    /// Only sources wait for a source: a frame's records were read before those that are unread, however new the frame.
-    /// And no task waits longer than a sweep, since its timers and answers have no age, and a backlog may last for hours.
-    fn must_wait(&mut self, now: Time, config: &Config, task: TaskId, own: Input) -> bool {
-        let comes_first = |(other, its): (&TaskId, &Input)| {
-            *other != task && its.age > own.age + margin(config) && (own.is_of_source || !its.is_of_source)
-        };
+    /// No task waits longer than a sweep, since its timers and answers have no age, and a backlog may last for hours.
+    fn must_wait(&mut self, now: Time, config: &Config, task: TaskId, own: Time) -> bool {
+        let comes_first = |(other, age): (&TaskId, &Time)| *other != task && is_much_older(config, *age, own);
         self.behind.iter().any(comes_first) && now < *self.waiting.entry(task).or_insert(now) + config.sweep_interval()
     }
 }
 
-/// Input that is older by less than this is only the usual queueing, for which equal turns cost the fewest rounds.
-fn margin(config: &Config) -> Time {
-    config.silence / 2
+fn input_age(primary: &Primary, cx: &mut Cx) -> Time {
+    primary.next_origin(cx).age_at(cx.stamp()).unwrap_or_default()
+}
+
+/// A smaller difference is only the usual queueing, for which equal turns cost the fewest rounds.
+fn is_much_older(config: &Config, age: Time, than: Time) -> bool {
+    age > than + than / 4 + config.sweep_interval()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Epoch;
 
     const MS: Time = Time::from_millis(1);
 
-    fn frames(age_ms: u32) -> Input {
-        Input { age: MS * age_ms, is_of_source: false }
-    }
-
-    fn unread(age_ms: u32) -> Input {
-        Input { age: MS * age_ms, is_of_source: true }
-    }
-
-    fn behind(input: Input) -> Turns {
-        Turns { behind: [(TaskId(0), input)].into(), ..Turns::default() }
+    fn behind(age_ms: u32) -> Turns {
+        Turns { behind: [(TaskId(0), MS * age_ms)].into(), ..Turns::default() }
     }
 
     #[test]
     fn a_task_waits_for_one_whose_input_is_much_older() {
-        let table = [
-            (frames(1000), frames(0), true),
-            (frames(1000), frames(900), false),
-            (frames(1000), frames(2000), false),
-            (frames(1000), unread(0), true),
-            (frames(1000), unread(2000), false),
-            (unread(1000), unread(0), true),
-            (unread(1000), frames(0), false),
-        ];
-        for (row, (other, own, waits)) in table.into_iter().enumerate() {
-            assert_eq!(behind(other).must_wait(Time::ZERO, &Config::default(), TaskId(1), own), waits, "row {row}");
+        for (other_ms, own_ms, waits) in [(1000, 0, true), (200, 50, true), (1000, 900, false), (1000, 2000, false)] {
+            let does_wait = behind(other_ms).must_wait(Time::ZERO, &Config::default(), TaskId(1), MS * own_ms);
+            assert_eq!(does_wait, waits, "{own_ms} ms against {other_ms}");
         }
     }
 
     #[test]
     fn no_task_waits_longer_than_a_sweep() {
-        let mut turns = behind(frames(60_000));
-        let waits = [0, 60, 70].map(|ms| turns.must_wait(MS * ms, &Config::default(), TaskId(1), frames(0)));
+        let mut turns = behind(60_000);
+        let waits = [0, 60, 70].map(|ms| turns.must_wait(MS * ms, &Config::default(), TaskId(1), Time::ZERO));
         assert_eq!(waits, [true, true, false]);
-    }
-
-    #[test]
-    fn a_frame_is_as_old_as_the_first_later_tick() {
-        let (mut turns, tick) = (Turns::default(), |epoch| Tick::start_of(Epoch(epoch)));
-        (1..=3).for_each(|epoch| turns.note_tick(MS * 100 * epoch, tick(epoch)));
-        assert_eq!([0, 1, 3].map(|epoch| turns.age_of(MS * 500, tick(epoch)).as_millis()), [400, 300, 0]);
     }
 
     #[test]

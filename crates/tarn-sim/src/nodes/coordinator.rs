@@ -5,7 +5,7 @@ use crate::Moment;
 use crate::world::{Call, Cargo, Due, Node, Reply, World};
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_protocol::coordinator::Action;
-use tarn_protocol::{Coordinator, CoordinatorId, Tick, Time};
+use tarn_protocol::{Coordinator, CoordinatorId, Stamp, Tick, Time};
 
 pub(crate) struct CoordinatorNode {
     pub process: Process,
@@ -111,6 +111,7 @@ impl CoordinatorNode {
 
     fn poll(&mut self, world: &mut World) {
         let now = self.process.clock(world);
+        self.machine.set_clock(now, Stamp(world.now.as_millis() as u64));
         self.machine.poll(now);
         self.act(world);
         let wait = self.machine.next_poll_at().saturating_sub(now);

@@ -11,6 +11,7 @@ mod fencing;
 mod found;
 mod interrupted_restores;
 mod known_issues;
+mod lag;
 mod last_resort;
 mod links;
 mod local;

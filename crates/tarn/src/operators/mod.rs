@@ -122,6 +122,10 @@ pub(crate) trait Operator {
         false
     }
 
+    fn earliest_call_us(&self) -> Option<u64> {
+        None
+    }
+
     fn go_live(&mut self, _now_us: u64) {}
 
     fn has_room(&self) -> bool {

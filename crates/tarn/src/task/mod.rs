@@ -250,6 +250,10 @@ impl Stages for Task {
         self.operators().any(Operator::awaits_answers)
     }
 
+    fn earliest_call_us(&self) -> Option<u64> {
+        self.operators().filter_map(Operator::earliest_call_us).min()
+    }
+
     fn event_time(&self) -> Option<EventTime> {
         self.event_time
     }

@@ -5,8 +5,9 @@
 
 use super::tick_interval::Pace;
 use crate::coordinator::reports::Contacts;
+use crate::lag::StampClock;
 use crate::message::ProgressReport;
-use crate::{Assignment, Config, JobPhase, Progress, Record, Tick, Time, Watermarks, WorkerId};
+use crate::{Assignment, Config, JobPhase, Lag, Progress, Record, Tick, Time, Watermarks, WorkerId};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -21,6 +22,9 @@ pub(crate) struct Ticker {
     /// Whether the frontier must stay where it is, because the record says that it has.
     is_held: bool,
     pub pace: Pace,
+    pub clock: StampClock,
+    /// The whole job's, when reports were last counted.
+    pub lag: Lag,
     next_beat_at: Time,
     /// When the last tick was issued, and when there was last a step or a cut to be seen through.
     beat_at: Time,
@@ -109,6 +113,9 @@ impl Ticker {
         self.has_changes = self.runners.keys().any(|worker| report(*worker).is_some_and(|it| it.has_changes));
         self.needs_cut = self.runners.keys().any(|worker| report(*worker).is_some_and(|it| it.needs_cut));
         self.standing = self.runners.iter().map(standing).reduce(ProgressReport::lower).unwrap_or_default();
+        // A task that has not reported may still have the oldest input.
+        let unreported = Lag { oldest: self.lag.oldest, queued_ms: 0 };
+        self.lag = if self.have_all_reported() { self.standing.lag } else { self.standing.lag.worse(unreported) };
         if self.standing.tick.epoch == self.tick.epoch && self.standing.tick > self.frontier && !self.is_held {
             (self.frontier, self.awaited) = (self.standing.tick, WorkerId::default());
             self.pace.on_frontier(now, config, self.frontier);

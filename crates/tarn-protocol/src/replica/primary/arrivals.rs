@@ -3,14 +3,16 @@
 //! A replay takes them in the order of its log, so until the task is live each input has a queue of its own. From then
 //! on they are taken as they came, from one queue, which stays in the processor's cache however many inputs there are.
 
-use crate::Tick;
 use crate::flow::take_bytes;
+use crate::{Stamp, Tick};
 use bytes::Bytes;
 use std::collections::VecDeque;
 
 pub(super) struct Arrival {
     pub input: u32,
     pub tick: Tick,
+    pub origin: Stamp,
+    pub arrived: Stamp,
     pub payload: Bytes,
 }
 
@@ -71,9 +73,18 @@ impl Arrivals {
         (chosen.inspect(|frame| highest = highest.max(frame.tick)).map(|frame| frame.input).collect(), highest)
     }
 
-    /// The tick of the frame that a live step would take first.
-    pub fn first_tick(&self) -> Option<Tick> {
-        self.in_order.frames.front().map(|frame| frame.tick)
+    /// The frame that a live step would take first.
+    pub fn first(&self) -> Option<&Arrival> {
+        self.in_order.frames.front()
+    }
+
+    /// The earliest origin among the next `count` that a live step would take.
+    pub fn origin_of_next(&self, count: usize) -> Stamp {
+        self.in_order.frames.iter().take(count).map(|frame| frame.origin).min().unwrap_or_default()
+    }
+
+    pub fn oldest_origin(&self) -> Stamp {
+        self.origin_of_next(usize::MAX)
     }
 
     /// A step's first frame, which is known to be here.

@@ -133,8 +133,9 @@ impl Inputs {
                 channel.carried.drop_final(cx.shared.frontier);
                 channel.carried.add(steps);
             }
+            let (tick, origin, arrived) = (frames.tick, frames.origin, cx.stamp());
             for payload in frames.payloads.into_iter().skip(repeats) {
-                self.arrivals.push(Arrival { input: input as u32, tick: frames.tick, payload });
+                self.arrivals.push(Arrival { input: input as u32, tick, origin, arrived, payload });
             }
         }
         channel.untold = true;

@@ -8,6 +8,7 @@ mod carry;
 mod cuts;
 mod inputs;
 mod ledger_reader;
+mod origins;
 mod outputs;
 mod report;
 mod sent_log;
@@ -32,6 +33,7 @@ use bytes::Bytes;
 use cuts::Cuts;
 use inputs::Inputs;
 use ledger_reader::Rereading;
+use origins::Origins;
 use outputs::Outputs;
 use sink::Sink;
 use standbys::Standbys;
@@ -59,6 +61,7 @@ pub(crate) struct Primary {
     inputs: Inputs,
     outputs: Outputs,
     sink: Option<Sink>,
+    origins: Origins,
     standbys: Standbys,
     cuts: Cuts,
     changed_keys: ChangedKeys,
@@ -134,6 +137,7 @@ impl Primary {
             inputs: Inputs::new(cx, role.task, &taken),
             outputs,
             sink: tails.next().filter(|_| is_sink).map(|tail| Sink::open(cx, role, tail)),
+            origins: Origins::new(cx),
             standbys: Standbys::new(role.task),
             cuts: Cuts::default(),
             changed_keys: ChangedKeys::starting_at(tick),

@@ -11,7 +11,7 @@ use crate::flow::{Outflow, take_bytes};
 use crate::message::{Ack, Body, Frames};
 use crate::replica::Cx;
 use crate::topology::place_of;
-use crate::{Epoch, Reliance, Role, TaskId, Tick, TraceEvent};
+use crate::{Epoch, Reliance, Role, Stamp, TaskId, Tick, TraceEvent};
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use std::collections::{BTreeSet, VecDeque};
@@ -193,6 +193,13 @@ impl Outputs {
         unconsumed.map(|sent| sent.log_end.saturating_sub(1)).min().unwrap_or(u64::MAX)
     }
 
+    /// The earliest origin among the frames that are next to be sent.
+    pub fn oldest_unsent(&self) -> Stamp {
+        let outputs = self.unsettled.ones().take_while(|_| self.sizes.unsent > 0).map(|channel| &self.outputs[channel]);
+        let next = outputs.filter_map(|output| output.log.from(output.consumed.max(output.peer.flow.sent)).next());
+        next.map(|sent| sent.origin).min().unwrap_or_default()
+    }
+
     /// How many frames have been made for `consumer`.
     pub fn made_for(&self, consumer: TaskId) -> Option<u64> {
         Some(self.outputs[self.channel_to(consumer)?].log.end())
@@ -221,9 +228,9 @@ impl Outputs {
         replaced
     }
 
-    pub fn push(&mut self, channel: usize, payload: Bytes, tick: Tick, log_end: u64) {
+    pub fn push(&mut self, channel: usize, payload: Bytes, tick: Tick, log_end: u64, origin: Stamp) {
         self.uncut.insert(channel);
-        self.change(channel, |output| output.log.push(payload, tick, log_end));
+        self.change(channel, |output| output.log.push(payload, tick, log_end, origin));
     }
 
     pub fn on_ack(&mut self, cx: &mut Cx, consumer: TaskId, ack: Ack) {
@@ -434,7 +441,9 @@ impl OutputChannel {
         let Verdict::Go(carried) = rule.judge(cx, self.peer.carried_end, last.log_end, payload_bytes) else {
             return None;
         };
-        Some(Frames { first, payloads: next().map(|sent| sent.payload.clone()).collect(), tick: last.tick, carried })
+        let (payloads, origin) =
+            (next().map(|sent| sent.payload.clone()).collect(), next().map(|sent| sent.origin).min()?);
+        Some(Frames { first, payloads, tick: last.tick, origin, carried })
     }
 
     fn transmit(&mut self, cx: &mut Cx, from: TaskId, frames: Frames) {

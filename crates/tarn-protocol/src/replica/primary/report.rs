@@ -12,7 +12,7 @@ impl Primary {
         self.promises.iter().for_each(|promises| watermarks.add(topology, self.role.task, promises.reported));
         // Uploads outlive primaries, so the worker speaks for those.
         let (cut_held, uploaded) = (self.cuts.held_by(&self.standbys), Tick::MAX);
-        ProgressReport { tick, cut_held, uploaded, rested: self.cuts.rested, watermarks }
+        ProgressReport { tick, cut_held, uploaded, rested: self.cuts.rested, watermarks, ..ProgressReport::default() }
     }
 
     pub fn has_lost_decisions(&self) -> bool {
@@ -56,7 +56,7 @@ impl Primary {
         self.standbys.steps_acked().map(|(acked, _)| acked).fold(in_ledger, u64::min).max(self.log.first())
     }
 
-    fn reportable_tick(&self, config: &Config) -> Option<Tick> {
+    pub fn reportable_tick(&self, config: &Config) -> Option<Tick> {
         // A new incarnation reports nothing until rule 8's check has passed.
         if !matches!(self.phase, Phase::Live) || self.outputs.await_restored_consumers() {
             return None;

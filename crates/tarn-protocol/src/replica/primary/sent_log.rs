@@ -1,7 +1,7 @@
 //! The frames that one channel, or a sink, has made and may still need.
 
-use crate::Tick;
 use crate::cut::Tail;
+use crate::{Stamp, Tick};
 use bytes::Bytes;
 use std::collections::VecDeque;
 
@@ -13,6 +13,7 @@ pub(super) struct Sent {
     /// The tick of the step that made it, and the length of the log with that step in it.
     pub tick: Tick,
     pub log_end: u64,
+    pub origin: Stamp,
     /// The size of all frames before it.
     start_bytes: usize,
 }
@@ -29,7 +30,7 @@ impl SentLog {
     /// A complete cut's frames are final and their decisions are safe, so they need neither tick nor offset.
     pub fn from_tail(tail: Tail) -> SentLog {
         let mut log = SentLog { first: tail.first, frames: VecDeque::new(), first_bytes: 0, end_bytes: 0 };
-        tail.frames.into_iter().for_each(|payload| log.push(payload, Tick::ZERO, 0));
+        tail.frames.into_iter().for_each(|payload| log.push(payload, Tick::ZERO, 0, Stamp::NONE));
         assert_eq!(log.end(), tail.end, "a tail is whole before it is used");
         log
     }
@@ -52,10 +53,10 @@ impl SentLog {
         self.frames.back().map_or(Tick::ZERO, |sent| sent.tick)
     }
 
-    pub fn push(&mut self, payload: Bytes, tick: Tick, log_end: u64) {
+    pub fn push(&mut self, payload: Bytes, tick: Tick, log_end: u64, origin: Stamp) {
         let start_bytes = self.end_bytes;
         self.end_bytes += payload.len() + FRAME_OVERHEAD_BYTES;
-        self.frames.push_back(Sent { payload, tick, log_end, start_bytes });
+        self.frames.push_back(Sent { payload, tick, log_end, origin, start_bytes });
     }
 
     pub fn from(&self, number: u64) -> impl Iterator<Item = &Sent> {

@@ -12,7 +12,7 @@ use crate::cut::Tail;
 use crate::driver::Event;
 use crate::flow::take_bytes;
 use crate::replica::Cx;
-use crate::{JobPhase, LEDGER_LOSS, Role, Safeguard, Tick, Time, TraceEvent};
+use crate::{JobPhase, LEDGER_LOSS, Role, Safeguard, Stamp, Tick, Time, TraceEvent};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -21,13 +21,19 @@ pub(super) struct Sink {
     role: Role,
     /// The frames that the store has not recorded as committed.
     log: SentLog,
-    /// The numbers of those that this incarnation made, and when it did.
-    made_at: VecDeque<(u64, Time)>,
+    /// Those that this incarnation made, until they are confirmed.
+    made: VecDeque<Made>,
     phase: Phase,
     /// How many frames this incarnation found any part of in the store, and how many its inherited log explains.
     found: Option<u64>,
     inherited: Option<u64>,
     has_committed: bool,
+}
+
+struct Made {
+    number: u64,
+    at: Time,
+    origin: Stamp,
 }
 
 #[derive(Clone, Copy)]
@@ -64,7 +70,7 @@ impl Sink {
         Sink {
             role,
             log,
-            made_at: VecDeque::new(),
+            made: VecDeque::new(),
             phase: Phase::Fencing,
             found: None,
             inherited: None,
@@ -76,9 +82,15 @@ impl Sink {
         &self.log
     }
 
-    pub fn push(&mut self, now: Time, payload: Bytes, tick: Tick) {
-        self.made_at.push_back((self.log.end(), now));
-        self.log.push(payload, tick, 0);
+    pub fn push(&mut self, now: Time, payload: Bytes, tick: Tick, origin: Stamp) {
+        self.made.push_back(Made { number: self.log.end(), at: now, origin });
+        self.log.push(payload, tick, 0, origin);
+    }
+
+    /// The earliest origin among the first frames that the store has yet to confirm. An outage leaves very many.
+    pub fn oldest_uncommitted(&self) -> Stamp {
+        const FRAMES_SEEN: usize = 64;
+        self.made.iter().take(FRAMES_SEEN).map(|made| made.origin).min().unwrap_or_default()
     }
 
     pub fn has_found_count(&self) -> bool {
@@ -115,7 +127,9 @@ impl Sink {
             // The worker has followed the record that was read, so this role outlived it.
             (Phase::Checking(counts), Event::OwnerRead(..)) => self.find(counts),
             (Phase::Committing(counts), Event::Committed(_, confirmed)) => {
-                take_before(&mut self.made_at, confirmed).for_each(|at| cx.driver.note_commit_delay(cx.now - at));
+                for made in take_before(&mut self.made, confirmed) {
+                    cx.driver.note_commit(cx.now - made.at, made.origin.age_at(cx.stamp()));
+                }
                 if confirmed > counts.confirmed && !std::mem::replace(&mut self.has_committed, true) {
                     cx.driver.mark(self.role.task, TraceEvent::FirstCommit);
                 }
@@ -163,7 +177,7 @@ impl Sink {
         }
         self.check_count(counts.confirmed)?;
         self.log.drop_before(cx.driver.recorded_frames(self.role).unwrap_or(u64::MAX).min(counts.confirmed));
-        drop(take_before(&mut self.made_at, counts.confirmed));
+        drop(take_before(&mut self.made, counts.confirmed));
         // Only a frontier of the rollback's own epochs shows that every task has passed rule 8's check. Until then a
         // ledger that has lost entries may have made this task replay a step that no reader's output came from.
         let frontier = cx.shared.frontier;
@@ -220,6 +234,6 @@ impl Sink {
     }
 }
 
-fn take_before(made_at: &mut VecDeque<(u64, Time)>, count: u64) -> impl Iterator<Item = Time> {
-    made_at.drain(..made_at.partition_point(|(number, _)| *number < count)).map(|(_, at)| at)
+fn take_before(made: &mut VecDeque<Made>, count: u64) -> impl Iterator<Item = Made> {
+    made.drain(..made.partition_point(|made| made.number < count))
 }

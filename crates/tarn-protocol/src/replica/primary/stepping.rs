@@ -4,7 +4,7 @@ use super::{Phase, Primary};
 use crate::driver::{Offer, StepResult};
 use crate::log::Step;
 use crate::replica::{Activity, Backpressure, Cx, Shared};
-use crate::{JobPhase, Limits, Tick};
+use crate::{JobPhase, Limits, Stamp, Tick};
 
 /// A replay yields to the worker's other tasks after this many steps, or this many messages' worth of output.
 const REPLAY_STEPS_MAX: usize = 64;
@@ -40,12 +40,14 @@ impl Primary {
         let offer = Offer { has_frames, lone_frame, watermark, watermarks, as_of, tick, checkpoint, is_stopping };
         let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
         self.standstill.clear();
+        let frames_origin = self.inputs.arrivals.origin_of_next(inputs.len());
         let mut made = self.run(cx, &choices, &inputs)?;
+        let origin = self.origins.of_step(cx.stamp(), frames_origin, &made);
         let (checksum, witnesses) = (checksum(&mut made), std::mem::take(&mut made.witnesses));
         let (by, leaves_frame, kept) = (self.role.since, made.leaves_frame, std::mem::take(&mut made.kept));
         let step = Step { by, tick: self.clock, inputs, leaves_frame, choices, checksum, witnesses, kept };
         assert!(!step.is_seal(), "a live step has decisions");
-        self.finish_step(cx, &step, made);
+        self.finish_step(cx, &step, made, origin);
         self.log.push(step);
         Ok(room_bytes > 0 && self.inputs.arrivals.are_waiting())
     }
@@ -67,7 +69,7 @@ impl Primary {
                 return Ok(true);
             };
             if step.is_seal() {
-                self.finish_step(cx, &step, StepResult::default());
+                self.finish_step(cx, &step, StepResult::default(), Stamp::NONE);
                 continue;
             }
             self.inputs.replaying_at = Some(step.tick);
@@ -86,7 +88,7 @@ impl Primary {
             }
             cx.driver.check_state(self.role, &step.kept, &made.kept)?;
             made_bytes += made.sink.len() + made.frames.iter().map(|(_, frame)| frame.len()).sum::<usize>();
-            self.finish_step(cx, &step, made);
+            self.finish_step(cx, &step, made, self.origins.inherited);
             if let Phase::Replaying { stepped_at, .. } = &mut self.phase {
                 *stepped_at = cx.now;
             }
@@ -119,11 +121,6 @@ impl Primary {
         self.offset
     }
 
-    /// The tick of its oldest frame, if it is live and has any.
-    pub fn oldest_frame(&self) -> Option<Tick> {
-        self.inputs.arrivals.first_tick()
-    }
-
     fn preview_arrivals(&mut self, cx: &mut Cx) {
         while self.inputs.arrivals.are_waiting()
             && cx.driver.wants_preview(self.role)
@@ -149,9 +146,11 @@ impl Primary {
         }
     }
 
-    fn finish_step(&mut self, cx: &mut Cx, step: &Step, made: StepResult) {
+    fn finish_step(&mut self, cx: &mut Cx, step: &Step, made: StepResult, origin: Stamp) {
         (self.offset, self.by) = (self.offset + 1, step.by);
-        made.frames.into_iter().for_each(|(channel, frame)| self.outputs.push(channel, frame, step.tick, self.offset));
+        made.frames
+            .into_iter()
+            .for_each(|(channel, frame)| self.outputs.push(channel, frame, step.tick, self.offset, origin));
         if let Some(promises) = &mut self.promises {
             let watermark = cx.driver.watermark(self.role);
             promises.push(self.offset, watermark);
@@ -162,8 +161,10 @@ impl Primary {
         }
         if !made.sink.is_empty() {
             let (sink, mut rest) = (self.sink.as_mut().expect("only a sink makes output to commit"), made.sink);
-            made.sink_parts.into_iter().for_each(|size_bytes| sink.push(cx.now, rest.split_to(size_bytes), step.tick));
-            sink.push(cx.now, rest, step.tick);
+            made.sink_parts
+                .into_iter()
+                .for_each(|size_bytes| sink.push(cx.now, rest.split_to(size_bytes), step.tick, origin));
+            sink.push(cx.now, rest, step.tick, origin);
         }
     }
 

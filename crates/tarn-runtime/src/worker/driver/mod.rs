@@ -232,7 +232,8 @@ impl Driver for WorkerDriver {
             .for_each(|role| self.coordinators.mention(FromWorker::Reached(role.since, phase)));
     }
 
-    fn note_commit_delay(&mut self, delay: Duration) {
+    fn note_commit(&mut self, delay: Duration, whole_wait: Option<Duration>) {
+        whole_wait.into_iter().for_each(|wait| self.gauges.latencies.record(wait));
         self.gauges.commit_delays.record(delay);
     }
 }

@@ -1,9 +1,8 @@
 //! Whether a round has time for steps, and whose turn is most urgent.
 
 use super::WorkerDriver;
-use std::time::Duration;
 use tarn_protocol::Role;
-use tarn_protocol::worker::Scheduling;
+use tarn_protocol::worker::{Scheduling, Waits};
 
 impl Scheduling for WorkerDriver {
     fn is_step_time(&self) -> bool {
@@ -14,7 +13,7 @@ impl Scheduling for WorkerDriver {
         self.scheduler.has_time()
     }
 
-    fn unread_age(&mut self, primary: Role) -> Option<Duration> {
-        self.at_work(primary)?.0.unread_age()
+    fn waits(&mut self, primary: Role) -> Waits {
+        self.at_work(primary).map(|(running, _)| running.waits()).unwrap_or_default()
     }
 }

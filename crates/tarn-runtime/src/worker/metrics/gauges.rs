@@ -67,6 +67,7 @@ pub(crate) struct Gauges {
     tasks: BTreeMap<Role, TaskGauge>,
     forecasts: Forecasts,
     pub commit_delays: Delays,
+    pub latencies: Delays,
 }
 
 #[derive(Default)]
@@ -82,8 +83,8 @@ struct TaskGauge {
 
 impl Gauges {
     pub fn start() -> Gauges {
-        let (now, (tasks, forecasts, commit_delays)) = (Instant::now(), Default::default());
-        Gauges { read_at: now, sampled_at: now, busy: 0.0, tasks, forecasts, commit_delays }
+        let (now, (tasks, forecasts, commit_delays, latencies)) = (Instant::now(), Default::default());
+        Gauges { read_at: now, sampled_at: now, busy: 0.0, tasks, forecasts, commit_delays, latencies }
     }
 
     /// Now and then, notes which primaries are pushed back, and takes them to have been so since the last time.
@@ -141,6 +142,7 @@ impl Gauges {
             positions: replicas.iter().filter_map(position).collect(),
             progress: self.forecasts.review(period, replays.chain(transfers).chain(backlogs)),
             commit_delays: std::mem::take(&mut self.commit_delays),
+            latencies: std::mem::take(&mut self.latencies),
             uploads,
             errors: logs::take_errors(),
             output: samples::of(&committed, &process.job.plan, worker.record().assignment.members.len()),

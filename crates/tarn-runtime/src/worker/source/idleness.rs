@@ -11,7 +11,7 @@ use tarn_connectors::{Batch, Reader, Result};
 use tokio::time::Instant;
 
 /// A healthy store answers well within this, so one answer vouches for no more.
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
+pub(super) const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// What the store's last answers have said of a partition.
 #[derive(Clone, Default)]

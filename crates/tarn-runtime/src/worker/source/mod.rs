@@ -1,6 +1,7 @@
 //! A source task's partitions. A step's decision is which offsets it read; its replay fetches them again,
 //! unless the step has [logged the messages](logged_input) too.
 
+mod age;
 pub(crate) mod checkpoint_wait;
 pub(crate) mod idleness;
 pub(crate) mod logged_input;
@@ -13,6 +14,7 @@ use crate::program::{Fetched, Pace, Share};
 use crate::retry::{Backoff, persist};
 use crate::status::{PartitionPosition, QUIET_AFTER};
 use crate::threads::BackgroundTask;
+use age::{EndWatch, Window};
 use checkpoint_wait::{CheckpointWait, LoadGuard};
 use idleness::Quiet;
 use logged_input::{CompactionWatch, InputLogging, LoggedRead};
@@ -25,7 +27,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 use tarn_connectors::{Batch, Error, Input, InputPosition, Landmark, Message, UNREADABLE};
-use tarn_protocol::worker::{Backpressure, Offer};
+use tarn_protocol::worker::{Backpressure, Offer, Waits};
 use tarn_protocol::{Role, Tick, Watermark};
 use tokio::sync::{SetOnce, mpsc};
 use tokio::time::{Instant, sleep_until};
@@ -99,7 +101,7 @@ struct Partition {
     /// Until the first message has been read, the fetching supplies it.
     landmark: Arc<Mutex<Landmark>>,
     /// Fetched and not yet used up. The first `skip` messages of the first are.
-    batches: VecDeque<(Batch, Charge)>,
+    batches: VecDeque<(Batch, Receipt)>,
     skip: usize,
     fetched_end: u64,
     feed: Feed,
@@ -110,9 +112,15 @@ struct Partition {
     finding_end: Option<BackgroundTask>,
 }
 
+/// What comes with a fetched batch.
+struct Receipt {
+    window: Window,
+    _charge: Charge,
+}
+
 /// The fetching of a partition from some position on.
 struct Feed {
-    fetched: mpsc::Receiver<(Batch, Charge)>,
+    fetched: mpsc::Receiver<(Batch, Receipt)>,
     account: Arc<Account>,
     quiet: Quiet,
     /// Nothing is fetched until this is set.
@@ -240,10 +248,21 @@ impl Source {
         allowed().any(|it| is_full(it) || has_much && it.feed.account.is_waiting())
     }
 
-    /// The earliest timestamp among the next messages of the partitions that it may read.
-    pub fn oldest_unread_ms(&self) -> Option<u64> {
-        let allowed = self.partitions.iter().filter(|(number, _)| self.pace.allows(**number));
-        allowed.filter_map(|(_, partition)| partition.unread().next()?.1.timestamp_ms).min()
+    /// The ages of its oldest unread messages.
+    pub fn waits(&mut self) -> Waits {
+        let mut waits = Waits::default();
+        for (number, partition) in &mut self.partitions {
+            // A source that is pushed back takes in no batches otherwise.
+            while partition.unread().next().is_none() && partition.receive() {}
+            let oldest = if self.pace.allows(*number) { &mut waits.unread } else { &mut waits.paused };
+            *oldest = partition.unread_age(&self.origin).max(*oldest);
+        }
+        waits
+    }
+
+    /// The age of the oldest message of `reads`, before it has moved past them.
+    pub fn age_of(&self, reads: &[Read]) -> Option<Duration> {
+        reads.iter().filter_map(|read| self.partitions[&read.partition].unread_age(&self.origin)).max()
     }
 
     pub fn backpressure(&self) -> Option<Backpressure> {
@@ -492,9 +511,9 @@ impl Partition {
     }
 
     fn receive(&mut self) -> bool {
-        let Ok((batch, charge)) = self.feed.fetched.try_recv() else { return false };
+        let Ok((batch, receipt)) = self.feed.fetched.try_recv() else { return false };
         self.fetched_end = self.fetched_end.max(batch.end());
-        self.batches.push_back((batch, charge));
+        self.batches.push_back((batch, receipt));
         true
     }
 
@@ -504,6 +523,14 @@ impl Partition {
             (if index == 0 { self.skip } else { 0 }..batch.len())
                 .map(|at| (batch.offset(at), batch.message(at), batch.is_truncated(at)))
         })
+    }
+
+    fn unread_age(&self, origin: &Origin) -> Option<Duration> {
+        let (offset, message, _) = self.unread().next()?;
+        let (_, receipt) = self.batches.iter().find(|(batch, _)| offset < batch.end())?;
+        let now_ms = origin.process.clock.unix_us() / 1000;
+        let claimed = message.timestamp_ms.map(|written_ms| Duration::from_millis(now_ms.saturating_sub(written_ms)));
+        Some(receipt.window.age(Instant::now().into_std(), claimed))
     }
 
     /// Where a step would stop if it spent what it could of `budget_bytes` here.
@@ -563,7 +590,7 @@ impl Origin {
         self,
         partition: u32,
         (offset, landmark): (u64, Arc<Mutex<Landmark>>),
-        batches: mpsc::Sender<(Batch, Charge)>,
+        batches: mpsc::Sender<(Batch, Receipt)>,
         quiet: Quiet,
         account: Arc<Account>,
         damage: Arc<OnceLock<String>>,
@@ -576,22 +603,30 @@ impl Origin {
         }
         let mut at = InputPosition { offset, landmark: *landmark.lock() };
         let (mut reader, mut backoff) = (self.input.read_on(&self.stream, partition, at), Backoff::new("read input"));
-        let mut next_loan = None;
+        let (mut next_loan, mut end_watch) = (None, EndWatch::default());
         loop {
-            let next_at = Instant::now() + *self.process.fetch_interval.lock();
+            let asked_at = Instant::now();
+            let mut note_answer =
+                |has_more| end_watch.on_answer(asked_at.into_std(), Instant::now().into_std(), has_more);
+            let next_at = asked_at + *self.process.fetch_interval.lock();
             reader.limit_batches(account.fetch_bytes());
             // Only a partition that has just had messages ever waits for room, so none seems idle for want of being asked.
             match (quiet.poll(&mut *reader).await, next_loan.take()) {
-                (Ok(None), _) => account.end_urge(),
+                (Ok(None), _) => {
+                    note_answer(reader.is_behind());
+                    account.end_urge()
+                }
                 (Ok(Some(batch)), loan) => {
                     let size_bytes = batch.size_bytes();
+                    // Not every store says whether it has more, but one that fills a batch probably has.
+                    let window = note_answer(reader.is_behind() || size_bytes >= account.fetch_bytes() / 2);
                     let charge = account.admit(size_bytes, loan);
                     // A loan that was held while a partition is quiet would keep the others waiting.
                     let expected_bytes = if charge.is_none() || reader.is_behind() { size_bytes } else { 0 };
                     if let Some(charge) = charge {
                         at.offset = batch.end();
                         at.landmark.pass(&batch, batch.len());
-                        let Ok(()) = batches.send((batch, charge)).await else { return };
+                        let Ok(()) = batches.send((batch, Receipt { window, _charge: charge })).await else { return };
                         account.end_urge();
                     } else {
                         drop(batch);

@@ -29,7 +29,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::{Limits, Written};
-use tarn_protocol::worker::{Backpressure, Changed, Offer, StepResult};
+use tarn_protocol::worker::{Backpressure, Changed, Offer, StepResult, Waits};
 use tarn_protocol::{Reliance, Repairs, Role, TaskId, Tick, VertexId, Watermark};
 use tarn_state::State;
 use xxhash_rust::xxh3::xxh3_64;
@@ -300,10 +300,13 @@ impl TaskRunner {
         self.source.as_ref().is_some_and(Source::is_behind)
     }
 
-    /// How long ago a source's next message was written, if its last step could not take all that it had.
-    pub fn unread_age(&self) -> Option<Duration> {
-        let written_ms = self.source.as_ref().filter(|_| self.was_full)?.oldest_unread_ms()?;
-        Some(Duration::from_millis((self.clock_us / 1000).saturating_sub(written_ms)))
+    pub fn waits(&mut self) -> Waits {
+        let call = self.stages.earliest_call_us().map(|asked_us| self.age_of_call(asked_us));
+        Waits { call, ..self.source.as_mut().map(Source::waits).unwrap_or_default() }
+    }
+
+    fn age_of_call(&self, asked_us: u64) -> Duration {
+        Duration::from_micros(self.process.clock.unix_us().saturating_sub(asked_us))
     }
 
     /// What keeps a source from reading any of its partitions.
@@ -487,6 +490,8 @@ impl TaskRunner {
         let sizes =
             frames.iter().map(|(_, frame)| frame.len()).chain(messages.iter().map(|m| m.message.value.len() + 16));
         let taken_bytes = sizes.sum();
+        let message_age = self.source.as_ref().and_then(|source| source.age_of(&reads));
+        let answer_age = self.output.earliest_answered_us.take().map(|asked_us| self.age_of_call(asked_us));
         self.source.iter_mut().for_each(|source| source.advance(&reads, logged));
         let (took, (reads, read_time)) = (started.elapsed(), state.reads());
         (self.stepping, self.replaying) = (self.stepping + took, self.replaying + took);
@@ -504,7 +509,7 @@ impl TaskRunner {
         self.was_full = self.budget.note(started, took.saturating_sub(excused), taken_bytes, timers) || has_timers_left;
         self.warn_of_far_future(started);
         self.check_frame_sizes()?;
-        Ok(StepResult { leaves_frame: part_bytes.is_some(), ..self.take_output() })
+        Ok(StepResult { leaves_frame: part_bytes.is_some(), message_age, answer_age, ..self.take_output() })
     }
 
     fn warn_of_far_future(&mut self, now: Instant) {

@@ -261,7 +261,8 @@ impl Driver for SimDriver<'_> {
         self.world.note(Moment::Worker(mark), Some(task));
     }
 
-    fn note_commit_delay(&mut self, delay: Duration) {
+    fn note_commit(&mut self, delay: Duration, whole_wait: Option<Duration>) {
+        self.world.traffic.whole_waits.extend(whole_wait);
         self.world.traffic.commit_delays.push(delay);
     }
 }

@@ -1,9 +1,8 @@
 //! Whether a round has time for steps, and whose turn is most urgent.
 
 use super::SimDriver;
-use std::time::Duration;
 use tarn_protocol::Role;
-use tarn_protocol::worker::Scheduling;
+use tarn_protocol::worker::{Scheduling, Waits};
 
 impl Scheduling for SimDriver<'_> {
     fn is_step_time(&self) -> bool {
@@ -14,7 +13,8 @@ impl Scheduling for SimDriver<'_> {
         !self.has_stepped || !self.world.chance(self.world.setup.balk_permille / 4)
     }
 
-    fn unread_age(&mut self, _: Role) -> Option<Duration> {
-        None
+    fn waits(&mut self, primary: Role) -> Waits {
+        let offset = self.stages(primary).offset;
+        Waits { unread: self.world.input_age(primary.task, offset), ..Waits::default() }
     }
 }

@@ -78,15 +78,17 @@ impl Stepping for SimDriver<'_> {
         let is_source = self.world.setup.topology.input_count(primary.task) == 0;
         let Replica { stages, event_time, .. } = self.replica(primary);
         let stages = stages.as_mut().expect("a primary runs only once it has started");
+        let first = stages.offset;
         let made = match event_time {
             Some(event_time) => event_time.run(choices, frames, is_source, |own| stages.run(own, frames, noise)),
             None => Ok(stages.run(choices, frames, noise)),
         };
+        let message_age = (stages.offset > first).then(|| self.world.input_age(primary.task, first)).flatten();
         let made = made.inspect_err(|overtaken| self.world.fail(FailureKind::Wrong.because(overtaken)))?;
         let frames = made.frames.iter().map(|(_, frame)| frame).chain([&made.sink]);
         let size_bytes = frames.map(|frame| frame.len() + FRAME_OVERHEAD_BYTES).sum();
         self.world.largest_step_bytes = self.world.largest_step_bytes.max(size_bytes);
-        Ok(made)
+        Ok(StepResult { message_age, ..made })
     }
 
     fn has_watermarks(&self, _: TaskId) -> bool {
