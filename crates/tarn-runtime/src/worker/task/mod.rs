@@ -567,7 +567,7 @@ impl TaskRunner {
             sink: take_frame(sink),
             witnesses: std::mem::take(witnesses),
             kept: self.state_check.summarize(kept),
-            leaves_frame: false,
+            ..StepResult::default()
         }
     }
 
