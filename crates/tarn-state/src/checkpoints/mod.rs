@@ -1,8 +1,8 @@
 //! Snapshots in an object store.
 //!
 //! ```text
-//! JOB/INSTANCE/parts/TICK_TASK          a task's part of one checkpoint: its meta, small files and list of objects
-//! JOB/INSTANCE/files/TICK_TASK_RANDOM   one large file, named after the checkpoint that first needed it
+//! JOB/INSTANCE/parts/TICK_TASK          a task's part of one checkpoint: its meta, its list, and each file or its object
+//! JOB/INSTANCE/files/PREFIX/TICK_TASK_NAME   one large file, with the checkpoint that first needed it
 //! JOB/INSTANCE/marker-N-of-M            empty; every process of the job must find it
 //! JOB/INSTANCE/parts/0_0_RANDOM         empty; a probe, for the moment in which a process joins
 //! JOB/INSTANCE/claims/VERSION           which history the checkpoints belong to, if no other store says so
@@ -10,12 +10,8 @@
 //! JOB/INSTANCE/control/NAME             a backup of something in the control store
 //! ```
 //!
-//! # Chains
-//!
-//! A checkpoint's *base* is the last one that completes before it. A part usually lists its snapshot's files, most of
-//! which the base has too. A state whose files the store lacks, such as a promoted standby's, makes a *chain* instead:
-//! its part lists the base's files, and *deltas* with the rows that have changed since. It also *reserves* an object for
-//! each of its own files. A [`Materializer`] fills those in the background, and a later part lists them.
+//! A checkpoint's *base* is the last one that completes before it. A file has the same name on every worker, so any
+//! primary finds in the base's part the objects of the files that it shares with the base. Only the others are sent.
 //!
 //! # Why pruning needs no lock
 //!
@@ -33,14 +29,12 @@
 //! which this checkpoint is the only one that can complete next.
 
 mod backups;
-mod chain;
 mod claim;
-mod copies;
+mod base;
 mod download;
 mod inventory;
 mod layout;
 mod marker;
-mod materialize;
 mod prune;
 mod scrub;
 mod send;
@@ -49,19 +43,25 @@ mod spread;
 mod unfinished;
 mod upload;
 
-pub(crate) use copies::Copies;
 pub use inventory::Flaw;
-pub use materialize::Materializer;
 pub use spread::SpreadCheckpoints;
-pub use upload::{ReadyPart, Uploaded};
+pub use upload::ReadyPart;
+pub use download::StoredPart;
+pub use scrub::Scrub;
 
 use crate::error::{Error, Result};
-use object_store::ObjectStore;
+use crate::Slack;
+use bytes::Bytes;
+use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use tarn_protocol::{TaskId, Tick};
 #[cfg(feature = "s3")]
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
-use send::Rate;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -71,8 +71,6 @@ use tokio::sync::Semaphore;
 const PIECE_BYTES: u64 = 8 << 20;
 /// How many files move at once in each direction, over all tasks. Each has one piece in memory.
 const TRANSFERS_MAX: usize = 8;
-/// How many more are sent in the background.
-const BACKGROUND_TRANSFERS_MAX: usize = 2;
 /// How many parts are read at once, or objects looked for.
 const LOOKS_MAX: usize = 32;
 /// Each pause is drawn at random, up to `base` times the last. With the library's base of 2 they would hardly grow.
@@ -105,13 +103,14 @@ pub struct Checkpoints {
     downloads: Arc<Semaphore>,
     /// One permit for each byte of the pieces that uploads hold.
     upload_memory: Arc<Semaphore>,
-    /// How long a large upload should take, at the least.
-    upload_time: Duration,
+    slack: Slack,
+    /// How much an upload reads back of the objects that show no sign of damage.
+    scrub_bytes: u64,
     /// An upload uses no object again that has not been read back since.
     distrusts_before: Option<Instant>,
-    background_uploads: Arc<Semaphore>,
-    background_rate: Arc<Rate>,
-    uploaded: Arc<Uploaded>,
+    uploaded_bytes: Arc<AtomicU64>,
+    /// The parts of the latest checkpoint that it has restored from.
+    parts_read: Arc<Mutex<BTreeSet<(Tick, TaskId)>>>,
 }
 
 impl Checkpoints {
@@ -186,11 +185,11 @@ impl Checkpoints {
             unfinished: None,
             uploads: limit(),
             downloads: limit(),
-            upload_time: Duration::ZERO,
+            slack: Slack::default(),
+scrub_bytes: 0,
             distrusts_before: None,
-            background_uploads: Arc::new(Semaphore::new(BACKGROUND_TRANSFERS_MAX)),
-            background_rate: Arc::new(Rate::of_background()),
-            uploaded: Arc::default(),
+            uploaded_bytes: Arc::default(),
+parts_read: Arc::default(),
             upload_memory: upload_memory(PIECE_BYTES * TRANSFERS_MAX as u64),
         }
     }
@@ -203,6 +202,10 @@ impl Checkpoints {
 
     fn damaged(&self, object: &ObjectPath, reason: impl Into<String>) -> Error {
         Error::Checkpoint { file: format!("{}{object}", self.origin), reason: reason.into() }
+    }
+
+    async fn read_range(&self, object: &ObjectPath, range: Range<u64>) -> Result<Bytes> {
+        self.store.get_range(object, range).await.map_err(|error| self.unreadable(object, error))
     }
 
     /// For a failure to read an object that should be there.
@@ -242,7 +245,7 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + '
 }
 
 /// The stretches in which a file of this size is moved.
-fn pieces(size_bytes: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
+fn pieces(size_bytes: u64) -> impl Iterator<Item = Range<u64>> {
     (0..size_bytes).step_by(PIECE_BYTES as usize).map(move |start| start..size_bytes.min(start + PIECE_BYTES))
 }
 

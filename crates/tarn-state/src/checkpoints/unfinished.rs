@@ -76,11 +76,11 @@ impl UnfinishedUploads {
         Ok(UnfinishedUploads { s3, http: kept.0.get().expect("a store has a client").clone(), is_anonymous })
     }
 
-    /// Aborts the uploads of those objects directly in `folder` whose names are unused.
+    /// Aborts the uploads of those objects under `folder` whose names are unused.
     pub async fn abort(&self, folder: &ObjectPath, is_unused: impl Fn(&str) -> bool) -> Result<()> {
         for Upload { key, upload_id } in self.list(folder).await? {
             let Ok(object) = ObjectPath::parse(key) else { continue };
-            if object.parent().as_ref() == Some(folder) && object.filename().is_some_and(&is_unused) {
+            if object.as_ref().strip_prefix(&format!("{folder}/")).is_some_and(&is_unused) {
                 match self.s3.abort_multipart(&object, &upload_id).await {
                     Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
                     Err(error) => return Err(failure("abort an unfinished upload", "s3:AbortMultipartUpload", error)),

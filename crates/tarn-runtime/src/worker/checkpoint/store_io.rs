@@ -2,7 +2,8 @@
 
 use super::ledger_pages::LedgerPages;
 use super::snapshot_copy::{Kept, unless_disk};
-use super::{local_copies, salvage};
+use super::salvage;
+use futures::FutureExt;
 use crate::job::Instance;
 use crate::retry::persist;
 use crate::status::Work;
@@ -12,14 +13,13 @@ use crate::worker::inbox::Note;
 use crate::worker::replica::state_dir;
 use bytes::Bytes;
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use tarn_connectors::{Error, Ledger};
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Repairs, Role, TaskId, Tick, unrestorable};
-use tarn_state::{CheckpointId, Checkpoints, Materializer, State, Transfer};
+use tarn_state::{SnapshotId, Checkpoints, Scrub, State, Transfer};
 use tokio::sync::oneshot;
 
 /// Rule 9: loads the checkpoint and the ledger side by side. Under a waiver, which has `repairs`, it needs no ledger.
@@ -27,7 +27,7 @@ pub(crate) async fn restore(
     process: Arc<Process>,
     instance: Instance,
     primary: Role,
-    id: CheckpointId,
+    id: SnapshotId,
     repairs: Option<Repairs>,
 ) {
     let (replays, repairs) = (repairs.is_none(), repairs.unwrap_or_default());
@@ -38,24 +38,20 @@ pub(crate) async fn restore(
         let scan = || scan_ledger(&scanner, &*store, primary);
         if replays { persist("read the ledger", scan).await.map(Some) } else { Ok(None) }
     });
-    let dir = state_dir(&process, primary);
     let loaded = async {
-        let empty = || State::create(&process.pool, dir.clone());
+        let empty = || State::new(&process.pool, &process.local.folder);
         if id.tick == Tick::ZERO {
             return Ok((empty(), None));
         }
         if repairs.lost_parts.contains(&id.task) {
             return Ok((empty(), Some(salvage::part_anew(&process, &instance, id, &repairs).await?)));
         }
-        let opened = async {
-            match open(&process, &instance, id, dir.clone(), &transfer, true).await {
-                Err(_) if repairs.lost_states.contains(&id.task) => Ok(None),
-                opened => opened.map(Some),
+        match open(&process, &instance, id, &transfer, true).await {
+            Err(_) if repairs.lost_states.contains(&id.task) => {
+                let part = read_part(&process, &instance, id).await?;
+                Ok((empty(), Some(salvage::part_without_state(id.task, &part)?)))
             }
-        };
-        match tokio::try_join!(opened, read_part(&process, &instance, id))? {
-            (Some(state), part) => Ok((state, Some(part))),
-            (None, part) => Ok((empty(), Some(salvage::part_without_state(id.task, &part)?))),
+            opened => opened.map(|(state, part)| (state, Some(part))),
         }
     };
     match tokio::try_join!(loaded, ledger) {
@@ -92,63 +88,71 @@ pub(crate) fn read_ledger_page(process: &Process, primary: Role, pages: &LedgerP
 
 /// A task's state as of a checkpoint, and the part that was uploaded beside it.
 pub(crate) async fn load(
-    process: &Process,
+    process: &Arc<Process>,
     instance: &Instance,
-    id: CheckpointId,
-    dir: PathBuf,
+    id: SnapshotId,
     transfer: &Transfer,
 ) -> Result<(State, Bytes), String> {
     // A task may take its share of many others, and its disk could not keep them all.
     let keeps = false;
-    tokio::try_join!(open(process, instance, id, dir, transfer, keeps), read_part(process, instance, id))
+    open(process, instance, id, transfer, keeps).await
 }
 
-/// Rule 11: gives a new standby the local copy that it has offered, which is in `kept` unless it was found to be damaged.
-///
-/// A download is no way out for a standby: the job runs on, and may prune that checkpoint meanwhile.
-pub(crate) async fn reuse(process: Arc<Process>, standby: Role, kept: Option<local_copies::Kept>) {
-    match open_local(&process, kept, state_dir(&process, standby)).await {
-        Some(state) => process.inbox.post(Note::Loaded(standby, Box::new(state))),
-        None => process.inbox.done(Event::CopyUnusable(standby)),
-    }
+pub(crate) async fn read_part(process: &Process, instance: &Instance, id: SnapshotId) -> Result<Bytes, String> {
+    download(process, id, "read a checkpoint", || instance.checkpoints.of(id.task).meta(id.task, id.tick)).await
 }
 
-pub(crate) async fn read_part(process: &Process, instance: &Instance, id: CheckpointId) -> Result<Bytes, String> {
-    let read = || async { sort(instance.checkpoints.of(id.task).meta(id.task, id.tick).await) };
-    process
-        .doubts
-        .during(Store::Checkpoints, persist("read a checkpoint", read))
-        .await
-        .map_err(|why| unrestorable(id.task, why))
-}
-
-/// Opens the local copy, or failing that downloads one, which it `keeps` or not.
-async fn open(
+/// Asks the object store for something that a restore cannot do without.
+async fn download<T, F: Future<Output = tarn_state::Result<T>>>(
     process: &Process,
+    id: SnapshotId,
+    what: &'static str,
+    call: impl Fn() -> F,
+) -> Result<T, String> {
+    let answer = process.doubts.during(Store::Checkpoints, persist(what, || call().map(sort))).await;
+    answer.map_err(|why| unrestorable(id.task, why))
+}
+
+/// Reads a task's part, downloads the files that this disk lacks, and opens the state. It `keeps` a local copy or not.
+async fn open(
+    process: &Arc<Process>,
     instance: &Instance,
-    id: CheckpointId,
-    dir: PathBuf,
+    id: SnapshotId,
     transfer: &Transfer,
     keeps: bool,
-) -> Result<State, String> {
-    let turn = process.local.await_turn(id).await;
-    if let Some(state) = open_local(process, process.local.get(id), dir.clone()).await {
-        return Ok(state);
+) -> Result<(State, Bytes), String> {
+    let (store, _tally) = (instance.checkpoints.of(id.task), Tally(process, transfer));
+    let part = download(process, id, "read a checkpoint", || store.part(id.task, id.tick)).await?;
+    let snapshot = download(process, id, "download a checkpoint", || part.snapshot(&process.local.folder, transfer)).await?;
+    let keep = async || {
+        let (local, snapshot) = (process.local.clone(), snapshot.clone());
+        off_the_loop(process, move || keeps.then(|| local.keep(id, true, &snapshot))).await;
+    };
+    let mut is_local = true;
+    loop {
+        if !snapshot.view().missing().is_empty() {
+            tracing::info!("task {}'s checkpoint is not all on this disk, and the rest is downloaded", id.task);
+            is_local = false;
+            keep().await;
+            download(process, id, "download a checkpoint", || part.fetch(snapshot.view().missing(), transfer)).await?;
+        }
+        if let Some(state) = open_snapshot(process, id, snapshot.clone()).await? {
+            keep().await;
+            process.counters.restored_locally.add(is_local.into());
+            return Ok((state, part.meta()));
+        }
     }
-    tracing::info!("task {}'s checkpoint is not on this disk, and is downloaded", id.task);
-    let (store, download_dir) = (instance.checkpoints.of(id.task), process.local.download_dir(id));
-    let tally = Tally(process, transfer);
-    let download = || async { sort(store.download_watched(id.task, id.tick, &download_dir, transfer).await) };
-    let downloaded = process.doubts.during(Store::Checkpoints, persist("download a checkpoint", download)).await;
-    downloaded.map_err(|why| unrestorable(id.task, why))?;
-    drop(tally);
+}
+
+/// Gives `None` if files have proved damaged, and are missing again.
+async fn open_snapshot(process: &Arc<Process>, id: SnapshotId, snapshot: Snapshot) -> Result<Option<State>, String> {
     let (local, pool) = (process.local.clone(), process.pool.clone());
     let opened = off_the_loop(process, move || {
-        // It is held until this is done, even if the role ends meanwhile.
-        let _turn = turn;
-        let opened = local.open(local.keep_download(id)?, &pool, dir);
-        local.discard(|other| *other == id && !keeps);
-        opened
+        local.open(&snapshot, || {
+            let mut rows = snapshot.view().scan();
+            while local.was_marked && rows.next_row()?.is_some() {}
+            State::open(&pool, &snapshot)
+        })
     });
     // Every other worker would fail alike, so to blame this disk would be to roll back for ever.
     opened.await.map_err(|error| match error.unsoundness() {
@@ -158,13 +162,6 @@ async fn open(
         }
         None => die(error),
     })
-}
-
-async fn open_local(process: &Process, kept: Option<local_copies::Kept>, dir: PathBuf) -> Option<State> {
-    let (local, pool, kept) = (process.local.clone(), process.pool.clone(), kept?);
-    let opened = off_the_loop(process, move || local.open(kept, &pool, dir)).await;
-    process.counters.restored_locally.add(opened.is_ok().into());
-    opened.inspect_err(|error| tracing::warn!("a local copy of a checkpoint is of no use: {error}")).ok()
 }
 
 /// Does blocking work that the job may be waiting for, and so at ordinary priority.
@@ -183,50 +180,40 @@ impl Drop for Tally<'_> {
 }
 
 /// Rule 9: keeps a snapshot as this worker's local copy of a checkpoint.
-pub(crate) async fn keep_locally(process: Arc<Process>, id: CheckpointId, is_primarys: bool, kept: Kept) {
+pub(crate) async fn keep_locally(process: Arc<Process>, id: SnapshotId, kept: Kept) {
     let Ok(snapshot) = unless_disk(kept.await) else { return };
     let local = process.local.clone();
-    off_the_loop(&process, move || local.keep(id, is_primarys, &snapshot)).await.unwrap_or_else(|error| die(error));
+    off_the_loop(&process, move || local.keep_durably(id, true, &snapshot)).await;
 }
 
 /// A primary's part of one checkpoint.
 pub(crate) struct Upload {
     pub primary: Role,
-    pub id: CheckpointId,
+    pub id: SnapshotId,
     pub kept: Kept,
     pub part: Bytes,
     pub base: oneshot::Receiver<Tick>,
-    pub materializer: Materializer,
+    pub scrub: Arc<Scrub>,
 }
 
 pub(crate) async fn upload(process: Arc<Process>, store: Checkpoints, upload: Upload) {
-    let Upload { primary, id: id @ CheckpointId { tick: cut, task, .. }, kept, part, base, materializer } = upload;
+    let Upload { primary, id: id @ SnapshotId { tick: cut, task, .. }, kept, part, base, scrub } = upload;
     let (Ok(snapshot), Ok(base)) = (unless_disk(kept.await), base.await) else { return };
     let uploaded = async {
         // A part in a store that no other worker sees would make the checkpoint seem complete.
         process.job.store_check.await_confirmed(crate::admission::Store::Checkpoints).await;
         let files =
-            || async { sort(store.upload_files(task, cut, base, &snapshot, part.clone(), &materializer).await) };
+            || async { sort(store.upload_files(task, cut, base, &snapshot, part.clone(), &scrub).await) };
         let ready = persist("upload a checkpoint", files).await?;
         persist("upload a checkpoint", || async { sort(store.upload_part(&ready).await) }).await
     };
     match process.doubts.during(Store::Checkpoints, uploaded).await {
         Ok(()) => {
-            if let Some(local_copies::Kept { copy, .. }) = process.local.get(id) {
-                let snapshot = snapshot.clone();
-                off_the_loop(&process, move || copy.note_objects(&snapshot)).await;
-            }
             process.pending_metrics.lock().uploaded(cut, snapshot.size_bytes() + part.len() as u64);
             process.inbox.done(Event::Uploaded(primary, cut));
-            materializer.follow(snapshot);
         }
         Err(reason) => process.inbox.post(Note::Halt(primary, reason)),
     }
-}
-
-/// Sends the files that a primary's chained parts have done without. If it cannot, its next upload will say why.
-pub(crate) async fn materialize(store: Checkpoints, materializer: Materializer) {
-    while persist("upload a task's files", || async { sort(materializer.send_next(&store).await) }).await.is_ok() {}
 }
 
 /// `writers` are the primaries whose steps these are.

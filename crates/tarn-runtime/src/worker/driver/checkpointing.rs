@@ -3,18 +3,17 @@
 use super::WorkerDriver;
 use crate::threads::BackgroundTask;
 use crate::worker::checkpoint::store_io::Upload;
-use crate::worker::checkpoint::{local_copies, rescale, store_io};
+use crate::worker::checkpoint::{rescale, store_io};
 use crate::worker::replica::Replica;
 use crate::worker::schedule::Bulk;
 use bytes::Bytes;
 use futures::FutureExt;
 use tarn_protocol::worker::Checkpointing;
 use tarn_protocol::{Role, TaskId, Tick, Waiver};
-use tarn_state::Materializer;
 
 impl Checkpointing for WorkerDriver {
     fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>) {
-        let id = local_copies::id_in(&self.assignment, checkpoint, primary.task);
+        let id = self.snapshot_id(primary, checkpoint);
         let repairs = waiver.map(|waiver| waiver.repairs.clone());
         let restore = store_io::restore(self.process.clone(), self.instance(), primary, id, repairs.clone());
         let (background, repairs) = (BackgroundTask::start(&self.process.bulk, restore), repairs.unwrap_or_default());
@@ -22,7 +21,7 @@ impl Checkpointing for WorkerDriver {
     }
 
     fn inherit(&mut self, primary: Role, former_job: &str, checkpoint: Tick, waiver: Option<&Waiver>) {
-        let id = local_copies::id_in(&self.assignment, checkpoint, primary.task);
+        let id = self.snapshot_id(primary, checkpoint);
         let work = rescale::inherit(self.process.clone(), self.instance(), primary, former_job.into(), id);
         let background = BackgroundTask::start(&self.process.bulk, work);
         let repairs = waiver.map(|waiver| waiver.repairs.clone()).unwrap_or_default();
@@ -42,23 +41,15 @@ impl Checkpointing for WorkerDriver {
 
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
-        let time = self.scheduler.spread(Bulk::Upload, is_awaited);
         let (process, (name_base, base)) = (self.process.clone(), tokio::sync::oneshot::channel());
-        let store = self.instance().checkpoints.of(primary.task).clone().with_counts(process.uploaded.clone());
-        let (materializer, _) = self.replica(primary).materializing.get_or_insert_with(|| {
-            let materializer = Materializer::default();
-            (
-                materializer.clone(),
-                BackgroundTask::start(&process.bulk, store_io::materialize(store.clone(), materializer)),
-            )
-        });
-        let materializer = materializer.clone();
-        let id = local_copies::id_in(&self.assignment, checkpoint, primary.task);
+        let store = self.instance().checkpoints.of(primary.task).clone().with_count(process.uploaded_bytes.clone());
+        let store = store.with_slack(process.pool.slack().clone()).with_scrub_over(process.job.settings.checkpoint_interval);
+        let (id, scrub) = (self.snapshot_id(primary, checkpoint), self.replica(primary).scrub.clone());
         // The local copy comes first, so that it is on the disk before the checkpoint can complete and a stop end the process.
-        let keeping = store_io::keep_locally(process.clone(), id, true, kept.clone());
+        let keeping = store_io::keep_locally(process.clone(), id, kept.clone());
         let store = if self.is_verifying_stop { store.with_full_scrub() } else { store };
-        let upload = Upload { primary, id, kept, part, base, materializer };
-        let upload = keeping.then(move |()| store_io::upload(process, store.with_upload_time(time), upload));
+        let upload = Upload { primary, id, kept, part, base, scrub };
+        let upload = keeping.then(move |()| store_io::upload(process, store, upload));
         self.uploads.start(primary.task, BackgroundTask::start(&self.process.bulk, upload), name_base);
     }
 
@@ -66,17 +57,7 @@ impl Checkpointing for WorkerDriver {
         self.uploads.name_base(task, base);
     }
 
-    fn note_checkpoint(&mut self, complete: Tick) {
-        let states = self.replicas.values_mut().filter_map(|replica| replica.state.as_mut());
-        states.for_each(|state| state.forget_before(complete));
-    }
-
     fn cancel_upload(&mut self, task: TaskId) {
         self.uploads.cancel(task);
-    }
-
-    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, is_awaited: bool) {
-        let time = self.scheduler.spread(Bulk::Snapshot, is_awaited);
-        self.replica(standby).snapshot_when_applied(standby.task, checkpoint, time);
     }
 }

@@ -2,46 +2,32 @@
 
 use super::{NOT_STARTED, WorkerDriver};
 use crate::threads::{BackgroundTask, die};
-use crate::worker::checkpoint::{local_copies, snapshot_copy, store_io};
+use crate::worker::checkpoint::snapshot_copy::{self, Source};
 use crate::worker::replica::Replica;
-use crate::worker::schedule::Work;
 use bytes::Bytes;
 use tarn_protocol::worker::{Changed, Replication};
 use tarn_protocol::{Role, Tick, WorkerId};
-use tarn_state::State;
+
+impl WorkerDriver {
+    fn source(&self, standby: Role, worker: WorkerId, cut: Tick) -> Source {
+        let address = self.links.address(worker).expect("a primary is a member").to_owned();
+        Source { worker, address, id: self.snapshot_id(standby, cut) }
+    }
+}
 
 impl Replication for WorkerDriver {
     fn retire(&mut self, role: Role) {
         let Some(Replica { state, mirror, .. }) = self.end(role) else { return };
         self.mirrors.discard(mirror);
         if let Some(state) = state {
-            self.uploads.let_go(&self.process.leftovers, role.task, state);
+            self.uploads.let_go(role.task, state);
         }
-    }
-
-    fn set_aside(&mut self, role: Role) -> Option<Bytes> {
-        let mut replica = self.end(role)?;
-        self.mirrors.discard(replica.mirror.take());
-        let keys = replica.state.as_mut().and_then(State::take_changed_keys);
-        self.replicas.insert(role, replica);
-        keys
-    }
-
-    fn reuse(&mut self, former: Role, standby: Role) {
-        let replica = self.replicas.remove(&former).expect("it has been set aside");
-        self.begin_standby(standby, Replica { is_joining: true, ..replica });
-    }
-
-    fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
-        let id = local_copies::id_in(&self.assignment, checkpoint, standby.task);
-        let work = store_io::reuse(self.process.clone(), standby, self.process.local.get(id));
-        let background = BackgroundTask::start(&self.process.bulk, work);
-        self.begin_standby(standby, Replica::new(&self.process, standby, background, true));
     }
 
     fn promote(&mut self, standby: Role, primary: Role) {
         let mut replica = self.replicas.remove(&standby).expect("a promotable standby has its state");
         replica.end_loan();
+        replica.stop_following();
         self.replicas.insert(primary, replica);
     }
 
@@ -56,32 +42,23 @@ impl Replication for WorkerDriver {
         running.cut(state, wanted)
     }
 
-    fn early_changes(&mut self, primary: Role, room_bytes: usize) -> Vec<Bytes> {
-        let deadline = self.scheduler.deadline(Work::Resend);
-        let is_left = self.replica(primary).resend_until(deadline, room_bytes);
-        self.scheduler.note_backlog(is_left);
+    fn early_changes(&mut self, primary: Role) -> Vec<Bytes> {
         self.at_work(primary).map_or(Vec::new(), |(_, state)| state.take_early_chunks())
     }
 
-    fn keys_since(&mut self, primary: Role, checkpoint: Tick, limit_bytes: usize) -> Option<Bytes> {
-        self.replica(primary).state.as_ref()?.keys_since(primary.task, checkpoint, limit_bytes)
-    }
-
-    fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>) {
-        self.replica(primary).to_resend.add(keys);
-    }
-
-    fn is_resending_rows(&mut self, primary: Role) -> bool {
-        !self.replica(primary).to_resend.is_done()
-    }
-
     fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick) {
-        let address = self.links.address(from).expect("a primary is a member").to_owned();
-        let background = BackgroundTask::start(
-            &self.process.bulk,
-            snapshot_copy::copy(self.process.clone(), standby, from, address, cut),
-        );
-        self.begin_standby(standby, Replica::new(&self.process, standby, background, true));
+        let copy = snapshot_copy::copy(self.process.clone(), standby, self.source(standby, from, cut));
+        let (job, background) = (&self.process.job, BackgroundTask::start(&self.process.bulk, copy));
+        let mirror = job.program.mirror(job.topology.locate(standby.task).0);
+        self.replicas.insert(standby, Replica { mirror, ..Replica::new(&self.process, standby, background, true) });
+    }
+
+    fn follow_files(&mut self, standby: Role, from: WorkerId, checkpoint: Tick) {
+        let (process, source) = (self.process.clone(), self.source(standby, from, checkpoint));
+        let follow = move |mark| {
+            BackgroundTask::start(&process.bulk, snapshot_copy::follow(process.clone(), standby, source, mark))
+        };
+        self.replica(standby).follow_when_applied(Box::new(follow));
     }
 
     fn hold(&mut self, standby: Role, chunk: Bytes) {
@@ -105,6 +82,7 @@ impl Replication for WorkerDriver {
 
     fn forget(&mut self, standby: Role) {
         self.replica(standby).pending_changes.forget_incomplete();
+        self.replica(standby).stop_following();
     }
 
     fn is_behind(&mut self, standby: Role) -> bool {

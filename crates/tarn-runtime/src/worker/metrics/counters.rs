@@ -62,15 +62,13 @@ counters! {
     relayed_bytes,
     /// Cuts sent to standbys.
     state_bytes,
-    /// Snapshots sent to new standbys, and the digests that those with leftovers sent back.
+    /// Files sent to new standbys.
     copied_bytes,
-    /// Sent to the object store while a checkpoint waited.
+    /// Files sent to standbys that follow a checkpoint.
+    followed_bytes,
+    /// Sent to the object store.
     uploaded_bytes,
-    /// Sent to the object store afterwards, to replace chains.
-    materialized_bytes,
-    /// Parts of checkpoints that were the one before and the rows that had changed, instead of the task's own files.
-    chained_parts,
-    /// Standbys that began with the copy that this worker had kept, and were sent only the rows that had changed.
+    /// New standbys that found some of their files on this worker's disk, and fetched only the rest.
     returned_standbys,
     /// Checkpoints' files that came from the object store, because this worker had no local copy.
     downloaded_bytes,

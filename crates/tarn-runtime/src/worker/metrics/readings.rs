@@ -64,9 +64,8 @@ pub(crate) fn take(
         .standby_lag_bytes
         .set(driver.replicas.values().map(|it| it.pending_changes.complete_bytes()).sum());
     process.counters.copied_bytes.set(process.snapshots.copied_bytes.load(Relaxed));
-    process.counters.uploaded_bytes.set(process.uploaded.awaited_bytes.load(Relaxed));
-    process.counters.materialized_bytes.set(process.uploaded.background_bytes.load(Relaxed));
-    process.counters.chained_parts.set(process.uploaded.chained_parts.load(Relaxed));
+    process.counters.uploaded_bytes.set(process.uploaded_bytes.load(Relaxed));
+    process.counters.followed_bytes.set(process.snapshots.followed_bytes.load(Relaxed));
     process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
     process.counters.sent_log_disk_bytes.set(driver.archive.sizes.disk_bytes.load(Relaxed));
     process.counters.sent_log_disk_frames.set(driver.archive.sizes.disk_frames.load(Relaxed));
