@@ -1,4 +1,4 @@
-//! A case in which checkpoints are made by primaries whose files the object store lacks.
+//! Cases in which primaries, standbys and checkpoints share their files.
 
 use super::RUN_UP;
 use super::workers::expect_takeover;
@@ -8,40 +8,61 @@ use crate::run::{Options, Report, Run};
 use anyhow::{Context, Result, ensure};
 
 /// The state has spilled, and little of it changes in an interval. Each worker is killed in turn. In the end all of them
-/// lose their disks just after a checkpoint that has chains, so that the rollback has nothing else to go by.
-pub fn chained(name: &str, mut options: Options) -> Result<Report> {
+/// lose their disks just after such a checkpoint, so that the rollback has nothing else to go by.
+pub fn shared_files(name: &str, mut options: Options) -> Result<Report> {
     options.engine.workers.get_or_insert(3);
     (options.parameters.profile_bytes, options.shape.cards, options.preload) = (2048, 120_000, Some(20_000));
     options.rate = Some(500);
     options.engine.extra_flags.push("--memory=96MiB".to_owned());
     Run::conduct(name, &options, |run| {
         await_checkpoint_after(run, now_us())?;
-        let mut chained_parts = 0;
         for Worker { name, .. } in run.engine.status()?.workers {
             let (status, struck_us) = (run.engine.await_settled()?, now_us());
             expect_takeover(&run.kill(&[status.worker(&name)?])?)?;
             let next = await_checkpoint_after(run, struck_us)?;
             // The victim had a third of the state.
             ensure!(next.uploaded_bytes < next.size_bytes / 6, "more than the changes were uploaded: {next:?}");
-            chained_parts += next.chained_parts;
         }
-        ensure!(chained_parts > 0, "no part was a chain");
 
         let (status, struck_us) = (run.engine.await_settled()?, now_us());
         let aftermath = run.strike("a kill, and after the next checkpoint the loss of every disk", |run| {
             run.engine.destroy(&status.holders_of("score")?[..1])?;
             let next = await_checkpoint_after(run, struck_us)?;
-            ensure!(next.chained_parts > 0, "the checkpoint to roll back to has no chain: {next:?}");
+            ensure!(next.uploaded_bytes < next.size_bytes / 6, "more than the changes were uploaded: {next:?}");
             let status = run.engine.status()?;
             run.engine.destroy(&Vec::from_iter(&status.workers))?;
             run.engine.await_status("a rollback", |now| now.rollbacks > status.rollbacks)
         })?;
         ensure!(aftermath.rollbacks() > 0, "every copy was destroyed, yet the job did not roll back");
-        let restored_us = now_us();
-        let has_no_chain = |it: &Completion| it.span.from_us > restored_us && it.chained_parts == 0;
-        // The counters are sure to be up to date for any but the last.
-        let are_replaced = |_: &_| run.engine.watch().completions.iter().rev().skip(1).any(has_no_chain);
-        run.engine.await_status("the chains to be replaced", are_replaced).map(drop)
+        let next = await_checkpoint_after(run, now_us())?;
+        ensure!(
+            next.uploaded_bytes < next.size_bytes / 6,
+            "the files that were restored were uploaded again: {next:?}"
+        );
+        Ok(())
+    })
+}
+
+/// The state has spilled, and a whole copy would take minutes. A task's primary is lost twice running, so that a standby which
+/// has few of its files takes over. Then every disk is lost.
+pub fn lazy_copies(name: &str, mut options: Options) -> Result<Report> {
+    options.engine.workers.get_or_insert(3);
+    (options.parameters.profile_bytes, options.shape.cards, options.preload) = (2048, 120_000, Some(20_000));
+    options.rate = Some(500);
+    options.engine.extra_flags.extend(["--memory=96MiB", "--rebuild-rate=1MiB/s"].map(str::to_owned));
+    Run::conduct(name, &options, |run| {
+        await_checkpoint_after(run, now_us())?;
+        let count = |run: &Run, counter| run.engine.watch().counter(counter);
+        for _ in 0..2 {
+            let status = run.engine.status()?;
+            expect_takeover(&run.destroy(&status.holders_of("score")?[..1])?)?;
+        }
+        ensure!(count(run, "lazy_starts") > 0, "every standby waited for its files");
+        run.engine.await_status("a primary to download what it lacked", |_| count(run, "downloaded_bytes") > 0)?;
+        await_checkpoint_after(run, now_us())?;
+        let (status, before) = (run.engine.status()?, count(run, "lazy_starts"));
+        ensure!(run.destroy(&Vec::from_iter(&status.workers))?.rollbacks() > 0, "the job did not roll back");
+        run.engine.await_status("more lazy starts", |_| count(run, "lazy_starts") > before).map(drop)
     })
 }
 

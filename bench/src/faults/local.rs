@@ -4,17 +4,16 @@ use super::RUN_UP;
 use crate::rig::{Status, Worker};
 use crate::run::{FaultReport, Options, Report, Run};
 use anyhow::{Result, ensure};
-use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::Path;
 use std::time::Duration;
 
 /// What a worker logs for each task that it downloads.
-const DOWNLOADS: &str = "is not on this disk";
-/// Where in its folder it keeps its local copies.
-const FOLDER: &str = "local-checkpoints";
-const MANIFEST: &str = "checkpoint.manifest";
+const DOWNLOADS: &str = "is not all on this disk";
+/// Where in its folder it keeps the files of its states, and the lists of its local copies.
+const FILES: &str = "state/files";
+const LISTS: &str = "state/lists";
 
 /// Four workers whose cards do not fit in their memory, unless the options ask for a size of their own.
 pub fn spilling(mut options: Options) -> Options {
@@ -84,15 +83,16 @@ pub fn restart_in_place(run: &mut Run) -> Result<()> {
     expect_nothing_moved(run, &before)
 }
 
-/// After a start of new processes: no primary has downloaded anything, and no standby has been sent a snapshot.
+/// After a start of new processes: no primary has downloaded anything, and standbys have been sent only what has changed since.
 fn expect_nothing_moved(run: &Run, before: &Status) -> Result<()> {
     let status = run.engine.await_checkpoint()?;
     let sum = |name| status.workers.iter().map(|worker| worker.counter(name)).sum::<u64>();
     let [restores, downloaded, copied] = ["restored_locally", "downloaded_bytes", "copied_bytes"].map(sum);
-    let copies: usize = before.workers.iter().map(|worker| worker.tasks.len()).sum();
+    let (primaries, held) =
+        (before.primaries().count(), before.primaries().map(|(_, task)| task.size_bytes).sum::<u64>());
     ensure!(
-        (restores, downloaded, copied) == (copies as u64, 0, 0),
-        "{restores} of {copies} copies came from local disks; {downloaded} bytes were downloaded and {copied} copied"
+        (restores, downloaded) == (primaries as u64, 0) && copied < held / 10,
+        "{restores} of {primaries} primaries came from local disks; of {held} bytes, {downloaded} were downloaded and {copied} copied"
     );
     Ok(())
 }
@@ -100,16 +100,16 @@ fn expect_nothing_moved(run: &Run, before: &Status) -> Result<()> {
 #[derive(Clone, Copy, Debug)]
 enum Damage {
     /// Nothing shows it until that block is read.
-    OneBitOfEachTable,
-    TruncatedTables,
-    OneBitOfEachOtherFile,
+    OneBitOfEachFile,
+    TruncatedFiles,
+    OneBitOfEachList,
 }
 
 pub fn damage(name: &str, options: Options) -> Result<Report> {
     Run::conduct(name, &spilling(options), |run| {
-        for damage in [Damage::OneBitOfEachTable, Damage::TruncatedTables, Damage::OneBitOfEachOtherFile] {
+        for damage in [Damage::OneBitOfEachFile, Damage::TruncatedFiles, Damage::OneBitOfEachList] {
             let before = await_copies(run)?;
-            let folders = before.workers.iter().map(|worker| Ok(run.engine.folder(worker)?.join(FOLDER)));
+            let folders = before.workers.iter().map(|worker| run.engine.folder(worker));
             let (folders, watch) = (folders.collect::<Result<Vec<_>>>()?, run.engine.watch());
             let (downloads, exits) = (run.engine.count_in_logs(DOWNLOADS), run.engine.count_in_logs("exiting: "));
             run.strike(&format!("SIGKILL to everything, and {damage:?} in every local copy"), |run| {
@@ -121,23 +121,13 @@ pub fn damage(name: &str, options: Options) -> Result<Report> {
             })?;
             await_copies(run)?;
             let exits = run.engine.count_in_logs("exiting: ") - exits;
-            let allowed = if matches!(damage, Damage::OneBitOfEachTable) { folders.len() } else { 0 };
+            let allowed = if matches!(damage, Damage::OneBitOfEachFile) { folders.len() } else { 0 };
             ensure!(exits <= allowed, "{damage:?} made workers exit {exits} times");
             let has_counted = run.engine.watch().counter("downloaded_bytes") > watch.counter("downloaded_bytes");
             ensure!(has_counted, "no worker counted its download");
         }
         Ok(())
     })
-}
-
-/// Removes the files of a running worker's local copies, but for those that it is still making.
-pub fn empty_copies(run: &Run, worker: &Worker) -> Result<()> {
-    let copies = fs::read_dir(run.engine.folder(worker)?.join(FOLDER)).into_iter().flatten().flatten();
-    for copy in copies.map(|entry| entry.path()).filter(|copy| copy.join(MANIFEST).exists()) {
-        // The worker may be removing them too.
-        fs::read_dir(copy).into_iter().flatten().flatten().for_each(|file| _ = fs::remove_file(file.path()));
-    }
-    Ok(())
 }
 
 /// How often each task that has rows in `status` has been downloaded. The copy of any other has no files to lose.
@@ -149,25 +139,20 @@ pub fn downloads(run: &Run, status: &Status) -> Vec<usize> {
 }
 
 fn inflict(damage: Damage, folder: &Path) -> Result<()> {
-    // A second flip, through another name, would mend it.
-    let mut files = BTreeMap::<u64, PathBuf>::new();
-    for copy in fs::read_dir(folder)?.flatten().filter_map(|entry| fs::read_dir(entry.path()).ok()) {
-        files.extend(copy.flatten().filter_map(|file| Some((file.metadata().ok()?.ino(), file.path()))));
-    }
-    let is_target = |path: &&PathBuf| {
-        let is_table = path.extension().is_some_and(|it| it == "sst");
-        let is_manifest = path.ends_with(MANIFEST);
-        path.is_file() && !is_manifest && is_table != matches!(damage, Damage::OneBitOfEachOtherFile)
-    };
-    ensure!(files.values().any(|path| is_target(&path)), "{} has nothing for {damage:?}", folder.display());
-    for path in files.values().filter(is_target) {
-        let file = File::options().read(true).write(true).open(path)?;
-        let (middle, mut byte) = (file.metadata()?.len() / 2, [0]);
-        file.read_exact_at(&mut byte, middle)?;
+    let folder = folder.join(if matches!(damage, Damage::OneBitOfEachList) { LISTS } else { FILES });
+    let paths = Vec::from_iter(fs::read_dir(&folder)?.flatten().map(|entry| entry.path()));
+    ensure!(!paths.is_empty(), "{} has nothing for {damage:?}", folder.display());
+    for path in paths {
+        // A file that has been synced is read-only, and must stay so, or the next worker would check it before using it.
+        let (metadata, mut byte) = (path.metadata()?, [0]);
+        fs::set_permissions(&path, PermissionsExt::from_mode(0o600))?;
+        let (file, middle) = (File::options().read(true).write(true).open(&path)?, metadata.len() / 2);
+        file.read_at(&mut byte, middle)?;
         match damage {
-            Damage::TruncatedTables => file.set_len(middle)?,
+            Damage::TruncatedFiles => file.set_len(middle)?,
             _ => file.write_all_at(&[byte[0] ^ 1], middle)?,
         }
+        file.set_permissions(metadata.permissions())?;
     }
     Ok(())
 }

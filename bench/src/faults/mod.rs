@@ -47,7 +47,8 @@ const fn long(name: &'static str, run: fn(&str, Options) -> Result<Report>, prom
 #[rustfmt::skip]
 const CASES: &[Case] = &[
     short("local-recovery", local::recovery, "a rollback or a restart downloads only the tasks that have no copy left"),
-    short("chained-checkpoints", checkpoints::chained, "a new primary uploads what has changed, and a rollback restores that"),
+    short("lazy-copies", checkpoints::lazy_copies, "a standby takes over, and a rollback starts, before all files have come"),
+    short("shared-files", checkpoints::shared_files, "a new primary uploads what has changed, and a rollback restores that"),
     short("kill-each-role", workers::kill_each_role, "a standby takes over, and no other task is restarted"),
     short("pause-each-worker", workers::pause_each, "a worker that wakes after its takeover is fenced"),
     short("pause-and-return", workers::pause_and_return, "a woken worker is sent what has changed, and runs on from it"),

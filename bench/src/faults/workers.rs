@@ -34,20 +34,27 @@ pub fn pause_each(name: &str, options: Options) -> Result<Report> {
     })
 }
 
-/// The state has spilled, and snapshots are too slow to be of use, so only a copy that returns can protect the job. Each
-/// then gets its primaries back, and the checker sees what it holds.
+/// The state has spilled, and each worker in turn must return with its files, and be sent only a small part of what it held.
+/// Each then gets its primaries back, and the checker sees what it holds.
 pub fn pause_and_return(name: &str, mut options: Options) -> Result<Report> {
-    options.engine.workers.get_or_insert(3);
+    // No other worker can take a standby meanwhile, so all that is copied is for the one that returns.
+    options.engine.workers = Some(options.engine.tolerate + 1);
     (options.parameters.profile_bytes, options.shape.cards, options.preload) = (2048, 50_000, Some(10_000));
-    options.engine.extra_flags.extend(["--memory=96MiB", "--rebuild-rate=100KiB/s"].map(str::to_owned));
+    options.engine.extra_flags.push("--memory=96MiB".to_owned());
     Run::conduct(name, &options, |run| {
         for Worker { name, .. } in run.engine.status()?.workers {
-            let status = run.engine.await_settled()?;
+            let status = super::local::await_copies(run)?;
             let (victim, before) = (status.worker(&name)?, status.worker(&name)?.counter("returned_standbys"));
+            let copied_before = run.engine.watch().counter("copied_bytes");
             expect_takeover_alone(&run.pause(victim)?, victim)?;
             let has_returned = |it: &Worker| it.counter("returned_standbys") > before;
             run.engine
                 .await_status("its copies to have returned", |status| status.worker(&name).is_ok_and(has_returned))?;
+            run.engine.await_settled()?;
+            let copied = run.engine.watch().counter("copied_bytes") - copied_before;
+            let held: u64 = status.primaries().map(|(_, task)| task.size_bytes).sum();
+            ensure!(copied < held / 10, "{name} held {held} bytes, and was sent {copied}");
+            run.note(format!("{name} held {held} bytes, and was sent {copied}"));
         }
         run.engine.await_settled()?;
         run.engine.await_checkpoint()?;

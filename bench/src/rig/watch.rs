@@ -48,8 +48,6 @@ pub struct Completion {
     pub size_bytes: u64,
     /// What it, and any that were given up since the one before, had to wait for.
     pub uploaded_bytes: u64,
-    /// How many of their parts were chains.
-    pub chained_parts: u64,
 }
 
 impl Watch {
@@ -73,7 +71,6 @@ impl Watch {
             span: known.map_or(Span { from_us, until_us: now_us() }, |known| known.span),
             size_bytes: last.size_bytes,
             uploaded_bytes: rise("uploaded_bytes", |it| it.uploaded_bytes),
-            chained_parts: rise("chained_parts", |it| it.chained_parts),
         });
     }
 

@@ -109,11 +109,10 @@ fn record_next_checkpoints(run: &mut Run) -> Result<()> {
             "complete_after_ms": millis(next.span.until_us - at_us),
             "uploaded_mb": next.uploaded_bytes / MB,
             "size_mb": next.size_bytes / MB,
-            "chained_parts": next.chained_parts,
         }));
     }
     run.record("next_checkpoints", figures);
     run.record("uploaded_mb_by_checkpoint", Vec::from_iter(watch.completions.iter().map(|it| it.uploaded_bytes / MB)));
-    run.record("materialized_bytes", watch.counter("materialized_bytes"));
+    run.record("followed_bytes", watch.counter("followed_bytes"));
     Ok(())
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 /// A worker needs this much beside its state.
 const MEMORY_MB_MIN: u64 = 512;
 /// The counters of state that has gone to or from the object store, or whole to a standby.
-const MOVED: [&str; 4] = ["uploaded_bytes", "materialized_bytes", "downloaded_bytes", "copied_bytes"];
+const MOVED: [&str; 4] = ["uploaded_bytes", "followed_bytes", "downloaded_bytes", "copied_bytes"];
 const UPGRADES: usize = 3;
 /// Long enough for each version to leave changes that its successor must save.
 const RUN_UP: Duration = Duration::from_secs(5);

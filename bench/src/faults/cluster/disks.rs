@@ -128,7 +128,7 @@ pub fn corrupt_state(name: &str, options: Options) -> Result<Report> {
     conduct(name, spilling(options), &[], |run, site| {
         for victim in ["worker-1", "worker-2", "worker-3"] {
             let machine = site.cluster.machine(victim)?;
-            let is_table = |name: &str| name.ends_with(".sst");
+            let is_table = |name: &str| name.ends_with(".seg");
             let has_tables = || machine.disk.files().iter().any(|file| is_table(&file.to_string_lossy()));
             run.engine.await_settled()?;
             wait_for("state to go to disk", || Ok(has_tables().then_some(())))?;

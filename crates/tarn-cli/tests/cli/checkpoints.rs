@@ -63,6 +63,7 @@ fn latest_counts(output: &str) -> BTreeMap<u64, usize> {
 fn objects(dir: &TempDir, kind: &str, task: u32) -> Vec<PathBuf> {
     let inside = |path: PathBuf| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
     let all = inside(dir.path().join("checkpoints")).flat_map(inside).flat_map(|instance| inside(instance.join(kind)));
+    let all = all.flat_map(|path| if path.is_dir() { inside(path).collect() } else { vec![path] });
     let is_own =
         |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().split('_').nth(1) == Some(&task.to_string());
     let own = Vec::from_iter(all.filter(is_own));

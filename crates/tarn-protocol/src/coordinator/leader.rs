@@ -143,7 +143,9 @@ impl Coordinator {
         self.reseat_newcomers(&mut next);
         changed |= drain::note(&mut next, &self.contacts, epoch);
         changed |= drain::advance(&mut next, &self.topology, &self.placer.loads, tolerate, cut);
-        let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
+        // A standby that lacks files would be a slow primary, so only a failure promotes it.
+        let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len())
+            && !self.reports().any(|(_, report)| report.lacks_files);
         if !changed && is_protected && self.record.is_protected(tolerate) {
             changed = overwork::plan(&mut next, &self.health.overworked());
         }

@@ -44,6 +44,9 @@ pub trait Replication {
 
     /// Whether its disk has so little room that its standbys' primaries must take no live step. Cuts go on meanwhile.
     fn lacks_room(&self) -> bool;
+
+    /// Whether a replica has started without some of its files, and reads those from the object store until they come.
+    fn lacks_files(&self) -> bool;
 }
 
 /// The driver's share of a cut.

@@ -28,8 +28,7 @@ use crate::message::{Beat, Body, Message, Order, ProgressReport, Report, RollCal
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::{Cx, Outgoing, Shared};
 use crate::{
-    Config, CoordinatorId, Lag, Record, Role, Safeguard, TaskId, Tick, Time, Topology, TraceEvent,
-    Watermarks, WorkerId,
+    Config, CoordinatorId, Lag, Record, Role, Safeguard, TaskId, Tick, Time, Topology, TraceEvent, Watermarks, WorkerId,
 };
 use departure::Departure;
 use gate::Gate;
@@ -59,6 +58,7 @@ pub struct Worker {
     leavers: BTreeSet<WorkerId>,
     /// What the driver said at the last poll.
     archive_needs_cut: bool,
+    lacks_files: bool,
     /// How late its primaries are, and the tick that it reported and the time when it measured that.
     lag: Lag,
     lag_measured: (Tick, Time),
@@ -97,6 +97,7 @@ impl Worker {
             departure: None,
             leavers: BTreeSet::new(),
             archive_needs_cut: false,
+            lacks_files: false,
             lag: Lag::default(),
             lag_measured: Default::default(),
         }
@@ -262,6 +263,7 @@ impl Worker {
         }
         self.shared.has_full_logs = self.has_full_logs();
         self.archive_needs_cut = driver.archive_needs_cut();
+        self.lacks_files = driver.lacks_files();
         let mut busy = false;
         for task in self.turns.start_round(self.roles.0.keys().copied()) {
             if let Some(RoleState::Primary(primary)) = self.roles.0.get_mut(&task) {
@@ -312,6 +314,7 @@ impl Worker {
             lacks_links: self.post.links.has_strangers(),
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
             spare_copies: self.spare_copies(),
+            lacks_files: self.lacks_files,
             local: local.clone(),
             misses_leader: self.led_at.is_none_or(|at| now >= at + config.least_silence()),
             leaving: self.departure.is_some(),

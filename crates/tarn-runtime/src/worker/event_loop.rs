@@ -69,6 +69,7 @@ pub(crate) fn run(
         needs_cut: false,
         lacks_room: false,
         is_verifying_stop: false,
+        checkpoint: Default::default(),
     };
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
     let meter = Meter::start();
@@ -208,6 +209,7 @@ impl EventLoop {
         self.tell_of_local_copies();
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
+        driver.checkpoint = worker.record().progress.checkpoint;
         driver.pacing.begin_steps(started);
         driver.scheduler.begin_round(worker.record().progress.phase.awaits_checkpoint());
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();

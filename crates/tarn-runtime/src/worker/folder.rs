@@ -24,7 +24,8 @@ pub(crate) fn claim(dir: &Path) -> Result<(PathBuf, File)> {
     }
     let entries = fs::read_dir(dir).with_context(context)?.flatten();
     let is_old = |name: &str| name.starts_with(RUN_PREFIX) || name == FORMER_COPIES;
-    let old: Vec<PathBuf> = entries.filter(|entry| is_old(&entry.file_name().to_string_lossy())).map(|e| e.path()).collect();
+    let old: Vec<PathBuf> =
+        entries.filter(|entry| is_old(&entry.file_name().to_string_lossy())).map(|e| e.path()).collect();
     let remove = |old: &[PathBuf]| old.iter().for_each(|old| drop(fs::remove_dir_all(old)));
     if free_bytes(dir).with_context(context)? < FREE_BYTES_MIN {
         remove(&old);

@@ -293,3 +293,16 @@ fn whichever_workers_go_and_return_the_job_ends_up_protected_even_and_at_rest() 
         sim.finish();
     }
 }
+
+#[test]
+fn a_standby_that_lacks_files_protects_its_task_but_is_not_traded_with() {
+    let mut sim = settled(packed(&[2, 2], 1, 2));
+    let victim = sim.primary(SOURCE);
+    let successor = bounce(&mut sim, victim);
+    sim.set_lacking_files(Some(successor));
+    sim.run_for_millis(20_000);
+    assert!(sim.is_protected() && !primaries(&sim).contains(&successor));
+    sim.set_lacking_files(None);
+    sim.run_until(|sim| primaries(sim).contains(&successor));
+    sim.finish();
+}

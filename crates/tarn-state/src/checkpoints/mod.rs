@@ -27,8 +27,13 @@
 //! This needs the true base, which a primary cannot know when it records the cut: the checkpoint before may have
 //! completed or been given up, and the news be on its way. So the protocol names the base later, from the record in
 //! which this checkpoint is the only one that can complete next.
+//!
+//! Standbys fetch their files from their primaries. Only a new one may count on objects, until its own files have come, and for
+//! so long its primary's parts *reserve* those objects.
 
 mod backups;
+#[cfg(feature = "s3")]
+mod buckets;
 mod claim;
 mod base;
 mod download;
@@ -36,6 +41,7 @@ mod inventory;
 mod layout;
 mod marker;
 mod prune;
+mod remote;
 mod scrub;
 mod send;
 mod spread;
@@ -47,10 +53,11 @@ pub use inventory::Flaw;
 pub use spread::SpreadCheckpoints;
 pub use upload::ReadyPart;
 pub use download::StoredPart;
+pub use remote::StoredFiles;
 pub use scrub::Scrub;
 
 use crate::error::{Error, Result};
-use crate::Slack;
+use crate::{Name, Slack};
 use bytes::Bytes;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
@@ -59,7 +66,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use tarn_protocol::{TaskId, Tick};
 #[cfg(feature = "s3")]
-use object_store::aws::AmazonS3Builder;
+use object_store::{aws::AmazonS3Builder, azure::MicrosoftAzureBuilder, gcp::GoogleCloudStorageBuilder};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
 use std::path::PathBuf;
@@ -73,18 +80,6 @@ const PIECE_BYTES: u64 = 8 << 20;
 const TRANSFERS_MAX: usize = 8;
 /// How many parts are read at once, or objects looked for.
 const LOOKS_MAX: usize = 32;
-/// Each pause is drawn at random, up to `base` times the last. With the library's base of 2 they would hardly grow.
-#[cfg(feature = "s3")]
-const PATIENT_RETRIES: object_store::RetryConfig = object_store::RetryConfig {
-    backoff: object_store::BackoffConfig {
-        init_backoff: Duration::from_millis(100),
-        max_backoff: Duration::from_secs(4),
-        base: 4.0,
-    },
-    max_retries: 100,
-    retry_timeout: Duration::from_secs(60),
-};
-
 /// One job's checkpoints. Clones share their connections and their limits.
 #[derive(Clone, Debug)]
 pub struct Checkpoints {
@@ -104,6 +99,8 @@ pub struct Checkpoints {
     /// One permit for each byte of the pieces that uploads hold.
     upload_memory: Arc<Semaphore>,
     slack: Slack,
+    /// The files whose objects an upload keeps from being pruned, though its snapshot may not have them.
+    reserved: Arc<[Name]>,
     /// How much an upload reads back of the objects that show no sign of damage.
     scrub_bytes: u64,
     /// An upload uses no object again that has not been read back since.
@@ -115,8 +112,10 @@ pub struct Checkpoints {
 
 impl Checkpoints {
     /// `url` is a folder, `file:///folder` or `s3://bucket/prefix`, for which the `AWS_*` variables give the endpoint
-    /// and the keys. `http://server/bucket/prefix`, or `https://`, names an S3 endpoint too. `instance` tells apart
-    /// jobs that had the same name. Nothing is read or written yet.
+    /// and the keys. `http://server/bucket/prefix`, or `https://`, names an S3 endpoint too. `gs://bucket/prefix` takes the
+    /// `GOOGLE_*` variables, and `az://container/prefix` the `AZURE_*` ones.
+    ///
+    /// `instance` tells apart jobs that had the same name. Nothing is read or written yet.
     pub fn new(url: &str, job: &str, instance: u64) -> Result<Checkpoints> {
         match url.split_once("://").unwrap_or(("file", url)) {
             (_, "") => Err(refusal(url, "it names no place")),
@@ -131,45 +130,17 @@ impl Checkpoints {
             ("s3" | "http" | "https", _) => {
                 Checkpoints::with_s3_settings(url, job, instance, AmazonS3Builder::from_env())
             }
+            #[cfg(feature = "s3")]
+            ("gs", _) => Checkpoints::with_google_settings(url, job, instance, GoogleCloudStorageBuilder::from_env()),
+            #[cfg(feature = "s3")]
+            ("az", _) => Checkpoints::with_azure_settings(url, job, instance, MicrosoftAzureBuilder::from_env()),
             #[cfg(not(feature = "s3"))]
-            ("s3" | "http" | "https", _) => Err(refusal(
+            ("s3" | "http" | "https" | "gs" | "az", _) => Err(refusal(
                 url,
                 "the job was built without s3; run `cargo add tarn --features s3`, and build it again",
             )),
             (scheme, _) => Err(refusal(url, format!("{scheme}:// is not supported"))),
         }
-    }
-
-    /// As [`new`](Checkpoints::new), with S3's settings given instead of read from variables.
-    #[cfg(feature = "s3")]
-    pub fn with_s3_settings(url: &str, job: &str, instance: u64, s3: AmazonS3Builder) -> Result<Checkpoints> {
-        let (s3, origin, place) = match url.split_once("://") {
-            Some(("s3", place)) => (s3, "s3://".to_owned(), place),
-            Some((scheme @ ("http" | "https"), rest)) => {
-                let (server, place) = rest.split_once('/').unwrap_or((rest, ""));
-                let endpoint = format!("{scheme}://{server}");
-                (s3.with_endpoint(&endpoint), format!("{endpoint}/"), place)
-            }
-            _ => return Checkpoints::new(url, job, instance),
-        };
-        let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-        if bucket.is_empty() {
-            return Err(refusal(url, "it names no bucket"));
-        }
-        // The caller retries for as long as it makes sense, so give up early and let it say what is wrong.
-        let retry =
-            object_store::RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
-        let s3 = s3.with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
-        let store = s3.clone().build().map_err(|error| refusal(url, error))?;
-        let s3 = s3.with_credentials(store.credentials().clone()).with_retry(PATIENT_RETRIES);
-        let patient_store = Arc::new(s3.clone().build().map_err(|error| refusal(url, error))?);
-        let unfinished = Some(Arc::new(unfinished::UnfinishedUploads::new(s3).map_err(|error| refusal(url, error))?));
-        let root = root_under(ObjectPath::parse(prefix).map_err(|error| refusal(url, error))?, job, instance);
-        Ok(Checkpoints {
-            patient_store,
-            unfinished,
-            ..Checkpoints::on(store, &format!("{origin}{bucket}/"), root, None)
-        })
     }
 
     fn on(store: impl ObjectStore, origin: &str, root: ObjectPath, folder: Option<PathBuf>) -> Checkpoints {
@@ -187,6 +158,7 @@ impl Checkpoints {
             downloads: limit(),
             slack: Slack::default(),
 scrub_bytes: 0,
+reserved: Arc::default(),
             distrusts_before: None,
             uploaded_bytes: Arc::default(),
 parts_read: Arc::default(),

@@ -5,7 +5,7 @@ use super::{Checkpoints, Scrub, TRANSFERS_MAX, blocking, unavailable};
 use crate::error::Result;
 use crate::sealed::seal;
 use crate::transfer::FileReader;
-use crate::{Segment, Slack, Snapshot};
+use crate::{Name, Segment, Slack, Snapshot};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
@@ -31,6 +31,11 @@ impl Checkpoints {
         Checkpoints { slack, ..self }
     }
 
+    /// Has uploads keep the objects of these files from being pruned, where the base has any.
+    pub fn reserving(self, files: Vec<Name>) -> Checkpoints {
+        Checkpoints { reserved: files.into(), ..self }
+    }
+
     /// Adds the bytes that it sends to this count.
     pub fn with_count(self, uploaded_bytes: Arc<AtomicU64>) -> Checkpoints {
         Checkpoints { uploaded_bytes, ..self }
@@ -51,7 +56,8 @@ impl Checkpoints {
     ) -> Result<ReadyPart> {
         let (small, large): (Vec<_>, Vec<_>) =
             snapshot.view().segments().into_iter().partition(|file| file.info().size_bytes <= INLINE_BYTES_MAX);
-        let base = self.read_base(task, base, &Vec::from_iter(large.iter().map(|file| file.info().name))).await?;
+        let names = Vec::from_iter(large.iter().map(|file| file.info().name).chain(self.reserved.iter().copied()));
+        let base = self.read_base(task, base, &names).await?;
         let with_object = |file: &Arc<Segment>| (Listed::of(file), base.choose_object(file.info().name, task, tick));
         let (objects, store) = (Vec::from_iter(large.iter().map(with_object)), self.patiently());
 
@@ -64,7 +70,8 @@ impl Checkpoints {
         let mut files: Vec<_> = blocking(move || small.into_iter().map(inline).collect()).await?;
         files.push((Listed::of_bytes(LIST_FILE, &list), Contents::Inline(list)));
         files.extend(objects.into_iter().map(|(listed, object)| (listed, Contents::Object(object))));
-        let part = Part { task, tick, meta, files, reserved: Vec::new() };
+        let reserved = self.reserved.iter().filter_map(|file| base.object_of(*file).cloned()).collect();
+        let part = Part { task, tick, meta, files, reserved };
         Ok(ReadyPart { path: self.part_path(task, tick), sealed: seal(&part).into() })
     }
 

@@ -46,14 +46,24 @@ pub(crate) fn plan_standbys(next: &mut Assignment, topology: &Topology, load: &m
         };
         let from = lone_seats(own, other).into_iter().max_by_key(|from| load.standbys[*from]);
         let Some(from) = from.filter(|_| own.primary == other.primary) else { continue };
-        let fits = |to: &usize| {
-            load.is_free_for(source, own, *to)
-                && load.could_promote(source, *to)
-                && load.is_no_worse(source, own, from, *to)
-                && stays_even(from, *to)
+        let fits = |task: TaskId, from: usize, to: usize| {
+            let placement = &next.tasks[task.index()];
+            placement.moving.is_none()
+                && load.is_free_for(task, placement, to)
+                && load.could_promote(task, to)
+                && load.is_no_worse(task, placement, from, to)
         };
-        if let Some(to) = lone_seats(other, own).into_iter().find(fits) {
-            move_standby(next, load, source, load.worker(from), load.worker(to));
+        // The standby of a task that has no partner may go the other way, which leaves the counts as they are.
+        let exchange = |to: usize| {
+            let mut seated = topology.tasks().filter(|task| next.tasks[task.index()].seat(load.worker(to)).is_some());
+            seated.find(|task| topology.partner(*task).is_none() && fits(*task, to, from)).map(|task| (to, Some(task)))
+        };
+        let places = || lone_seats(other, own).into_iter().filter(|to| fits(source, from, *to));
+        let alone = places().find(|to| stays_even(from, *to)).map(|to| (to, None));
+        if let Some((to, exchanged)) = alone.or_else(|| places().find_map(exchange)) {
+            let (from, to) = (load.worker(from), load.worker(to));
+            move_standby(next, load, source, from, to);
+            exchanged.into_iter().for_each(|task| move_standby(next, load, task, to, from));
             planned = true;
         }
     }

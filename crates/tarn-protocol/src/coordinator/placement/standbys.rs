@@ -73,11 +73,7 @@ pub(crate) fn reuse_copies(
             continue;
         }
         let load = load.get_or_insert_with(|| Load::of(next, topology, loads));
-        // A source has little state to copy, so its files are no reason to part its standby from its partner's.
-        let partner = load.partner_beside(task).filter(|_| topology.input_count(task) == 0);
-        let comes_too =
-            |it: TaskId| next.tasks[it.index()].seat(worker).is_some() || spare_copies(worker).contains(&it);
-        if partner.is_none_or(comes_too) && load.has_disk_for(task, load.index(worker)) {
+        if load.has_disk_for(task, load.index(worker)) {
             load.add_standby(task, placement.primary, worker);
             placement.standbys.push(StandbySlot::joining(worker, next.epoch));
             reusing.insert(Role { task, since: next.epoch });

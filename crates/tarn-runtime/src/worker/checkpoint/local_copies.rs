@@ -5,6 +5,8 @@
 //! ends the process, as any failure of its disk does. It leaves a marker, which tells the next process to check each file
 //! before it uses it. So damage costs one more failure, and never a series of them.
 //!
+//! A standby reads none of its files, and damage must not wait for its promotion. So every file is read through now and then.
+//!
 //! A block may also have been bad before its file's checksum was taken, and then every copy has it. So any bad block leaves
 //! the marker, and the next process reads every row of a checkpoint before it restores that.
 
@@ -15,8 +17,8 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use tarn_protocol::Worker;
-use tarn_protocol::message;
+use std::time::{Duration, Instant};
+use tarn_protocol::{TaskId, Worker, message};
 use tarn_state::{Chore, Error, Folder, LocalCopy, Name, Pool, Result, Segment, Snapshot, SnapshotId, State};
 use tokio::runtime::Handle;
 
@@ -26,6 +28,8 @@ const FILES: &str = "files";
 const LISTS: &str = "lists";
 /// It is there while the files that were there when it was made are suspect.
 const MARKER: &str = "suspect";
+/// How often a file is read through, on average.
+const CHECK_INTERVAL: Duration = Duration::from_secs(3600);
 
 pub(crate) struct LocalCopies {
     dir: PathBuf,
@@ -45,7 +49,8 @@ pub(crate) struct LocalCopies {
     /// Whether it was there at first.
     pub was_marked: bool,
     is_tidying: AtomicBool,
-    is_checking: AtomicBool,
+    /// When the last check began, unless it is still under way.
+    checked_at: Mutex<Option<Instant>>,
 }
 
 impl LocalCopies {
@@ -63,7 +68,7 @@ impl LocalCopies {
             is_marked: was_marked.into(),
             was_marked,
             is_tidying: false.into(),
-            is_checking: false.into(),
+            checked_at: Some(Instant::now()).into(),
         };
         for path in paths_in(&local.dir.join(LISTS)) {
             let Ok(copy) = LocalCopy::find(path.clone(), &local.folder) else {
@@ -75,7 +80,8 @@ impl LocalCopies {
             local.add(copy);
         }
         // Only a migration makes folders among the files.
-        let (folder, scratch) = (local.folder.clone(), Vec::from_iter(paths_in(local.folder.path()).filter(|it| it.is_dir())));
+        let (folder, scratch) =
+            (local.folder.clone(), Vec::from_iter(paths_in(local.folder.path()).filter(|it| it.is_dir())));
         let _ = threads::spawn("remove", move || {
             scratch.iter().for_each(|path| drop(fs::remove_dir_all(path)));
             folder.remove_unused()
@@ -108,6 +114,11 @@ impl LocalCopies {
     /// The same, and through a loss of power. Blocks for longer.
     pub fn keep_durably(&self, id: SnapshotId, is_primarys: bool, snapshot: &Snapshot) {
         self.keep(id, is_primarys, snapshot).sync().unwrap_or_else(|error| die(error));
+    }
+
+    /// The task's latest snapshot.
+    pub fn latest(&self, task: TaskId) -> Option<Snapshot> {
+        self.kept.lock().values().rfind(|(copy, _)| copy.id.task == task).map(|(copy, _)| copy.snapshot.clone())
     }
 
     /// Makes a state by `open`. Gives `None` if files that were found here have proved damaged, and must be fetched. An error
@@ -169,9 +180,11 @@ impl LocalCopies {
             let local = self.clone();
             bulk.spawn_blocking(move || local.tidy(unneeded));
         }
-        if record.has_cut() && self.unchecked.load(Relaxed) > 0 && !self.is_checking.swap(true, Relaxed) {
+        if record.has_cut()
+            && let Some(last) = self.checked_at.lock().take()
+        {
             let (local, slack) = (self.clone(), pool.slack().clone());
-            bulk.spawn_blocking(move || slack.run(Chore::Compaction, || local.check_in_use()));
+            bulk.spawn_blocking(move || slack.run(Chore::Compaction, || local.check_in_use(last)));
         }
     }
 
@@ -187,13 +200,20 @@ impl LocalCopies {
         self.is_tidying.store(false, Relaxed);
     }
 
-    fn check_in_use(&self) {
+    fn check_in_use(&self, last: Instant) {
+        let began = Instant::now();
         for file in std::iter::from_fn(|| self.to_check.lock().pop()) {
             tarn_state::pace();
             check(&file).unwrap_or_else(|error| die(error));
             self.unchecked.fetch_sub(1, Relaxed);
         }
-        self.is_checking.store(false, Relaxed);
+        let files = Vec::from_iter(self.kept.lock().values().flat_map(|(copy, _)| copy.snapshot.view().segments()));
+        let is_due = || rand::random::<f64>() < (began - last).div_duration_f64(CHECK_INTERVAL);
+        for file in files.iter().filter(|file| is_due() && file.is_here()) {
+            tarn_state::pace();
+            self.discard_damaged(std::slice::from_ref(file));
+        }
+        *self.checked_at.lock() = Some(began);
     }
 }
 

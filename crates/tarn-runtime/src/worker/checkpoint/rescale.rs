@@ -34,13 +34,7 @@ struct Inheritance {
     memo: Bytes,
 }
 
-pub(crate) async fn inherit(
-    process: Arc<Process>,
-    instance: Instance,
-    role: Role,
-    former_job: String,
-    at: SnapshotId,
-) {
+pub(crate) async fn inherit(process: Arc<Process>, instance: Instance, role: Role, former_job: String, at: SnapshotId) {
     let work = async {
         let former: Plan = serde_json::from_str(&former_job).map_err(|error| error.to_string())?;
         let stages = process.job.program.heirs(&former)?;

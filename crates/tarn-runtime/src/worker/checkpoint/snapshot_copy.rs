@@ -1,8 +1,9 @@
 //! Rule 11: a standby fetches from its primary the files that it lacks, in the background and on a connection of its own.
 //!
 //! A new standby does so for its first cut, no faster than the rebuild rate. After that it follows each checkpoint. So no
-//! standby depends on the object store, or on what is pruned there.
+//! standby needs the object store, though a [lazy copy](super::lazy_copy) starts sooner with it.
 
+use super::lazy_copy::{self, LazyCopy};
 use crate::net::{self, Purpose};
 use crate::retry::Backoff;
 use crate::status::Work;
@@ -16,15 +17,19 @@ use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::{Role, TaskId, Tick, WorkerId};
-use tarn_state::{Chore, Error, Fetch, Mark, PendingSnapshot, Snapshot, SnapshotId, State, Transfer};
+use tarn_state::{
+    Checkpoints, Chore, Error, Fetch, Mark, Name, PendingSnapshot, Snapshot, SnapshotId, State, Transfer,
+};
 
 /// A copy that stands still for this long starts again.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// If the object store takes longer to answer, a new standby does without it.
+const STORE_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) type Kept = Shared<BoxFuture<'static, tarn_state::Result<Snapshot>>>;
 
@@ -33,6 +38,8 @@ pub(crate) struct Snapshots {
     kept: Mutex<HashMap<(TaskId, Tick), Kept>>,
     /// That of each primary's latest checkpoint, for its standbys to follow.
     checkpoints: Mutex<HashMap<TaskId, (Tick, Kept)>>,
+    /// Those that new standbys are fetching.
+    serving: Mutex<Vec<(TaskId, Weak<Snapshot>)>>,
     bytes_per_second: f64,
     /// When the bytes so far will have been paid for.
     paid_at: Mutex<Instant>,
@@ -42,9 +49,9 @@ pub(crate) struct Snapshots {
 
 impl Snapshots {
     pub fn new(bytes_per_second: u64) -> Snapshots {
-        let (kept, checkpoints, copied_bytes, followed_bytes) = Default::default();
+        let (kept, checkpoints, serving, copied_bytes, followed_bytes) = Default::default();
         let (bytes_per_second, paid_at) = (bytes_per_second as f64, Instant::now().into());
-        Snapshots { kept, checkpoints, bytes_per_second, paid_at, copied_bytes, followed_bytes }
+        Snapshots { kept, checkpoints, serving, bytes_per_second, paid_at, copied_bytes, followed_bytes }
     }
 
     pub fn keep(&self, task: TaskId, cut: Tick, snapshot: PendingSnapshot) {
@@ -69,6 +76,14 @@ impl Snapshots {
     pub fn release_all(&self, task: TaskId) {
         self.kept.lock().retain(|(own, _), _| *own != task);
         self.checkpoints.lock().remove(&task);
+    }
+
+    /// The files that a task's new standbys are fetching, and may count on the object store for meanwhile.
+    pub fn files_in_transit(&self, task: TaskId) -> Vec<Name> {
+        let mut serving = self.serving.lock();
+        serving.retain(|(_, snapshot)| snapshot.strong_count() > 0);
+        let own = serving.iter().filter(|(own, _)| *own == task).filter_map(|(_, snapshot)| snapshot.upgrade());
+        own.flat_map(|snapshot| snapshot.view().segments()).map(|file| file.info().name).collect()
     }
 
     fn pay(&self, chore: Chore, bytes: usize) {
@@ -111,7 +126,8 @@ fn chore_of(is_new: bool) -> Chore {
 pub(crate) async fn serve(process: Arc<Process>, stream: Socket, id: SnapshotId, is_new: bool) -> Result<()> {
     let (SnapshotId { task, tick: cut, .. }, chore) = (id, chore_of(is_new));
     let kept = process.snapshots.get(task, cut).with_context(|| format!("task {task} keeps no snapshot of {cut}"))?;
-    let (snapshot, stream, pool) = (unless_disk(kept.await)?, blocking(stream)?, process.pool.clone());
+    let (snapshot, stream, pool) = (Arc::new(unless_disk(kept.await)?), blocking(stream)?, process.pool.clone());
+    process.snapshots.serving.lock().extend(is_new.then(|| (task, Arc::downgrade(&snapshot))));
     let send = move || {
         let mut stream = Paced(&process.snapshots, chore, stream);
         unless_disk(process.pool.slack().run(chore, || snapshot.serve(&mut stream)))?;
@@ -132,20 +148,55 @@ pub(crate) struct Source {
 }
 
 /// Gives a new standby its state. It tries until it succeeds or is dropped.
-pub(crate) async fn copy(process: Arc<Process>, standby: Role, source: Source) {
-    let mut backoff = Backoff::new("copy a task's state from its primary");
+///
+/// Given a complete `checkpoint`, the standby may start without that one's files. Those then come from the store if the
+/// primary fails, or `is_replaced`.
+pub(crate) async fn copy(
+    process: Arc<Process>,
+    standby: Role,
+    source: Source,
+    checkpoint: Option<(Checkpoints, Tick)>,
+    is_replaced: impl Future,
+) {
+    let (mut backoff, started) = (Backoff::new("copy a task's state from its primary"), Arc::new(Mutex::new(None)));
+    let lazily_started = started.clone();
     let receive = move |process: &Process, mut fetch: Fetch<HandedOver>| {
         let transfer = process.pending_metrics.lock().begin(standby.task, Work::Copy);
         let has_files = fetch.snapshot().view().segments().iter().any(|file| file.is_here());
-        fetch.take(|_| true, &transfer)?;
-        let snapshot = fetch.end();
-        process.inbox.post(Note::Loaded(standby, Box::new(open(process, &snapshot)?)));
+        let lazy = checkpoint.and_then(|checkpoint| begin_lazily(process, standby.task, checkpoint, fetch.snapshot()));
+        fetch.take(|file| lazy.as_ref().is_none_or(|it| it.awaits(file)), &transfer)?;
+        let state = open(process, fetch.snapshot())?;
         process.counters.returned_standbys.add(has_files.into());
-        Ok(snapshot)
+        process.counters.lazy_starts.add(lazy.is_some().into());
+        *lazily_started.lock() = lazy;
+        process.inbox.post(Note::Loaded(standby, Box::new(state)));
+        fetch.take(|_| true, &transfer)?;
+        Ok(fetch.end())
     };
-    while let Err(error) = fetch_by(&process, &source, true, receive).await {
-        backoff.wait(error).await;
-    }
+    let from_primary = async {
+        while let Err(error) = fetch_by(&process, &source, true, receive.clone()).await {
+            if started.lock().is_some() {
+                return;
+            }
+            backoff.wait(error).await;
+        }
+    };
+    tokio::select! { () = from_primary => {}, _ = is_replaced => {} }
+    let Some(lazy) = started.lock().take() else { return };
+    // The task may have other copies that are whole, so this is no reason to stop the job.
+    lazy.fill(&process, source.id, Work::Copy).await.unwrap_or_else(|reason| die(reason));
+}
+
+/// Blocks, but only briefly if the store is away.
+fn begin_lazily(
+    process: &Process,
+    task: TaskId,
+    (store, tick): (Checkpoints, Tick),
+    snapshot: &Snapshot,
+) -> Option<LazyCopy> {
+    let read = async { tokio::time::timeout(STORE_PATIENCE, store.part(task, tick)).await.ok()?.ok() };
+    let part = lazy_copy::is_worthwhile(process, snapshot, |_| true).then(|| process.bulk.block_on(read))??;
+    LazyCopy::begin(process, &part.into(), snapshot)
 }
 
 fn open(process: &Process, snapshot: &Snapshot) -> tarn_state::Result<State> {
@@ -160,7 +211,8 @@ fn open(process: &Process, snapshot: &Snapshot) -> tarn_state::Result<State> {
 /// Moves a standby on to a checkpoint's files. If that fails, it goes on with its own changes until the next checkpoint.
 pub(crate) async fn follow(process: Arc<Process>, standby: Role, source: Source, mark: Mark) {
     let receive = move |process: &Process, mut fetch: Fetch<HandedOver>| {
-        fetch.take(|_| true, &Transfer::default())?;
+        // A lazy copy is fetching the others already.
+        fetch.take(|file| !process.stored_files.has(file), &Transfer::default())?;
         process.inbox.post(Note::Followed(standby, mark, fetch.snapshot().clone()));
         Ok(fetch.end())
     };

@@ -1,9 +1,9 @@
 //! A primary's dealings with the object store and the ledger. Each is tried until it works, or its role ends.
 
+use super::lazy_copy::LazyCopy;
 use super::ledger_pages::LedgerPages;
-use super::snapshot_copy::{Kept, unless_disk};
 use super::salvage;
-use futures::FutureExt;
+use super::snapshot_copy::{Kept, unless_disk};
 use crate::job::Instance;
 use crate::retry::persist;
 use crate::status::Work;
@@ -12,6 +12,7 @@ use crate::worker::Process;
 use crate::worker::inbox::Note;
 use crate::worker::replica::state_dir;
 use bytes::Bytes;
+use futures::FutureExt;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,7 +20,7 @@ use tarn_connectors::{Error, Ledger};
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Repairs, Role, TaskId, Tick, unrestorable};
-use tarn_state::{SnapshotId, Checkpoints, Scrub, State, Transfer};
+use tarn_state::{Checkpoints, Scrub, SnapshotId, State, Transfer};
 use tokio::sync::oneshot;
 
 /// Rule 9: loads the checkpoint and the ledger side by side. Under a waiver, which has `repairs`, it needs no ledger.
@@ -38,6 +39,7 @@ pub(crate) async fn restore(
         let scan = || scan_ledger(&scanner, &*store, primary);
         if replays { persist("read the ledger", scan).await.map(Some) } else { Ok(None) }
     });
+    let mut lazy = None;
     let loaded = async {
         let empty = || State::new(&process.pool, &process.local.folder);
         if id.tick == Tick::ZERO {
@@ -46,12 +48,15 @@ pub(crate) async fn restore(
         if repairs.lost_parts.contains(&id.task) {
             return Ok((empty(), Some(salvage::part_anew(&process, &instance, id, &repairs).await?)));
         }
-        match open(&process, &instance, id, &transfer, true).await {
+        match open(&process, &instance, id, &transfer).await {
             Err(_) if repairs.lost_states.contains(&id.task) => {
                 let part = read_part(&process, &instance, id).await?;
                 Ok((empty(), Some(salvage::part_without_state(id.task, &part)?)))
             }
-            opened => opened.map(|(state, part)| (state, Some(part))),
+            opened => opened.map(|(state, part, rest)| {
+                lazy = rest;
+                (state, Some(part))
+            }),
         }
     };
     match tokio::try_join!(loaded, ledger) {
@@ -61,7 +66,13 @@ pub(crate) async fn restore(
             ledger.into_iter().for_each(|ledger| process.inbox.post(Note::LedgerScanned(primary, Box::new(ledger))));
             process.inbox.done(Event::Restored { primary, part, pages });
         }
-        Err(reason) => process.inbox.post(Note::Halt(primary, reason)),
+        Err(reason) => return process.inbox.post(Note::Halt(primary, reason)),
+    }
+    drop(transfer);
+    if let Some(lazy) = lazy
+        && let Err(reason) = lazy.fill(&process, id, Work::Restore).await
+    {
+        process.inbox.post(Note::Halt(primary, reason));
     }
 }
 
@@ -86,16 +97,16 @@ pub(crate) fn read_ledger_page(process: &Process, primary: Role, pages: &LedgerP
     process.inbox.done(Event::LedgerRead(primary, pages.read(page).unwrap_or_else(|error| die(error))));
 }
 
-/// A task's state as of a checkpoint, and the part that was uploaded beside it.
+/// A task's state as of a checkpoint, and the part that was uploaded beside it. No local copy is kept, since a task may take
+/// its share of many others.
 pub(crate) async fn load(
     process: &Arc<Process>,
     instance: &Instance,
     id: SnapshotId,
     transfer: &Transfer,
 ) -> Result<(State, Bytes), String> {
-    // A task may take its share of many others, and its disk could not keep them all.
-    let keeps = false;
-    open(process, instance, id, transfer, keeps).await
+    let (part, snapshot) = locate(process, instance, id, transfer).await?;
+    Ok((fetch_and_open(process, id, &part, &snapshot, None, transfer).await?, part.meta()))
 }
 
 pub(crate) async fn read_part(process: &Process, instance: &Instance, id: SnapshotId) -> Result<Bytes, String> {
@@ -103,7 +114,7 @@ pub(crate) async fn read_part(process: &Process, instance: &Instance, id: Snapsh
 }
 
 /// Asks the object store for something that a restore cannot do without.
-async fn download<T, F: Future<Output = tarn_state::Result<T>>>(
+pub(super) async fn download<T, F: Future<Output = tarn_state::Result<T>>>(
     process: &Process,
     id: SnapshotId,
     what: &'static str,
@@ -113,33 +124,62 @@ async fn download<T, F: Future<Output = tarn_state::Result<T>>>(
     answer.map_err(|why| unrestorable(id.task, why))
 }
 
-/// Reads a task's part, downloads the files that this disk lacks, and opens the state. It `keeps` a local copy or not.
+/// Reads a task's part, and takes up those of its files that this disk has.
+async fn locate(
+    process: &Process,
+    instance: &Instance,
+    id: SnapshotId,
+    transfer: &Transfer,
+) -> Result<(Arc<StoredPart>, Snapshot), String> {
+    let (store, _tally) = (instance.checkpoints.of(id.task), Tally(process, transfer));
+    let part = download(process, id, "read a checkpoint", || store.part(id.task, id.tick)).await?;
+    let snapshot =
+        download(process, id, "download a checkpoint", || part.snapshot(&process.local.folder, transfer)).await?;
+    Ok((part.into(), snapshot))
+}
+
+/// A task's own state as of a checkpoint, its part, and what it has yet to download.
 async fn open(
     process: &Arc<Process>,
     instance: &Instance,
     id: SnapshotId,
     transfer: &Transfer,
-    keeps: bool,
-) -> Result<(State, Bytes), String> {
-    let (store, _tally) = (instance.checkpoints.of(id.task), Tally(process, transfer));
-    let part = download(process, id, "read a checkpoint", || store.part(id.task, id.tick)).await?;
-    let snapshot = download(process, id, "download a checkpoint", || part.snapshot(&process.local.folder, transfer)).await?;
-    let keep = async || {
+) -> Result<(State, Bytes, Option<LazyCopy>), String> {
+    let (part, snapshot) = locate(process, instance, id, transfer).await?;
+    let keep = || {
         let (local, snapshot) = (process.local.clone(), snapshot.clone());
-        off_the_loop(process, move || keeps.then(|| local.keep(id, true, &snapshot))).await;
+        off_the_loop(process, move || drop(local.keep(id, true, &snapshot)))
     };
-    let mut is_local = true;
+    keep().await;
+    let lazy = LazyCopy::begin(process, &part, &snapshot);
+    let state = fetch_and_open(process, id, &part, &snapshot, lazy.as_ref(), transfer).await?;
+    // Only now may it be whole.
+    keep().await;
+    Ok((state, part.meta(), lazy))
+}
+
+/// Downloads the files that this disk lacks, or those that a `lazy` copy waits for, and opens the state.
+async fn fetch_and_open(
+    process: &Arc<Process>,
+    id: SnapshotId,
+    part: &StoredPart,
+    snapshot: &Snapshot,
+    lazy: Option<&LazyCopy>,
+    transfer: &Transfer,
+) -> Result<State, String> {
+    let (_tally, mut is_local) = (Tally(process, transfer), true);
+    let awaited =
+        || snapshot.view().missing().into_iter().filter(|file| lazy.is_none_or(|it| it.awaits(file))).collect();
     loop {
         if !snapshot.view().missing().is_empty() {
             tracing::info!("task {}'s checkpoint is not all on this disk, and the rest is downloaded", id.task);
             is_local = false;
-            keep().await;
-            download(process, id, "download a checkpoint", || part.fetch(snapshot.view().missing(), transfer)).await?;
+            download(process, id, "download a checkpoint", || part.fetch(awaited(), transfer)).await?;
         }
         if let Some(state) = open_snapshot(process, id, snapshot.clone()).await? {
-            keep().await;
             process.counters.restored_locally.add(is_local.into());
-            return Ok((state, part.meta()));
+            process.counters.lazy_starts.add(lazy.is_some().into());
+            return Ok(state);
         }
     }
 }
@@ -165,13 +205,13 @@ async fn open_snapshot(process: &Arc<Process>, id: SnapshotId, snapshot: Snapsho
 }
 
 /// Does blocking work that the job may be waiting for, and so at ordinary priority.
-async fn off_the_loop<T: Send + 'static>(process: &Process, work: impl FnOnce() -> T + Send + 'static) -> T {
+pub(super) async fn off_the_loop<T: Send + 'static>(process: &Process, work: impl FnOnce() -> T + Send + 'static) -> T {
     let stores = process.stores.clone();
     run_on(&process.stores, async move { stores.spawn_blocking(work).await.unwrap_or_else(|panic| die(panic)) }).await
 }
 
 /// Counts what a download has fetched, however it ends.
-struct Tally<'a>(&'a Process, &'a Transfer);
+pub(super) struct Tally<'a>(pub &'a Process, pub &'a Transfer);
 
 impl Drop for Tally<'_> {
     fn drop(&mut self) {
@@ -202,8 +242,7 @@ pub(crate) async fn upload(process: Arc<Process>, store: Checkpoints, upload: Up
     let uploaded = async {
         // A part in a store that no other worker sees would make the checkpoint seem complete.
         process.job.store_check.await_confirmed(crate::admission::Store::Checkpoints).await;
-        let files =
-            || async { sort(store.upload_files(task, cut, base, &snapshot, part.clone(), &scrub).await) };
+        let files = || async { sort(store.upload_files(task, cut, base, &snapshot, part.clone(), &scrub).await) };
         let ready = persist("upload a checkpoint", files).await?;
         persist("upload a checkpoint", || async { sort(store.upload_part(&ready).await) }).await
     };

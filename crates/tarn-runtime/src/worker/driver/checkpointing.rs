@@ -43,7 +43,9 @@ impl Checkpointing for WorkerDriver {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
         let (process, (name_base, base)) = (self.process.clone(), tokio::sync::oneshot::channel());
         let store = self.instance().checkpoints.of(primary.task).clone().with_count(process.uploaded_bytes.clone());
-        let store = store.with_slack(process.pool.slack().clone()).with_scrub_over(process.job.settings.checkpoint_interval);
+        let store =
+            store.with_slack(process.pool.slack().clone()).with_scrub_over(process.job.settings.checkpoint_interval);
+        let store = store.reserving(process.snapshots.files_in_transit(primary.task));
         let (id, scrub) = (self.snapshot_id(primary, checkpoint), self.replica(primary).scrub.clone());
         // The local copy comes first, so that it is on the disk before the checkpoint can complete and a stop end the process.
         let keeping = store_io::keep_locally(process.clone(), id, kept.clone());

@@ -58,6 +58,8 @@ pub(crate) struct WorkerDriver {
     pub lacks_room: bool,
     /// Whether an operator has asked that the stopping point be read back from the store.
     pub is_verifying_stop: bool,
+    /// The last complete one.
+    pub checkpoint: tarn_protocol::Tick,
 }
 
 const NOT_STARTED: &str = "the task's stages could not be started";

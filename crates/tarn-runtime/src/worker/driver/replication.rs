@@ -47,10 +47,21 @@ impl Replication for WorkerDriver {
     }
 
     fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick) {
-        let copy = snapshot_copy::copy(self.process.clone(), standby, self.source(standby, from, cut));
+        // A task that is only being moved is protected meanwhile, and its next primary should have every file.
+        let is_urgent = self.assignment.tasks[standby.task.index()].moving.is_none() && self.checkpoint != Tick::ZERO;
+        let checkpoint = is_urgent.then(|| (self.instance().checkpoints.of(standby.task).clone(), self.checkpoint));
+        let (source, (first_primary, is_replaced)) = (self.source(standby, from, cut), tokio::sync::oneshot::channel());
+        let copy = snapshot_copy::copy(self.process.clone(), standby, source, checkpoint, is_replaced);
         let (job, background) = (&self.process.job, BackgroundTask::start(&self.process.bulk, copy));
         let mirror = job.program.mirror(job.topology.locate(standby.task).0);
-        self.replicas.insert(standby, Replica { mirror, ..Replica::new(&self.process, standby, background, true) });
+        self.replicas.insert(
+            standby,
+            Replica {
+                mirror,
+                first_primary: Some(first_primary),
+                ..Replica::new(&self.process, standby, background, true)
+            },
+        );
     }
 
     fn follow_files(&mut self, standby: Role, from: WorkerId, checkpoint: Tick) {
@@ -87,6 +98,10 @@ impl Replication for WorkerDriver {
 
     fn is_behind(&mut self, standby: Role) -> bool {
         self.replicas[&standby].is_behind(&self.process.disk_space)
+    }
+
+    fn lacks_files(&self) -> bool {
+        self.process.stored_files.are_in_use()
     }
 
     fn lacks_room(&self) -> bool {

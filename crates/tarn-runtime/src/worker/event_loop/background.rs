@@ -22,8 +22,7 @@ impl EventLoop {
         let lacks_memory = || headroom.is_overdrawn(resident_bytes().unwrap_or(0));
         let has_more = maintenance.run(driver.replicas.values_mut().collect(), &driver.scheduler)
             | driver.mirrors.tend(&mut driver.replicas, memo_of, &driver.scheduler, lacks_memory)
-            | driver.uploads.maintain(&process.leftovers);
-        driver.take_standbys_snapshots();
+            | driver.uploads.maintain();
         let caught_up: Vec<Role> = driver
             .replicas
             .iter_mut()
@@ -38,21 +37,14 @@ impl EventLoop {
         driver.gauges.sample(started, worker, &driver.replicas, backpressure);
         if self.meter.elapsed() >= process.job.settings.silence / 2 {
             readings::take(process, worker, driver, &mut self.meter, headroom);
-            self.review_leftovers();
-            self.process.local.review(&self.worker, &self.process.pool, &self.process.bulk);
+            self.process.local.review(
+                &self.worker,
+                self.process.disk_space.is_short(),
+                &self.process.pool,
+                &self.process.bulk,
+            );
         }
         has_more | self.queries.tend(&self.worker, &mut self.driver.replicas)
-    }
-
-    /// They may be needed until this worker is a member of a job that has all its standbys, and its own have joined.
-    pub(super) fn review_leftovers(&mut self) {
-        let EventLoop { process, worker, driver, .. } = self;
-        let record = worker.record();
-        let is_whole = record.assignment.member(process.me.id).is_some()
-            && record.is_protected(process.job.settings.tolerate as usize)
-            && record.assignment.tasks.iter().filter_map(|it| it.seat(process.me.id)).all(|it| it.listed.is_some());
-        let tasks = process.leftovers.review(!is_whole && !process.disk_space.is_short());
-        worker.on_event(process.clock.now(), driver, Event::Leftovers(tasks));
     }
 
     pub(super) fn tell_of_local_copies(&mut self) {

@@ -74,6 +74,8 @@ counters! {
     downloaded_bytes,
     /// States that were restored from this worker's local copy of a checkpoint.
     restored_locally,
+    /// Replicas that started before all their files had come, and could read those from the object store meanwhile.
+    lazy_starts,
     /// Rows that were looked for on disk.
     state_reads,
     /// Writes to links' sockets.

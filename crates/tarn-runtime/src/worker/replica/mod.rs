@@ -50,6 +50,8 @@ pub(crate) struct Replica {
     pub coming_checkpoint: Option<ComingCheckpoint>,
     /// What fetches the files of the last checkpoint that a standby has reached.
     pub following: Option<BackgroundTask>,
+    /// Dropped when the primary that a standby began with is replaced.
+    pub first_primary: Option<tokio::sync::oneshot::Sender<()>>,
     /// What it replays after a rollback.
     pub ledger_pages: Option<Arc<LedgerPages>>,
     /// Where its source must start other than the memo says.
@@ -102,6 +104,7 @@ impl Replica {
             overdraft_bytes: 0,
             coming_checkpoint: None,
             following: None,
+            first_primary: None,
             ledger_pages: None,
             repairs: Repairs::default(),
             is_joining: false,
@@ -225,7 +228,7 @@ impl Replica {
 
     /// Its primary has been replaced.
     pub fn stop_following(&mut self) {
-        (self.coming_checkpoint, self.following) = (None, None);
+        (self.coming_checkpoint, self.following, self.first_primary) = (None, None, None);
     }
 
     /// Puts its primary's files in the place of its own changes up to `mark`.

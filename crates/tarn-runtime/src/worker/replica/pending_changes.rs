@@ -17,13 +17,8 @@ pub(crate) struct PendingChanges {
 impl PendingChanges {
     /// More than `memory_bytes` goes to disk, in folders named after `dir`.
     pub fn new(dir: PathBuf, memory_bytes: usize) -> PendingChanges {
-        let mut pending_changes = PendingChanges {
-            feeds: VecDeque::new(),
-            feeds_begun: 0,
-            last_cut_bytes: 0,
-            dir,
-            memory_bytes,
-        };
+        let mut pending_changes =
+            PendingChanges { feeds: VecDeque::new(), feeds_begun: 0, last_cut_bytes: 0, dir, memory_bytes };
         pending_changes.forget_incomplete();
         pending_changes
     }

@@ -74,6 +74,10 @@ impl Replication for SimDriver<'_> {
         self.world.chance(self.world.setup.balk_permille)
     }
 
+    fn lacks_files(&self) -> bool {
+        self.world.lacking_files == Some(self.me)
+    }
+
     fn lacks_room(&self) -> bool {
         self.is_disk_full
     }

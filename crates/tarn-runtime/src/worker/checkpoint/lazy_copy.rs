@@ -1,0 +1,64 @@
+//! A replica of a large state starts before it has the files that a checkpoint has too.
+//!
+//! Until a file has come, its rows are read from the object store. That is slow, and stops if the store is away. But the
+//! task would otherwise have no standby for that time, or in a rollback would not run at all.
+
+use super::store_io::{Tally, download, off_the_loop};
+use crate::status::Work;
+use crate::worker::Process;
+use std::collections::HashSet;
+use std::sync::Arc;
+use tarn_state::{Name, Segment, Snapshot, SnapshotId, StoredPart};
+
+/// A copy that takes no longer at the rebuild rate is waited for.
+const AWAITED_SECONDS: u64 = 2;
+
+/// A snapshot's missing files are served for as long as this lasts.
+pub(crate) struct LazyCopy {
+    part: Arc<StoredPart>,
+    snapshot: Snapshot,
+}
+
+/// Whether to start without those of the missing files that `are_stored`. Rows that fit in memory are better loaded first.
+pub(crate) fn is_worthwhile(process: &Process, snapshot: &Snapshot, are_stored: impl Fn(&Segment) -> bool) -> bool {
+    let stored = snapshot.view().missing().into_iter().filter(|file| are_stored(file));
+    let awaited_bytes = AWAITED_SECONDS.saturating_mul(process.job.settings.rebuild_bytes_per_second);
+    !process.local.was_marked
+        && stored.map(|file| file.info().size_bytes).sum::<u64>() > awaited_bytes
+        && snapshot.list().row_bytes() > process.pool.free_bytes() as u64
+}
+
+impl LazyCopy {
+    /// Gives `None` if it is better to wait for the files.
+    pub fn begin(process: &Process, part: &Arc<StoredPart>, snapshot: &Snapshot) -> Option<LazyCopy> {
+        is_worthwhile(process, snapshot, |file| part.stores(file)).then(|| {
+            process.stored_files.add(part);
+            LazyCopy { part: part.clone(), snapshot: snapshot.clone() }
+        })
+    }
+
+    /// Whether a file must come before the start. A state reads every file's tail as it opens, and a run of patches is all tail.
+    pub fn awaits(&self, file: &Segment) -> bool {
+        !self.part.stores(file) || file.info().tail().start < file.info().size_bytes / 2
+    }
+
+    /// Downloads the rest, and keeps it as the local copy `id`. An error means that a file which the state has is lost.
+    pub async fn fill(self, process: &Arc<Process>, id: SnapshotId, work: Work) -> Result<(), String> {
+        let transfer = process.pending_metrics.lock().begin(id.task, work);
+        let (_tally, mut wanted) = (Tally(process, &transfer), self.snapshot.view().missing());
+        loop {
+            let fetch = || self.part.fetch(wanted.iter().filter(|file| !file.is_here()).cloned().collect(), &transfer);
+            let Err(reason) = download(process, id, "download a checkpoint", fetch).await else { break };
+            // A file that a later checkpoint does without may have been pruned.
+            let (latest, count) = (process.local.latest(id.task).ok_or_else(|| reason.clone())?, wanted.len());
+            let names: HashSet<Name> = latest.list().files().into_iter().map(|file| file.name).collect();
+            wanted.retain(|file| names.contains(&file.info().name));
+            if wanted.len() == count {
+                return Err(reason);
+            }
+        }
+        let (local, is_primarys) = (process.local.clone(), matches!(work, Work::Restore));
+        off_the_loop(process, move || local.keep_durably(id, is_primarys, &self.snapshot)).await;
+        Ok(())
+    }
+}
