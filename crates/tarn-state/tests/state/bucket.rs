@@ -98,7 +98,7 @@ impl Task {
 }
 
 fn old_file() -> String {
-    format!("files/000001.00000000.0_7_{:016x}", fastrand::u64(..))
+    format!("files/e0000000/000001.00000000.0_7_{:016x}", fastrand::u64(..))
 }
 
 /// Serves one request.
@@ -128,10 +128,10 @@ async fn pruning_aborts_the_uploads_that_no_checkpoint_can_need_and_no_others() 
     let left = [task.leave_upload().await, task.leave_upload().await];
     let mut kept = Vec::new();
     for object in [
-        // It is being sent again, or in the background.
+        // It is being sent again.
         task.objects("files").await.remove(0),
-        task.path("a job", 1, "files/000001.00000002.0_7_0123456789abcdef"),
-        task.path("a job", 1, "files/000001.00000003.0_7_0123456789abcdef"),
+        task.path("a job", 1, "files/e0000000/000001.00000002.0_7_0123456789abcdef"),
+        task.path("a job", 1, "files/e0000000/000001.00000003.0_7_0123456789abcdef"),
         task.path("a job", 1, "files/notes"),
         task.path("a job", 1, &format!("files/another job/0000000000000001/{}", old_file())),
         task.path("a job", 2, &old_file()),
@@ -185,6 +185,32 @@ async fn a_bucket_that_refuses_to_list_or_abort_uploads_is_still_pruned_and_the_
     assert!(!task.is_open(&left).await);
 }
 
+#[tokio::test]
+async fn a_checkpoint_takes_no_more_requests_for_many_files_than_for_few() {
+    let (task, worker) = (Task::new().await, Worker::new(ROOMY));
+    let (mut state, mut span) = (worker.create(), 1);
+    let mut count_with = async |files: u32| {
+        for file in 0..files {
+            write(&mut state, 400 * file..400 * (file + 1), files as u8).unwrap();
+            snapshot(&mut state);
+        }
+        let (snapshot, requests) = (snapshot(&mut state), Arc::new(Mutex::new(0)));
+        assert!(snapshot.list().files().len() >= files as usize);
+        // The first sends the files, and the second is counted.
+        for counted in [Arc::default(), requests.clone()] {
+            task.refuse(DENIED, move |_| {
+                *counted.lock() += 1;
+                false
+            });
+            span += 1;
+            task.store.upload(TASK, tick(1, span), tick(1, span - 1), &snapshot, META).await.unwrap();
+            task.store.prune(tick(1, span), &[TASK]).await.unwrap();
+        }
+        *requests.lock()
+    };
+    assert_eq!(count_with(1).await, count_with(20).await);
+}
+
 fn reads_a_file(request: &str) -> bool {
     request.starts_with("GET") && request.contains("/files/")
 }
@@ -234,7 +260,7 @@ async fn a_busy_store_may_refuse_one_piece_again_and_again_and_no_work_starts_ov
         let kinds = [
             ("PUT", "partNumber=2"),
             ("HEAD", "/files/"),
-            ("GET", "/files/0"),
+            ("GET", "/files/e"),
             ("GET", "list-type"),
             ("GET", "uploads="),
         ];
@@ -246,8 +272,8 @@ async fn a_busy_store_may_refuse_one_piece_again_and_again_and_no_work_starts_ov
     task.store.upload(TASK, tick(2, 1), tick(1, 1), &snapshot, META).await.unwrap();
     task.store.prune(tick(2, 1), &[TASK]).await.unwrap();
     let other = Worker::new(ROOMY);
-    task.store.download(TASK, tick(2, 1), &other.dir()).await.unwrap();
-    in_steps(&mut other.open().unwrap(), 0..1, |state, _, row| assert!(state.get(row, 0) == Some(&value))).unwrap();
+    let (snapshot, _) = task.store.download(TASK, tick(2, 1), &other.folder).await.unwrap();
+    in_steps(&mut tarn_state::State::open(&other.pool, &snapshot).unwrap(), 0..1, |state, _, row| assert!(state.get(row, 0) == Some(&value))).unwrap();
     let counts = counts.lock();
     assert_eq!(counts.values().filter(|count| **count > REFUSALS).count(), 5, "{counts:?}");
 }

@@ -101,8 +101,9 @@ impl Place {
     }
 
     pub async fn restore(&self, tick: Tick, worker: &Worker) -> Result<State> {
-        assert_eq!(self.checkpoints.download(TASK, tick, &worker.dir()).await?, META);
-        worker.open()
+        let (snapshot, meta) = self.checkpoints.download(TASK, tick, &worker.folder).await?;
+        assert_eq!(meta, META);
+        State::open(&worker.pool, &snapshot)
     }
 
     async fn verify(&self, tick: Tick, keys: u32, version: u8) {
@@ -170,7 +171,8 @@ async fn a_file_of_many_pieces_comes_back_whole() {
         let mut state = worker.create();
         in_steps(&mut state, 0..1, |state, _, row| state.set(row, 0, &value)).unwrap();
         place.upload(tick(1, 1), &snapshot(&mut state)).await;
-        let mut restored = place.restore(tick(1, 1), &worker).await.unwrap();
+        let other = Worker::new(ROOMY);
+        let mut restored = place.restore(tick(1, 1), &other).await.unwrap();
         in_steps(&mut restored, 0..1, |state, _, row| assert!(state.get(row, 0) == Some(&value))).unwrap();
     }
 }
@@ -280,9 +282,9 @@ async fn damage_to_any_object_is_reported_by_its_name() {
             let (place, worker) = (Place::folder(), Worker::new(ROOMY));
             place.upload(tick(1, 1), &snapshot_of(&mut worker.create(), 400, 1)).await;
             let files = files_under(place.folder.path());
-            let path = files.iter().find(|path| path.parent().unwrap().ends_with(victim)).unwrap();
+            let path = files.iter().find(|path| path.iter().any(|folder| folder == victim)).unwrap();
             damage(path);
-            let Err(Error::Checkpoint { file, .. }) = place.restore(tick(1, 1), &worker).await else {
+            let Err(Error::Checkpoint { file, .. }) = place.restore(tick(1, 1), &Worker::new(ROOMY)).await else {
                 panic!("unseen")
             };
             assert!(file.ends_with(path.file_name().unwrap().to_str().unwrap()));
@@ -318,15 +320,33 @@ async fn pruning_removes_what_a_dead_writer_left_half_written() {
 }
 
 #[tokio::test]
+async fn a_store_of_more_files_than_one_listing_has_is_inspected_and_pruned_by_folders() {
+    let (place, worker) = (Place::folder(), Worker::new(ROOMY));
+    let spread = SpreadCheckpoints::new(place.folder.path().to_str().unwrap(), "job", 1).unwrap();
+    let (task, snapshot) = (TaskId(0), snapshot_of(&mut worker.create(), 100, 1));
+    spread.of(task).upload(task, tick(2, 1), Tick::ZERO, &snapshot, META).await.unwrap();
+    let needed = files_under(place.folder.path());
+    for number in 0..1500 {
+        // Earlier stored formats had no folders.
+        let folder = needed[0].ancestors().nth(2).unwrap().join(["", "00000000", "80000000"][number % 3]);
+        let name = format!("000001.00000001.0_0_{number:016x}{}", if number < 3 { "#1" } else { "" });
+        std::fs::create_dir_all(&folder).and_then(|()| std::fs::write(folder.join(name), "old")).unwrap();
+    }
+    assert!(spread.flaws(tick(2, 1), 1).await.unwrap().is_empty());
+    spread.prune(tick(2, 1), 1).await.unwrap();
+    assert_eq!(files_under(place.folder.path()), needed);
+}
+
+#[tokio::test]
 async fn a_store_that_is_away_is_told_apart_from_a_missing_checkpoint() {
     let away = Checkpoints::with_s3_settings("s3://bucket", "job", 1, s3_settings("http://127.0.0.1:1")).unwrap();
     let worker = Worker::new(ROOMY);
-    assert!(matches!(away.download(TASK, tick(1, 1), &worker.dir()).await, Err(Error::Unavailable(_))));
+    assert!(matches!(away.download(TASK, tick(1, 1), &worker.folder).await, Err(Error::Unavailable(_))));
 }
 
 #[test]
 fn useless_addresses_are_refused() {
-    for url in ["", "s3://", "s3:///prefix", "ftp://host/folder"] {
+    for url in ["", "s3://", "s3:///prefix", "gs:///prefix", "az:///prefix", "ftp://host/folder"] {
         assert!(matches!(Checkpoints::new(url, "job", 1), Err(Error::Url { .. })), "{url}");
     }
     for url in ["../folder", "not/yet/there", "file:///folder/", "s3://bucket", "s3://bucket/prefix/"] {
@@ -339,7 +359,7 @@ fn transfers_can_be_spawned() {
     fn is_send(_: impl Send) {}
     let (place, worker) = (Place::folder(), Worker::new(ROOMY));
     is_send(place.checkpoints.upload(TASK, tick(1, 1), Tick::ZERO, &snapshot(&mut worker.create()), META));
-    is_send(place.checkpoints.download(TASK, tick(1, 1), &worker.dir()));
+    is_send(place.checkpoints.download(TASK, tick(1, 1), &worker.folder));
     is_send(place.checkpoints.prune(tick(1, 1), &[TASK]));
     is_send((worker.create().snapshot().ready(), worker.create(), worker.pool));
 }
@@ -372,7 +392,7 @@ async fn a_store_that_is_named_twice_loses_no_file_of_the_last_checkpoint() {
     }
     spread.prune(tick(1, 2), 2).await.unwrap();
     for task in tasks {
-        spread.of(task).download(task, tick(1, 2), &worker.dir()).await.unwrap();
+        spread.of(task).download(task, tick(1, 2), &worker.folder).await.unwrap();
     }
 }
 
@@ -390,7 +410,7 @@ async fn a_file_whose_object_is_lost_or_cut_short_is_found_and_then_sent_again()
         assert!(flaws.iter().map(|flaw| (flaw.task.0, flaw.is_in_part)).eq([(0, false), (1, true)]), "{flaws:?}");
         spread.of(task).upload(task, tick(1, 2), tick(1, 1), &snapshot, META).await.unwrap();
         for mended in [tick(1, 1), tick(1, 2)] {
-            spread.of(task).download(task, mended, &Worker::new(ROOMY).dir()).await.unwrap();
+            spread.of(task).download(task, mended, &Worker::new(ROOMY).folder).await.unwrap();
         }
     }
 }

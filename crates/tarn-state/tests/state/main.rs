@@ -3,12 +3,10 @@
 mod ahead;
 mod bucket;
 mod cache;
-mod chains;
+mod copies;
 mod checkpoints;
 mod claims;
 mod corruption;
-mod downloads;
-mod leftovers;
 mod local;
 mod model;
 mod scan;

@@ -4,9 +4,9 @@ use crate::checkpoints::{META, TASK, tick};
 use crate::support::*;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
-use tarn_state::{Checkpoints, Materializer, Snapshot, State, Uploaded};
+use tarn_state::{Checkpoints, Scrub, Snapshot};
 use tempfile::TempDir;
 
 const KEYS: u32 = 4000;
@@ -14,12 +14,11 @@ const KEYS: u32 = 4000;
 /// A task that has one complete checkpoint.
 struct Task {
     store: Checkpoints,
-    uploaded: Arc<Uploaded>,
-    materializer: Materializer,
+    uploaded: Arc<AtomicU64>,
+    scrub: Scrub,
     span: u32,
     snapshot: Snapshot,
-    state: State,
-    worker: Worker,
+    _worker: Worker,
     folder: TempDir,
 }
 
@@ -27,10 +26,10 @@ impl Task {
     async fn new() -> Task {
         let (folder, worker, uploaded) = (TempDir::new().unwrap(), Worker::new(ROOMY), Arc::default());
         let store = Checkpoints::new(folder.path().to_str().unwrap(), "job", 1).unwrap();
-        let (store, mut state) = (store.with_counts(Arc::clone(&uploaded)), worker.create());
+        let (store, mut state) = (store.with_count(Arc::clone(&uploaded)), worker.create());
         write(&mut state, 0..KEYS, 1).unwrap();
-        let (snapshot, materializer) = (snapshot_at(&mut state, 1), Materializer::default());
-        let mut task = Task { store, uploaded, materializer, span: 0, snapshot, state, worker, folder };
+        let (snapshot, scrub) = (snapshot(&mut state), Scrub::default());
+        let mut task = Task { store, uploaded, scrub, span: 0, snapshot, _worker: worker, folder };
         task.checkpoint(|store| store).await;
         task
     }
@@ -38,11 +37,11 @@ impl Task {
     /// Gives how many bytes it sent.
     async fn checkpoint(&mut self, adjust: impl Fn(Checkpoints) -> Checkpoints) -> u64 {
         let (store, base, now) = (adjust(self.store.clone()), tick(1, self.span), tick(1, self.span + 1));
-        let part = store.upload_files(TASK, now, base, &self.snapshot, META, &self.materializer).await.unwrap();
+        let part = store.upload_files(TASK, now, base, &self.snapshot, META, &self.scrub).await.unwrap();
         store.upload_part(&part).await.unwrap();
         store.prune(now, &[TASK]).await.unwrap();
         self.span += 1;
-        self.uploaded.awaited_bytes.swap(0, Relaxed)
+        self.uploaded.swap(0, Relaxed)
     }
 
     fn object(&self) -> PathBuf {
@@ -50,13 +49,8 @@ impl Task {
     }
 
     async fn can_be_restored(&self) -> bool {
-        self.store.download(TASK, tick(1, self.span), &Worker::new(ROOMY).dir()).await.is_ok()
+        self.store.download(TASK, tick(1, self.span), &Worker::new(ROOMY).folder).await.is_ok()
     }
-}
-
-fn snapshot_at(state: &mut State, span: u32) -> Snapshot {
-    let pending = state.snapshot_of_cut(TASK, tick(1, span), Duration::ZERO);
-    finish(state, pending).unwrap()
 }
 
 /// A file system's clock may not have moved since the file was written.
@@ -75,7 +69,7 @@ async fn an_object_that_was_overwritten_is_sent_again_for_the_next_checkpoint_by
         let mut task = Task::new().await;
         overwrite(&task.object());
         if is_new_primary {
-            task.materializer = Materializer::default();
+            task.scrub = Scrub::default();
         }
         task.checkpoint(|store| store).await;
         assert!(task.can_be_restored().await);
@@ -90,11 +84,11 @@ async fn an_object_that_was_only_touched_is_not_sent_again() {
 }
 
 #[tokio::test]
-async fn damage_that_no_stamp_shows_is_found_a_little_at_a_time() {
+async fn damage_that_no_tag_shows_is_found_a_little_at_a_time() {
     const SHARE_BYTES: u64 = 200_000;
     let mut task = Task::new().await;
     rot_middle(&task.object());
-    let paced = |store: Checkpoints| store.with_upload_time(Duration::from_millis(100));
+    let paced = |store: Checkpoints| store.with_scrub_over(Duration::from_millis(200));
     task.checkpoint(paced).await;
     assert!(!task.can_be_restored().await, "one checkpoint has read it all");
     for _ in 0..task.snapshot.size_bytes() / SHARE_BYTES {
@@ -110,19 +104,4 @@ async fn a_full_scrub_finds_such_damage_at_once_however_lately_the_object_was_re
     rot_middle(&task.object());
     task.checkpoint(Checkpoints::with_full_scrub).await;
     assert!(task.can_be_restored().await);
-}
-
-#[tokio::test]
-async fn no_chain_is_built_on_a_damaged_object() {
-    for (damage, chains) in [(touch as fn(&Path), 1), (overwrite, 0), (rot_middle, 0)] {
-        let mut task = Task::new().await;
-        task.state = task.worker.create();
-        write(&mut task.state, 0..KEYS, 1).unwrap();
-        snapshot_at(&mut task.state, 1);
-        (task.snapshot, task.materializer) = (snapshot_at(&mut task.state, 2), Materializer::default());
-        damage(&task.object());
-        task.checkpoint(Checkpoints::with_full_scrub).await;
-        assert!(task.can_be_restored().await);
-        assert_eq!(task.uploaded.chained_parts.load(Relaxed), chains);
-    }
 }
