@@ -6,6 +6,8 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::ObjectStore;
 use object_store::aws::AmazonS3Builder;
+use object_store::azure::MicrosoftAzureBuilder;
+use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::local::LocalFileSystem;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -342,6 +344,49 @@ async fn a_store_that_is_away_is_told_apart_from_a_missing_checkpoint() {
     let away = Checkpoints::with_s3_settings("s3://bucket", "job", 1, s3_settings("http://127.0.0.1:1")).unwrap();
     let worker = Worker::new(ROOMY);
     assert!(matches!(away.download(TASK, tick(1, 1), &worker.folder).await, Err(Error::Unavailable(_))));
+}
+
+/// Google's XML interface is close enough to S3's for the same server to stand in.
+#[tokio::test]
+async fn a_google_bucket_holds_checkpoints() {
+    let key = serde_json::json!({
+        "gcs_base_url": format!("http://{}", s3_address()),
+        "disable_oauth": true,
+        "client_email": "",
+        "private_key": "",
+        "private_key_id": "",
+    });
+    let token = object_store::StaticCredentialProvider::new(object_store::gcp::GcpCredential { bearer: "test".into() });
+    let settings = GoogleCloudStorageBuilder::new().with_service_account_key(key.to_string());
+    let (mut place, worker) = (Place::s3(), Worker::new(ROOMY));
+    let url = format!("gs://{BUCKET}/{}", place.folder.path().file_name().unwrap().display());
+    let settings = settings.with_credentials(std::sync::Arc::new(token));
+    place.checkpoints = Checkpoints::with_google_settings(&url, "a job", 1, settings).unwrap();
+    for version in 1..=2 {
+        let (now, snapshot) = (tick(1, version.into()), snapshot_of(&mut worker.create(), 400, version));
+        place.upload(now, &snapshot).await;
+        place.prune(now).await;
+        assert!(place.size_bytes().await < snapshot.size_bytes() + (32 << 10));
+        place.verify(now, 400, version).await;
+    }
+}
+
+#[tokio::test]
+async fn an_azure_container_is_asked_for_the_part_under_the_prefix() {
+    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let settings = MicrosoftAzureBuilder::new().with_endpoint(format!("http://{}", server.local_addr().unwrap()));
+    let settings = settings.with_allow_http(true).with_account("test").with_access_key("dGVzdA==");
+    let serving = std::thread::spawn(move || {
+        let mut client = server.accept().unwrap().0;
+        let lines = std::io::BufRead::lines(std::io::BufReader::new(&client)).map(Result::unwrap);
+        let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        client.write_all(b"HTTP/1.1 404 \r\ncontent-length: 0\r\n\r\n").map(|()| head).unwrap()
+    });
+    let store = Checkpoints::with_azure_settings("az://container/prefix", "job", 1, settings).unwrap();
+    let part = "container/prefix/job/0000000000000001/parts/000001.00000001.0_7";
+    let error = store.meta(TASK, tick(1, 1)).await.unwrap_err().to_string();
+    assert!(error.contains(&format!("az://{part} is missing")), "{error}");
+    assert_eq!(serving.join().unwrap()[0], format!("GET /{part} HTTP/1.1"));
 }
 
 #[test]
