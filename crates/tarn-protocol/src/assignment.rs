@@ -249,6 +249,11 @@ impl Placement {
         self.standbys.iter().map(|seat| seat.worker).chain([self.primary])
     }
 
+    /// The workers of the standbys that its primary waits for.
+    pub(crate) fn listed(&self) -> impl Iterator<Item = WorkerId> {
+        self.standbys.iter().filter(|seat| seat.listed.is_some()).map(|seat| seat.worker)
+    }
+
     /// The standbys that could take over, given the last complete cut.
     pub fn promotable(&self, cut: Tick) -> impl Iterator<Item = &StandbySlot> {
         self.standbys.iter().filter(move |seat| seat.is_promotable(cut))

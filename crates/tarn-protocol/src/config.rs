@@ -80,6 +80,10 @@ pub enum Safeguard {
     LedgerGate,
     /// Rule 2: a frame leaves only when its decisions will be on f other hosts.
     CarryOrWait,
+    /// Rule 2: a standby takes the steps that follow an early frame only after the step that made it.
+    StepsInOrder,
+    /// Rule 2: the frames of those steps wait until the step that made it is safe.
+    DebtsFirst,
     /// Rule 8: a takeover stands only if it reproduces all that its consumers received.
     OrphanCheck,
     /// Rules 1 and 7: messages from a replaced incarnation are refused.

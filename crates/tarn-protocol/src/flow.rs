@@ -74,14 +74,19 @@ impl Inflow {
     /// Takes `count` items numbered from `first`. Gives how many of them are repeats, or `None` if they follow a gap.
     pub fn accept(&mut self, first: u64, count: usize) -> Option<usize> {
         if first > self.received {
-            self.resend |= !self.gap_reported || count == 0;
-            self.gap_reported = true;
+            self.resend |= count == 0;
+            self.refuse();
             return None;
         }
         let repeats = (self.received - first).min(count as u64);
         self.received += count as u64 - repeats;
         self.gap_reported = false;
         Some(repeats as usize)
+    }
+
+    /// Treats some items as if they had been lost.
+    pub fn refuse(&mut self) {
+        self.resend |= !std::mem::replace(&mut self.gap_reported, true);
     }
 
     pub fn wants_resend(&self) -> bool {

@@ -6,7 +6,7 @@
 //! leave out what is usual.
 
 use crate::message::{Ack, Body, Frames, FromStandby, Message, Receipt, Steps, TaskMessage, ToStandby};
-use crate::{Epoch, Reliance, TaskId, Tick};
+use crate::{Epoch, Reliance, Role, TaskId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,7 @@ enum Form {
         /// How far the floor is below the first of them.
         unacked: u64,
         steps: Steps,
+        after: Vec<(Role, u64)>,
     },
     StepsReceived {
         from: i32,
@@ -99,12 +100,13 @@ impl LinkCodec {
             Form::Whole(message) => return Some(message),
             Form::Epoch(_) | Form::Tick(_) => return None,
             Form::Frame { to, first, payload, .. } => {
-                (to, Body::Frames(Frames { first, payloads: vec![payload], tick: self.tick, carried: None }))
+                (to, Body::Frames(Frames { first, payloads: vec![payload], tick: self.tick, ..Frames::default() }))
             }
             Form::Consumed { to, count, .. } => (to, ack(count, count)),
             Form::Taken { to, count, consumed, .. } => (to, ack(count, consumed)),
-            Form::Steps { unacked, steps, .. } => {
-                (self.from, Body::ToStandby(ToStandby::Steps { floor: steps.first.wrapping_sub(unacked), steps }))
+            Form::Steps { unacked, steps, after, .. } => {
+                let floor = steps.first.wrapping_sub(unacked);
+                (self.from, Body::ToStandby(ToStandby::Steps { floor, steps, after }))
             }
             Form::StepsReceived { count, .. } => {
                 (self.from, Body::FromStandby(FromStandby::Steps(Receipt { received: count, resend: false })))
@@ -133,8 +135,8 @@ fn short_form(from: i32, task_message: &TaskMessage) -> Option<Form> {
                 Form::Taken { from, to, count, consumed }
             }
         }
-        Body::ToStandby(ToStandby::Steps { floor, ref steps }) if is_within_task => {
-            Form::Steps { from, unacked: steps.first.wrapping_sub(floor), steps: steps.clone() }
+        Body::ToStandby(ToStandby::Steps { floor, ref steps, ref after }) if is_within_task => {
+            Form::Steps { from, unacked: steps.first.wrapping_sub(floor), steps: steps.clone(), after: after.clone() }
         }
         Body::FromStandby(FromStandby::Steps(Receipt { received: count, resend: false })) if is_within_task => {
             Form::StepsReceived { from, count }

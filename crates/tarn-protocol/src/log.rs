@@ -106,9 +106,9 @@ impl Log {
         Steps { first: from.max(self.first), steps: self.range(from, to).cloned().collect() }
     }
 
-    /// About `limit_bytes` of steps from `from` on.
-    pub fn copy_bytes(&self, from: u64, limit_bytes: usize) -> Steps {
-        let steps = take_bytes(self.range(from, self.end()), limit_bytes, |step| step.size_bytes());
+    /// About `limit_bytes` of the steps from `from` up to `to`.
+    pub fn copy_bytes(&self, from: u64, to: u64, limit_bytes: usize) -> Steps {
+        let steps = take_bytes(self.range(from, to), limit_bytes, |step| step.size_bytes());
         Steps { first: from.max(self.first), steps: steps.cloned().collect() }
     }
 

@@ -100,6 +100,10 @@ pub struct Frames {
     pub tick: Tick,
     /// Decisions for the consumer to keep until they are final (rule 2).
     pub carried: Option<Steps>,
+    /// If they are early, the length of the producer's log with the step that made the last (rule 2). Early frames never
+    /// leave their worker.
+    #[serde(skip)]
+    pub unsafe_end: Option<u64>,
 }
 
 /// How far a consumer is.
@@ -126,6 +130,8 @@ pub enum ToStandby {
         floor: u64,
         /// The steps.
         steps: Steps,
+        /// The standby takes them only if its worker holds so much of these primaries' logs (rule 2).
+        after: Vec<(Role, u64)>,
     },
     /// More of the flow of cuts. With no pieces, it is a probe.
     Pieces {

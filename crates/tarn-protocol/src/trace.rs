@@ -46,6 +46,10 @@ pub enum TraceEvent {
     AskedAgain,
     /// Frames left with decisions on board.
     Carried,
+    /// Frames went to a task of the same worker before their decisions were safe.
+    LeftEarly,
+    /// A standby turned away steps that had come ahead of their producer's.
+    StepsOutOfOrder,
     /// A receiver saw a gap, and the sender went back.
     Resent,
     /// Frames for a consumer's replay were asked of the archive.

@@ -4,8 +4,10 @@ use super::routes::Links;
 use super::uploads::Uploads;
 use crate::driver::Driver;
 use crate::message::{Body, Message, TaskMessage};
-use crate::{Assignment, Config, Placement, Progress, Record, TaskId, Tick, Time, Topology, Watermarks, WorkerId};
-use std::collections::VecDeque;
+use crate::{
+    Assignment, Config, Placement, Progress, Record, Role, TaskId, Tick, Time, Topology, Watermarks, WorkerId,
+};
+use std::collections::{BTreeMap, VecDeque};
 
 /// What all of a worker's roles share.
 pub(crate) struct Shared {
@@ -38,6 +40,8 @@ impl Shared {
 pub(crate) struct Outgoing {
     /// Those for roles on this same worker.
     pub local: VecDeque<TaskMessage>,
+    /// How much of its log is safe, as each primary that has run on this worker last said (rule 2).
+    pub safe_ends: BTreeMap<TaskId, (Role, u64)>,
     pub links: Links,
     pub uploads: Uploads,
     /// How many channels have been probed in this sweep.

@@ -168,10 +168,23 @@ impl Standby {
         Backlog { steps: self.log.len(), log_bytes: self.log.memory_bytes(), cut_bytes, ..Backlog::default() }
     }
 
+    /// Whether it holds the log of this incarnation of its task up to `end`.
+    pub fn holds_log(&self, primary: Role, end: u64) -> bool {
+        self.feed.from == primary.since && self.feed.steps.received >= end
+    }
+
+    /// Rule 2: turns away steps that have come ahead of another task's, on which they depend.
+    pub fn refuse_steps(&mut self, cx: &mut Cx) {
+        cx.driver.mark(self.role.task, TraceEvent::StepsOutOfOrder);
+        self.feed.steps.refuse();
+        let receipt = self.feed.steps.receipt();
+        self.reply(cx, FromStandby::Steps(receipt));
+    }
+
     /// An error stops the job: the packets were sound, so the primary itself is not.
     pub fn handle(&mut self, cx: &mut Cx, message: ToStandby, stale_copies: &mut StaleCopies) -> Result<(), String> {
         let reply = match message {
-            ToStandby::Steps { floor, steps } => {
+            ToStandby::Steps { floor, steps, .. } => {
                 let flow = &mut self.feed.steps;
                 flow.received = flow.received.max(floor);
                 if flow.accept(steps.first, steps.steps.len()).is_some() {

@@ -22,7 +22,9 @@ pub use crate::replica::{Activity, Backlog, Backpressure};
 pub use store_watch::StoreWatch;
 pub use tally::Tally;
 
-use crate::message::{Beat, Body, LocalCopies, Message, Order, ProgressReport, Report, RollCall, Tallies, TaskMessage};
+use crate::message::{
+    Beat, Body, LocalCopies, Message, Order, ProgressReport, Report, RollCall, Tallies, TaskMessage, ToStandby,
+};
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::{Cx, Outgoing, Shared, StaleCopies};
 use crate::{
@@ -459,8 +461,11 @@ impl Worker {
             let (writer, links) = (primary_of(task_message.from), &mut self.post.links);
             links.heard_from(now, writer, links.hop(writer) != writer, task_message.body.is_answer());
         }
+        let is_premature = config.keeps(Safeguard::StepsInOrder)
+            && matches!(&task_message.body, Body::ToStandby(ToStandby::Steps { after, .. }) if !self.roles.hold_logs(after));
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         match (self.roles.0.get_mut(&task_message.to), task_message.body) {
+            (Some(RoleState::Standby(standby)), _) if is_premature => standby.refuse_steps(cx),
             (Some(RoleState::Standby(standby)), Body::ToStandby(message)) => {
                 if let Err(reason) = standby.handle(cx, message, &mut self.stale_copies) {
                     let role = standby.role;

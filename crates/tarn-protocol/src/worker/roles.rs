@@ -73,6 +73,13 @@ impl Roles {
         }
     }
 
+    /// Whether its standbys hold each of these primaries' logs up to the offset that is given with it.
+    pub fn hold_logs(&self, ends: &[(Role, u64)]) -> bool {
+        ends.iter().all(|&(primary, end)| {
+            matches!(self.0.get(&primary.task), Some(RoleState::Standby(standby)) if standby.holds_log(primary, end))
+        })
+    }
+
     pub fn restoring(&mut self, role: Role) -> Option<&mut RoleState> {
         self.0.get_mut(&role.task).filter(|role_state| matches!(role_state, RoleState::Restoring(own) if *own == role))
     }

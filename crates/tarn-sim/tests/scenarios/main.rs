@@ -5,6 +5,7 @@ mod checkpoints;
 mod corners;
 mod departures;
 mod disks;
+mod early_frames;
 mod elections;
 mod evictions;
 mod fencing;

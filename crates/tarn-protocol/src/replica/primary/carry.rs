@@ -1,16 +1,19 @@
-//! Rule 2: a frame leaves when the decisions that made it will be on f other hosts on arrival.
+//! Rule 2: a frame leaves when the decisions that made it will be on f other hosts on arrival. Only a frame for a task
+//! with the same worker and the same standbys may leave [early](super::debts).
 
 use super::standbys::Standbys;
 use crate::log::{Log, Steps};
 use crate::replica::Cx;
-use crate::{Carry, Epoch, Safeguard, TaskId, WorkerId};
+use crate::{Carry, Epoch, Placement, Safeguard, TaskId, WorkerId};
 
 /// The rule, as it stands for one task at one moment.
 pub(super) struct Rule<'a> {
     log: &'a Log,
     /// How much of the log each listed standby has acknowledged, the slowest first.
     acked: Vec<(u64, WorkerId)>,
-    handing_over: bool,
+    /// Frames made beyond so much of the log leave this worker by no means.
+    gate: u64,
+    placement: &'a Placement,
 }
 
 /// What may be done with some frames.
@@ -20,30 +23,46 @@ pub(super) enum Verdict {
 }
 
 impl<'a> Rule<'a> {
-    pub fn new(cx: &Cx, task: TaskId, log: &'a Log, standbys: &Standbys) -> Rule<'a> {
+    pub fn new<'c: 'a>(cx: &Cx<'c>, task: TaskId, log: &'a Log, standbys: &Standbys, gate: u64) -> Rule<'a> {
         let mut acked: Vec<_> = standbys.steps_acked().collect();
         acked.sort_unstable();
         if !cx.config().keeps(Safeguard::CarryOrWait) {
             acked.clear();
         }
-        Rule { log, acked, handing_over: cx.placement(task).is_handing_over() }
+        let gate = if cx.config().keeps(Safeguard::DebtsFirst) { gate } else { u64::MAX };
+        Rule { log, acked, gate, placement: cx.placement(task) }
     }
 
-    /// How much of the log every standby has. Frames made within it need nothing carried.
+    /// How much of the log is safe. Frames made within it need nothing carried.
     pub fn stable(&self) -> u64 {
-        self.acked.first().map_or(u64::MAX, |(acked, _)| *acked)
+        self.safe_but_for(0)
+    }
+
+    /// How much would be, but for so many of the slowest standbys.
+    fn safe_but_for(&self, slowest: usize) -> u64 {
+        self.acked.get(slowest).map_or(self.gate, |(acked, _)| self.gate.min(*acked))
     }
 
     /// Changes whenever frames that had to wait might no longer.
-    pub fn version(&self, cx: &Cx) -> (Epoch, u64) {
-        (cx.assignment().epoch, self.acked.iter().map(|(acked, _)| acked).sum())
+    pub fn version(&self, cx: &Cx) -> (Epoch, u64, u64) {
+        (cx.assignment().epoch, self.safe_but_for(0), self.safe_but_for(1))
+    }
+
+    /// Whether frames for `consumer` may leave early. A handover would part the two primaries without any failure.
+    pub fn shares_fate_with(&self, cx: &Cx, consumer: TaskId) -> bool {
+        let (own, other) = (self.placement, cx.placement(consumer));
+        let lists_all = |a: &Placement, b: &Placement| b.listed().all(|worker| a.listed().any(|own| own == worker));
+        other.primary == cx.shared.me
+            && !(own.is_handing_over() || other.is_handing_over())
+            && lists_all(own, other)
+            && lists_all(other, own)
     }
 
     /// How much of the log would be safe if it were carried to `consumer`.
     pub fn reach(&self, cx: &Cx, consumer: TaskId) -> u64 {
         let placement = cx.placement(consumer);
         // A handover drops a copy on purpose, and must not use up one of the f failures that are tolerated.
-        if cx.config().carry == Carry::Pessimistic || self.handing_over || placement.is_handing_over() {
+        if cx.config().carry == Carry::Pessimistic || self.placement.is_handing_over() || placement.is_handing_over() {
             return self.stable();
         }
         // The consumer can stand in for the slowest standby alone, and only from a host that has no other copy.
@@ -51,7 +70,7 @@ impl<'a> Rule<'a> {
         if others.any(|worker| cx.assignment().share_host(worker, placement.primary)) {
             return self.stable();
         }
-        self.acked.get(1).map_or(u64::MAX, |(acked, _)| *acked)
+        self.safe_but_for(1)
     }
 
     /// Judges frames within reach, made by the log up to `log_end`, for a consumer that has been carried it up to

@@ -6,6 +6,7 @@
 mod arrivals;
 mod carry;
 mod cuts;
+mod debts;
 mod inputs;
 mod ledger_reader;
 mod outputs;
@@ -24,12 +25,13 @@ pub use ledger_reader::first_offset_in;
 use crate::cut::Cut;
 use crate::driver::Event;
 use crate::log::{Fragments, Log, Steps};
-use crate::message::{Ack, Body, FromStandby};
+use crate::message::{Ack, Body, Frames, FromStandby};
 use crate::replica::stale::ChangedKeys;
 use crate::replica::{Backlog, Cx};
 use crate::{Epoch, LEDGER_LOSS, Role, Safeguard, TaskId, Tick, Time, TraceEvent, WorkerId};
 use bytes::Bytes;
 use cuts::Cuts;
+use debts::{Debt, Debts};
 use inputs::Inputs;
 use ledger_reader::Rereading;
 use outputs::Outputs;
@@ -57,6 +59,7 @@ pub(crate) struct Primary {
     /// No later step has a lower tick.
     clock: Tick,
     inputs: Inputs,
+    debts: Debts,
     outputs: Outputs,
     sink: Option<Sink>,
     standbys: Standbys,
@@ -132,6 +135,7 @@ impl Primary {
             in_ledger: offset,
             clock: Tick::start_of(role.since),
             inputs: Inputs::new(cx, role.task, &taken),
+            debts: Debts::default(),
             outputs,
             sink: tails.next().filter(|_| is_sink).map(|tail| Sink::open(cx, role, tail)),
             standbys: Standbys::new(role.task),
@@ -152,7 +156,7 @@ impl Primary {
 
     pub fn handle(&mut self, cx: &mut Cx, sender: WorkerId, from: TaskId, body: Body) {
         match body {
-            Body::Frames(frames) => self.inputs.on_frames(cx, from, frames),
+            Body::Frames(frames) => self.on_frames(cx, from, frames),
             Body::Ack(ack) => self.on_ack(cx, from, ack),
             Body::Ask => self.on_ask(cx, from),
             Body::Answer { carried, needs } => self.on_consumer_answer(cx, from, carried, needs),
@@ -166,6 +170,14 @@ impl Primary {
             }
             Body::ToStandby(_) => {}
         }
+    }
+
+    fn on_frames(&mut self, cx: &mut Cx, producer: TaskId, frames: Frames) {
+        if let Some(log_end) = frames.unsafe_end {
+            let producer = Role { task: producer, since: cx.placement(producer).incarnation };
+            self.debts.add(Debt { producer, log_end, tick: frames.tick, first_step: self.offset });
+        }
+        self.inputs.on_frames(cx, producer, frames);
     }
 
     /// Rule 12: a rollback asks nobody what they need, so a consumer's wait is the only sign of a log that is too short.
@@ -221,8 +233,11 @@ impl Primary {
                 false => promises.settle(self.offset, || self.offset),
             }
         }
-        self.standbys.send_steps(cx, &self.log);
-        self.outputs.send(cx, &carry::Rule::new(cx, self.role.task, &self.log, &self.standbys));
+        self.debts.settle(cx);
+        self.standbys.send_steps(cx, &self.log, &self.debts);
+        let rule = carry::Rule::new(cx, self.role.task, &self.log, &self.standbys, self.debts.free_end());
+        cx.post.safe_ends.insert(self.role.task, (self.role, rule.stable().min(self.log.end())));
+        self.outputs.send(cx, &rule);
         self.inputs.send_acks(cx);
         if cx.driver.is_step_time() {
             self.feed_early_changes(cx);
@@ -265,7 +280,8 @@ impl Primary {
 
     /// The next of the steps that the ledger has not been given, about `limit_bytes` of them.
     pub fn take_for_ledger(&mut self, limit_bytes: usize) -> Option<Steps> {
-        let run = (self.to_ledger < self.log.end()).then(|| self.log.copy_bytes(self.to_ledger, limit_bytes))?;
+        let end = self.log.end();
+        let run = (self.to_ledger < end).then(|| self.log.copy_bytes(self.to_ledger, end, limit_bytes))?;
         self.to_ledger = run.end();
         Some(run)
     }

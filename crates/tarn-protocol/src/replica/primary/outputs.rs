@@ -4,7 +4,7 @@
 //! Kept frames move to the driver's archive when there are too many, so only a replay ever reads the disk.
 
 use super::carry::{Rule, Verdict};
-use super::sent_log::{FRAME_OVERHEAD_BYTES, SentLog};
+use super::sent_log::{FRAME_OVERHEAD_BYTES, Sent, SentLog};
 use crate::cut::Promised;
 use crate::cut::Tail;
 use crate::flow::{Outflow, take_bytes};
@@ -28,7 +28,7 @@ pub(super) struct Outputs {
     active: Vec<usize>,
     /// Those whose frames wait for the standbys. They are left alone while the rule is at this version.
     held: Vec<usize>,
-    held_at: (Epoch, u64),
+    held_at: (Epoch, u64, u64),
     /// Those that may be waiting for the consumer's word, and those whose tail may have changed since the last cut.
     /// In a wide job they are few, and nothing that is done periodically looks at the rest.
     unsettled: FixedBitSet,
@@ -270,7 +270,10 @@ impl Outputs {
         for channel in self.active.drain(..) {
             let output = &mut self.outputs[channel];
             output.is_active = false;
-            if output.send(cx, self.role, channel, rule) && !std::mem::replace(&mut output.is_held, true) {
+            // An early frame keeps all its consumer's output from carrying decisions, which a few records are not worth.
+            let is_main = output.sizes.unconsumed > self.sizes.unconsumed / 2;
+            let is_early = is_main && rule.shares_fate_with(cx, output.consumer);
+            if output.send(cx, self.role, channel, rule, is_early) && !std::mem::replace(&mut output.is_held, true) {
                 self.held.push(channel);
             }
             output.recount(&mut self.sizes);
@@ -398,7 +401,7 @@ impl OutputChannel {
     }
 
     /// Returns whether frames are left waiting for the standbys. Any other wait ends with a message on this channel.
-    fn send(&mut self, cx: &mut Cx, role: Role, channel: usize, rule: &Rule) -> bool {
+    fn send(&mut self, cx: &mut Cx, role: Role, channel: usize, rule: &Rule, is_early: bool) -> bool {
         while self.peer.located && self.peer.owed_bytes < self.credit_bytes && self.peer.flow.sent < self.log.end() {
             let (first, room_bytes) = (self.peer.flow.sent, self.credit_bytes - self.peer.owed_bytes);
             if first < self.log.first() {
@@ -410,10 +413,15 @@ impl OutputChannel {
                 return false;
             }
             let limit_bytes = room_bytes.min(cx.config().limits.message_bytes);
-            let carrying = self.next_frames(cx, rule, rule.reach(cx, self.consumer), limit_bytes);
-            let Some(frames) = carrying.or_else(|| self.next_frames(cx, rule, rule.stable(), limit_bytes)) else {
-                return true;
+            let within = |reach| self.next_frames(cx, rule, reach, limit_bytes);
+            let frames = match is_early {
+                true => self.early_frames(rule, limit_bytes),
+                false => within(rule.reach(cx, self.consumer)).or_else(|| within(rule.stable())),
             };
+            let Some(frames) = frames else { return true };
+            if frames.unsafe_end.is_some() {
+                cx.driver.mark(role.task, TraceEvent::LeftEarly);
+            }
             if let Some(carried) = &frames.carried {
                 self.peer.carried_end = carried.end();
                 cx.driver.mark(role.task, TraceEvent::Carried);
@@ -423,18 +431,29 @@ impl OutputChannel {
         false
     }
 
+    /// About `limit_bytes` of the unsent frames that were made within the first `reach` steps.
+    fn unsent(&self, reach: u64, limit_bytes: usize) -> impl Iterator<Item = &Sent> {
+        let within = self.log.from(self.peer.flow.sent).take_while(move |sent| sent.log_end <= reach);
+        take_bytes(within, limit_bytes, |sent| sent.payload.len() + FRAME_OVERHEAD_BYTES)
+    }
+
+    /// The next frames, whether or not their decisions are safe.
+    fn early_frames(&self, rule: &Rule, limit_bytes: usize) -> Option<Frames> {
+        let &Sent { tick, log_end, .. } = self.unsent(u64::MAX, limit_bytes).last()?;
+        let payloads = self.unsent(u64::MAX, limit_bytes).map(|sent| sent.payload.clone()).collect();
+        let unsafe_end = (log_end > rule.stable()).then_some(log_end);
+        Some(Frames { first: self.peer.flow.sent, payloads, tick, carried: None, unsafe_end })
+    }
+
     /// The next frames that were made within the first `reach` steps, if rule 2 lets them go.
     fn next_frames(&self, cx: &Cx, rule: &Rule, reach: u64, limit_bytes: usize) -> Option<Frames> {
-        let first = self.peer.flow.sent;
-        let next = || {
-            let within = self.log.from(first).take_while(|sent| sent.log_end <= reach);
-            take_bytes(within, limit_bytes, |sent| sent.payload.len() + FRAME_OVERHEAD_BYTES)
-        };
+        let next = || self.unsent(reach, limit_bytes);
         let (last, payload_bytes) = (next().last()?, next().map(|sent| sent.payload.len()).sum());
         let Verdict::Go(carried) = rule.judge(cx, self.peer.carried_end, last.log_end, payload_bytes) else {
             return None;
         };
-        Some(Frames { first, payloads: next().map(|sent| sent.payload.clone()).collect(), tick: last.tick, carried })
+        let payloads = next().map(|sent| sent.payload.clone()).collect();
+        Some(Frames { first: self.peer.flow.sent, payloads, tick: last.tick, carried, unsafe_end: None })
     }
 
     fn transmit(&mut self, cx: &mut Cx, from: TaskId, frames: Frames) {

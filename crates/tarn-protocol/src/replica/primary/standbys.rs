@@ -2,6 +2,7 @@
 //!
 //! They are apart so that a large cut never stands between a decision and its acknowledgement for long.
 
+use super::debts::Debts;
 use crate::cut::Piece;
 use crate::flow::{Outflow, Receipt, take_bytes};
 use crate::log::{Log, Steps};
@@ -30,6 +31,8 @@ struct Flows {
     since: Epoch,
     /// `None` until it is listed. From then on it is waited for.
     steps: Option<Outflow>,
+    /// How many steps it had been sent when it last asked for some again. It may have refused them for their debts.
+    refused_end: u64,
     /// `None` until a cut gives it somewhere to start.
     pieces: Option<Outflow>,
     joining: Joining,
@@ -78,6 +81,7 @@ impl Standbys {
                     worker: seat.worker,
                     since: seat.since,
                     steps: None,
+                    refused_end: 0,
                     pieces,
                     joining: Joining::Unheard,
                     lacks_room: false,
@@ -167,8 +171,14 @@ impl Standbys {
     }
 
     pub fn on_steps_receipt(&mut self, worker: WorkerId, receipt: Receipt) {
-        let standby = self.standbys.iter_mut().find(|standby| standby.worker == worker);
-        standby.and_then(|standby| standby.steps.as_mut()).into_iter().for_each(|flow| flow.on_receipt(receipt));
+        if let Some(standby) = self.standbys.iter_mut().find(|standby| standby.worker == worker)
+            && let Some(flow) = &mut standby.steps
+        {
+            if receipt.resend {
+                standby.refused_end = standby.refused_end.max(flow.sent);
+            }
+            flow.on_receipt(receipt);
+        }
     }
 
     pub fn on_pieces_receipt(&mut self, worker: WorkerId, receipt: Receipt, lacks_room: bool) {
@@ -181,19 +191,24 @@ impl Standbys {
         self.drop_held_pieces();
     }
 
-    pub fn send_steps(&mut self, cx: &mut Cx, log: &Log) {
+    pub fn send_steps(&mut self, cx: &mut Cx, log: &Log, debts: &Debts) {
+        let is_sole = self.steps_acked().count() == 1;
         for standby in &mut self.standbys {
             let Some(flow) = &mut standby.steps else { continue };
             // A cut that completed before it was listed has let the log go without its word.
             flow.on_floor(log.first());
-            if flow.sent >= log.end() {
+            // Rule 2: steps with debts go only to a sole standby, and not again once it may have refused them.
+            let takes_debts = is_sole && debts.free_end() >= standby.refused_end;
+            let end = if takes_debts { log.end() } else { debts.free_end().min(log.end()) };
+            if flow.sent >= end {
                 continue;
             }
             let mut flying: usize = log.range(flow.acked, flow.sent).map(|step| step.size_bytes()).sum();
-            while flow.sent < log.end() && flying < cx.config().limits.log_window_bytes() {
-                let steps = log.copy_bytes(flow.sent, cx.config().limits.message_bytes);
+            while flow.sent < end && flying < cx.config().limits.log_window_bytes() {
+                let steps = log.copy_bytes(flow.sent, end, cx.config().limits.message_bytes);
                 (flow.sent, flying) = (steps.end(), flying + steps.size_bytes());
-                tell(cx, self.task, standby.worker, ToStandby::Steps { floor: flow.acked, steps });
+                let after = debts.before(steps.end());
+                tell(cx, self.task, standby.worker, ToStandby::Steps { floor: flow.acked, steps, after });
             }
         }
     }
@@ -223,8 +238,11 @@ impl Standbys {
             flow.probe_is_due(now, flow.acked < flow.sent || awaits_word, patience).then_some((flow.acked, flow.sent))
         };
         for standby in &mut self.standbys {
-            let steps = overdue(&mut standby.steps, false)
-                .map(|(floor, first)| ToStandby::Steps { floor, steps: Steps { first, steps: Vec::new() } });
+            let steps = overdue(&mut standby.steps, false).map(|(floor, first)| ToStandby::Steps {
+                floor,
+                steps: Steps { first, steps: Vec::new() },
+                after: Vec::new(),
+            });
             // The word that it has room again may have been lost.
             let pieces = overdue(&mut standby.pieces, standby.lacks_room).map(|(floor, first)| ToStandby::Pieces {
                 floor,
