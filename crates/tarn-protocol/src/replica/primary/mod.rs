@@ -9,6 +9,7 @@ mod cuts;
 mod debts;
 mod inputs;
 mod ledger_reader;
+mod origins;
 mod outputs;
 mod report;
 mod sent_log;
@@ -34,6 +35,7 @@ use cuts::Cuts;
 use debts::{Debt, Debts};
 use inputs::Inputs;
 use ledger_reader::Rereading;
+use origins::Origins;
 use outputs::Outputs;
 use sink::Sink;
 use standbys::Standbys;
@@ -62,6 +64,7 @@ pub(crate) struct Primary {
     debts: Debts,
     outputs: Outputs,
     sink: Option<Sink>,
+    origins: Origins,
     standbys: Standbys,
     cuts: Cuts,
     changed_keys: ChangedKeys,
@@ -138,6 +141,7 @@ impl Primary {
             debts: Debts::default(),
             outputs,
             sink: tails.next().filter(|_| is_sink).map(|tail| Sink::open(cx, role, tail)),
+            origins: Origins::new(cx),
             standbys: Standbys::new(role.task),
             cuts: Cuts::default(),
             changed_keys: ChangedKeys::starting_at(tick),

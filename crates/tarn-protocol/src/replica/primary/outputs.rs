@@ -11,7 +11,7 @@ use crate::flow::{Outflow, take_bytes};
 use crate::message::{Ack, Body, Frames};
 use crate::replica::Cx;
 use crate::topology::place_of;
-use crate::{Epoch, Reliance, Role, TaskId, Tick, TraceEvent};
+use crate::{Epoch, Reliance, Role, Stamp, TaskId, Tick, TraceEvent};
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use std::collections::{BTreeSet, VecDeque};
@@ -193,6 +193,13 @@ impl Outputs {
         unconsumed.map(|sent| sent.log_end.saturating_sub(1)).min().unwrap_or(u64::MAX)
     }
 
+    /// The earliest origin among the frames that are next to be sent.
+    pub fn oldest_unsent(&self) -> Stamp {
+        let outputs = self.unsettled.ones().take_while(|_| self.sizes.unsent > 0).map(|channel| &self.outputs[channel]);
+        let next = outputs.filter_map(|output| output.log.from(output.consumed.max(output.peer.flow.sent)).next());
+        next.map(|sent| sent.origin).min().unwrap_or_default()
+    }
+
     /// How many frames have been made for `consumer`.
     pub fn made_for(&self, consumer: TaskId) -> Option<u64> {
         Some(self.outputs[self.channel_to(consumer)?].log.end())
@@ -221,9 +228,9 @@ impl Outputs {
         replaced
     }
 
-    pub fn push(&mut self, channel: usize, payload: Bytes, tick: Tick, log_end: u64) {
+    pub fn push(&mut self, channel: usize, payload: Bytes, tick: Tick, log_end: u64, origin: Stamp) {
         self.uncut.insert(channel);
-        self.change(channel, |output| output.log.push(payload, tick, log_end));
+        self.change(channel, |output| output.log.push(payload, tick, log_end, origin));
     }
 
     pub fn on_ack(&mut self, cx: &mut Cx, consumer: TaskId, ack: Ack) {
@@ -437,12 +444,19 @@ impl OutputChannel {
         take_bytes(within, limit_bytes, |sent| sent.payload.len() + FRAME_OVERHEAD_BYTES)
     }
 
+    /// The message for those frames, with nothing carried.
+    fn frames_within(&self, reach: u64, limit_bytes: usize) -> Option<Frames> {
+        let next = || self.unsent(reach, limit_bytes);
+        let (tick, origin) = (next().last()?.tick, next().map(|sent| sent.origin).min()?);
+        let payloads = next().map(|sent| sent.payload.clone()).collect();
+        Some(Frames { first: self.peer.flow.sent, payloads, tick, origin, ..Frames::default() })
+    }
+
     /// The next frames, whether or not their decisions are safe.
     fn early_frames(&self, rule: &Rule, limit_bytes: usize) -> Option<Frames> {
-        let &Sent { tick, log_end, .. } = self.unsent(u64::MAX, limit_bytes).last()?;
-        let payloads = self.unsent(u64::MAX, limit_bytes).map(|sent| sent.payload.clone()).collect();
+        let log_end = self.unsent(u64::MAX, limit_bytes).last()?.log_end;
         let unsafe_end = (log_end > rule.stable()).then_some(log_end);
-        Some(Frames { first: self.peer.flow.sent, payloads, tick, carried: None, unsafe_end })
+        Some(Frames { unsafe_end, ..self.frames_within(u64::MAX, limit_bytes)? })
     }
 
     /// The next frames that were made within the first `reach` steps, if rule 2 lets them go.
@@ -452,8 +466,7 @@ impl OutputChannel {
         let Verdict::Go(carried) = rule.judge(cx, self.peer.carried_end, last.log_end, payload_bytes) else {
             return None;
         };
-        let payloads = next().map(|sent| sent.payload.clone()).collect();
-        Some(Frames { first: self.peer.flow.sent, payloads, tick: last.tick, carried, unsafe_end: None })
+        Some(Frames { carried, ..self.frames_within(reach, limit_bytes)? })
     }
 
     fn transmit(&mut self, cx: &mut Cx, from: TaskId, frames: Frames) {

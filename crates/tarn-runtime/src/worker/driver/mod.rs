@@ -15,6 +15,7 @@ use super::metrics::gauges::Gauges;
 use super::net::coordinator_client::CoordinatorClient;
 use super::net::links::Links;
 use super::net::sent_log_files::{Archive, Request};
+use super::pacing::Pacing;
 use super::replica::broadcast_cache::Mirrors;
 use super::replica::{Replica, Startup};
 use super::sink::Sink;
@@ -42,6 +43,7 @@ pub(crate) struct WorkerDriver {
     /// Those of its roles, and the states that were set aside when others ended.
     pub replicas: BTreeMap<Role, Replica>,
     pub mirrors: Mirrors,
+    pub pacing: Pacing,
     pub scheduler: Scheduler,
     pub links: Links,
     pub coordinators: CoordinatorClient,
@@ -56,8 +58,8 @@ pub(crate) struct WorkerDriver {
     pub needs_cut: bool,
     /// Whether the disk has no room for more of its standbys' changes.
     pub lacks_room: bool,
-    /// Whether a checkpoint may be the last for a long time, and outlive the workers' disks.
-    pub is_shutting_down: bool,
+    /// Whether an operator has asked that the stopping point be read back from the store.
+    pub is_verifying_stop: bool,
 }
 
 const NOT_STARTED: &str = "the task's stages could not be started";
@@ -133,7 +135,7 @@ impl WorkerDriver {
             self.failed_starts.push((primary, reason));
         }
         let replica = &self.replicas[&primary];
-        self.scheduler.note_backlog(
+        self.pacing.note_backlog(
             matches!(replica.startup, Startup::Loading(_)) || replica.is_mirror_behind() && replica.is_up_to_date(),
         );
     }
@@ -232,7 +234,8 @@ impl Driver for WorkerDriver {
             .for_each(|role| self.coordinators.mention(FromWorker::Reached(role.since, phase)));
     }
 
-    fn note_commit_delay(&mut self, delay: Duration) {
+    fn note_commit(&mut self, delay: Duration, whole_wait: Option<Duration>) {
+        whole_wait.into_iter().for_each(|wait| self.gauges.latencies.record(wait));
         self.gauges.commit_delays.record(delay);
     }
 }
