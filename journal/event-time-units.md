@@ -27,7 +27,7 @@ Only the last was built. The other rows are reasoning, and the fourth was the fi
   stands for no time. That is kept at the end of the source's memo, so a replay refuses the same records.
 - `ahead_at_most` with the largest duration, which the documents already gave for made-up times, turns the check off.
 
-**What it misses.** Old data in the wrong unit that is sent anew gets only the warning. Two different sentinel times turn a task's check off, as [one did at first](bugs/inputs-2-times-in-the-wrong-unit.md). A job that was
+**What it misses.** Old data in the wrong unit that is sent anew got only the warning, and [is now refused too](bugs/inputs-2-times-in-the-wrong-unit.md). Two different sentinel times turn a task's check off, as [one did at first](bugs/inputs-2-times-in-the-wrong-unit.md). A job that was
 stopped in stored format 19 with its watermark in 1970 counts as made up, so that no upgrade starts to refuse its input.
 
 **The cost** for an ordinary time is two comparisons. It was not measured.

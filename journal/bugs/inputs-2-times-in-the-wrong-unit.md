@@ -12,8 +12,10 @@
 
 Only the last was built. The source's memo keeps the first such time. Its pinned layout was that of a type which is not stored, and is now that of the stored one.
 
-**Still open.** Old dates in the wrong unit get only a warning, and two different dates before 2001 end the check. A simulation that starts on its eighteenth day sends the very same records as a history from 2017
-in milliseconds, and 72ae7e51 ran both. So any rule that refuses one refuses the other. Only a source that declares its unit would end this.
-A `TestRun`'s clock starts in 2030, so today's date is an old one there.
+**Old dates** in the wrong unit at first got only a warning, since a simulation that starts on its eighteenth day sends the very same records as a history from 2017 in milliseconds, and 72ae7e51 ran both.
+That weighed the two wrongly. Replaying a history is common, and its windows were silently wrong. Such a simulation is rare, and a refusal tells it the one line to add. So every date from 2002 to tomorrow is now refused, and the warning is gone.
+The range starts in 2002 because 10⁹ and 10¹², which people do choose as a made-up start, fall in September 2001. A round time also passes with one microsecond more or less, as tests of windows send those.
 
-**Tests.** `one_time_that_stands_for_a_missing_one_ends_no_check_even_after_a_crash_and_a_restart`, and two that are expected to fail, in `crates/tarn/tests/jobs/time_units.rs`.
+**Still open.** Two different dates before 2002 end the check, as they look like the first days of a simulation. Only a source that declares its unit would end this.
+
+**Tests** are in `crates/tarn/tests/jobs/time_units.rs`, with one that is expected to fail.

@@ -19,7 +19,7 @@ import pytest
 import tarn
 from google.protobuf.descriptor_pb2 import DescriptorProto
 from google.protobuf.wrappers_pb2 import StringValue
-from support import Launcher, wait_for
+from support import Launcher
 from tarn.testing import TestRun
 
 
@@ -320,14 +320,15 @@ def test_a_time_in_milliseconds_is_a_dead_letter_unless_times_are_made_up() -> N
         assert [("milliseconds" in it["reason"]) for it in run.take("failed")] == [True] * letters
 
 
-def test_the_status_warns_of_a_time_that_is_an_old_date_in_seconds(tmp_path: Path) -> None:
+def test_a_time_that_is_an_old_date_in_seconds_is_a_dead_letter(tmp_path: Path) -> None:
     source = "job.source('in', int, time=lambda it: it).sink('out')"
-    (tmp_path / "job.py").write_text(f"import tarn\njob = tarn.Job('units')\n{source}\njob.main()")
+    made = "job = tarn.Job('units', dead_letters='failed')"
+    (tmp_path / "job.py").write_text(f"import tarn\n{made}\n{source}\njob.main()")
     with Launcher(tmp_path, "job.py") as job:
         job.await_protection()
-        job.send("in", 1_500_000_123)
-        assert job.values("out", 1) == [1_500_000_123]
-        wait_for(lambda: "It seems to count seconds" in str(job.status()["warnings"]))
+        job.send("in", 1_500_000_123, 1_500_000_123_000_000)
+        assert job.values("out", 1) == [1_500_000_123_000_000]
+        assert "It seems to count seconds" in job.values("failed", 1)[0]["reason"]
 
 
 def test_a_duration_cannot_be_text() -> None:

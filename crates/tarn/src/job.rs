@@ -147,7 +147,7 @@ impl Job {
             time_of: time_of.clone(),
             lag_us: watermarks.map_or(0, |watermarks| micros(watermarks.lag)),
             ahead_max_us: watermarks.map_or(0, |watermarks| micros(watermarks.ahead_max)),
-            unit_check: Default::default(),
+            early_times: Default::default(),
             partitions: None,
             dormant: BTreeSet::new(),
             pacing: Pacing::new(wiring),

@@ -1,7 +1,7 @@
 //! Decodes a source task's messages, and makes its watermark.
 
 use super::pacing::Pacing;
-use super::time_unit::{EarlyTimes, UnitCheck, is_early};
+use super::time_unit::{EarlyTimes, is_early};
 use super::{Bequest, Operator, Restore};
 use crate::dead_letter;
 use crate::dead_letter::SHOWN_BYTES_MAX;
@@ -38,7 +38,7 @@ pub(crate) struct Source<T, F> {
     pub lag_us: u64,
     /// How far that watermark may be ahead of the step's clock, and still count. The largest bound stands for made-up times.
     pub ahead_max_us: u64,
-    pub unit_check: UnitCheck,
+    pub early_times: EarlyTimes,
     /// Each partition's watermark, once it is known which partitions the task has.
     pub partitions: Option<BTreeMap<u32, Watermark>>,
     /// The partitions that have had no message since they were idle. Unlike idleness, no new primary takes this back.
@@ -108,7 +108,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                 Ok(record) => {
                     let event_us = self.time_of.as_ref().map(|time_of| time_of(&record));
                     if let Some(event_us) = event_us.filter(|_| self.ahead_max_us < MICROS_MAX) {
-                        self.unit_check.check(event_us, stream, fetched, step.input.clock_us)?;
+                        self.early_times.check(event_us, stream, fetched, step.input.clock_us)?;
                     }
                     if let (Some(event_us), Some(partitions)) = (event_us, &mut self.partitions) {
                         let watermark = partitions.entry(fetched.partition).or_default();
@@ -132,7 +132,6 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
             }
             Ok(())
         })?;
-        self.unit_check.expire_warning(step.input.clock_us);
         step.output.records = messages.len() as u64;
         drop((records, rejects));
         shares.into_iter().for_each(|shares| self.note_loaded(shares));
@@ -143,7 +142,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let ((partitions, has_started, dormant), early_times) =
             if from.memo.is_empty() { Default::default() } else { read_memo(from.memo)? };
-        self.unit_check.early_times = early_times;
+        self.early_times = early_times;
         (self.partitions, self.dormant) = (partitions, dormant);
         self.pacing.has_started |= has_started;
         Ok(())
@@ -152,7 +151,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     /// It waits for its turn again, since the new job may have more to load.
     fn inherit(&mut self, Bequest { memo, portion, .. }: Bequest<'_>) -> Result<()> {
         let ((former, _, dormant), early_times) = read_memo(memo)?;
-        self.unit_check.early_times = self.unit_check.early_times.and(early_times);
+        self.early_times = self.early_times.and(early_times);
         for (partition, watermark) in former.into_iter().flatten() {
             if (self.time_of.is_some() || self.pacing.turn.is_awaited)
                 && partition % portion.parallelism == portion.index
@@ -173,7 +172,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 
     fn cut(&mut self, _: &mut State) -> Result<Vec<u8>> {
-        let early_times = self.unit_check.early_times;
+        let early_times = self.early_times;
         let has_memo = self.partitions.is_some() || self.pacing.turn.number > 0 || early_times != EarlyTimes::None;
         let memo: StoredMemo =
             (self.partitions.as_ref().map(stored), self.pacing.has_started, self.dormant.clone(), early_times);

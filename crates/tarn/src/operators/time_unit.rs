@@ -6,21 +6,16 @@
 use crate::fault::{Fault, Result};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use std::sync::Arc;
 use tarn_runtime::program::Fetched;
-use tarn_runtime::warn_while_kept;
 
 const SECOND_US: u64 = 1_000_000;
 const HOUR_US: u64 = 3600 * SECOND_US;
 const DAY_US: u64 = 24 * HOUR_US;
-/// From 2001 to 2100.
-const PLAUSIBLE_US: Range<u64> = 1_000_000_000 * SECOND_US..4_102_444_800 * SECOND_US;
+/// From 2002 to 2100. Made-up times may start at a power of ten, and that is a date in 2001.
+const PLAUSIBLE_US: Range<u64> = 1_009_843_200 * SECOND_US..4_102_444_800 * SECOND_US;
 /// No plausible time in another unit is this large.
 const EARLY_MAX_US: u64 = PLAUSIBLE_US.end / 1000;
-/// A time that is this close to the present in another unit is no coincidence.
-const RECENT_US: u64 = 30 * DAY_US;
 const AHEAD_US: u64 = DAY_US;
-const WARNING_SHOWN_US: u64 = HOUR_US;
 
 struct Unit {
     name: &'static str,
@@ -54,21 +49,11 @@ impl EarlyTimes {
             _ => EarlyTimes::MadeUp,
         }
     }
-}
 
-/// One source task's check.
-#[derive(Default)]
-pub(crate) struct UnitCheck {
-    pub early_times: EarlyTimes,
-    /// With the step's clock when it was raised.
-    warning: Option<(u64, Arc<str>)>,
-}
-
-impl UnitCheck {
-    /// Refuses a record whose time is the present in another unit, and warns of one whose time is any other plausible date.
+    /// Refuses a record whose time, in another unit, is a date between 2002 and tomorrow.
     #[inline]
     pub fn check(&mut self, time_us: u64, stream: &str, fetched: &Fetched<'_>, clock_us: u64) -> Result<()> {
-        match is_early(time_us) && self.early_times != EarlyTimes::MadeUp {
+        match is_early(time_us) && *self != EarlyTimes::MadeUp {
             true => self.check_early(time_us, stream, fetched, clock_us),
             false => Ok(()),
         }
@@ -77,36 +62,21 @@ impl UnitCheck {
     #[cold]
     fn check_early(&mut self, time: u64, stream: &str, fetched: &Fetched<'_>, clock_us: u64) -> Result<()> {
         let Some(unit) = UNITS.iter().find(|unit| PLAUSIBLE_US.contains(&(time * unit.micros))) else {
-            self.early_times = self.early_times.and(EarlyTimes::One(time));
+            *self = self.and(EarlyTimes::One(time));
             return Ok(());
         };
-        if time.is_multiple_of(unit.round_us) {
+        // A test of windows sends their bounds, and the times on either side of those.
+        let is_round = (time + 1) % unit.round_us <= 2;
+        let stamp_us = fetched.message.timestamp_ms.unwrap_or(0).saturating_mul(1000);
+        if is_round || time * unit.micros >= clock_us.max(stamp_us).saturating_add(AHEAD_US) {
             return Ok(());
         }
-        let explain = || {
-            format!(
-                "offset {} of partition {} of stream \"{stream}\" has the event time {time}, which is in 1970. It seems to \
-                 count {}, and Tarn counts microseconds, so multiply it by {}. If its times are made up, give the \
-                 source the largest duration as ahead_at_most",
-                fetched.offset, fetched.partition, unit.name, unit.micros
-            )
-        };
-        let is_near = |now_us: u64| {
-            (now_us.saturating_sub(RECENT_US)..now_us.saturating_add(AHEAD_US)).contains(&(time * unit.micros))
-        };
-        if is_near(clock_us) || fetched.message.timestamp_ms.is_some_and(|ms| is_near(ms.saturating_mul(1000))) {
-            return Err(Fault::of_record(explain()));
-        }
-        self.warning.get_or_insert_with(|| {
-            let warning = format!("found that {}", explain());
-            tracing::warn!("{warning}");
-            (clock_us, warn_while_kept(warning))
-        });
-        Ok(())
-    }
-
-    pub fn expire_warning(&mut self, clock_us: u64) {
-        self.warning.take_if(|(since_us, _)| clock_us.saturating_sub(*since_us) >= WARNING_SHOWN_US);
+        Err(Fault::of_record(format!(
+            "offset {} of partition {} of stream \"{stream}\" has the event time {time}, which is in 1970. It seems to count \
+             {}, and Tarn counts microseconds, so multiply it by {}. If its times are made up, give the source the largest \
+             duration as ahead_at_most",
+            fetched.offset, fetched.partition, unit.name, unit.micros
+        )))
     }
 }
 

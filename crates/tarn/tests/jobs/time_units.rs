@@ -26,7 +26,6 @@ fn a_time_that_is_the_present_in_another_unit_is_a_dead_letter_that_names_the_un
     let mut run = TestRun::with_faults(job(LAGGING()), 1, 0)?;
     let ([millis, seconds], right) = (in_other_units(&run), at(run.now_us()));
     send(&mut run, "in", [at(0), millis, right, seconds]);
-    // A message from a backlog is judged by its own timestamp.
     let old_ms = 1_500_000_000_123;
     let value = serde_json::to_vec(&at(old_ms))?;
     run.send_message("in", &RawMessage { value, timestamp_ms: Some(old_ms + 5), ..RawMessage::default() });
@@ -89,27 +88,38 @@ fn round_times_and_those_that_are_declared_made_up_pass() -> Outcome {
     Ok(())
 }
 
+#[test]
+fn a_history_in_another_unit_is_dead_letters_whenever_it_is_sent() -> Outcome {
+    let mut run = TestRun::with_faults(job(LAGGING()), 1, 0)?;
+    send(&mut run, "in", [1_500_000_000_123, 1_700_000_000_000, 1_500_000_123, 1_104_537_600].map(at));
+    run.step()?;
+    assert_eq!((run.written("out"), run.written("failed")), (0, 4));
+    Ok(())
+}
+
+#[test]
+fn made_up_times_may_start_at_a_power_of_ten_or_beside_a_windows_bound() -> Outcome {
+    let (power, bound) = (10u64.pow(12), 30 * 60_000_000);
+    for times in [[power + 7, power + 9, power + 86_400_000_123], [bound - 1, bound, bound + 1]] {
+        let mut run = TestRun::new(job(LAGGING()), 1)?;
+        send(&mut run, "in", times.map(at));
+        run.step()?;
+        assert_eq!((run.written("out"), run.written("failed")), (3, 0));
+    }
+    Ok(())
+}
+
 /// A simulation could send the very same records, so Tarn cannot refuse them.
 mod known_issues {
     use super::*;
 
-    fn assert_last_is_refused(times: impl Fn(&TestRun) -> Vec<Payment>) {
+    #[test]
+    #[should_panic(expected = "a time in the wrong unit passes")]
+    fn the_present_in_milliseconds_is_a_dead_letter_after_two_dates_before_2002() {
         let mut run = TestRun::new(job(LAGGING()), 1).unwrap();
-        let times = times(&run);
+        let times = [at(315_964_800_000), at(946_684_800_000), in_other_units(&run)[0]];
         send(&mut run, "in", times);
         run.step().unwrap();
         assert_eq!(run.written("failed"), 1, "a time in the wrong unit passes");
-    }
-
-    #[test]
-    #[should_panic(expected = "a time in the wrong unit passes")]
-    fn an_old_date_in_milliseconds_is_a_dead_letter() {
-        assert_last_is_refused(|_| vec![at(1_500_000_000_123)]);
-    }
-
-    #[test]
-    #[should_panic(expected = "a time in the wrong unit passes")]
-    fn the_present_in_milliseconds_is_a_dead_letter_after_two_dates_before_2001() {
-        assert_last_is_refused(|run| vec![at(315_964_800_000), at(946_684_800_000), in_other_units(run)[0]]);
     }
 }
