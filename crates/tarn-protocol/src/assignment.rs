@@ -341,6 +341,11 @@ impl Record {
         !tasks.is_empty() && tasks.iter().all(|task| task.promotable(self.progress.cut).count() >= tolerate)
     }
 
+    /// Whether some standby has been seated and cannot be promoted yet.
+    pub(crate) fn is_rebuilding(&self) -> bool {
+        self.assignment.tasks.iter().any(|task| task.promotable(self.progress.cut).count() < task.standbys.len())
+    }
+
     /// Whether the last rollback still waits for some task to restore its state and replay its log. Meanwhile no task has
     /// a standby or takes a live step, and no tick becomes final.
     pub fn is_restoring(&self) -> bool {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 /// A worker's clock is taken to run at most one part in this many faster than the leader's.
 const DRIFT_DIVISOR: u32 = 100;
+const LATE_FROM_MS: u32 = 100;
 
 /// A reading, in milliseconds, of the clock that the leader sends with each tick. Hosts' own clocks may differ by seconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +54,11 @@ impl Lag {
     /// That of two sets of primaries together.
     pub(crate) fn worse(self, other: Lag) -> Lag {
         Lag { oldest: self.oldest.min(other.oldest), queued_ms: self.queued_ms.max(other.queued_ms) }
+    }
+
+    /// Whether input has queued for longer than it does while there is time to spare.
+    pub(crate) fn is_late(self) -> bool {
+        self.queued_ms >= LATE_FROM_MS
     }
 
     /// See [`queued_ms`](Lag::queued_ms).

@@ -214,8 +214,10 @@ impl Pool {
         self.0.rocks_options.get_or_init(make)
     }
 
+    /// A dump's writer never waits, since steps may wait for it. Its time holds back the sweeps that feed it.
     pub(crate) fn write_in_background(&self, work: impl FnOnce() + Send + 'static) {
-        self.0.writers.run(work);
+        let slack = self.slack().clone();
+        self.0.writers.run(move || slack.run(Chore::Checkpoint, work));
     }
 
     /// For writes that eviction waits for, and so in the end steps too.

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tarn_protocol::background::{Allowance, Chore};
 
@@ -29,6 +30,8 @@ pub struct Slack {
 struct Account {
     allowance: Mutex<Allowance>,
     spent: Mutex<Duration>,
+    /// Whether the event loop has been refused a turn since it last asked when to come back.
+    is_awaited: AtomicBool,
     /// Held by the thread whose turn is next, so that the others sleep until then.
     queue: Mutex<()>,
 }
@@ -71,7 +74,15 @@ impl Slack {
 
     /// For the event loop, which cannot wait: a turn for about a millisecond of work, if `chore` has time left.
     pub fn try_turn(&self, chore: Chore) -> Option<Turn> {
-        self.wait(chore).is_none().then(|| Turn { slack: self.clone(), chore, began: thread_time() })
+        let must_wait = self.wait(chore).is_some();
+        self.account(chore).is_awaited.fetch_or(must_wait, Relaxed);
+        (!must_wait).then(|| Turn { slack: self.clone(), chore, began: thread_time() })
+    }
+
+    /// If turns have been refused since this was last called, how soon to try again.
+    pub fn take_next_try(&self) -> Option<Duration> {
+        let refused = Chore::ALL.into_iter().filter(|chore| self.account(*chore).is_awaited.swap(false, Relaxed));
+        refused.map(|chore| self.wait(chore).unwrap_or_default()).min()
     }
 
     /// For async work, whose cost is the network's or the disk's: waits for a turn to move so many bytes.

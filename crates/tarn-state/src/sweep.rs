@@ -5,10 +5,10 @@
 //! store strictly in order, so when one ends, the store holds the state as of its start.
 
 use crate::cache::{Address, Arena, Flag, Header, Position, RowMut};
-use crate::pace::Pace;
 use crate::record;
 use crate::snapshot::Promise;
 use crate::store::{Job, Store};
+use crate::{Chore, Slack};
 use std::collections::VecDeque;
 
 /// The walk waits while the worker's stores have more jobs than this to do.
@@ -60,7 +60,7 @@ struct Sweep {
     /// Held back until the sweeps before this one have ended.
     jobs: Vec<Job>,
     promise: Option<Promise>,
-    pace: Pace,
+    chore: Chore,
 }
 
 pub(crate) struct Sweeps {
@@ -89,9 +89,8 @@ impl Sweeps {
         self.pending.is_empty()
     }
 
-    pub fn start(&mut self, kind: Kind, arena: &Arena, batch_bytes_max: usize, promise: Option<Promise>, pace: Pace) {
+    pub fn start(&mut self, kind: Kind, arena: &Arena, batch_bytes_max: usize, promise: Option<Promise>, chore: Chore) {
         self.has_spilled |= kind == Kind::Spill;
-        self.pending.iter_mut().for_each(|earlier| earlier.pace.make_way_for(&pace));
         self.pending.push_back(Sweep {
             generation: self.generation,
             kind,
@@ -105,7 +104,7 @@ impl Sweeps {
                 Kind::Spill => vec![Job::OpenRocks],
             },
             promise,
-            pace,
+            chore,
         });
         self.generation += 1;
     }
@@ -128,9 +127,14 @@ impl Sweeps {
         &mut self,
         arena: &mut Arena,
         store: &Store,
+        slack: &Slack,
         mut work_bytes: usize,
         void: &mut Vec<Address>,
     ) -> bool {
+        // Once a state has spilled, eviction may be waiting for any sweep. Steps also wait if many batches are held.
+        let is_awaited = self.has_spilled || self.jobs_held() > JOBS_QUEUED_MAX;
+        // Sweeps end in order, so a later one lends the first its turn.
+        let turn = self.pending.iter().take_while(|_| !is_awaited).find_map(|sweep| slack.try_turn(sweep.chore));
         while let Some(sweep) = self.pending.front_mut() {
             sweep.jobs.drain(..).for_each(|job| store.submit(job));
             let must_wait = match self.has_spilled {
@@ -143,16 +147,13 @@ impl Sweeps {
             if must_wait {
                 return false;
             }
-            // Once a state has spilled, eviction may be waiting for any sweep.
-            if !self.has_spilled && sweep.pace.is_ahead() {
+            if !is_awaited && turn.is_none() {
                 return false;
             }
             if work_bytes == 0 {
                 return true;
             }
-            let (allowed_bytes, is_done) = (work_bytes, sweep.walk(arena, self.has_spilled, &mut work_bytes, void));
-            sweep.pace.pay((allowed_bytes - work_bytes) as u64);
-            if is_done {
+            if sweep.walk(arena, self.has_spilled, &mut work_bytes, void) {
                 sweep.close_batch(Progress::through(sweep.generation));
                 sweep.jobs.drain(..).chain(sweep.promise.take().map(Job::Snapshot)).for_each(|job| store.submit(job));
                 self.pending.pop_front();

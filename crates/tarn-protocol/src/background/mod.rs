@@ -1,8 +1,10 @@
 //! How much of a worker's time goes to the work that no record waits for.
 
 mod allowance;
+mod policy;
 
 pub use allowance::Allowance;
+pub(crate) use policy::Policy;
 
 /// A kind of background work. Each has an [`Allowance`] of its own, which all of a worker's threads share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -21,7 +21,7 @@ impl Coordinator {
         {
             self.propose(now, change);
         }
-        if self.ticker.beat(now, &self.config, &self.record.progress, !self.store.is_busy) {
+        if self.ticker.beat(now, &self.config, &self.record, !self.store.is_busy) {
             let beat = self.last_beat(now);
             match self.ticker.audience(now, &self.config) {
                 Some(heads) => self.actions.extend(heads.iter().map(|head| Action::Send(*head, beat.clone()))),

@@ -1,5 +1,6 @@
 //! The [`Checkpointing`] part of a [`Driver`](super::Driver).
 
+use crate::background::Chore;
 use crate::{Role, TaskId, Tick, Waiver};
 use bytes::Bytes;
 
@@ -15,16 +16,15 @@ pub trait Checkpointing {
     /// A `waiver`'s repairs are made as in [`restore`](Checkpointing::restore).
     fn inherit(&mut self, primary: Role, former_job: &str, checkpoint: Tick, waiver: Option<&Waiver>);
 
-    /// Keeps a snapshot of the state as of the cut just recorded, until it is released. Unless it `is_awaited`, it may
-    /// be written slowly, and so may its upload.
-    fn keep_snapshot(&mut self, primary: Role, cut: Tick, is_awaited: bool);
+    /// Keeps a snapshot of the state as of the cut just recorded, until it is released. Writing it is part of `chore`.
+    fn keep_snapshot(&mut self, primary: Role, cut: Tick, chore: Chore);
 
     /// No standby will ask for this snapshot any more. An upload that has begun goes on.
     fn release_snapshot(&mut self, primary: Role, cut: Tick);
 
     /// Uploads a kept snapshot and `part` once its [base](Checkpointing::name_base) is named, giving up on the task's earlier
     /// upload. Ends in [`Event::Uploaded`](super::Event::Uploaded), even if the role has ended by then.
-    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool);
+    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes);
 
     /// If the task's upload completes a checkpoint, the one before that is `base`. Its part may use that one's files.
     fn name_base(&mut self, task: TaskId, base: Tick);
@@ -36,7 +36,6 @@ pub trait Checkpointing {
     fn cancel_upload(&mut self, task: TaskId);
 
     /// All that a standby has been told to apply so far leads exactly to the cut of this checkpoint. Its state is to be
-    /// snapshotted there, before anything later is applied, and kept as a [local copy](super::Event::LocalCopies). Unless it
-    /// `is_awaited`, it may be written slowly.
-    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, is_awaited: bool);
+    /// snapshotted there, before anything later is applied, and kept as a [local copy](super::Event::LocalCopies).
+    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick);
 }

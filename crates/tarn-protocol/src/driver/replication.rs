@@ -40,7 +40,8 @@ pub trait Replication {
 
     /// Rule 11: puts the rows of these [keys](Changed::keys) among the changes, whole, a few at a time. A key that has no
     /// row goes as a deletion.
-    fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>);
+    /// Returns false, and sends none, if a whole copy would cost less.
+    fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>) -> bool;
 
     /// Whether some of those rows would not be in a cut that was recorded now.
     fn is_resending_rows(&mut self, primary: Role) -> bool;

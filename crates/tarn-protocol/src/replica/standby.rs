@@ -92,7 +92,7 @@ impl Standby {
     }
 
     fn reach_checkpoint(&self, cx: &mut Cx, cut: Tick) {
-        cx.driver.reach_checkpoint(self.role, cut, cx.post.uploads.are_awaited(cx.progress(), cut));
+        cx.driver.reach_checkpoint(self.role, cut);
     }
 
     pub fn has_caught_up(&self) -> bool {

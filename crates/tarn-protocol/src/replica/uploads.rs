@@ -7,7 +7,7 @@
 //! moment, so the base must not be guessed. It is known once the record lists this checkpoint as the one being uploaded.
 
 use crate::driver::Driver;
-use crate::{Config, JobPhase, Progress, Record, Safeguard, TaskId, Tick};
+use crate::{Config, Progress, Record, Safeguard, TaskId, Tick};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -17,8 +17,6 @@ pub(crate) struct Uploads {
     baseless: BTreeSet<TaskId>,
     /// The last complete checkpoint that the driver has been told of.
     complete: Tick,
-    /// The last two checkpoints that it has had parts of, the later first.
-    begun: [Tick; 2],
 }
 
 impl Uploads {
@@ -35,16 +33,6 @@ impl Uploads {
         if !config.keeps(Safeguard::KnownBase) && self.baseless.remove(&task) {
             driver.name_base(task, progress.checkpoint);
         }
-        if checkpoint > self.begun[0] {
-            self.begun = [checkpoint, self.begun[0]];
-        }
-    }
-
-    /// Whether `checkpoint` should be hurried: the job stands still for it, an operator waits, or the last one was given up. A slow upload
-    /// would be as likely to meet a failure as that was.
-    pub fn are_awaited(&self, progress: &Progress, checkpoint: Tick) -> bool {
-        let was_given_up = |cut: &Tick| progress.checkpoint < *cut && *cut < checkpoint;
-        progress.phase != JobPhase::Running || progress.is_checkpoint_wanted || self.begun.iter().any(was_given_up)
     }
 
     pub fn on_uploaded(&mut self, task: TaskId, checkpoint: Tick) {

@@ -23,6 +23,7 @@ pub use crate::replica::{Activity, Backlog, Backpressure};
 pub use store_watch::StoreWatch;
 pub use tally::Tally;
 
+use crate::background::{Chore, Policy};
 use crate::message::{Beat, Body, LocalCopies, Message, Order, ProgressReport, Report, RollCall, Tallies, TaskMessage};
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::{Cx, Outgoing, Shared, StaleCopies};
@@ -48,6 +49,7 @@ pub struct Worker {
     gate: Gate,
     tree: Tree,
     turns: Turns,
+    background: Policy,
     ledger: LedgerWriter,
     leftovers: Vec<TaskId>,
     /// When the leader last spoke. `None` if it never has, or its connection has been reset since.
@@ -91,6 +93,7 @@ impl Worker {
             gate: Gate::default(),
             tree: Tree::default(),
             turns: Turns::default(),
+            background: Policy::default(),
             ledger: LedgerWriter::default(),
             leftovers: Vec::new(),
             led_at: None,
@@ -113,6 +116,12 @@ impl Worker {
     /// Steps at or below this tick are final.
     pub fn frontier(&self) -> Tick {
         self.shared.frontier
+    }
+
+    /// How many cores a kind of background work may now take, on all the worker's threads together.
+    pub fn share_for(&self, now: Time, chore: Chore) -> f64 {
+        let has_primaries = self.roles.0.values().any(|role_state| !matches!(role_state, RoleState::Standby(_)));
+        self.background.share(now, &self.shared.config, chore, has_primaries)
     }
 
     /// What each running primary and each standby holds. It takes time in proportion to that.
@@ -425,6 +434,7 @@ impl Worker {
         clock.follow(now, beat.leader, beat.sent);
         if beat.tick > *heard {
             (*heard, *watermarks, *as_of, *lag) = (beat.tick, beat.watermarks, beat.as_of, beat.lag);
+            self.background.on_tick(now, beat.tick, beat.lag.queued());
         }
         *frontier = beat.frontier.max(*frontier);
         let record = Record { version: beat.version, assignment: record.assignment.clone(), progress: beat.progress };
@@ -435,6 +445,7 @@ impl Worker {
         if record.version <= self.shared.record.version {
             return;
         }
+        self.background.on_record(now, &self.shared.config, &record);
         let old = std::mem::replace(&mut self.shared.record, record).assignment;
         let Shared { record: Record { assignment, progress, .. }, frontier, watermarks, .. } = &mut self.shared;
         if assignment.rollback != old.rollback {

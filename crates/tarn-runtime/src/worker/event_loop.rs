@@ -63,7 +63,7 @@ pub(crate) fn run(
         uploads: Default::default(),
         intake: Intake::new(notes),
         pacing: Pacing::new(&process.job.settings, Instant::now()),
-        scheduler: Scheduler::new(&process.job.settings, Instant::now()),
+        scheduler: Scheduler::new(process.pool.slack().clone(), Instant::now()),
         ledger_writes: Vec::new(),
         failed_starts: Vec::new(),
         needs_cut: false,
@@ -205,7 +205,7 @@ impl EventLoop {
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_shutting_down = worker.record().progress.is_shutting_down();
         driver.pacing.begin_steps(started);
-        driver.scheduler.begin_round(worker.record().progress.phase.awaits_checkpoint());
+        driver.scheduler.begin_round(heard_until, worker);
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         let round = driver.pacing.end_steps(started, has_more);
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
@@ -225,6 +225,8 @@ impl EventLoop {
         }
         let timers = self.driver.replicas.values().filter_map(|replica| replica.startup.running()?.next_timer_us());
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
-        self.driver.pacing.idle_wait(round, until_timer.map(Duration::from_micros), self.driver.links.has_unwritten())
+        let until_due =
+            until_timer.map(Duration::from_micros).into_iter().chain(self.driver.scheduler.take_next_try()).min();
+        self.driver.pacing.idle_wait(round, until_due, self.driver.links.has_unwritten())
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps the kernel's costs away from the rounds: page faults, and competition from background work.
+//! Keeps page faults away from the rounds.
 //!
 //! In a virtual machine, the first touch of a megabyte can take two milliseconds. A checkpoint or a stall needs tens of
 //! megabytes at once, and paying for them then makes queues longer, which needs more. So a busy worker has some of its
@@ -10,12 +10,13 @@ use crate::worker::{FRUGAL_BELOW_BYTES, Process};
 use anyhow::{Context, Result};
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_state::IdleClass;
+use tarn_state::Chore;
 use tokio::task::JoinHandle;
 
 /// The allocator gives its memory to one size of object at a time, in chunks a little larger than this.
 const BLOCK_BYTES: usize = 31 << 20;
 const BLOCKS: usize = 3;
+const PIECE_BYTES: usize = 2 << 20;
 const PAGE_BYTES: usize = 4 << 10;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// A worker that takes fewer records than this in an interval has time to spare.
@@ -26,17 +27,17 @@ pub(crate) fn start(process: Arc<Process>) -> Result<()> {
 }
 
 fn tend(process: Arc<Process>) {
-    let (budget_bytes, mut idle_class) = (process.job.settings.memory_bytes, IdleClass::new());
+    let budget_bytes = process.job.settings.memory_bytes;
     let (mut records, mut touching) = (0, None);
     loop {
         let before = std::mem::replace(&mut records, process.counters.records.get());
         let is_busy = records - before >= BUSY_RECORDS;
-        idle_class.iter_mut().for_each(|idle_class| idle_class.review(is_busy));
         let is_frugal = budget_bytes < FRUGAL_BELOW_BYTES;
         let has_room = !is_frugal && resident_bytes().is_some_and(|bytes| bytes < budget_bytes / 3 * 2);
         process.job.program.keep_freed_memory((!has_room).then_some(if is_frugal { Duration::ZERO } else { INTERVAL }));
         if is_busy && has_room && touching.as_ref().is_none_or(JoinHandle::is_finished) {
-            touching = Some(process.bulk.spawn_blocking(touch_blocks));
+            let slack = process.pool.slack().clone();
+            touching = Some(process.bulk.spawn_blocking(move || slack.run(Chore::Compaction, touch_blocks)));
         }
         std::thread::sleep(INTERVAL);
     }
@@ -46,7 +47,10 @@ fn tend(process: Arc<Process>) {
 fn touch_blocks() {
     let blocks: [Vec<u8>; BLOCKS] = std::array::from_fn(|_| Vec::with_capacity(BLOCK_BYTES));
     for mut block in blocks {
-        block.spare_capacity_mut().iter_mut().step_by(PAGE_BYTES).for_each(|byte| _ = byte.write(0));
+        for piece in block.spare_capacity_mut().chunks_mut(PIECE_BYTES) {
+            tarn_state::pace();
+            piece.iter_mut().step_by(PAGE_BYTES).for_each(|byte| _ = byte.write(0));
+        }
         std::hint::black_box(&mut block);
     }
 }

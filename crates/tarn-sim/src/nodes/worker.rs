@@ -18,6 +18,8 @@ const BROKERS: [Store; 2] = [Store::Ledger, Store::Output];
 /// For how many heartbeats a broker that does not answer is still heard, and not yet lost. A silence is ten.
 const GOOD_BEATS: u32 = 5;
 const UNKNOWN_BEATS: u32 = 11;
+/// How long a worker says that input has queued, in a job that is said to be overloaded.
+const OVERLOADED_QUEUED_MS: u32 = 1000;
 
 pub(crate) struct WorkerNode {
     pub process: Process,
@@ -173,7 +175,11 @@ impl WorkerNode {
         let local = Event::LocalCopies(describe(driver.local, instance));
         machine.on_event(now, &mut driver, local);
         let busy = machine.poll(now, &mut driver);
-        let (report, leader) = (machine.report(now), Node::Coordinator(machine.record().assignment.leader.0 as usize));
+        let (mut report, leader) =
+            (machine.report(now), Node::Coordinator(machine.record().assignment.leader.0 as usize));
+        if world.is_overloaded {
+            report.standing.lag.queued_ms = OVERLOADED_QUEUED_MS;
+        }
         let to_all = std::mem::take(&mut self.heartbeat_is_due);
         for to in coordinators.filter(|to| to_all || *to == leader && machine.is_news(&self.last_report, &report)) {
             world.send(me, to, Cargo::Report(Box::new(report.clone())));

@@ -137,23 +137,3 @@ fn a_worker_that_is_far_too_slow_during_a_backlog_is_evicted_within_two_seconds(
     assert!(is_evicted(false), "slowness is never noticed");
     assert!(is_evicted(true), "it is still a member");
 }
-
-/// wide-36, of which this is one cause. The simulator has no processor to be short of, so it shows the decision and not the
-/// waits: a checkpoint begins by the clock alone, though the job has just lost a worker, is still copying its standbys,
-/// and is falling behind. It could be put off for a bounded time.
-#[test]
-#[should_panic(expected = "a checkpoint began")]
-fn a_checkpoint_is_put_off_while_standbys_are_copied_and_input_piles_up() {
-    let mut setup = packed(&[2, 2], 1, 4);
-    setup.config.checkpoint_interval = Duration::from_secs(30);
-    let mut sim = Sim::protected(setup);
-    sim.run_until_next(Moment::Checkpoint);
-    assert_eq!(count_within(&mut sim, Moment::Checkpoint, 27_000), 0, "it is not due yet");
-    sim.hold(|packet| packet.fetches_snapshot());
-    sim.crash(sim.primary(SOURCE));
-    sim.overload();
-    let checkpoints = count_within(&mut sim, Moment::Checkpoint, 5000);
-    assert!(!sim.is_protected());
-    sim.finish();
-    assert!(checkpoints == 0, "a checkpoint began all the same");
-}

@@ -1,5 +1,6 @@
 //! Scripted scenarios. [`Sim::finish`] ends each by checking that all input is committed exactly once.
 
+mod background;
 mod brokers;
 mod checkpoints;
 mod corners;

@@ -1,9 +1,9 @@
 //! Parts that consist of the last checkpoint's files and the rows that have changed since.
 
 use super::layout::{Contents, Part, fresh_file_name};
-use super::send::Rate;
 use super::upload::INLINE_BYTES_MAX;
 use super::{Checkpoints, blocking, unavailable};
+use crate::Chore;
 use crate::error::{Error, Result};
 use crate::key_log::KeysSince;
 use crate::pool::Pool;
@@ -47,7 +47,6 @@ impl Checkpoints {
         pool: &Pool,
         keys: KeysSince,
     ) -> Result<Vec<(Listed, Contents)>> {
-        let rate = Rate::new(keys.row_bytes(), self.upload_time);
         let (snapshot, pool, (sender, mut deltas)) = (snapshot.clone(), pool.clone(), mpsc::channel(1));
         let pass_on = move |delta| sender.blocking_send(delta).map_err(|_| Error::Abandoned);
         let reading = blocking(move || snapshot.read_deltas(&pool, &keys, pass_on));
@@ -59,7 +58,7 @@ impl Checkpoints {
                     files.push((listed, Contents::Inline(rows.into())));
                     continue;
                 }
-                rate.wait_to_send(listed.size_bytes).await;
+                self.slack.admit_bytes(Chore::Checkpoint, listed.size_bytes).await;
                 let name = fresh_file_name(task, tick);
                 self.store.put(&self.file_path(&name), rows.into()).await.map_err(unavailable)?;
                 self.uploaded.awaited_bytes.fetch_add(listed.size_bytes, Relaxed);

@@ -2,7 +2,8 @@
 
 use super::Checkpoints;
 use super::scrub::Scrub;
-use super::send::{Lane, Rate};
+use super::send::Lane;
+use crate::Chore;
 use crate::error::Result;
 use crate::snapshot::Snapshot;
 use parking_lot::Mutex;
@@ -59,18 +60,12 @@ impl Materializer {
             let owed = snapshot.files().iter().filter_map(|file| Some((file, file.copies.owed()?)));
             let Some((file, object)) = owed.min_by_key(|(file, _)| &file.listed.name) else { continue };
             let lane = Lane {
-                rate: &store.background_rate,
+                slack: &store.slack,
+                chore: Chore::Compaction,
                 turns: &store.background_uploads,
                 sent_bytes: &store.uploaded.background_bytes,
             };
             return store.patiently().send(&snapshot, file, &object, lane, self.scrub()).await;
         }
-    }
-}
-
-impl Rate {
-    /// For all of a worker's files together: well above what a busy worker's compactions write, or it would never catch up.
-    pub(super) fn of_background() -> Rate {
-        Rate::steady(80e6)
     }
 }

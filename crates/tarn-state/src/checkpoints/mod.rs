@@ -55,13 +55,13 @@ pub use materialize::Materializer;
 pub use spread::SpreadCheckpoints;
 pub use upload::{ReadyPart, Uploaded};
 
+use crate::Slack;
 use crate::error::{Error, Result};
 use object_store::ObjectStore;
 #[cfg(feature = "s3")]
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
-use send::Rate;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -105,12 +105,12 @@ pub struct Checkpoints {
     downloads: Arc<Semaphore>,
     /// One permit for each byte of the pieces that uploads hold.
     upload_memory: Arc<Semaphore>,
-    /// How long a large upload should take, at the least.
-    upload_time: Duration,
+    slack: Slack,
+    /// How much one task can move for each checkpoint without anyone noticing.
+    slight_bytes: u64,
     /// An upload uses no object again that has not been read back since.
     distrusts_before: Option<Instant>,
     background_uploads: Arc<Semaphore>,
-    background_rate: Arc<Rate>,
     uploaded: Arc<Uploaded>,
 }
 
@@ -186,10 +186,10 @@ impl Checkpoints {
             unfinished: None,
             uploads: limit(),
             downloads: limit(),
-            upload_time: Duration::ZERO,
+            slack: Slack::default(),
+            slight_bytes: 0,
             distrusts_before: None,
             background_uploads: Arc::new(Semaphore::new(BACKGROUND_TRANSFERS_MAX)),
-            background_rate: Arc::new(Rate::of_background()),
             uploaded: Arc::default(),
             upload_memory: upload_memory(PIECE_BYTES * TRANSFERS_MAX as u64),
         }

@@ -6,7 +6,6 @@
 
 use super::copies::Base;
 use super::layout::Part;
-use super::send::Rate;
 use super::{Checkpoints, LOOKS_MAX, PIECE_BYTES, TRANSFERS_MAX, unavailable};
 use crate::error::{Error, Result};
 use crate::snapshot::Snapshot;
@@ -142,7 +141,7 @@ impl Checkpoints {
     /// Says how far each is read back now. Those that have waited longest share what nobody would notice.
     fn share_out<'a>(&self, mut found: Vec<Found<'a>>) -> Vec<(Found<'a>, u64)> {
         found.sort_by(|a, b| (a.seen.waiting_since(), &a.object).cmp(&(b.seen.waiting_since(), &b.object)));
-        let mut spare_bytes = Rate::slight_bytes(self.upload_time);
+        let mut spare_bytes = self.slight_bytes;
         let turn = |found: Found<'a>| {
             let (seen, size_bytes) = (&found.seen, found.listed.size_bytes);
             let end = if seen.stamp.is_none() {
@@ -201,7 +200,8 @@ mod tests {
     #[tokio::test]
     async fn new_objects_do_not_keep_an_old_one_from_its_next_reading() {
         let (folder, scrub, time) = (tempfile::tempdir().unwrap(), Scrub::default(), Duration::from_secs(1));
-        let store = Checkpoints::new(folder.path().to_str().unwrap(), "job", 1).unwrap().with_upload_time(time);
+        let store =
+            Checkpoints::new(folder.path().to_str().unwrap(), "job", 1).unwrap().with_slack(Default::default(), time);
         let [new, old] = ["new", "old"].map(|name| store.file_path(name));
         for object in [&old, &new] {
             store.write_empty(object.clone()).await.unwrap();
@@ -209,7 +209,7 @@ mod tests {
         }
         scrub.0.lock().get_mut(&old).unwrap().sound_at = Some(Instant::now() - 2 * REREAD_INTERVAL);
 
-        let listed = &Listed { name: String::new(), size_bytes: Rate::slight_bytes(time), checksum: 0 };
+        let listed = &Listed { name: String::new(), size_bytes: store.slight_bytes, checksum: 0 };
         let found = |(object, seen): (_, Seen)| Found { object, listed, stamp: seen.stamp.clone().unwrap(), seen };
         let turns = store.share_out(scrub.0.into_inner().into_iter().map(found).collect());
         let read = turns.into_iter().filter(|(_, end)| *end > 0).map(|(found, _)| found.object);

@@ -1,4 +1,4 @@
-//! Sending one file to the store, at a rate.
+//! Sending one file to the store, in the time that is spare.
 
 use super::layout::FILES;
 use super::scrub::Scrub;
@@ -6,9 +6,9 @@ use super::{Checkpoints, PIECE_BYTES, blocking, pieces, unavailable};
 use crate::disk::{BulkWriter, Disk};
 use crate::error::{At, Error, Result};
 use crate::folder::random_word;
-use crate::pace::Pace;
 use crate::snapshot::listing::Listed;
 use crate::snapshot::{Snapshot, SnapshotFile};
+use crate::{Chore, Slack};
 use object_store::path::Path as ObjectPath;
 use object_store::{MultipartUpload, ObjectStoreExt};
 use std::fs::{self, File};
@@ -17,14 +17,13 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 use tokio::sync::Semaphore;
-use tokio::time::sleep_until;
 
 /// What a file shares with others of its kind. Those that a checkpoint waits for never queue behind the rest.
 #[derive(Clone, Copy)]
 pub(super) struct Lane<'a> {
-    pub rate: &'a Rate,
+    pub slack: &'a Slack,
+    pub chore: Chore,
     pub turns: &'a Semaphore,
     pub sent_bytes: &'a AtomicU64,
 }
@@ -43,7 +42,7 @@ impl Checkpoints {
         if file.copies.stored().as_ref() == Some(object) {
             return Ok(());
         }
-        lane.rate.wait_to_send(listed.size_bytes.min(PIECE_BYTES)).await;
+        lane.slack.admit_bytes(lane.chore, listed.size_bytes.min(PIECE_BYTES)).await;
         let _turns = (lane.turns.acquire().await, file.copies.await_turn_to_send().await);
         let is_copy = match &file.copies.stored() {
             Some(source) if source == object => return Ok(()),
@@ -54,7 +53,7 @@ impl Checkpoints {
             _ if is_copy => {}
             Some(folder) => {
                 let to = folder.join(FILES).join(object.filename().expect("a file's object has a name"));
-                lane.rate.wait_to_send(listed.size_bytes.saturating_sub(PIECE_BYTES)).await;
+                lane.slack.admit_bytes(lane.chore, listed.size_bytes.saturating_sub(PIECE_BYTES)).await;
                 let (disk, owned) = (snapshot.disk.clone(), listed.clone());
                 blocking(move || copy_file(&disk, &owned, &path, &to)).await?;
                 lane.sent_bytes.fetch_add(listed.size_bytes, Relaxed);
@@ -91,7 +90,7 @@ impl Checkpoints {
         let mut upload = Unfinished(Some(self.store.put_multipart(object).await.map_err(unavailable)?));
         for range in pieces(listed.size_bytes) {
             if range.start > 0 {
-                lane.rate.wait_to_send(range.end - range.start).await;
+                lane.slack.admit_bytes(lane.chore, range.end - range.start).await;
             }
             let (piece, _room) = read(range).await?;
             upload.get().put_part(piece.into()).await.map_err(unavailable)?;
@@ -123,37 +122,6 @@ fn copy_file(disk: &Disk, listed: &Listed, from: &Path, to: &Path) -> Result<()>
     let publish =
         || copy.file.sync_all().and_then(|()| fs::rename(&staged, to)).and_then(|()| File::open(folder)?.sync_all());
     copied.and_then(|()| publish().map_err(failed)).inspect_err(|_| drop(fs::remove_file(&staged)))
-}
-
-/// The rate of one upload, or of all those in the background.
-#[derive(Debug)]
-pub(super) struct Rate(parking_lot::Mutex<Pace>);
-
-impl Rate {
-    /// Anything this slow disturbs nobody, so a small upload is not drawn out.
-    const BYTES_PER_SECOND_MIN: f64 = 2e6;
-    /// A state with no chain must send gigabytes, and records and heartbeats would queue behind them on the network.
-    const BYTES_PER_SECOND_MAX: f64 = 80e6;
-
-    pub fn new(size_bytes: u64, time: Duration) -> Rate {
-        let wanted = size_bytes as f64 / time.as_secs_f64();
-        let rate = wanted.clamp(Rate::BYTES_PER_SECOND_MIN, Rate::BYTES_PER_SECOND_MAX);
-        Rate(Pace::new(if time.is_zero() { f64::INFINITY } else { rate }, Duration::MAX).into())
-    }
-
-    pub fn steady(bytes_per_second: f64) -> Rate {
-        Rate(Pace::new(bytes_per_second, Duration::ZERO).into())
-    }
-
-    /// How much can be moved in that time without anyone noticing.
-    pub fn slight_bytes(time: Duration) -> u64 {
-        (Rate::BYTES_PER_SECOND_MIN * time.as_secs_f64()) as u64
-    }
-
-    pub async fn wait_to_send(&self, size_bytes: u64) {
-        let start = self.0.lock().pay(size_bytes);
-        sleep_until(start.into()).await;
-    }
 }
 
 /// Aborts a multipart upload that fails or is cancelled, so that its pieces need not wait for a pruning.

@@ -2,12 +2,13 @@
 
 use super::layout::{Contents, Part};
 use super::scrub::Scrub;
-use super::send::{Lane, Rate};
+use super::send::Lane;
 use super::{Checkpoints, Materializer, TRANSFERS_MAX, blocking, chain, unavailable};
 use crate::error::Result;
 use crate::sealed::seal;
 use crate::snapshot::listing::Listed;
 use crate::snapshot::{Snapshot, SnapshotFile};
+use crate::{Chore, Slack};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
@@ -19,6 +20,8 @@ use tarn_protocol::{TaskId, Tick};
 
 /// Files up to this size go in the part itself, so that a small task's checkpoint is one request.
 pub(super) const INLINE_BYTES_MAX: u64 = 16 << 10;
+/// Anything this slow disturbs nobody.
+const SLIGHT_BYTES_PER_SECOND: f64 = 1e6;
 
 /// What has been sent to the store, for another thread to read.
 #[derive(Debug, Default)]
@@ -39,10 +42,10 @@ pub struct ReadyPart {
 }
 
 impl Checkpoints {
-    /// Spreads each large upload over this long. Every task uploads at the same moment, and all at once they would take
-    /// the disks and the network from the records.
-    pub fn with_upload_time(self, upload_time: Duration) -> Checkpoints {
-        Checkpoints { upload_time, ..self }
+    /// Has uploads wait for their turns there. Every task uploads at the same moment, once in `interval`, and all at once
+    /// they would take the disks and the network from the records.
+    pub fn with_slack(self, slack: Slack, interval: Duration) -> Checkpoints {
+        Checkpoints { slack, slight_bytes: (SLIGHT_BYTES_PER_SECOND * interval.as_secs_f64()) as u64, ..self }
     }
 
     /// Counts what it sends there.
@@ -78,7 +81,7 @@ impl Checkpoints {
         let changed_bytes = changed.as_ref().map(|(keys, _)| keys.row_bytes());
         tracing::debug!(unsent_bytes, ?changed_bytes, has_caught_up, "task {task} uploads checkpoint {tick}");
 
-        let (files, reserved) = if unsent_bytes > Rate::slight_bytes(self.upload_time)
+        let (files, reserved) = if unsent_bytes > self.slight_bytes
             && let Some((chained, (keys, pool))) = base.part.as_ref().zip(changed)
             && chain::is_worthwhile(keys.row_bytes(), unsent_bytes, has_caught_up)
             && let Some(link) = chain::next_link(chained, snapshot, keys.row_bytes())
@@ -88,8 +91,8 @@ impl Checkpoints {
             self.uploaded.chained_parts.fetch_add(1, Relaxed);
             (chained.files.iter().cloned().chain(deltas).collect(), objects.into_iter().flatten().collect())
         } else {
-            let rate = &Rate::new(unsent_bytes, self.upload_time);
-            let lane = Lane { rate, turns: &self.uploads, sent_bytes: &self.uploaded.awaited_bytes };
+            let (slack, chore) = (&self.slack, Chore::Checkpoint);
+            let lane = Lane { slack, chore, turns: &self.uploads, sent_bytes: &self.uploaded.awaited_bytes };
             let files = snapshot.files().iter().zip(objects);
             let uploads: Vec<_> =
                 files.map(|(file, object)| store.upload_file(snapshot, file, object, lane, scrub)).collect();

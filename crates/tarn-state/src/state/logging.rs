@@ -4,12 +4,12 @@
 //! log starts with a sweep, which takes the rows that are dirty already.
 
 use super::State;
+use crate::Chore;
 use crate::key_log::{KeyLog, LoggedKeys};
 use crate::snapshot::{Past, PendingSnapshot};
 use crate::sweep::Kind;
 use bytes::Bytes;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 use tarn_protocol::{TaskId, Tick};
 
 /// The log gets this fraction of the worker's memory, or of the state's size: with more keys a chain would save little.
@@ -17,14 +17,12 @@ const BUDGET_DIVISOR: usize = 16;
 const SIZE_DIVISOR: usize = 8;
 /// It goes to a new standby in one piece.
 const LOG_BYTES: RangeInclusive<usize> = 4 << 10..=48 << 20;
-/// Nothing waits for the sweep that follows a copy or a restore.
-const FIRST_SWEEP_TIME: Duration = Duration::from_secs(10);
 
 impl State {
-    /// As [`snapshot_over`](State::snapshot_over), for a state that is exactly at one of its task's cuts. Such a snapshot
+    /// A [snapshot](State::snapshot), made as part of `chore`, of a state that is exactly at one of its task's cuts. Such a snapshot
     /// can be uploaded as the difference from an earlier checkpoint, and so can those of a state that is copied from it.
-    pub fn snapshot_of_cut(&mut self, task: TaskId, cut: Tick, time: Duration) -> PendingSnapshot {
-        let pending = self.snapshot_over(time);
+    pub fn snapshot_of_cut(&mut self, task: TaskId, cut: Tick, chore: Chore) -> PendingSnapshot {
+        let pending = self.snapshot_for(chore);
         let keys = self.key_log.note_cut(task, cut, self.cache.usual_row_bytes());
         pending.with_past(Past(keys, self.account.pool.clone()))
     }
@@ -49,7 +47,7 @@ impl State {
     pub(crate) fn continue_log(&mut self, keys: LoggedKeys) {
         self.key_log = KeyLog::continuing(keys);
         if self.key_log.is_open() {
-            self.start_sweep(Kind::Changed, None, FIRST_SWEEP_TIME);
+            self.start_sweep(Kind::Changed, None, Chore::Checkpoint);
         }
     }
 

@@ -16,15 +16,15 @@ mod upkeep;
 pub use peek::Peek;
 pub use resend::Resend;
 
+use crate::Chore;
 use crate::cache::{Address, Area, Cache, Flag};
 use crate::changes::{Changes, Row};
 use crate::folder::{self, Folder};
 use crate::key_log::KeyLog;
-use crate::pace::Pace;
 use crate::pool::{Account, Pool};
 use crate::snapshot::{PendingSnapshot, Promise};
 use crate::store::Store;
-use crate::sweep::{Kind, Sweeps, VISIT_BYTES};
+use crate::sweep::{Kind, Sweeps};
 use ahead::Ahead;
 use bytes::Bytes;
 use refill::Refill;
@@ -38,9 +38,6 @@ const SMALL_DUMPS_MAX: usize = 128;
 /// One request to the object store.
 const DUMP_BYTES_MAX: usize = 8 << 20;
 const TABLE_BYTES_MAX: usize = 64 << 20;
-/// Any worker can spare this much, so a small state is swept at once.
-const SWEPT_BYTES_PER_SECOND_MIN: f64 = (24 << 20) as f64;
-const SWEEP_SAVED_TIME_MAX: Duration = Duration::from_millis(20);
 /// A larger cache is freed in the background.
 const FREED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
 
@@ -145,17 +142,14 @@ impl State {
     /// Starts a snapshot of the state exactly as it is now, which [`maintain`](State::maintain) carries on. Several may
     /// be pending. Ends the step.
     pub fn snapshot(&mut self) -> PendingSnapshot {
-        self.snapshot_over(Duration::ZERO)
+        self.snapshot_for(Chore::Checkpoint)
     }
 
-    /// As [`snapshot`](State::snapshot), but if there is much to write, that is spread over up to about `time`.
-    ///
-    /// Every task snapshots at the same tick. At full speed that is a second in which every worker has half as much
-    /// again to do, which at peak traffic is more than it can.
-    pub fn snapshot_over(&mut self, time: Duration) -> PendingSnapshot {
+    /// As [`snapshot`](State::snapshot), in the time that is given to `chore`.
+    fn snapshot_for(&mut self, chore: Chore) -> PendingSnapshot {
         self.end_step();
         let (promise, pending) = PendingSnapshot::new();
-        self.start_sweep(if self.are_dumps_stale() { Kind::Rewrite } else { Kind::Changed }, Some(promise), time);
+        self.start_sweep(if self.are_dumps_stale() { Kind::Rewrite } else { Kind::Changed }, Some(promise), chore);
         pending
     }
 
@@ -172,12 +166,9 @@ impl State {
         !self.sweeps.has_spilled() && (cost_bytes > 2 * live_bytes as u64 || written.dumps > dumps_max)
     }
 
-    fn start_sweep(&mut self, kind: Kind, promise: Option<Promise>, time: Duration) {
+    fn start_sweep(&mut self, kind: Kind, promise: Option<Promise>, chore: Chore) {
         let batch_bytes_max = self.batch_bytes_max(kind == Kind::Spill || self.sweeps.has_spilled());
-        let work_bytes = self.cache.arena.live_bytes() + self.cache.rows() * VISIT_BYTES;
-        let bytes_per_second = (work_bytes as f64 / time.as_secs_f64()).max(SWEPT_BYTES_PER_SECOND_MIN);
-        let pace = Pace::new(bytes_per_second, SWEEP_SAVED_TIME_MAX);
-        self.sweeps.start(kind, &self.cache.arena, batch_bytes_max, promise, pace);
+        self.sweeps.start(kind, &self.cache.arena, batch_bytes_max, promise, chore);
     }
 
     /// A state has about four dumps in memory while it sweeps, so they are sized to be a small share of it. Every read

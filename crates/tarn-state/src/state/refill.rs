@@ -7,17 +7,15 @@
 
 use super::State;
 use super::standby::Stored;
+use crate::Chore;
 use crate::cache::SEGMENTS_MAX;
-use crate::pace::Pace;
 use crate::record::Record;
 use crate::store::Page;
 use std::sync::mpsc::{Receiver, TryRecvError};
-use std::time::Duration;
 
 /// One slice of work. A page ends with the row that takes it to this size, or to this fraction of the pool's budget.
 const PAGE_BYTES_MAX: usize = 256 << 10;
 const PAGE_BUDGET_DIVISOR: usize = 64;
-const BYTES_PER_SECOND: f64 = (32 << 20) as f64;
 /// It leaves free this fraction of the budget, so that it causes no eviction.
 const SPARED_DIVISOR: usize = 16;
 /// It begins once a row has been looked for on disk for each so many stored bytes, with no eviction meanwhile. So a state
@@ -29,7 +27,7 @@ pub(super) struct Refill {
     /// The state's counts as of the last eviction or attempt.
     evictions: u64,
     store_reads: u64,
-    under_way: Option<(Receiver<Page>, Pace)>,
+    under_way: Option<Receiver<Page>>,
 }
 
 impl State {
@@ -38,19 +36,17 @@ impl State {
         if self.holds_all() || self.refill.evictions != self.counts.evictions {
             return self.end_refill();
         }
-        let Some((coming, mut pace)) = self.refill.under_way.take_if(|(_, pace)| !pace.is_ahead()) else {
-            if self.refill.under_way.is_none() && self.is_refill_due() {
-                self.ask_for_page(Vec::new(), Pace::new(BYTES_PER_SECOND, Duration::from_millis(20)));
-            }
-            return;
-        };
+        if self.refill.under_way.is_none() && self.is_refill_due() {
+            return self.ask_for_page(Vec::new());
+        }
+        let Some(coming) = &self.refill.under_way else { return };
+        let Some(_turn) = self.account.pool.slack().try_turn(Chore::Compaction) else { return };
         match coming.try_recv() {
-            Err(TryRecvError::Empty) => self.refill.under_way = Some((coming, pace)),
+            Err(TryRecvError::Empty) => {}
             Ok(Page { records, next, cost_bytes }) if self.has_room_for(cost_bytes) => {
                 self.take_in(&records);
-                pace.pay(cost_bytes as u64);
                 match next {
-                    Some(key) => self.ask_for_page(key, pace),
+                    Some(key) => self.ask_for_page(key),
                     None => {
                         self.rows_on_disk_alone = Some(0);
                         self.ahead.forget_rows();
@@ -80,9 +76,9 @@ impl State {
         pool.free_bytes() > size_bytes + pool.budget_bytes() / SPARED_DIVISOR && self.segments() < SEGMENTS_MAX / 4 * 3
     }
 
-    fn ask_for_page(&mut self, from: Vec<u8>, pace: Pace) {
+    fn ask_for_page(&mut self, from: Vec<u8>) {
         let size_bytes = (self.account.pool.budget_bytes() / PAGE_BUDGET_DIVISOR).min(PAGE_BYTES_MAX);
-        self.refill.under_way = Some((self.store.read_page(from, size_bytes), pace));
+        self.refill.under_way = Some(self.store.read_page(from, size_bytes));
     }
 
     /// The cache has the later word on any key that it knows.
@@ -103,6 +99,7 @@ mod tests {
     use crate::pool::{Account, Pool};
     use crate::{Result, Row};
     use std::sync::mpsc;
+    use std::time::Duration;
 
     const BUDGET_BYTES: usize = 64 << 20;
 
@@ -135,7 +132,7 @@ mod tests {
         crowd_out(&mut state)?;
         let (page, (reply, coming)) = (state.rocks().page(&[], usize::MAX)?, mpsc::channel());
         state.end_refill();
-        state.refill.under_way = Some((coming, Pace::new(f64::INFINITY, Duration::ZERO)));
+        state.refill.under_way = Some(coming);
 
         for_each_row(&mut state, |state, key, row| match key % 2 {
             0 => state.clear(row, 0),

@@ -3,6 +3,7 @@
 use super::{State, room_for};
 use crate::cache::{Address, Area, Flag, HEADER_BYTES, Hash, Header, LEAD_KEYS};
 use crate::changes::{records_of, unchecked_records_of};
+use crate::disk::PIECE_BYTES;
 use crate::error::{Error, Result};
 use crate::mask::Mask;
 use crate::record::Record;
@@ -66,8 +67,12 @@ impl State {
     pub(super) fn apply_records(&mut self, mut records: &[u8], stored: Stored) -> Result<()> {
         let mut coming = VecDeque::with_capacity(2 * LEAD_KEYS + 1);
         // How many of those have had their rows prefetched.
-        let mut prefetched = 0;
+        let (mut prefetched, mut unpaced_from) = (0, records.len());
         loop {
+            if unpaced_from - records.len() >= PIECE_BYTES {
+                crate::pace();
+                unpaced_from = records.len();
+            }
             while coming.len() < 2 * LEAD_KEYS && !records.is_empty() {
                 let record = Record::take(&mut records).ok_or_else(cut_short)?;
                 coming.push_back((self.cache.prepare(record.key), record));

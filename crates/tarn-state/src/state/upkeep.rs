@@ -4,10 +4,10 @@
 //! end, and any other is dropped, as soon as the store has it.
 
 use super::State;
+use crate::Chore;
 use crate::cache::{Address, Area, Flag, Header, LEAD_KEYS, Position, SEGMENTS_MAX};
 use crate::error::Result;
 use crate::sweep::{Kind, Progress, VISIT_BYTES};
-use std::time::Duration;
 
 /// One slice of work, in bytes of copying: a few hundred microseconds.
 const SLICE_BYTES: usize = 768 << 10;
@@ -83,7 +83,8 @@ impl State {
 
     fn sweep(&mut self) -> bool {
         let mut void = Vec::new();
-        let has_more = self.sweeps.advance(&mut self.cache.arena, &self.store, SLICE_BYTES, &mut void);
+        let has_more =
+            self.sweeps.advance(&mut self.cache.arena, &self.store, self.account.pool.slack(), SLICE_BYTES, &mut void);
         for address in void {
             // Two sweeps may both have passed it.
             if !self.cache.arena.row(address).header.is(Flag::Dead) {
@@ -166,9 +167,9 @@ impl State {
             self.counts.evictions += 1;
         } else {
             if !self.sweeps.has_spilled() {
-                self.start_sweep(Kind::Spill, None, Duration::ZERO);
+                self.start_sweep(Kind::Spill, None, Chore::Compaction);
             } else if header.is(Flag::Dirty) && !self.sweeps.are_owed(&header) {
-                self.start_sweep(Kind::Changed, None, Duration::ZERO);
+                self.start_sweep(Kind::Changed, None, Chore::Compaction);
             }
             return false;
         }

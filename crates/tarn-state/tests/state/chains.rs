@@ -6,9 +6,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 use tarn_protocol::{TaskId, Tick};
-use tarn_state::{CheckpointId, Checkpoints, LocalCheckpoint, Materializer, Resend, Snapshot, State, Uploaded};
+use tarn_state::{CheckpointId, Checkpoints, Chore, LocalCheckpoint, Materializer, Resend, Snapshot, State, Uploaded};
 
 const KEYS: u32 = 4000;
 /// Half of what those keys take.
@@ -31,7 +30,7 @@ struct Task {
 }
 
 fn snapshot_at(state: &mut State, cut: Tick) -> Snapshot {
-    let pending = state.snapshot_of_cut(TASK, cut, Duration::ZERO);
+    let pending = state.snapshot_of_cut(TASK, cut, Chore::Checkpoint);
     finish(state, pending).unwrap()
 }
 
@@ -268,7 +267,7 @@ async fn a_chain_stays_bounded_if_no_primary_lasts_long_enough_to_replace_it() {
 async fn a_task_that_an_upgrade_has_renumbered_uses_the_files_that_it_had() {
     let (mut task, heir) = (Task::new(Place::folder(), SPILLING).await, TaskId(3));
     let (mut state, base, cut) = (task.restore().await.unwrap(), task.now, task.next_cut());
-    let pending = state.snapshot_of_cut(heir, cut, Duration::ZERO);
+    let pending = state.snapshot_of_cut(heir, cut, Chore::Checkpoint);
     let (snapshot, before) = (finish(&mut state, pending).unwrap(), task.place.size_bytes().await);
     task.store.upload(heir, cut, base, &snapshot, META).await.unwrap();
     assert!(task.place.size_bytes().await < before + before / 10);

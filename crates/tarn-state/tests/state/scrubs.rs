@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
-use tarn_state::{Checkpoints, Materializer, Snapshot, State, Uploaded};
+use tarn_state::{Checkpoints, Chore, Materializer, Snapshot, State, Uploaded};
 use tempfile::TempDir;
 
 const KEYS: u32 = 4000;
@@ -55,7 +55,7 @@ impl Task {
 }
 
 fn snapshot_at(state: &mut State, span: u32) -> Snapshot {
-    let pending = state.snapshot_of_cut(TASK, tick(1, span), Duration::ZERO);
+    let pending = state.snapshot_of_cut(TASK, tick(1, span), Chore::Checkpoint);
     finish(state, pending).unwrap()
 }
 
@@ -94,7 +94,7 @@ async fn damage_that_no_stamp_shows_is_found_a_little_at_a_time() {
     const SHARE_BYTES: u64 = 200_000;
     let mut task = Task::new().await;
     rot_middle(&task.object());
-    let paced = |store: Checkpoints| store.with_upload_time(Duration::from_millis(100));
+    let paced = |store: Checkpoints| store.with_slack(Default::default(), Duration::from_millis(200));
     task.checkpoint(paced).await;
     assert!(!task.can_be_restored().await, "one checkpoint has read it all");
     for _ in 0..task.snapshot.size_bytes() / SHARE_BYTES {

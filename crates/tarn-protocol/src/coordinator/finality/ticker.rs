@@ -13,6 +13,8 @@ use std::time::Duration;
 
 /// How many times in a checkpoint interval the ledger's end is noted. A rollback reads this fraction more than it must.
 const LEDGER_MARKS: u32 = 8;
+/// A checkpoint is put off by this fraction of its interval at most.
+const PUT_OFF_DIVISOR: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Ticker {
@@ -25,6 +27,8 @@ pub(crate) struct Ticker {
     pub clock: StampClock,
     /// The whole job's, when reports were last counted.
     pub lag: Lag,
+    /// When it last [was late](Lag::is_late).
+    late_at: Option<Time>,
     next_beat_at: Time,
     /// When the last tick was issued, and when there was last a step or a cut to be seen through.
     beat_at: Time,
@@ -116,6 +120,7 @@ impl Ticker {
         // A task that has not reported may still have the oldest input.
         let unreported = Lag { oldest: self.lag.oldest, queued_ms: 0 };
         self.lag = if self.have_all_reported() { self.standing.lag } else { self.standing.lag.worse(unreported) };
+        self.late_at = self.lag.is_late().then_some(now).or(self.late_at);
         if self.standing.tick.epoch == self.tick.epoch && self.standing.tick > self.frontier && !self.is_held {
             (self.frontier, self.awaited) = (self.standing.tick, WorkerId::default());
             self.pace.on_frontier(now, config, self.frontier);
@@ -153,7 +158,8 @@ impl Ticker {
     }
 
     /// Issues the next tick if it is time, and with it opens a cut if one is due and `may_open`.
-    pub fn beat(&mut self, now: Time, config: &Config, progress: &Progress, may_open: bool) -> bool {
+    pub fn beat(&mut self, now: Time, config: &Config, record: &Record, may_open: bool) -> bool {
+        let progress = &record.progress;
         if now < self.next_beat_at {
             return false;
         }
@@ -161,8 +167,8 @@ impl Ticker {
         self.next_beat_at = (self.next_beat_at + interval).max(now + interval / 2);
         let is_awaited =
             progress.phase.awaits_checkpoint() || self.checkpoint_wanted_after >= Some(progress.checkpoint);
-        let checkpoint_due = progress.uploading == Tick::ZERO
-            && (is_awaited || now >= self.checkpoint_began_at + config.checkpoint_interval);
+        let checkpoint_due =
+            progress.uploading == Tick::ZERO && (is_awaited || self.is_checkpoint_time(now, config, record));
         // Each epoch gets a cut at once: new standbys start from one, and become promotable by another.
         let is_stale = self.has_changes && now >= self.cut_opened_at + config.cut_interval;
         let seeks_rest = progress.phase == JobPhase::Stopping && now >= self.cut_opened_at + config.sweep_interval();
@@ -186,6 +192,14 @@ impl Ticker {
             }
         }
         true
+    }
+
+    /// While input queues, there is not time for both, and new standbys come first.
+    fn is_checkpoint_time(&self, now: Time, config: &Config, record: &Record) -> bool {
+        let due_at = self.checkpoint_began_at + config.checkpoint_interval;
+        let is_late = self.late_at.is_some_and(|at| now < at + config.silence);
+        let may_wait = now < due_at + config.checkpoint_interval / PUT_OFF_DIVISOR;
+        now >= due_at && !(may_wait && is_late && record.is_rebuilding())
     }
 
     /// Every vertex's watermark, once every task has reported in this epoch.

@@ -2,6 +2,7 @@
 
 use super::standbys::Standbys;
 use super::{Phase, Primary};
+use crate::background::Chore;
 use crate::cut::{Cut, Piece, Revision, Tail};
 use crate::message::StaleCopy;
 use crate::replica::Cx;
@@ -108,13 +109,12 @@ impl Primary {
         if cx.placement(self.role.task).is_trading() {
             self.standstill.add(self.describe(cx, &cut));
         }
-        let is_awaited = tick.is_checkpoint() && cx.post.uploads.are_awaited(cx.progress(), tick);
         if seeds || tick.is_checkpoint() {
-            cx.driver.keep_snapshot(self.role, tick, seeds || is_awaited);
+            cx.driver.keep_snapshot(self.role, tick, if seeds { Chore::Rebuild } else { Chore::Checkpoint });
             self.cuts.snapshots.push(tick);
         }
         if tick.is_checkpoint() {
-            cx.driver.upload(self.role, tick, wire::encode(&self.describe(cx, &cut)), is_awaited);
+            cx.driver.upload(self.role, tick, wire::encode(&self.describe(cx, &cut)));
             cx.post.uploads.add(cx.driver, &cx.shared.config, &cx.shared.record.progress, self.role.task, tick);
             self.release_snapshots(cx);
         }

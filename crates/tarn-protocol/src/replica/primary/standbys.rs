@@ -143,13 +143,9 @@ impl Standbys {
         for standby in &mut self.standbys {
             let Joining::Offers(copy) = &mut standby.joining else { continue };
             standby.pieces = Some(Outflow::starting_at(first));
-            standby.joining = match copy.take().and_then(|copy| keys_to_resend(cx, self.task, copy, changed)) {
-                Some(keys) => {
-                    cx.driver.resend_rows(primary, keys);
-                    Joining::Returns(None)
-                }
-                None => Joining::Copies(cut),
-            };
+            let keys = copy.take().and_then(|copy| keys_to_resend(cx, self.task, copy, changed));
+            let returns = keys.is_some_and(|keys| cx.driver.resend_rows(primary, keys));
+            standby.joining = if returns { Joining::Returns(None) } else { Joining::Copies(cut) };
         }
     }
 

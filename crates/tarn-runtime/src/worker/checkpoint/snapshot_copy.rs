@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::{Role, TaskId, Tick, WorkerId};
-use tarn_state::{Error, Pace, PendingSnapshot, Snapshot, State};
+use tarn_state::{Error, PendingSnapshot, Snapshot, State};
 
 const BUFFER_BYTES: usize = 256 << 10;
 /// Rows that are only compared cost no writes and no network, so they are read at this many times the rebuild rate.
@@ -33,14 +33,20 @@ pub(crate) type Kept = Shared<BoxFuture<'static, tarn_state::Result<Snapshot>>>;
 /// The snapshots that this worker's primaries keep, and the pace that all copies of them share.
 pub(crate) struct Snapshots {
     kept: Mutex<HashMap<(TaskId, Tick), Kept>>,
-    pace: Mutex<Pace>,
+    bytes_per_second: f64,
+    /// When the bytes so far will have been paid for.
+    paid_at: Mutex<Instant>,
     pub copied_bytes: AtomicU64,
 }
 
 impl Snapshots {
     pub fn new(bytes_per_second: u64) -> Snapshots {
-        let pace = Mutex::new(Pace::new(bytes_per_second as f64, Duration::ZERO));
-        Snapshots { kept: Mutex::default(), pace, copied_bytes: 0.into() }
+        Snapshots {
+            kept: Mutex::default(),
+            bytes_per_second: bytes_per_second as f64,
+            paid_at: Instant::now().into(),
+            copied_bytes: 0.into(),
+        }
     }
 
     pub fn keep(&self, task: TaskId, cut: Tick, snapshot: PendingSnapshot) {
@@ -62,8 +68,12 @@ impl Snapshots {
     }
 
     fn pay(&self, bytes: usize) {
-        let start = self.pace.lock().pay(bytes as u64);
+        let mut paid_at = self.paid_at.lock();
+        let start = Instant::now().max(*paid_at);
+        *paid_at = start + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
+        drop(paid_at);
         std::thread::sleep(start.saturating_duration_since(Instant::now()));
+        tarn_state::pace();
     }
 }
 

@@ -5,12 +5,11 @@ use crate::threads::BackgroundTask;
 use crate::worker::checkpoint::store_io::Upload;
 use crate::worker::checkpoint::{local_copies, rescale, store_io};
 use crate::worker::replica::Replica;
-use crate::worker::schedule::Bulk;
 use bytes::Bytes;
 use futures::FutureExt;
 use tarn_protocol::worker::Checkpointing;
 use tarn_protocol::{Role, TaskId, Tick, Waiver};
-use tarn_state::Materializer;
+use tarn_state::{Chore, Materializer};
 
 impl Checkpointing for WorkerDriver {
     fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>) {
@@ -29,10 +28,9 @@ impl Checkpointing for WorkerDriver {
         self.replicas.insert(primary, Replica { repairs, ..Replica::new(&self.process, primary, background, false) });
     }
 
-    fn keep_snapshot(&mut self, primary: Role, cut: Tick, is_awaited: bool) {
-        let time = self.scheduler.spread(Bulk::Snapshot, is_awaited);
+    fn keep_snapshot(&mut self, primary: Role, cut: Tick, chore: Chore) {
         let state = self.replica(primary).state.as_mut().expect("it has just been cut");
-        let snapshot = state.snapshot_of_cut(primary.task, cut, time);
+        let snapshot = state.snapshot_of_cut(primary.task, cut, chore);
         self.process.snapshots.keep(primary.task, cut, snapshot);
     }
 
@@ -40,11 +38,11 @@ impl Checkpointing for WorkerDriver {
         self.process.snapshots.release(primary.task, Some(cut));
     }
 
-    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
+    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes) {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
-        let time = self.scheduler.spread(Bulk::Upload, is_awaited);
         let (process, (name_base, base)) = (self.process.clone(), tokio::sync::oneshot::channel());
         let store = self.instance().checkpoints.of(primary.task).clone().with_counts(process.uploaded.clone());
+        let store = store.with_slack(process.pool.slack().clone(), process.job.settings.checkpoint_interval);
         let (materializer, _) = self.replica(primary).materializing.get_or_insert_with(|| {
             let materializer = Materializer::default();
             (
@@ -58,7 +56,7 @@ impl Checkpointing for WorkerDriver {
         let keeping = store_io::keep_locally(process.clone(), id, true, kept.clone());
         let store = if self.is_shutting_down { store.with_full_scrub() } else { store };
         let upload = Upload { primary, id, kept, part, base, materializer };
-        let upload = keeping.then(move |()| store_io::upload(process, store.with_upload_time(time), upload));
+        let upload = keeping.then(move |()| store_io::upload(process, store, upload));
         self.uploads.start(primary.task, BackgroundTask::start(&self.process.bulk, upload), name_base);
     }
 
@@ -75,8 +73,7 @@ impl Checkpointing for WorkerDriver {
         self.uploads.cancel(task);
     }
 
-    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, is_awaited: bool) {
-        let time = self.scheduler.spread(Bulk::Snapshot, is_awaited);
-        self.replica(standby).snapshot_when_applied(standby.task, checkpoint, time);
+    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
+        self.replica(standby).snapshot_when_applied(standby.task, checkpoint);
     }
 }

@@ -8,7 +8,7 @@ use crate::worker::schedule::Work;
 use bytes::Bytes;
 use tarn_protocol::worker::{Changed, Replication};
 use tarn_protocol::{Role, Tick, WorkerId};
-use tarn_state::State;
+use tarn_state::{Chore, State};
 
 impl Replication for WorkerDriver {
     fn retire(&mut self, role: Role) {
@@ -57,9 +57,13 @@ impl Replication for WorkerDriver {
     }
 
     fn early_changes(&mut self, primary: Role, room_bytes: usize) -> Vec<Bytes> {
-        let deadline = self.scheduler.deadline(Work::Resend);
-        let is_left = self.replica(primary).resend_until(deadline, room_bytes);
-        self.pacing.note_backlog(is_left);
+        if self.is_resending_rows(primary)
+            && let Some(_turn) = self.scheduler.try_turn(Chore::Rebuild)
+        {
+            let deadline = self.scheduler.deadline(Work::Turn);
+            let is_left = self.replica(primary).resend_until(deadline, room_bytes);
+            self.pacing.note_backlog(is_left);
+        }
         self.at_work(primary).map_or(Vec::new(), |(_, state)| state.take_early_chunks())
     }
 
@@ -67,8 +71,9 @@ impl Replication for WorkerDriver {
         self.replica(primary).state.as_ref()?.keys_since(primary.task, checkpoint, limit_bytes)
     }
 
-    fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>) {
-        self.replica(primary).to_resend.add(keys);
+    fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>) -> bool {
+        let replica = self.replica(primary);
+        replica.is_worth_resending(&keys).then(|| replica.to_resend.add(keys)).is_some()
     }
 
     fn is_resending_rows(&mut self, primary: Role) -> bool {

@@ -76,6 +76,12 @@ counters! {
     downloaded_bytes,
     /// States that were restored from this worker's local copy of a checkpoint.
     restored_locally,
+    /// Time that went to making standbys.
+    rebuild_milliseconds,
+    /// Time that went to writing and uploading checkpoints.
+    checkpoint_milliseconds,
+    /// Time that went to compaction and the like.
+    compaction_milliseconds,
     /// Rows that were looked for on disk.
     state_reads,
     /// Writes to links' sockets.

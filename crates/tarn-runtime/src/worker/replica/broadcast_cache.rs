@@ -81,7 +81,6 @@ impl Mirrors {
 mod tests {
     use super::*;
     use crate::program::Failure;
-    use crate::settings::Given;
     use crate::worker::replica::pending_changes::PendingChanges;
     use std::time::Duration;
     use tarn_protocol::Epoch;
@@ -129,7 +128,7 @@ mod tests {
         let role = Role { task: TaskId(0), since: Epoch::default() };
         let (mut replicas, mut mirrors, mut rounds) = (BTreeMap::from([(role, replica)]), Mirrors::default(), 0);
         let began = Instant::now();
-        let scheduler = Scheduler::new(&Given::default().resolve().unwrap(), began);
+        let scheduler = Scheduler::new(Default::default(), began);
         while !replicas.get_mut(&role).unwrap().take_news_of_joining(began + Duration::from_secs(rounds)) {
             mirrors.tend(&mut replicas, |_| Some(&[]), &scheduler, || lacks_memory);
             rounds += 1;

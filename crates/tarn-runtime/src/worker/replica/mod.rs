@@ -14,6 +14,7 @@ use super::sink::Sink;
 use super::task::TaskRunner;
 use crate::program::BroadcastCache;
 use crate::threads::{BackgroundTask, die};
+use bytes::Bytes;
 use pending_changes::PendingChanges;
 use queries::Loan;
 use std::path::PathBuf;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::worker::Backpressure;
 use tarn_protocol::{Repairs, Role, TaskId, Tick};
-use tarn_state::{Materializer, PendingSnapshot, Resend, State};
+use tarn_state::{Chore, Materializer, PendingSnapshot, Resend, State};
 
 /// Changes that wait to be applied go to disk beyond this, as they do while a large state is being copied.
 const UNAPPLIED_MEMORY_BYTES_MAX: u64 = 16 << 20;
@@ -35,6 +36,8 @@ const JOINING_OVERDUE_BYTES_MAX: u64 = 4 << 30;
 const OVERDRAFT_BYTES_MAX: u64 = 2 << 20;
 /// A mirror may never catch up with rows that keep changing. Until its standby has joined, a failure means a rollback.
 const DECODING_WAIT_MAX: Duration = Duration::from_secs(20);
+/// Rows are sent again only if their keys take less than this, or less than a byte for each row, which is about a tenth of them.
+const FEW_KEYS_BYTES: u64 = 256 << 10;
 
 pub(crate) struct Replica {
     /// `None` while it is being restored or copied, or is on loan to a query.
@@ -78,8 +81,6 @@ pub(crate) struct ComingCheckpoint {
     cut: Tick,
     /// How much is left to apply before it.
     after_bytes: u64,
-    /// What its snapshot may be spread over.
-    time: Duration,
 }
 
 pub(crate) fn state_dir(process: &Process, role: Role) -> PathBuf {
@@ -217,9 +218,9 @@ impl Replica {
     }
 
     /// The complete changes that it has now end at `cut`. An earlier checkpoint that it has yet to reach is skipped.
-    pub fn snapshot_when_applied(&mut self, task: TaskId, cut: Tick, time: Duration) {
+    pub fn snapshot_when_applied(&mut self, task: TaskId, cut: Tick) {
         self.coming_checkpoint =
-            Some(ComingCheckpoint { task, cut, after_bytes: self.pending_changes.complete_bytes(), time });
+            Some(ComingCheckpoint { task, cut, after_bytes: self.pending_changes.complete_bytes() });
     }
 
     /// Applies changes only if a checkpoint's cut is among them.
@@ -233,7 +234,8 @@ impl Replica {
         if let Some(state) = &mut self.state
             && let Some(coming) = self.coming_checkpoint.take_if(|coming| coming.after_bytes == 0)
         {
-            self.reached_checkpoint = Some((coming.cut, state.snapshot_of_cut(coming.task, coming.cut, coming.time)));
+            self.reached_checkpoint =
+                Some((coming.cut, state.snapshot_of_cut(coming.task, coming.cut, Chore::Checkpoint)));
         }
     }
 
@@ -252,6 +254,14 @@ impl Replica {
         }
         let running = self.startup.running()?;
         (!running.has_room()).then_some(Backpressure::Lookups).or_else(|| running.backpressure())
+    }
+
+    /// Whether a standby is better sent the rows of these keys than a whole copy. Rows are sent by the event loop, and to
+    /// every standby, where a copy of a state that is in memory costs mostly the time of other threads.
+    pub fn is_worth_resending(&self, keys: &[Bytes]) -> bool {
+        let (keys_bytes, stats) =
+            (keys.iter().map(|list| list.len() as u64).sum::<u64>(), self.state.as_ref().map(State::stats));
+        stats.is_none_or(|it| it.size_bytes > it.cached_bytes || keys_bytes <= it.cached_rows.max(FEW_KEYS_BYTES))
     }
 
     /// Puts about `room_bytes` more of rows among the changes, for a standby that is returning. Returns whether time ran
@@ -289,7 +299,6 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bytes::Bytes;
     use std::path::Path;
     use std::time::Duration;
     use tarn_state::Pool;

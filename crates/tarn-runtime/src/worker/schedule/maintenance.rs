@@ -3,6 +3,7 @@
 use super::{Scheduler, Work};
 use crate::worker::replica::Replica;
 use std::time::Instant;
+use tarn_state::Chore;
 
 #[derive(Default)]
 pub(crate) struct Maintenance {
@@ -22,8 +23,7 @@ impl Maintenance {
         while idle_turns < count {
             self.turns += 1;
             let replica = &mut replicas[self.turns % count];
-            replica.apply_until(scheduler.deadline(Work::ApplyInTurn));
-            let has_more = replica.maintain() | replica.can_apply();
+            let has_more = apply_some(replica, scheduler) | replica.maintain();
             if has_more && Instant::now() >= deadline {
                 return true;
             }
@@ -31,4 +31,14 @@ impl Maintenance {
         }
         false
     }
+}
+
+/// Returns whether more changes could be applied at once.
+fn apply_some(replica: &mut Replica, scheduler: &Scheduler) -> bool {
+    let turn = (replica.is_joining && replica.can_apply()).then(|| scheduler.try_turn(Chore::Rebuild));
+    if matches!(turn, Some(None)) {
+        return false;
+    }
+    replica.apply_until(scheduler.deadline(Work::Turn));
+    replica.can_apply()
 }

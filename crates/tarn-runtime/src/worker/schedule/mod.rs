@@ -1,86 +1,74 @@
 //! How a worker shares its time and memory between records and background work.
 //!
-//! The [`Scheduler`] holds every budget for background work. Whoever has such work to do asks it for a deadline.
+//! The protocol says [how much](tarn_protocol::background) each kind of background work may take, by how late the job is. The
+//! [`Scheduler`] passes that on to the [`Slack`], where every thread asks for its turn. It also bounds the slices in which the
+//! event loop does such work, so that no round is held up for long.
 
 pub(crate) mod maintenance;
 pub(crate) mod memory_limit;
 
-use crate::settings::Settings;
 use std::time::{Duration, Instant};
+use tarn_protocol::{Time, Worker};
+use tarn_state::{Chore, Slack, Turn};
 
 /// The least time that a round gives to a kind of background work, if there is any to do.
 const SLICE_TIME: Duration = Duration::from_millis(1);
-/// The worker's links and other tasks wait for a task's recovery, and for the rows that a returning standby needs.
+/// The worker's links and other tasks wait for a task's recovery.
 const RECOVERY_TIME: Duration = Duration::from_millis(8);
-const RESENDING_TIME: Duration = Duration::from_millis(2);
 /// A round that was held up must not be made twice as late by decoding.
 const DECODING_TIME_MAX: Duration = Duration::from_millis(50);
-/// Maintenance gets between these fractions of the time that steps took: the smaller in a backlog.
-const BUSY_DIVISOR: u32 = 8;
-const SPARE_DIVISOR: u32 = 3;
-/// What a snapshot or an upload is spread over if it is awaited, as by a task that is unprotected meanwhile.
-const HURRIED_TIME: Duration = Duration::from_millis(750);
-/// The same if no record is being processed, so that there is nothing to give way to.
-const STANDSTILL_TIME: Duration = Duration::from_millis(1);
+/// Shares follow the lag, which comes with each tick.
+const SHARING_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Work that is done on the event loop, a slice at a time.
 #[derive(Clone, Copy)]
 pub(crate) enum Work {
     /// One task's start or replay.
     Recover,
-    /// Rows that one primary sends again.
-    Resend,
     /// Changes of the standbys that are waited for, which must keep up whatever that costs.
     Apply,
     /// Sweeps, eviction, and the changes of standbys that are joining, for all replicas together.
     Maintain,
-    /// One replica's changes, in one turn of that maintenance.
-    ApplyInTurn,
+    /// What one replica does in one [`Turn`].
+    Turn,
     /// Standbys' broadcast state.
     Decode,
     /// Broadcast state that is no longer needed.
     Free,
 }
 
-/// Work that other threads do, spread over a time.
-#[derive(Clone, Copy)]
-pub(crate) enum Bulk {
-    Snapshot,
-    Upload,
-}
-
 pub(crate) struct Scheduler {
-    checkpoint_interval: Duration,
-    /// Whether the job takes no step until it has a checkpoint.
-    stands_still: bool,
+    slack: Slack,
+    shared_at: Time,
     /// How long this round took before its background work, and until when it has nothing else to do.
     worked: Duration,
     spare_until: Instant,
 }
 
 impl Scheduler {
-    pub fn new(settings: &Settings, now: Instant) -> Scheduler {
-        Scheduler {
-            checkpoint_interval: settings.checkpoint_interval,
-            stands_still: false,
-            worked: Duration::ZERO,
-            spare_until: now,
-        }
+    pub fn new(slack: Slack, now: Instant) -> Scheduler {
+        Scheduler { slack, shared_at: Time::ZERO, worked: Duration::ZERO, spare_until: now }
+    }
+
+    /// See [`Slack::try_turn`].
+    pub fn try_turn(&self, chore: Chore) -> Option<Turn> {
+        self.slack.try_turn(chore)
+    }
+
+    /// How soon work that has been refused a turn needs another round.
+    pub fn take_next_try(&self) -> Option<Duration> {
+        self.slack.take_next_try()
     }
 
     /// How long a slice of `work` may last, from now.
     pub fn slice(&self, work: Work) -> Duration {
         match work {
             Work::Recover => RECOVERY_TIME,
-            Work::Resend => RESENDING_TIME,
             Work::Apply => self.worked.max(SLICE_TIME),
-            Work::Maintain => {
-                let spare = self.spare_until.saturating_duration_since(Instant::now());
-                spare.clamp(self.worked / BUSY_DIVISOR, self.worked / SPARE_DIVISOR)
-            }
-            Work::ApplyInTurn => SLICE_TIME / 4,
+            // Eviction must keep pace with steps even in a backlog.
+            Work::Maintain => self.spare_until.saturating_duration_since(Instant::now()).max(self.worked / 2),
             Work::Decode => self.worked.clamp(SLICE_TIME, DECODING_TIME_MAX),
-            Work::Free => SLICE_TIME,
+            Work::Turn | Work::Free => SLICE_TIME,
         }
     }
 
@@ -89,18 +77,11 @@ impl Scheduler {
         Instant::now() + self.slice(work)
     }
 
-    /// The time that a snapshot or an upload is spread over.
-    pub fn spread(&self, work: Bulk, is_awaited: bool) -> Duration {
-        match work {
-            _ if is_awaited && self.stands_still => STANDSTILL_TIME,
-            _ if is_awaited => HURRIED_TIME,
-            Bulk::Snapshot => self.checkpoint_interval / 4,
-            Bulk::Upload => self.checkpoint_interval / 2,
+    pub fn begin_round(&mut self, now: Time, worker: &Worker) {
+        if now >= self.shared_at + SHARING_INTERVAL {
+            self.shared_at = now;
+            Chore::ALL.into_iter().for_each(|chore| self.slack.set_share(chore, worker.share_for(now, chore)));
         }
-    }
-
-    pub fn begin_round(&mut self, stands_still: bool) {
-        self.stands_still = stands_still;
     }
 
     /// Sizes the background work of a round that `started` then, and has nothing else to do until `spare_until`.

@@ -6,6 +6,7 @@ use crate::nodes::key_log::KeyLog;
 use crate::world::{Call, Cargo, Due, Node, Packet};
 use bytes::Bytes;
 use std::time::Duration;
+use tarn_protocol::background::Chore;
 use tarn_protocol::worker::Checkpointing;
 use tarn_protocol::{Role, TaskId, Tick};
 
@@ -37,7 +38,7 @@ impl Checkpointing for SimDriver<'_> {
         self.call_to_restore(Call::Download(primary, checkpoint));
     }
 
-    fn keep_snapshot(&mut self, primary: Role, cut: Tick, _: bool) {
+    fn keep_snapshot(&mut self, primary: Role, cut: Tick, _: Chore) {
         let (rows, replica) = (self.stages(primary).rows.clone(), self.replica(primary));
         replica.key_log.note_cut(cut);
         assert!(replica.snapshots.insert(cut, (rows, replica.key_log.clone())).is_none(), "a cut is recorded once");
@@ -47,18 +48,18 @@ impl Checkpointing for SimDriver<'_> {
         self.replica(primary).snapshots.remove(&cut).expect("only a kept snapshot is released");
     }
 
-    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
+    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes) {
         let replica = self.replica(primary);
         let rows = replica.snapshots.get(&checkpoint).expect("only a kept snapshot is uploaded").0.clone();
         self.keep_locally(primary.task, checkpoint, rows.clone(), true);
         let contents = Some((primary, rows, part));
-        self.uploads.insert(primary.task, Upload { checkpoint, contents, is_awaited, base: Tick::ZERO });
+        self.uploads.insert(primary.task, Upload { checkpoint, contents, base: Tick::ZERO });
     }
 
     fn name_base(&mut self, task: TaskId, base: Tick) {
         let upload = self.uploads.get_mut(&task).expect("only an upload that has begun has a base");
         upload.base = base;
-        let delay = self.world.up_to(self.world.setup.upload_time / if upload.is_awaited { 4 } else { 1 });
+        let delay = self.world.up_to(self.world.setup.upload_time);
         let cargo = Cargo::Upload(task, upload.checkpoint);
         self.world.schedule(delay, Due::Arrival(Packet { from: self.me, to: self.me, cargo }));
     }
@@ -71,7 +72,7 @@ impl Checkpointing for SimDriver<'_> {
         self.uploads.remove(&task).expect("only an upload that has begun is cancelled");
     }
 
-    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick, _: bool) {
+    fn reach_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
         if let Some(rows) = self.replica(standby).rows.clone() {
             self.replica(standby).key_log.note_cut(checkpoint);
             self.keep_locally(standby.task, checkpoint, rows, false);

@@ -82,7 +82,6 @@ impl Replica {
 pub(crate) struct Upload {
     checkpoint: Tick,
     contents: Option<(Role, Rows, Bytes)>,
-    is_awaited: bool,
     base: Tick,
 }
 

@@ -83,9 +83,10 @@ impl Replication for SimDriver<'_> {
         self.replica(primary).key_log.since(checkpoint).filter(|keys| keys.len() <= limit_bytes)
     }
 
-    fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>) {
+    fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>) -> bool {
         let keys = keys.iter().filter(|keys| !keys.is_empty()).flat_map(|keys| job::decode::<Vec<u32>>(keys));
         self.stages(primary).to_resend.extend(keys);
+        true
     }
 
     fn is_resending_rows(&mut self, primary: Role) -> bool {

@@ -1,0 +1,139 @@
+//! The share of a worker's time that each [`Chore`] gets.
+//!
+//! Nobody can say beforehand how much time is spare: workers share cores, and a busy one batches better. So the *slack* is
+//! found by feedback. It falls as inputs queue anywhere in the job, until the queues stop growing. Beneath it each chore has
+//! a *floor*, which rises for as long as the chore is overdue, so that a job that is always behind still gets it done.
+
+use super::{Allowance, Chore};
+use crate::{Config, JobPhase, Record, Tick, Time};
+use std::time::Duration;
+
+/// The slack while nothing queues, and the wait in a queue that halves it. Lag takes a tick or two to come round, so a
+/// steeper fall would make the slack swing.
+const SLACK_CORES_MAX: f64 = 4.0;
+const HALVING_WAIT: Duration = Duration::from_millis(20);
+const FLOOR_CORES_MIN: f64 = 0.05;
+const FLOOR_CORES_MAX: f64 = 0.5;
+const FLOOR_DOUBLING_TIME: Duration = Duration::from_secs(4);
+/// A checkpoint begins at this share, however much is spare, and doubles it so many times in its interval. That spreads one
+/// of any size without knowing the size: the share at which it ends is about what it needs.
+const CHECKPOINT_CORES_FIRST: f64 = 0.1;
+const CHECKPOINT_DOUBLINGS: u32 = 5;
+/// A checkpoint's floor is this much of that share.
+const CHECKPOINT_FLOOR_FRACTION: f64 = 0.25;
+/// A worker with no primary delays no record by using the core that it was given.
+const OWN_CORES: f64 = 1.0;
+
+/// What one worker remembers in order to set its shares.
+#[derive(Default)]
+pub(crate) struct Policy {
+    /// Since when some task has lacked a standby, or one has been joining.
+    rebuilding_since: Option<Time>,
+    /// Since when a checkpoint has been under way. If one is given up, the next goes on at the pace that it had reached.
+    checkpointing_since: Option<Time>,
+    /// The last checkpoint to begin, and the last to complete.
+    begun: Tick,
+    complete: Tick,
+    /// Since when there has been next to no slack.
+    late_since: Option<Time>,
+    /// Whether no record is being processed, so that there is nothing to give way to.
+    stands_still: bool,
+    is_checkpoint_wanted: bool,
+    queued: Duration,
+}
+
+impl Policy {
+    pub fn on_record(&mut self, now: Time, config: &Config, record: &Record) {
+        let progress = &record.progress;
+        let is_rebuilding = record.is_rebuilding() || !record.is_protected(config.tolerate);
+        self.rebuilding_since = is_rebuilding.then(|| self.rebuilding_since.unwrap_or(now));
+        if std::mem::replace(&mut self.complete, progress.checkpoint) != progress.checkpoint {
+            self.checkpointing_since = None;
+        }
+        self.note_checkpoint(now, progress.uploading);
+        self.stands_still = progress.phase != JobPhase::Running || progress.has_ended() || record.is_restoring();
+        self.is_checkpoint_wanted = progress.is_checkpoint_wanted;
+    }
+
+    /// Takes a new tick, and the longest wait for a step that came with it.
+    pub fn on_tick(&mut self, now: Time, tick: Tick, queued: Duration) {
+        self.note_checkpoint(now, tick.cut().filter(|cut| cut.is_checkpoint()).unwrap_or_default());
+        self.queued = queued;
+        self.late_since = (self.slack() < FLOOR_CORES_MAX).then(|| self.late_since.unwrap_or(now));
+    }
+
+    fn note_checkpoint(&mut self, now: Time, checkpoint: Tick) {
+        self.begun = self.begun.max(checkpoint);
+        self.checkpointing_since = (self.begun > self.complete).then(|| self.checkpointing_since.unwrap_or(now));
+    }
+
+    /// In cores.
+    pub fn share(&self, now: Time, config: &Config, chore: Chore, has_primaries: bool) -> f64 {
+        if self.stands_still {
+            return Allowance::UNLIMITED_CORES;
+        }
+        let slack = if has_primaries { self.slack() } else { self.slack().max(OWN_CORES) };
+        let doubled = |since: Option<Time>, every| doubled(since.map_or(Duration::ZERO, |at| now - at), every);
+        let floor_since = |since| FLOOR_CORES_MIN * doubled(since, FLOOR_DOUBLING_TIME);
+        let (floor, ceiling) = match chore {
+            Chore::Rebuild => (floor_since(self.rebuilding_since), f64::INFINITY),
+            Chore::Checkpoint if self.is_checkpoint_wanted => (floor_since(self.checkpointing_since), f64::INFINITY),
+            Chore::Checkpoint => {
+                let every = config.checkpoint_interval / CHECKPOINT_DOUBLINGS;
+                let spread = CHECKPOINT_CORES_FIRST * doubled(self.checkpointing_since, every);
+                (spread * CHECKPOINT_FLOOR_FRACTION, spread)
+            }
+            Chore::Compaction => (floor_since(self.late_since), f64::INFINITY),
+        };
+        slack.max(floor.min(FLOOR_CORES_MAX)).min(ceiling)
+    }
+
+    fn slack(&self) -> f64 {
+        SLACK_CORES_MAX / doubled(self.queued, HALVING_WAIT)
+    }
+}
+
+/// What 1 grows to in `time`, if it doubles `every` so long.
+fn doubled(time: Duration, every: Duration) -> f64 {
+    const DOUBLINGS_MAX: f64 = 30.0;
+    let doublings = time.div_duration_f64(every).min(DOUBLINGS_MAX);
+    // Straight lines between the powers of two, since `exp2` may differ between machines and a seed must repeat.
+    f64::from(1 << doublings as u32) * (1.0 + doublings.fract())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Epoch;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn share(policy: &Policy, seconds: u32, chore: Chore) -> f64 {
+        policy.share(SECOND * seconds, &Config::default(), chore, true)
+    }
+
+    #[test]
+    fn the_slack_falls_as_inputs_queue_but_only_to_a_floor_that_rises() {
+        let mut policy = Policy { rebuilding_since: Some(Time::ZERO), ..Policy::default() };
+        let shares = [0, 60, 5000].map(|queued_ms| {
+            policy.on_tick(Time::ZERO, Tick::ZERO, Duration::from_millis(queued_ms));
+            share(&policy, 0, Chore::Rebuild)
+        });
+        assert_eq!(shares, [4.0, 0.5, 0.05]);
+        for chore in [Chore::Rebuild, Chore::Compaction] {
+            assert_eq!([8, 86_400].map(|seconds| share(&policy, seconds, chore)), [0.2, 0.5]);
+        }
+        assert_eq!(policy.share(Time::ZERO, &Config::default(), Chore::Rebuild, false), OWN_CORES);
+    }
+
+    #[test]
+    fn a_checkpoint_gains_pace_and_hands_that_on_if_it_is_given_up() {
+        let (mut policy, checkpoint) = (Policy::default(), |epoch| Tick::start_of(Epoch(epoch)).next_span(true));
+        policy.on_tick(100 * SECOND, checkpoint(1), Duration::ZERO);
+        assert_eq!([100, 106].map(|seconds| share(&policy, seconds, Chore::Checkpoint)), [0.1, 0.2]);
+        policy.on_tick(112 * SECOND, checkpoint(2), Duration::ZERO);
+        assert_eq!(share(&policy, 112, Chore::Checkpoint), 0.4);
+        policy.on_tick(112 * SECOND, checkpoint(2), SECOND);
+        assert_eq!(share(&policy, 112, Chore::Checkpoint), 0.1);
+    }
+}
