@@ -27,6 +27,6 @@ pub use place::{Folder, Ports, drop_cached_pages};
 pub use process::{Group, Signal};
 pub use servers::{RiskService, Server};
 pub use status::{Coordinator, Recovery, Status, Task, Worker};
-pub use usage::{Cpu, cpu_seconds, open_files, resident_bytes, threads};
+pub use usage::{Cpu, cpu_seconds, open_files, resident_bytes, stolen_seconds_per_core, threads};
 pub use watch::{Completion, Watch};
 pub(crate) use {place::log_file, process::execute, watch::Watcher};

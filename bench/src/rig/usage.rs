@@ -1,6 +1,7 @@
 //! What the engine's processes use, read from `/proc`.
 
 use anyhow::Result;
+use procfs::CurrentSI;
 use procfs::net::TcpState;
 use procfs::process::{FDTarget, Process, Stat, all_processes};
 use std::collections::HashSet;
@@ -56,6 +57,16 @@ impl Sub for Cpu {
         let launcher_seconds = self.launcher_seconds - other.launcher_seconds;
         Cpu { launcher_seconds, others_seconds: self.others_seconds - other.others_seconds }
     }
+}
+
+/// The time for which a hypervisor has kept these cores, or else all, from running since the machine started.
+pub fn stolen_seconds_per_core(cpus: Option<&[u32]>) -> Result<f64> {
+    let mut cores = procfs::KernelStats::current()?.cpu_time;
+    if let Some(cpus) = cpus {
+        cores = cpus.iter().filter_map(|cpu| cores.get(*cpu as usize).cloned()).collect();
+    }
+    let ticks: u64 = cores.iter().filter_map(|core| core.steal).sum();
+    Ok(ticks as f64 / procfs::ticks_per_second() as f64 / cores.len().max(1) as f64)
 }
 
 /// The processes whose parent is `pid`.

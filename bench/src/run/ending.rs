@@ -7,6 +7,7 @@ use crate::check::check;
 use crate::clock::{Span, millis, now_us};
 use crate::contract::Stream;
 use crate::history::History;
+use crate::rig::stolen_seconds_per_core;
 use crate::transport::Batch;
 use anyhow::Result;
 use std::time::{Duration, Instant};
@@ -57,7 +58,8 @@ impl Run {
         _ = self.engine.status();
         let payments = self.processed().unwrap_or_else(|_| self.verdicts.count());
         let cpu = self.engine.cpu().unwrap_or_default();
-        Totals { at_us: now_us(), payments, cpu, watch: self.engine.watch() }
+        let stolen_seconds = stolen_seconds_per_core(self.options.engine.cpu_list().as_deref()).unwrap_or_default();
+        Totals { at_us: now_us(), payments, cpu, stolen_seconds, watch: self.engine.watch() }
     }
 
     fn close(&self) -> Result<()> {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 /// Low enough that the defaults suit any machine. `peak` finds what a machine can do.
 const DEFAULT_RATE_PER_CORE: u64 = 10_000;
+const PRELOAD_RATE_PER_CORE: u64 = 80_000;
 
 /// How to set up a run. A scenario may change its own copy before it starts one.
 #[derive(Clone, Debug, clap::Parser)]
@@ -89,6 +90,11 @@ impl Options {
     /// `--rate`, or its default.
     pub fn rate(&self) -> u64 {
         self.rate.unwrap_or(DEFAULT_RATE_PER_CORE * u64::from(self.engine.cores().min(8)))
+    }
+
+    /// The same, with a `--preload` if it has none.
+    pub fn with_full_state(self) -> Options {
+        Options { preload: self.preload.or(Some(PRELOAD_RATE_PER_CORE * u64::from(self.engine.cores()))), ..self }
     }
 
     /// `--seconds`, or the scenario's default.

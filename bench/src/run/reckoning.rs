@@ -15,6 +15,7 @@ pub struct Totals {
     pub at_us: u64,
     pub payments: u64,
     pub cpu: Cpu,
+    pub stolen_seconds: f64,
     pub watch: Watch,
 }
 
@@ -47,6 +48,7 @@ impl Report {
         self.payments_per_core_second = ratio(payments, cpu.seconds()) as u64;
         self.payments_per_core_second_without_launcher = ratio(payments, cpu.others_seconds) as u64;
         self.cores_busy = ratio(cpu.seconds(), seconds);
+        self.stolen_share = ratio(last.stolen_seconds - first.stolen_seconds, seconds);
         self.launcher_cpu_share = ratio(cpu.launcher_seconds, cpu.seconds());
 
         let bytes = |name| last.watch.counter(name).saturating_sub(first.watch.counter(name));
@@ -57,6 +59,8 @@ impl Report {
         [self.decision_bytes_to_standbys, self.decision_bytes_carried, self.decision_bytes_to_ledger] =
             ["decision_bytes_to_standbys", "decision_bytes_carried", "decision_bytes_to_ledger"].map(bytes);
         self.decision_bytes_per_payment = ratio(self.decision_bytes as f64, payments);
+        [self.rebuild_core_seconds, self.checkpoint_core_seconds] =
+            ["rebuild_milliseconds", "checkpoint_milliseconds"].map(|name| bytes(name) as f64 / 1e3);
         self.relayed_bytes = bytes("relayed_bytes");
         self.state_bytes_per_payload_byte = ratio(self.state_bytes as f64, self.payload_bytes as f64);
         (self.peak_rss_bytes, self.peak_worker_rss_bytes) =

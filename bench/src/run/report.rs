@@ -64,6 +64,12 @@ pub struct Report {
     pub cores_busy: f64,
     /// The launcher's share of that.
     pub launcher_cpu_share: f64,
+    /// The share of the time for which a hypervisor kept the engine's cores from running. Above a few hundredths, distrust the waits.
+    pub stolen_share: f64,
+    /// What the workers say that making standbys cost.
+    pub rebuild_core_seconds: f64,
+    /// The same for checkpoints.
+    pub checkpoint_core_seconds: f64,
     /// The most memory that the engine's processes had resident together.
     pub peak_rss_bytes: u64,
     /// The most that any one worker had.

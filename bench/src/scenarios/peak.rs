@@ -2,7 +2,8 @@
 //!
 //! The first is near the second, and takes one short run to find. Long trials step down from just below it until one
 //! holds, and then up until one does not, so that a disturbed run cannot alone make the peak low.
-//! Every trial is a whole run on a fresh engine, with every answer checked.
+//! Every trial is a whole run on a fresh engine, with every answer checked. Each first sends a payment for every card, since a
+//! state that is still growing is quicker to checkpoint than the one that a long run has.
 
 use crate::clock::{SECOND_US, Span, now_us};
 use crate::run::{Options, Report, Run};
@@ -24,6 +25,7 @@ const SATURATING_LANES_MIN: u64 = 4;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn search(name: &str, options: &Options) -> Result<Report> {
+    let options = &options.clone().with_full_state();
     let bound = saturate(name, &Options { seconds: Some(SHORT_TRIAL_SECONDS), ..options.clone() })?;
     eprintln!("saturated, it does {} a second", bound.achieved_rate);
     if !bound.correct {

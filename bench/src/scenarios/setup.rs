@@ -85,6 +85,7 @@ impl Setup {
             *brokers = Some(server.endpoints.clone());
         }
         if let Some(given) = self.peak_traffic {
+            self.options = self.options.clone().with_full_state();
             let peak_rate = given.map_or_else(|| self.find_peak_rate(), Ok)?;
             self.options.rate = Some(peak_rate * PEAK_TRAFFIC_PERCENT / 100);
         }
