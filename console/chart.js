@@ -1,4 +1,4 @@
-// The chart of commit delay, with a mark at each recovery.
+// The chart of latency, with a mark at each recovery.
 
 import { aside, byId, show, svg } from "./dom.js";
 import { duration, timeOfDay } from "./format.js";
@@ -11,7 +11,7 @@ const GAP_MS = 2500;
 
 export function showChart({ status, history }) {
   const now = history.now_unix_ms;
-  const points = history.commit_delays.filter((point) => now - point.at_unix_ms <= SPANS_MS.at(-1));
+  const points = history.latencies.filter((point) => now - point.at_unix_ms <= SPANS_MS.at(-1));
   if (points.length === 0) return show(byId("chart"), aside("Nothing has been committed in the last five minutes."));
 
   const width = byId("chart").clientWidth;
@@ -27,7 +27,7 @@ export function showChart({ status, history }) {
     svg("g", recoveries.map((recovery, index) => mark(recovery, recoveries[index - 1], x, y))),
     svg("g", points.map((point) => hint(point, x))),
   ];
-  show(byId("chart"), svg("svg", { width, height: HEIGHT, role: "img", "aria-label": "Commit delay over time" }, parts));
+  show(byId("chart"), svg("svg", { width, height: HEIGHT, role: "img", "aria-label": "Latency over time" }, parts));
 }
 
 function roundUp(ms) {

@@ -78,7 +78,7 @@ function chainsOf({ stages, stage_inputs }, vertex) {
 }
 
 function box({ id, index, vertex }, { layers }, bottleneck, chosen) {
-  const { parallelism, load, lag, event_time, awaits_watermark } = vertex;
+  const { parallelism, load, lag, queued, event_time, awaits_watermark } = vertex;
   const chain = ({ id, stages }) => html("span.stages", { id }, stages.map((stage) => html("span", stage)));
   const fact = (name, value, kind) => html("span.gauge", name, html("span.fact", { is: kind }, value));
   const late = sum(event_time, (stage) => stage.late_records);
@@ -92,6 +92,7 @@ function box({ id, index, vertex }, { layers }, bottleneck, chosen) {
     html("span.gauge", "busy", meter(load.busy_percent)),
     html("span.gauge", "pushed back", meter(load.pushed_back_percent, "warn")),
     vertex.source && fact("lag", lag === null ? "–" : whole(lag)),
+    queued > 0 && fact("queued", whole(queued)),
     awaits_watermark && event_time.length > 0 && fact("watermark", watermarkUs ? eventTime(watermarkUs).slice(-8) : "none yet"),
     late > 0 && fact("late records", whole(late), "cause"),
     load.pushed_back_percent >= NOTABLE_PERCENT && html("small.cause", `waits for ${load.pushed_back_by}`),

@@ -20,7 +20,7 @@ const PARTS = [showSummary, showGraph, showInput, showStateForm, showChart, show
 /** All that the page is drawn from. `chosen` has the vertex, the worker, the recovery, the waivers and the progress that were clicked. */
 const view = {
   status: null,
-  history: { now_unix_ms: Date.now(), commit_delays: [], checkpoints: [], errors: [], output: [] },
+  history: { now_unix_ms: Date.now(), latencies: [], commit_delays: [], checkpoints: [], errors: [], output: [] },
   chosen: {},
   trouble: null,
   killTrouble: null,

@@ -5,7 +5,7 @@ import { bar, byId, html, show } from "./dom.js";
 import { bytes, counted, duration, short, sum, whole } from "./format.js";
 
 const TONES = { running: "good", failed: "bad", stopped: "calm", cancelled: "calm" };
-/** A commit delay older than this is no longer the present one. */
+/** A latency older than this is no longer the present one. */
 const FRESH_MS = 5000;
 const TASKS_SHOWN = 6;
 
@@ -33,17 +33,16 @@ function input({ vertices }) {
   return figure("Input", `${short(rate)}/s`, `records, into ${counted(sum(vertices, (it) => it.parallelism), "task")}`);
 }
 
-function lag({ vertices }) {
+function lag({ vertices, lag_ms }) {
   const sources = vertices.filter((vertex) => vertex.source);
-  if (sources.length === 0 || sources.some((source) => source.lag === null)) return figure("Input lag", "–", "not known just now");
-  const total = sum(sources, (source) => source.lag);
-  return figure("Input lag", short(total), total === 0 ? "all input has been read" : "offsets yet to be read");
+  const total = sum(sources, (source) => source.lag ?? 0);
+  return figure("Lag", duration(lag_ms), total > 0 ? `about ${short(total)} records wait` : "of the oldest uncommitted input");
 }
 
-function delay({ commit_delays, now_unix_ms }) {
-  const last = commit_delays.at(-1);
-  if (!last || now_unix_ms - last.at_unix_ms > FRESH_MS) return figure("Commit delay", "–", "no recent commits");
-  return figure("Commit delay", duration(last.p99_ms), `at p99; median ${duration(last.p50_ms)}`);
+function delay({ latencies, commit_delays, now_unix_ms }) {
+  const [last, commit] = [latencies.at(-1), commit_delays.at(-1)];
+  if (!last || now_unix_ms - last.at_unix_ms > FRESH_MS) return figure("Latency", "–", "no recent commits");
+  return figure("Latency", duration(last.p99_ms), `at p99; ${duration(commit.p99_ms)} to commit`);
 }
 
 function workers({ workers }) {

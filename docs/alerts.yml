@@ -56,6 +56,19 @@ groups:
         annotations:
           summary: "Output of {{ $labels.job }} takes {{ $value | humanizeDuration }} to commit, at p99."
 
+      - alert: TarnLate
+        expr: min_over_time(tarn_lag_seconds[2m]) > 10
+        labels: { severity: page }
+        annotations:
+          summary: "Input of {{ $labels.job }} has waited {{ $value | humanizeDuration }} or more. The console says where."
+
+      - alert: TarnLatencyHigh
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(tarn_latency_seconds_bucket[5m]))) > 2
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Input of {{ $labels.job }} takes {{ $value | humanizeDuration }} to be committed, at p99."
+
       - alert: TarnBottleneck
         expr: avg_over_time(tarn_bottleneck[10m]) > 0.8
         for: 5m

@@ -6,7 +6,7 @@ use crate::amendment::Amendment;
 use crate::clock::Reading;
 use crate::job::{Job, outline};
 use crate::release::Release;
-use crate::status::{Delays, Excerpt, Load, Progress, TaskPosition};
+use crate::status::{Delays, Excerpt, Load, Progress, Queue, TaskPosition};
 use anyhow::{Context, Result, anyhow, bail};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
@@ -182,6 +182,7 @@ pub(crate) struct Readings {
     /// Those of its live primaries that read input or go by event time.
     pub positions: BTreeMap<TaskId, TaskPosition>,
     pub progress: Vec<(TaskId, Progress)>,
+    pub queues: Vec<(TaskId, Queue)>,
     pub commit_delays: Delays,
     /// The whole wait of the oldest input of each of those commits.
     pub latencies: Delays,

@@ -45,6 +45,9 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
     status.warnings.iter().try_for_each(|warning| writeln!(out, "warning: {warning}"))?;
     let (takeovers, rollbacks) = (counted(status.takeovers, "takeover"), counted(status.rollbacks, "rollback"));
     writeln!(out, "{takeovers}, {rollbacks}, {}, epoch {}", counted(status.checkpoints, "checkpoint"), status.epoch)?;
+    if status.lag_ms > 0 {
+        writeln!(out, "the oldest input that is not committed has waited {:.2} s", status.lag_ms as f64 / 1e3)?;
+    }
     let [interval_ms, finality_ms] = [status.tick_interval_us, status.finality_us].map(|us| us.div_ceil(1000));
     writeln!(out, "a tick every {interval_ms} ms, final {finality_ms} ms after it ends\n")?;
 
@@ -110,6 +113,9 @@ fn describe_disk(worker: &WorkerStatus) -> Option<String> {
 
 fn print_vertex(out: &mut impl Write, vertex: &VertexStatus) -> io::Result<()> {
     write!(out, "{}: {} records/s", vertex.stages.join(", "), vertex.load.records_per_second)?;
+    if vertex.queued > 0 {
+        write!(out, ", about {} queued", vertex.queued)?;
+    }
     if let Some(stream) = &vertex.source {
         write!(out, " from {stream}, lag {}", vertex.lag.map_or("unknown".into(), |lag| lag.to_string()))?;
         if let Some((lag @ 1.., partition)) =

@@ -28,8 +28,8 @@ use crate::message::{Beat, Body, LocalCopies, Message, Order, ProgressReport, Re
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::{Cx, Outgoing, Shared, StaleCopies};
 use crate::{
-    Config, CoordinatorId, JobPhase, Lag, Placement, Record, Role, Safeguard, TaskId, Tick, Time, Topology, TraceEvent,
-    Watermarks, WorkerId,
+    Config, CoordinatorId, JobPhase, Lag, Placement, Record, Role, Safeguard, Stamp, TaskId, Tick, Time, Topology,
+    TraceEvent, Watermarks, WorkerId,
 };
 use departure::Departure;
 use gate::Gate;
@@ -116,6 +116,11 @@ impl Worker {
     /// Steps at or below this tick are final.
     pub fn frontier(&self) -> Tick {
         self.shared.frontier
+    }
+
+    /// What the clock that dates inputs reads.
+    pub fn stamp(&self, now: Time) -> Stamp {
+        self.shared.clock.read(now)
     }
 
     /// How many cores a kind of background work may now take, on all the worker's threads together.

@@ -21,7 +21,7 @@ pub fn of_job(status: &Status) -> Response {
     page.certificate_expiry(status.certificate_expiry_unix_seconds);
     page.recoveries(status);
     page.checkpoints(status);
-    page.commit_delays(&status.commit_delays);
+    page.delays(status);
     page.ticks(status);
     page.tasks(status);
     page.input(status);
@@ -104,8 +104,20 @@ impl Page {
         self.gauge("last_checkpoint_size_bytes", "The size of the last complete one.", last.size_bytes);
     }
 
-    fn commit_delays(&mut self, delays: &Delays) {
-        self.begin("commit_delay_seconds", "histogram", "The time from a sink's step until its output is committed.");
+    fn delays(&mut self, status: &Status) {
+        let [lag, queued] = [status.lag_ms, status.queued_ms].map(|ms| ms as f64 / 1e3);
+        self.gauge("lag_seconds", "The age of the oldest input that is not yet committed.", lag);
+        self.gauge("queued_seconds", "The longest that any input has now waited for one task's step.", queued);
+        self.histogram("latency_seconds", "The time from an input's arrival until its commit.", &status.latencies);
+        self.histogram(
+            "commit_delay_seconds",
+            "The time from a sink's step until its output is committed.",
+            &status.commit_delays,
+        );
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, delays: &Delays) {
+        self.begin(name, "histogram", help);
         let bounds = Delays::BOUNDS_MS.map(|bound_ms| (bound_ms as f64 / 1e3).to_string());
         let mut count = 0u64;
         for (bound, more) in bounds.iter().map(String::as_str).chain(["+Inf"]).zip(delays.counts) {
@@ -144,6 +156,10 @@ impl Page {
                 vertex.load.records_per_second,
             );
         }
+        self.begin("vertex_queued_records", "gauge", "About how many records wait for its tasks that are behind.");
+        for vertex in &status.vertices {
+            vertex.stages.first().into_iter().for_each(|name| self.sample(&[("vertex", name)], vertex.queued));
+        }
         self.begin("bottleneck", "gauge", "1 for the vertex that limits the job, if any does.");
         for (id, vertex) in status.vertices.iter().enumerate() {
             let limits = status.bottleneck.as_ref().is_some_and(|bottleneck| bottleneck.vertex == id);
@@ -156,7 +172,7 @@ impl Page {
         self.begin(
             "source_lag_records",
             "gauge",
-            "The offsets that the source has yet to read, in all its partitions.",
+            "The offsets that the source has yet to read, and its records that are queued further on.",
         );
         for (vertex, source, stream) in sources() {
             vertex.lag.iter().for_each(|lag| self.sample(&[("source", source), ("stream", stream)], lag));

@@ -24,8 +24,11 @@ pub struct VertexStatus {
     /// How its stages are joined, and what they write.
     #[serde(flatten)]
     pub outline: Outline,
-    /// For a source, how many offsets it has yet to read, if that is known of every partition.
+    /// For a source, how many offsets it has yet to read, if that is known of every partition, and its part of the
+    /// records that are `queued` further on.
     pub lag: Option<u64>,
+    /// About how many records wait for those of its tasks that are more than a second behind.
+    pub queued: u64,
     /// For a source, the partitions that its live tasks read, in order.
     pub partitions: Vec<PartitionStatus>,
     /// Each stage, if the vertex or a later one goes by event time and all its tasks are live.

@@ -11,6 +11,8 @@ pub struct History {
     pub now_unix_ms: u64,
     /// One for each second in which anything was committed.
     pub commit_delays: VecDeque<CommitDelay>,
+    /// The same for the whole wait of the input.
+    pub latencies: VecDeque<CommitDelay>,
     /// The checkpoints that were begun.
     pub checkpoints: VecDeque<Checkpoint>,
     /// The warnings and errors in the logs of the workers and the leader.
@@ -19,7 +21,7 @@ pub struct History {
     pub output: VecDeque<Excerpt>,
 }
 
-/// The time from a sink's step until its output was committed, over one second.
+/// The times until output was committed, over one second.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CommitDelay {
     /// When that second ended.

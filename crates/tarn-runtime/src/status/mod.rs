@@ -6,6 +6,7 @@ mod graph;
 mod history;
 mod positions;
 mod progress;
+mod queues;
 
 pub use bottleneck::Bottleneck;
 pub use delays::Delays;
@@ -14,6 +15,7 @@ pub use history::{Checkpoint, CommitDelay, Excerpt, History, LoggedError};
 pub use positions::{PartitionName, PartitionStatus, StageTime};
 pub(crate) use positions::{PartitionPosition, QUIET_AFTER, TaskPosition, find_slowest_partitions, stalled_watermarks};
 pub use progress::{Progress, TaskProgress, Work};
+pub(crate) use queues::{Queue, count_queued};
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -69,6 +71,12 @@ pub struct Status {
     pub task_progress: Vec<TaskProgress>,
     /// The times from a sink's step until its output was committed, under this leader.
     pub commit_delays: Delays,
+    /// The same from when the oldest input behind that step could first have been read.
+    pub latencies: Delays,
+    /// The age of the oldest input that is not yet committed: unread, between stages, in a lookup or at a sink.
+    pub lag_ms: u64,
+    /// The longest that any input has now waited for one task's step. Background work gives way as this rises.
+    pub queued_ms: u64,
     /// The present time between ticks, and so between commits. It rises above `tick-interval` when `finality_us` does.
     pub tick_interval_us: u64,
     /// How long a tick has lately taken to become final, which is mostly the slowest worker's write to the ledger.

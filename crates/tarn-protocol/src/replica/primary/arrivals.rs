@@ -78,6 +78,10 @@ impl Arrivals {
         self.in_order.frames.front()
     }
 
+    pub fn first_arrival(&self) -> Stamp {
+        self.first().map_or(Stamp::NONE, |frame| frame.arrived)
+    }
+
     /// The earliest origin among the next `count` that a live step would take.
     pub fn origin_of_next(&self, count: usize) -> Stamp {
         self.in_order.frames.iter().take(count).map(|frame| frame.origin).min().unwrap_or_default()

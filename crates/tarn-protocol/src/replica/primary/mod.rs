@@ -260,6 +260,8 @@ impl Primary {
     pub fn backlog(&self) -> Backlog {
         Backlog {
             input_bytes: self.inputs.arrivals.size_bytes(),
+            first_arrival: self.inputs.arrivals.first_arrival(),
+            unsent_bytes: self.outputs.sizes.unsent,
             output_bytes: self.outputs.sizes.unconsumed + self.outputs.sizes.kept + self.uncommitted_bytes(),
             steps: (self.log.end() - self.log.first()) as usize + self.inputs.carried_steps(),
             log_bytes: self.log_bytes(),

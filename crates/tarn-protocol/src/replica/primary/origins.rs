@@ -71,8 +71,7 @@ impl Primary {
             self.outputs.oldest_unsent(),
             self.sink.as_ref().map_or(Stamp::NONE, |sink| sink.oldest_uncommitted()),
         ];
-        let arrived = self.inputs.arrivals.first().map_or(Stamp::NONE, |frame| frame.arrived);
-        lag(elsewhere.into_iter().fold(unread, Stamp::min), unread.min(arrived))
+        lag(elsewhere.into_iter().fold(unread, Stamp::min), unread.min(self.inputs.arrivals.first_arrival()))
     }
 
     /// The origin of the input that a live step would take first.

@@ -22,6 +22,8 @@ pub(crate) struct RecentHistory {
     period_began_at: Time,
     period_delays: Delays,
     pub all_delays: Delays,
+    period_latencies: Delays,
+    pub all_latencies: Delays,
 }
 
 impl RecentHistory {
@@ -29,6 +31,8 @@ impl RecentHistory {
     pub fn take_events(&mut self, clock: &Clock, worker: &str, readings: &mut Readings) {
         self.period_delays.include(&readings.commit_delays);
         self.all_delays.include(&readings.commit_delays);
+        self.period_latencies.include(&readings.latencies);
+        self.all_latencies.include(&readings.latencies);
         for (cut, size_bytes) in readings.uploads.drain(..) {
             if let Some((checkpoint, _)) = self.checkpoint(cut) {
                 checkpoint.size_bytes = checkpoint.size_bytes.saturating_add(size_bytes);
@@ -51,7 +55,8 @@ impl RecentHistory {
         }
         if now >= self.period_began_at + PERIOD {
             self.period_began_at = now;
-            self.end_period(clock);
+            end_period(clock, &mut self.period_delays, &mut self.history.commit_delays);
+            end_period(clock, &mut self.period_latencies, &mut self.history.latencies);
             logs::take_errors().into_iter().for_each(|message| self.note_error(clock, own_name, message));
         }
     }
@@ -69,16 +74,6 @@ impl RecentHistory {
         Some((&mut self.history.checkpoints[index], self.cuts[index].1))
     }
 
-    fn end_period(&mut self, clock: &Clock) {
-        let delays = std::mem::take(&mut self.period_delays);
-        let quantiles =
-            [0.5, 0.99, 1.0].map(|quantile| Some((delays.quantile_ms(quantile)? * 10.0).round() as f32 / 10.0));
-        if let [Some(p50_ms), Some(p99_ms), Some(max_ms)] = quantiles {
-            let delay = CommitDelay { at_unix_ms: clock.unix_us() / 1000, p50_ms, p99_ms, max_ms };
-            push(&mut self.history.commit_delays, delay, PERIODS_KEPT);
-        }
-    }
-
     /// A store that is away makes every worker say the same thing again and again, which takes one entry.
     fn note_error(&mut self, clock: &Clock, process: &str, message: String) {
         let errors = &mut self.history.errors;
@@ -86,6 +81,14 @@ impl RecentHistory {
         let count = earlier.map_or(1, |earlier| earlier.count + 1);
         let error = LoggedError { at_unix_ms: clock.unix_us() / 1000, process: process.to_owned(), message, count };
         push(errors, error, ERRORS_KEPT);
+    }
+}
+
+fn end_period(clock: &Clock, delays: &mut Delays, history: &mut VecDeque<CommitDelay>) {
+    let delays = std::mem::take(delays);
+    let quantiles = [0.5, 0.99, 1.0].map(|quantile| Some((delays.quantile_ms(quantile)? * 10.0).round() as f32 / 10.0));
+    if let [Some(p50_ms), Some(p99_ms), Some(max_ms)] = quantiles {
+        push(history, CommitDelay { at_unix_ms: clock.unix_us() / 1000, p50_ms, p99_ms, max_ms }, PERIODS_KEPT);
     }
 }
 

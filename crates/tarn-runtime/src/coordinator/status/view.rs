@@ -7,7 +7,7 @@ use crate::program::PlannedVertex;
 use crate::retry;
 use crate::status::{
     Bottleneck, CoordinatorStatus, JobState, Progress, Status, TaskProgress, TaskRole, TaskStatus, VertexStatus,
-    WaiverStatus, WorkerStatus, find_slowest_partitions, stalled_watermarks,
+    WaiverStatus, WorkerStatus, count_queued, find_slowest_partitions, stalled_watermarks,
 };
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,6 +47,9 @@ impl CoordinatorLoop {
             checkpoints: progress.checkpoints,
             last_checkpoint: self.recent.last_complete_checkpoint(),
             commit_delays: self.recent.all_delays.clone(),
+            latencies: self.recent.all_latencies.clone(),
+            lag_ms: self.coordinator.lag(self.process.clock.now()).as_millis() as u64,
+            queued_ms: self.coordinator.queued().as_millis() as u64,
             tick_interval_us: self.coordinator.tick_interval().as_micros() as u64,
             finality_us: self.coordinator.finality().as_micros() as u64,
             on_probation: Vec::from_iter(self.coordinator.hosts_on_probation(self.process.clock.now())),
@@ -120,6 +123,9 @@ impl View {
         let is_running = self.outline.state == JobState::Running;
         let mut vertices = vertices(process, &workers);
         self.add_positions(process, &mut vertices);
+        let (topology, queues) = (&process.job.topology, self.measures.values().flat_map(|it| &it.readings.queues));
+        let queues = queues.filter(|(task, _)| task.index() < topology.task_count());
+        count_queued(&mut vertices, queues.map(|(task, queue)| (topology.locate(*task).0.0, *queue)));
         self.outline.warnings.extend(stalled_watermarks(&vertices));
         let task_progress = self.task_progress(process);
         let status = Status {

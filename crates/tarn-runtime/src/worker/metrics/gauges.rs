@@ -5,7 +5,7 @@
 use super::forecasts::Forecasts;
 use crate::logs;
 use crate::net::Readings;
-use crate::status::{Delays, Load, Work};
+use crate::status::{Delays, Load, Queue, Work};
 use crate::worker::Process;
 use crate::worker::replica::Replica;
 use crate::worker::sink::samples;
@@ -132,6 +132,11 @@ impl Gauges {
         let joining = replicas.iter().filter(|(_, it)| it.is_joining && it.state.is_some());
         let backlogs = joining.map(|(role, it)| (role.task, Work::CatchUp, 0, it.pending_changes.complete_bytes()));
         let position = |(role, it): (&Role, &Replica)| Some((role.task, it.startup.running()?.position()?));
+        let now = worker.stamp(process.clock.now());
+        let queues = worker.backlogs().filter_map(|(role, backlog)| {
+            let running = replicas.get(&role)?.startup.running()?;
+            Some((role.task, Queue::of(&backlog, now, running.taken_bytes.div_ceil(running.records.max(1)))?))
+        });
         let mut pending_metrics = process.pending_metrics.lock();
         let (transfers, uploads) = (pending_metrics.progress(), std::mem::take(&mut pending_metrics.uploads));
         let committed = std::mem::take(&mut pending_metrics.committed);
@@ -140,6 +145,7 @@ impl Gauges {
             busy_percent: percent(self.busy),
             tasks: tasks.collect(),
             positions: replicas.iter().filter_map(position).collect(),
+            queues: queues.collect(),
             progress: self.forecasts.review(period, replays.chain(transfers).chain(backlogs)),
             commit_delays: std::mem::take(&mut self.commit_delays),
             latencies: std::mem::take(&mut self.latencies),

@@ -146,8 +146,9 @@ pub(crate) struct TaskRunner {
     pub stepping: Duration,
     /// How much of that they waited for rows.
     pub reading: Duration,
-    /// How many records its steps have taken in.
+    /// How many records its steps have taken in, and their size.
     pub records: u64,
+    pub taken_bytes: u64,
     replaying: Duration,
     sampling: Sampling,
     /// When it warned of a record from the far future, and the warning.
@@ -207,6 +208,7 @@ impl TaskRunner {
             stepping: Duration::ZERO,
             reading: Duration::ZERO,
             records: 0,
+            taken_bytes: 0,
             replaying: Duration::ZERO,
             sampling: Sampling::new(),
             far_future: None,
@@ -490,6 +492,7 @@ impl TaskRunner {
         let sizes =
             frames.iter().map(|(_, frame)| frame.len()).chain(messages.iter().map(|m| m.message.value.len() + 16));
         let taken_bytes = sizes.sum();
+        self.taken_bytes += taken_bytes as u64;
         let message_age = self.source.as_ref().and_then(|source| source.age_of(&reads));
         let answer_age = self.output.earliest_answered_us.take().map(|asked_us| self.age_of_call(asked_us));
         self.source.iter_mut().for_each(|source| source.advance(&reads, logged));
