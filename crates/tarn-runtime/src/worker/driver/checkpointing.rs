@@ -5,11 +5,11 @@ use crate::threads::BackgroundTask;
 use crate::worker::checkpoint::store_io::Upload;
 use crate::worker::checkpoint::{rescale, store_io};
 use crate::worker::replica::Replica;
-use crate::worker::schedule::Bulk;
 use bytes::Bytes;
 use futures::FutureExt;
 use tarn_protocol::worker::Checkpointing;
 use tarn_protocol::{Role, TaskId, Tick, Waiver};
+use tarn_state::Chore;
 
 impl Checkpointing for WorkerDriver {
     fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>) {
@@ -28,10 +28,9 @@ impl Checkpointing for WorkerDriver {
         self.replicas.insert(primary, Replica { repairs, ..Replica::new(&self.process, primary, background, false) });
     }
 
-    fn keep_snapshot(&mut self, primary: Role, cut: Tick, is_awaited: bool) {
-        let time = self.scheduler.spread(Bulk::Snapshot, is_awaited);
+    fn keep_snapshot(&mut self, primary: Role, cut: Tick, chore: Chore) {
         let state = self.replica(primary).state.as_mut().expect("it has just been cut");
-        let snapshot = state.snapshot_of_cut(primary.task, cut, time);
+        let snapshot = state.snapshot_as(chore);
         self.process.snapshots.keep(primary.task, cut, snapshot);
     }
 
@@ -39,7 +38,7 @@ impl Checkpointing for WorkerDriver {
         self.process.snapshots.release(primary.task, Some(cut));
     }
 
-    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
+    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes) {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
         let (process, (name_base, base)) = (self.process.clone(), tokio::sync::oneshot::channel());
         let store = self.instance().checkpoints.of(primary.task).clone().with_count(process.uploaded_bytes.clone());

@@ -76,6 +76,12 @@ counters! {
     restored_locally,
     /// Replicas that started before all their files had come, and could read those from the object store meanwhile.
     lazy_starts,
+    /// Time that went to making standbys.
+    rebuild_milliseconds,
+    /// Time that went to writing and uploading checkpoints.
+    checkpoint_milliseconds,
+    /// Time that went to compaction and the like.
+    compaction_milliseconds,
     /// Rows that were looked for on disk.
     state_reads,
     /// Writes to links' sockets.

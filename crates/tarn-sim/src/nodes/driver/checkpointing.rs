@@ -5,6 +5,7 @@ use crate::job::Rows;
 use crate::world::{Call, Cargo, Due, Node, Packet};
 use bytes::Bytes;
 use std::time::Duration;
+use tarn_protocol::background::Chore;
 use tarn_protocol::worker::Checkpointing;
 use tarn_protocol::{Role, TaskId, Tick};
 
@@ -34,7 +35,7 @@ impl Checkpointing for SimDriver<'_> {
         self.call_to_restore(Call::Download(primary, checkpoint));
     }
 
-    fn keep_snapshot(&mut self, primary: Role, cut: Tick, _: bool) {
+    fn keep_snapshot(&mut self, primary: Role, cut: Tick, _: Chore) {
         let mut files = self.replica(primary).files.clone();
         files.write((primary, cut), &self.stages(primary).rows);
         assert!(self.replica(primary).snapshots.insert(cut, files.clone()).is_none(), "a cut is recorded once");
@@ -45,17 +46,17 @@ impl Checkpointing for SimDriver<'_> {
         self.replica(primary).snapshots.remove(&cut).expect("only a kept snapshot is released");
     }
 
-    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes, is_awaited: bool) {
+    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes) {
         let replica = self.replica(primary);
         let files = replica.snapshots.get(&checkpoint).expect("only a kept snapshot is uploaded").clone();
         let contents = Some((primary, files, part));
-        self.uploads.insert(primary.task, Upload { checkpoint, contents, is_awaited, base: Tick::ZERO });
+        self.uploads.insert(primary.task, Upload { checkpoint, contents, base: Tick::ZERO });
     }
 
     fn name_base(&mut self, task: TaskId, base: Tick) {
         let upload = self.uploads.get_mut(&task).expect("only an upload that has begun has a base");
         upload.base = base;
-        let delay = self.world.up_to(self.world.setup.upload_time / if upload.is_awaited { 4 } else { 1 });
+        let delay = self.world.up_to(self.world.setup.upload_time);
         let cargo = Cargo::Upload(task, upload.checkpoint);
         self.world.schedule(delay, Due::Arrival(Packet { from: self.me, to: self.me, cargo }));
     }

@@ -69,7 +69,6 @@ impl Replica {
 pub(crate) struct Upload {
     checkpoint: Tick,
     contents: Option<(Role, Files, Bytes)>,
-    is_awaited: bool,
     base: Tick,
 }
 
