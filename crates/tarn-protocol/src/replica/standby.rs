@@ -9,7 +9,7 @@ use crate::flow::{Inflow, Receipt};
 use crate::log::Fragments;
 use crate::message::{Body, FromStandby, ToStandby};
 use crate::replica::{Backlog, Cx};
-use crate::{Epoch, Role, Safeguard, Tick, Time};
+use crate::{Epoch, Role, Safeguard, Tick, Time, TraceEvent};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::mem::take;

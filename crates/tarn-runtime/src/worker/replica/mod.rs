@@ -36,8 +36,6 @@ const JOINING_OVERDUE_BYTES_MAX: u64 = 4 << 30;
 const OVERDRAFT_BYTES_MAX: u64 = 2 << 20;
 /// A mirror may never catch up with rows that keep changing. Until its standby has joined, a failure means a rollback.
 const DECODING_WAIT_MAX: Duration = Duration::from_secs(20);
-/// Rows are sent again only if their keys take less than this, or less than a byte for each row, which is about a tenth of them.
-const FEW_KEYS_BYTES: u64 = 256 << 10;
 
 pub(crate) struct Replica {
     /// `None` while it is being restored or copied, or is on loan to a query.
