@@ -1,24 +1,20 @@
 //! What the next cut must carry.
 //!
-//! Each row that has been resolved since the last cut has one entry, in which `set` marks what it changes. At the cut,
+//! Each row that has been resolved since the last cut has one entry, and `set` [marks](crate::marks) what it changes. At the cut,
 //! or sooner if the row is evicted or the list grows long, the entry is *retired* into a chunk. A chunk is a run of
-//! [records](crate::record) and their CRC-32C.
+//! [records](tarn_segments::record) and their CRC-32C.
 
-use crate::cache::{Address, Arena, HEADER_BYTES, Header, RowRef};
+use crate::cache::{Address, Arena, Header, RowMut, RowRef};
 use crate::error::{Error, Result};
-use crate::mask::Mask;
-use crate::record::{self, MASK_BYTES};
-use crate::varint;
 use bytes::Bytes;
 use std::collections::VecDeque;
+use tarn_segments::Record;
 
 const CHUNK_BYTES: usize = 64 << 10;
-/// A standby may have to read the row of every patch in a chunk from its disk, and holds them all until it applies it.
-const SPILLED_CHUNK_PATCHES_MAX: usize = 128;
-/// Once a state has spilled, a row is sent whole unless a patch saves this much, which is worth the risk of a read.
-const SPILLED_SAVING_BYTES_MIN: usize = 128;
-/// Beyond this, the keys of one cut's changes are not listed.
-const KEYS_BYTES_MAX: usize = 16 << 20;
+/// A row goes whole unless a patch saves more than this, since a whole row is quicker to write and to apply.
+const PATCH_SAVING_BYTES_MIN: usize = 8;
+/// This much of a row mostly holds its header, its key and its marks.
+pub(crate) const HEAD_BYTES: usize = 96;
 /// How many entries ahead a row's changed bytes are prefetched. Its header is prefetched twice as far ahead.
 const LOOKAHEAD: usize = 8;
 
@@ -26,20 +22,12 @@ const LOOKAHEAD: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Row(u32);
 
-/// What a standby has of a row, before this change.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Before {
-    Absent,
-    /// It was read from the store, so the standby would probably have to read its own in order to patch it.
-    Cold,
-    Warm,
-}
-
 #[derive(Clone, Copy)]
 pub(crate) struct Change {
     pub address: Address,
-    pub mask: Mask,
-    pub before: Before,
+    pub is_written: bool,
+    /// Whether a standby has the row, before this change.
+    pub existed: bool,
     is_retired: bool,
 }
 
@@ -49,35 +37,8 @@ pub(crate) struct Changes {
     /// The number of the first entry. Numbers wrap.
     first: u32,
     open_chunk: Vec<u8>,
-    open_patches: usize,
-    pub has_spilled: bool,
     chunks: Vec<Bytes>,
     chunk_bytes: usize,
-    keys: Keys,
-}
-
-/// The keys of the entries that have been retired, each after its length.
-#[derive(Default)]
-struct Keys {
-    list: Vec<u8>,
-    has_gaps: bool,
-}
-
-impl Keys {
-    #[inline]
-    fn push(&mut self, key: &[u8]) {
-        self.has_gaps |= self.list.len() >= KEYS_BYTES_MAX;
-        if !self.has_gaps {
-            varint::write(key.len(), |byte| self.list.push(byte));
-            self.list.extend_from_slice(key);
-        }
-    }
-}
-
-/// Takes the first key off a list that [`Changes::take_keys`] gave. `None` if there is none, or it is cut short.
-pub(crate) fn take_key<'a>(list: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let key_bytes = varint::take(list)?;
-    list.split_off(..key_bytes)
 }
 
 impl Changes {
@@ -89,10 +50,13 @@ impl Changes {
     }
 
     #[inline]
-    pub fn add(&mut self, address: Address, header: &mut Header, before: Before) -> Row {
-        header.change = self.first.wrapping_add(self.entries.len() as u32);
-        self.entries.push_back(Change { address, mask: Mask::NONE, before, is_retired: false });
-        Row(header.change)
+    pub fn add(&mut self, address: Address, mut row: RowMut<'_>) -> Row {
+        // Now, while the row is in the processor's cache, so that a cut writes to no row.
+        row.marks().uncut.fill(0);
+        row.header.change = self.first.wrapping_add(self.entries.len() as u32);
+        let existed = row.header.body_bytes() > 0;
+        self.entries.push_back(Change { address, is_written: false, existed, is_retired: false });
+        Row(row.header.change)
     }
 
     #[inline]
@@ -132,12 +96,14 @@ impl Changes {
     fn prefetch(&self, arena: &Arena) {
         let pending_at = |place: usize| self.entries.get(place).filter(|change| change.is_pending());
         if let Some(far) = pending_at(2 * LOOKAHEAD) {
-            arena.prefetch(far.address, 0..2 * HEADER_BYTES);
+            arena.prefetch(far.address, 0..HEAD_BYTES);
         }
         if let Some(near) = pending_at(LOOKAHEAD) {
-            let header = arena.row(near.address).header;
-            for stretch in near.mask.stretches(header.body_bytes()) {
-                arena.prefetch(near.address, header.body_offset() + stretch.start..header.body_offset() + stretch.end);
+            let row = arena.row(near.address);
+            let (offset, body_bytes) = (row.header.body_offset(), row.header.body_bytes());
+            if offset + body_bytes > HEAD_BYTES {
+                let stretches = row.uncut().stretches(body_bytes);
+                stretches.for_each(|stretch| arena.prefetch(near.address, offset + stretch.start..offset + stretch.end));
             }
         }
     }
@@ -145,18 +111,12 @@ impl Changes {
     #[inline]
     fn encode(&mut self, change: Change, row: RowRef<'_>) {
         let body = row.body();
-        if !change.is_pending() || (change.before == Before::Absent && body.is_empty()) {
+        if !change.is_pending() || (!change.existed && body.is_empty()) {
             return;
         }
-        self.keys.push(row.key());
-        let overhead_bytes = if self.has_spilled { SPILLED_SAVING_BYTES_MIN } else { MASK_BYTES };
-        if change.before == Before::Warm && change.mask.marked_bytes(body.len()) + overhead_bytes < body.len() {
-            record::write_patch(&mut self.open_chunk, row.key(), body, change.mask);
-            self.open_patches += usize::from(self.has_spilled);
-        } else {
-            record::write_whole(&mut self.open_chunk, row.key(), body);
-        }
-        if self.open_chunk.len() >= CHUNK_BYTES || self.open_patches >= SPILLED_CHUNK_PATCHES_MAX {
+        let pays = |patch_bytes, row_bytes| patch_bytes + PATCH_SAVING_BYTES_MIN < row_bytes;
+        row.uncut().write_record(&mut self.open_chunk, row.key(), body, pays);
+        if self.open_chunk.len() >= CHUNK_BYTES {
             self.close_chunk();
             self.open_chunk.reserve(CHUNK_BYTES + CHUNK_BYTES / 16);
         }
@@ -164,7 +124,6 @@ impl Changes {
 
     fn close_chunk(&mut self) {
         let mut chunk = std::mem::take(&mut self.open_chunk);
-        self.open_patches = 0;
         if !chunk.is_empty() {
             chunk.extend(tarn_protocol::wire::checksum(&chunk).to_le_bytes());
             if chunk.len() < CHUNK_BYTES {
@@ -188,25 +147,14 @@ impl Changes {
             self.retire_oldest(count, arena);
             self.close_chunk();
         } else {
-            for change in self.entries.drain(..).filter(Change::is_pending) {
-                self.keys.push(arena.row(change.address).key());
-            }
+            self.entries.clear();
             self.first = self.first.wrapping_add(count as u32);
-            (self.open_chunk, self.open_patches, self.chunks) = Default::default();
+            (self.open_chunk, self.chunks) = Default::default();
         }
         if self.entries.capacity() > 4 * count {
             self.entries.shrink_to(2 * count);
         }
         self.take_chunks()
-    }
-
-    /// The keys of the changes that have been retired since this was last called, unless there were too many.
-    pub fn take_keys(&mut self) -> Option<Bytes> {
-        // A copy, since it is kept for long, and the list's room will be needed again.
-        let keys = (!std::mem::take(&mut self.keys.has_gaps)).then(|| Bytes::copy_from_slice(&self.keys.list));
-        self.keys.list.shrink_to(2 * self.keys.list.len());
-        self.keys.list.clear();
-        keys
     }
 
     pub fn count(&self) -> usize {
@@ -219,14 +167,14 @@ impl Changes {
     }
 
     pub fn allocated_bytes(&self) -> usize {
-        self.entries.capacity() * size_of::<Change>() + self.keys.list.capacity()
+        self.entries.capacity() * size_of::<Change>()
     }
 }
 
 impl Change {
     #[inline]
     fn is_pending(&self) -> bool {
-        !self.is_retired && self.mask != Mask::NONE
+        !self.is_retired && self.is_written
     }
 }
 
@@ -244,10 +192,6 @@ pub(crate) fn records_of(chunk: &[u8]) -> Result<&[u8]> {
 
 /// The keys of the rows that a chunk changes. It checks nothing, so it is for a chunk that is applied too.
 pub fn changed_keys(chunk: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let mut records = unchecked_records_of(chunk);
-    std::iter::from_fn(move || Some(record::Record::take(&mut records)?.key))
-}
-
-pub(crate) fn unchecked_records_of(chunk: &[u8]) -> &[u8] {
-    &chunk[..chunk.len().saturating_sub(size_of::<u32>())]
+    let mut records = &chunk[..chunk.len().saturating_sub(size_of::<u32>())];
+    std::iter::from_fn(move || Some(Record::take(&mut records)?.key))
 }

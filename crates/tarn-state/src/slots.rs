@@ -1,7 +1,7 @@
 //! A row's body: `slot:u8 length:varint value` for each slot that has a value, in the order in which they were set.
 
-use crate::varint;
 use std::ops::Range;
+use tarn_segments::varint;
 
 /// Where one slot lies in a body.
 pub(crate) struct Span {

@@ -3,30 +3,33 @@
 //! Starting a sweep ends a *generation*. The sweep is then *owed* each dirty row of that generation or an earlier one.
 //! It walks the log in slices to collect them, and a row that is about to change or move pays first. Sweeps reach the
 //! store strictly in order, so when one ends, the store holds the state as of its start.
+//!
+//! A standby ends a generation at each [mark](crate::State::mark), but starts no sweep there. Once its store has switched to
+//! the primary's files of that moment, a sweep that writes nothing makes the rows of those generations clean.
 
-use crate::cache::{Address, Arena, Flag, Header, Position, RowMut};
-use crate::pace::Pace;
-use crate::record;
-use crate::snapshot::Promise;
+use crate::cache::{Address, Arena, Flag, Header, Position, RowMut, RowRef};
 use crate::store::{Job, Store};
+use crate::{Chore, Slack};
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use tarn_segments::record;
 
 /// The walk waits while the worker's stores have more jobs than this to do.
 const JOBS_QUEUED_MAX: usize = 2;
-/// Or as many as there are threads to write tables.
-const TABLES_QUEUED_MAX: usize = 4;
+/// Or, for a spilled state, as many as there are threads to write its larger batches.
+const SPILLED_JOBS_QUEUED_MAX: usize = 4;
 /// What looking at a row costs, in bytes of copying.
 pub(crate) const VISIT_BYTES: usize = 128;
 
 /// What a sweep writes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
-    /// The dirty rows, on top of what the store has.
+    /// What has changed in the dirty rows, on top of what the store has.
     Changed,
-    /// Every row, as new dumps that replace the old.
+    /// Every row, in place of what the store has.
     Rewrite,
-    /// Every row, into RocksDB.
-    Spill,
+    /// Nothing, because the store has the dirty rows already.
+    Forget,
 }
 
 /// How far sweeps have come: through all earlier generations, and up to a segment in this one.
@@ -50,7 +53,8 @@ impl Progress {
 }
 
 struct Sweep {
-    generation: u32,
+    /// Those that no earlier sweep has taken.
+    generations: RangeInclusive<u32>,
     kind: Kind,
     cursor: Position,
     /// The first segment that was not there when it started.
@@ -59,55 +63,80 @@ struct Sweep {
     batch_bytes_max: usize,
     /// Held back until the sweeps before this one have ended.
     jobs: Vec<Job>,
-    promise: Option<Promise>,
-    pace: Pace,
+    /// Held back until this one has ended.
+    later_jobs: Vec<Job>,
+    /// What it asks for its turns as. `None` if it takes them without asking.
+    chore: Option<Chore>,
 }
 
 pub(crate) struct Sweeps {
     generation: u32,
+    /// The last generation of the last sweep that has started.
+    swept: u32,
     pending: VecDeque<Sweep>,
-    has_spilled: bool,
+    /// Whether rows may be read from the store.
+    pub is_spilled: bool,
+}
+
+impl Default for Sweeps {
+    fn default() -> Sweeps {
+        Sweeps { generation: 1, swept: 0, pending: VecDeque::new(), is_spilled: false }
+    }
 }
 
 impl Sweeps {
-    pub fn new(has_spilled: bool) -> Sweeps {
-        Sweeps { generation: 1, pending: VecDeque::new(), has_spilled }
-    }
-
     #[inline]
     pub fn generation(&self) -> u32 {
         self.generation
     }
 
-    /// Whether the store is RocksDB, or will be once the pending sweeps have ended.
-    #[inline]
-    pub fn has_spilled(&self) -> bool {
-        self.has_spilled
+    /// Ends the present generation, and returns it.
+    pub fn end_generation(&mut self) -> u32 {
+        self.generation += 1;
+        self.generation - 1
+    }
+
+    /// Whether a sweep that takes this generation has started.
+    pub fn has_taken(&self, generation: u32) -> bool {
+        generation <= self.swept
     }
 
     pub fn is_idle(&self) -> bool {
         self.pending.is_empty()
     }
 
-    pub fn start(&mut self, kind: Kind, arena: &Arena, batch_bytes_max: usize, promise: Option<Promise>, pace: Pace) {
-        self.has_spilled |= kind == Kind::Spill;
-        self.pending.iter_mut().for_each(|earlier| earlier.pace.make_way_for(&pace));
+    /// Whether the store has all that any sweep has taken or is owed.
+    pub fn are_stored(&self, progress: Progress) -> bool {
+        progress == Progress::through(self.swept)
+    }
+
+    /// Starts a sweep of the generations up to `last`, which has ended.
+    pub fn start(&mut self, kind: Kind, last: u32, arena: &Arena, batch_bytes_max: usize, chore: Option<Chore>) {
+        assert!(self.swept < last && last < self.generation, "sweeps take ended generations, in order");
         self.pending.push_back(Sweep {
-            generation: self.generation,
+            generations: std::mem::replace(&mut self.swept, last) + 1..=last,
             kind,
             cursor: Position { sequence: arena.sequences().start, offset: 0 },
             end_sequence: arena.sequences().end,
             batch: Vec::new(),
             batch_bytes_max,
-            jobs: match kind {
-                Kind::Changed => Vec::new(),
-                Kind::Rewrite => vec![Job::DropDumps],
-                Kind::Spill => vec![Job::OpenRocks],
-            },
-            promise,
-            pace,
+            jobs: if kind == Kind::Rewrite { vec![Job::Clear] } else { Vec::new() },
+            later_jobs: Vec::new(),
+            chore,
         });
-        self.generation += 1;
+    }
+
+    /// Gives the store a job, after those of the sweeps that have started.
+    pub fn submit(&mut self, store: &Store, job: Job) {
+        match self.pending.back_mut() {
+            Some(last) => last.later_jobs.push(job),
+            None => store.submit(job),
+        }
+    }
+
+    /// The pending sweeps stop asking for their turns, because steps will soon be waiting for them.
+    pub fn hurry(&mut self) {
+        self.pending.iter_mut().for_each(|sweep| sweep.chore = None);
     }
 
     pub fn are_owed(&self, header: &Header) -> bool {
@@ -118,7 +147,7 @@ impl Sweeps {
     #[inline]
     pub fn collect(&mut self, arena: &mut Arena, address: Address) {
         for sweep in &mut self.pending {
-            sweep.collect(arena.row_mut(address), self.has_spilled);
+            sweep.collect(arena.row_mut(address), self.is_spilled);
         }
     }
 
@@ -128,37 +157,32 @@ impl Sweeps {
         &mut self,
         arena: &mut Arena,
         store: &Store,
+        slack: &Slack,
         mut work_bytes: usize,
         void: &mut Vec<Address>,
     ) -> bool {
-        while let Some(sweep) = self.pending.front_mut() {
+        loop {
+            // The first sweep holds up the others, so it may use the turn of any of them.
+            let turn_of = |sweep: &Sweep| sweep.chore.map_or(Some(None), |chore| slack.try_turn(chore).map(Some));
+            let Some(sweep) = self.pending.front_mut() else { return false };
             sweep.jobs.drain(..).for_each(|job| store.submit(job));
-            let must_wait = match self.has_spilled {
-                true => {
-                    store.jobs_queued() > 0 || (store.all_jobs_queued() >= TABLES_QUEUED_MAX && sweep.batch.is_empty())
-                }
-                // Dumps are quick to write, so a few buffers go round. More would each be memory to touch for the first time.
-                false => store.jobs_queued() > 0 && store.all_jobs_queued() > JOBS_QUEUED_MAX,
+            let (is_busy, all_jobs) = (store.jobs_queued() > 0, store.all_jobs_queued());
+            let must_wait = match self.is_spilled {
+                true => is_busy || (all_jobs >= SPILLED_JOBS_QUEUED_MAX && sweep.batch.is_empty()),
+                // Small batches are quick to write, so a few buffers go round. More would each be memory to touch for the first time.
+                false => is_busy && all_jobs > JOBS_QUEUED_MAX,
             };
-            if must_wait {
-                return false;
+            if must_wait || work_bytes == 0 {
+                return !must_wait;
             }
-            // Once a state has spilled, eviction may be waiting for any sweep.
-            if !self.has_spilled && sweep.pace.is_ahead() {
-                return false;
-            }
-            if work_bytes == 0 {
-                return true;
-            }
-            let (allowed_bytes, is_done) = (work_bytes, sweep.walk(arena, self.has_spilled, &mut work_bytes, void));
-            sweep.pace.pay((allowed_bytes - work_bytes) as u64);
-            if is_done {
-                sweep.close_batch(Progress::through(sweep.generation));
-                sweep.jobs.drain(..).chain(sweep.promise.take().map(Job::Snapshot)).for_each(|job| store.submit(job));
+            let Some(_turn) = self.pending.iter().find_map(turn_of) else { return false };
+            let sweep = &mut self.pending[0];
+            if sweep.walk(arena, self.is_spilled, &mut work_bytes, void) {
+                sweep.close_batch(Progress::through(sweep.generation()));
+                sweep.jobs.drain(..).chain(sweep.later_jobs.drain(..)).for_each(|job| store.submit(job));
                 self.pending.pop_front();
             }
         }
-        false
     }
 
     /// The batches that are full, and wait for an earlier sweep.
@@ -173,35 +197,49 @@ impl Sweeps {
 
 impl Sweep {
     #[inline]
-    fn is_owed(&self, header: &Header) -> bool {
-        header.generation <= self.generation && (header.is(Flag::Dirty) || self.kind != Kind::Changed)
+    fn generation(&self) -> u32 {
+        *self.generations.end()
     }
 
-    /// Takes the row if it is owed, and returns the bytes that it copied.
     #[inline]
-    fn collect(&mut self, row: RowMut<'_>, has_spilled: bool) -> usize {
+    fn is_owed(&self, header: &Header) -> bool {
+        header.generation <= self.generation() && (header.is(Flag::Dirty) || self.kind == Kind::Rewrite)
+    }
+
+    /// Takes the row if it is owed, and then returns the bytes that it copied.
+    #[inline]
+    fn collect(&mut self, mut row: RowMut<'_>, is_spilled: bool) -> Option<usize> {
         if !self.is_owed(row.header) {
-            return 0;
+            return None;
         }
         let is_deleted = row.header.body_bytes() == 0;
-        if !is_deleted || (self.kind == Kind::Changed && row.header.is(Flag::InStore)) {
-            self.write(row.as_ref().key(), row.as_ref().body());
-        }
-        // Dumps are never read back while the state lives, but RocksDB is, and has the old value for a while yet.
-        row.header.set(Flag::InStore, !is_deleted || (has_spilled && row.header.is(Flag::InStore)));
+        let is_wanted = match self.kind {
+            Kind::Changed => !row.header.is_void(),
+            Kind::Rewrite => !is_deleted,
+            Kind::Forget => false,
+        };
+        let copied_bytes = if is_wanted { self.write(row.as_ref()) } else { 0 };
+        // The store has a deleted row's old value for a while yet, which matters only if the store is read.
+        row.header.set(Flag::InStore, !is_deleted || (is_spilled && row.header.is(Flag::InStore)));
         row.header.set(Flag::Dirty, false);
-        row.header.generation = self.generation + 1;
-        row.header.size_bytes()
+        row.header.generation = self.generation() + 1;
+        row.marks().unswept.fill(0);
+        Some(copied_bytes)
     }
 
-    fn write(&mut self, key: &[u8], body: &[u8]) {
+    fn write(&mut self, row: RowRef<'_>) -> usize {
         if self.batch.is_empty() {
             self.batch.reserve(self.batch_bytes_max);
-        } else if self.batch.len() + key.len() + body.len() + VISIT_BYTES > self.batch_bytes_max {
-            self.close_batch(Progress { generation: self.generation, sequence: self.cursor.sequence });
+        } else if self.batch.len() + row.header.size_bytes() > self.batch_bytes_max {
+            self.close_batch(Progress { generation: self.generation(), sequence: self.cursor.sequence });
             self.batch.reserve(self.batch_bytes_max);
         }
-        record::write_whole(&mut self.batch, key, body);
+        let before_bytes = self.batch.len();
+        match self.kind {
+            Kind::Rewrite => record::write_whole(&mut self.batch, row.key(), row.body()),
+            _ => write_unswept(&mut self.batch, row),
+        }
+        self.batch.len() - before_bytes
     }
 
     fn close_batch(&mut self, progress: Progress) {
@@ -209,14 +247,14 @@ impl Sweep {
     }
 
     /// True when it has passed every row that it is owed.
-    fn walk(&mut self, arena: &mut Arena, has_spilled: bool, work_bytes: &mut usize, void: &mut Vec<Address>) -> bool {
+    fn walk(&mut self, arena: &mut Arena, is_spilled: bool, work_bytes: &mut usize, void: &mut Vec<Address>) -> bool {
         // Rows that have left the log's oldest segments paid as they went.
         if self.cursor.sequence < arena.sequences().start {
             self.cursor = Position { sequence: arena.sequences().start, offset: 0 };
         }
         while self.cursor.sequence < self.end_sequence {
-            // The previous sweep took whatever was made dirty before this generation.
-            let is_idle = self.kind == Kind::Changed && arena.dirtied_in(self.cursor.sequence) < self.generation;
+            // The previous sweep took whatever was made dirty before these generations.
+            let is_idle = self.kind != Kind::Rewrite && arena.dirtied_in(self.cursor.sequence) < *self.generations.start();
             while !is_idle && let Some(address) = arena.address_at(self.cursor) {
                 if *work_bytes == 0 || !self.jobs.is_empty() {
                     return false;
@@ -225,17 +263,22 @@ impl Sweep {
                 // Each header leads to the next, so guess where later ones are: most rows are of one size.
                 arena.prefetch(address, 8 * header.size_bytes()..9 * header.size_bytes());
                 let copied_bytes = match header.is(Flag::Dead) {
-                    true => 0,
-                    false => self.collect(arena.row_mut(address), has_spilled),
+                    true => None,
+                    false => self.collect(arena.row_mut(address), is_spilled),
                 };
-                if copied_bytes > 0 && arena.row(address).header.is_void() {
+                if copied_bytes.is_some() && arena.row(address).header.is_void() {
                     void.push(address);
                 }
-                *work_bytes = work_bytes.saturating_sub(VISIT_BYTES + copied_bytes);
+                *work_bytes = work_bytes.saturating_sub(VISIT_BYTES + copied_bytes.map_or(0, |copied| copied.max(VISIT_BYTES)));
                 self.cursor.offset += header.size_bytes();
             }
             self.cursor = Position { sequence: self.cursor.sequence + 1, offset: 0 };
         }
         true
     }
+}
+
+/// Adds to `out` the record that brings the store up to date with a dirty row.
+pub(crate) fn write_unswept(out: &mut Vec<u8>, row: RowRef<'_>) {
+    row.unswept().write_record(out, row.key(), row.body(), record::patch_pays);
 }

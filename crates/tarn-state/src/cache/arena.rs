@@ -4,7 +4,7 @@
 //! oldest first, so one pass both evicts cold rows and closes holes, and no mix of row sizes can fragment it. A row
 //! that a step creates or resizes waits in *scratch* segments until the step ends and its size is known.
 
-use super::header::{ALIGN_BYTES, Flag, Header, RowMut, RowRef};
+use super::header::{ALIGN_BYTES, Flag, HEADER_BYTES, Header, RowMut, RowRef};
 use super::prefetch;
 use super::spares::Spares;
 use std::collections::VecDeque;
@@ -118,13 +118,26 @@ impl Arena {
 
     /// Copies a row to a new place, with as much of its body as fits, and leaves a hole.
     pub(super) fn relocate(&mut self, from: Address, area: Area, room_bytes: usize) -> Address {
-        let header = self.row(from).header.with_room(room_bytes);
-        let body_bytes = header.body_bytes().min(room_bytes);
-        let source = from.offset() + size_of::<Header>()..from.offset() + header.body_offset() + body_bytes;
+        let old = *self.row(from).header;
+        let (header, body_bytes) = (old.with_room(room_bytes), old.body_bytes().min(room_bytes));
+        let bitmap_bytes = old.bitmap_bytes().min(header.bitmap_bytes());
+        let unswept_offset = old.marks_offset() + old.bitmap_bytes();
+        // The key with the first bitmap, the second bitmap and the body, each with the padding that follows it.
+        let parts = [
+            (HEADER_BYTES..old.marks_offset() + bitmap_bytes, header.bitmap_bytes() - bitmap_bytes),
+            (unswept_offset..unswept_offset + bitmap_bytes, header.bitmap_bytes() - bitmap_bytes),
+            (old.body_offset()..old.body_offset() + body_bytes, 0),
+        ];
         let number = self.segment_with_room(area, header.size_bytes());
-        let to = self.append(number, header, |segments, bytes| match from.segment() {
-            same if same == number => bytes.extend_from_within(source),
-            other => bytes.extend_from_slice(&segments[other].bytes[source]),
+        let to = self.append(number, header, |segments, bytes| {
+            for (part, padding_bytes) in parts {
+                let source = from.offset() + part.start..from.offset() + part.end;
+                match from.segment() {
+                    same if same == number => bytes.extend_from_within(source),
+                    other => bytes.extend_from_slice(&segments[other].bytes[source]),
+                }
+                bytes.resize(bytes.len() + padding_bytes, 0);
+            }
         });
         self.row_mut(to).resize(body_bytes);
         self.discard(from);

@@ -1,5 +1,6 @@
-//! A row as it lies in memory: a header, its key, its body, and room to grow.
+//! A row as it lies in memory: a header, its key, its [marks](crate::marks), its body, and room to grow.
 
+use crate::marks::{Bitmap, LINE_BYTES, Marks};
 use bytemuck::{Pod, Zeroable};
 
 pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
@@ -40,7 +41,8 @@ impl Header {
     }
 
     pub(super) fn with_room(self, room_bytes: usize) -> Header {
-        let size_bytes = (HEADER_BYTES + self.key_bytes as usize + room_bytes).next_multiple_of(ALIGN_BYTES);
+        let unmarked_bytes = self.marks_offset() + room_bytes;
+        let size_bytes = (unmarked_bytes + 2 * unmarked_bytes.div_ceil(LINE_BYTES - 2)).next_multiple_of(ALIGN_BYTES);
         Header { size_and_flags: narrow(size_bytes) | self.size_and_flags & FLAGS, ..self }
     }
 
@@ -54,10 +56,21 @@ impl Header {
         self.body_bytes as usize
     }
 
+    #[inline]
+    pub(super) fn marks_offset(&self) -> usize {
+        HEADER_BYTES + self.key_bytes as usize
+    }
+
+    /// The length of each bitmap. It follows from the row's size, so the header needs no field for it.
+    #[inline]
+    pub(super) fn bitmap_bytes(&self) -> usize {
+        self.size_bytes().div_ceil(LINE_BYTES)
+    }
+
     /// Where the body starts, from the start of the header.
     #[inline]
     pub fn body_offset(&self) -> usize {
-        HEADER_BYTES + self.key_bytes as usize
+        self.marks_offset() + 2 * self.bitmap_bytes()
     }
 
     /// The longest body that fits here.
@@ -121,7 +134,20 @@ impl<'a> RowRef<'a> {
 
     #[inline]
     pub fn body(self) -> &'a [u8] {
-        &self.rest[self.header.key_bytes as usize..][..self.header.body_bytes()]
+        &self.rest[self.header.body_offset() - HEADER_BYTES..][..self.header.body_bytes()]
+    }
+
+    /// What has changed since the row got its entry among the [changes](crate::changes).
+    #[inline]
+    pub fn uncut(self) -> Bitmap<'a> {
+        Bitmap(&self.rest[self.header.key_bytes as usize..][..self.header.bitmap_bytes()])
+    }
+
+    /// What may differ from the store.
+    #[inline]
+    pub fn unswept(self) -> Bitmap<'a> {
+        let bitmap_bytes = self.header.bitmap_bytes();
+        Bitmap(&self.rest[self.header.key_bytes as usize + bitmap_bytes..][..bitmap_bytes])
     }
 }
 
@@ -139,7 +165,19 @@ impl<'a> RowMut<'a> {
 
     #[inline]
     pub fn body_mut(&mut self) -> &mut [u8] {
-        &mut self.rest[self.header.key_bytes as usize..][..self.header.body_bytes()]
+        &mut self.rest[self.header.body_offset() - HEADER_BYTES..][..self.header.body_bytes()]
+    }
+
+    #[inline]
+    pub fn marks_and_body(&mut self) -> (Marks<'_>, &mut [u8]) {
+        let (uncut, rest) = self.rest[self.header.key_bytes as usize..].split_at_mut(self.header.bitmap_bytes());
+        let (unswept, rest) = rest.split_at_mut(self.header.bitmap_bytes());
+        (Marks { uncut, unswept }, &mut rest[..self.header.body_bytes()])
+    }
+
+    #[inline]
+    pub fn marks(&mut self) -> Marks<'_> {
+        self.marks_and_body().0
     }
 
     /// Changes the body's length, within its room. Bytes that it gains are arbitrary.

@@ -1,10 +1,9 @@
 //! What a primary's step does with its rows.
 
 use super::{State, room_for};
-use crate::cache::{Address, Area, Flag, HEADER_BYTES, Hash, Header, LEAD_KEYS};
-use crate::changes::{Before, Row};
+use crate::cache::{Address, Area, Flag, Hash, Header, LEAD_KEYS};
+use crate::changes::{HEAD_BYTES, Row};
 use crate::error::Result;
-use crate::mask::{Mask, block_shift};
 use crate::slots::{self, Label};
 use std::ops::Range;
 use std::time::Instant;
@@ -18,7 +17,7 @@ impl State {
     ///
     /// An error ends the step.
     pub fn resolve(&mut self, keys: &[&[u8]], rows: &mut Vec<Row>) -> Result<()> {
-        self.is_in_step = true;
+        (self.is_in_step, self.leads) = (true, true);
         rows.reserve(keys.len());
         self.usual_row_bytes = self.cache.usual_row_bytes();
         let (first_new, mut hashes) = (self.unsettled.len(), [Hash::MIN; 2 * LEAD_KEYS]);
@@ -27,11 +26,11 @@ impl State {
             if let Some((key, place)) = behind(2 * LEAD_KEYS) {
                 rows.push(self.resolve_one(hashes[place], key));
             }
-            if let Some((key, place)) = behind(LEAD_KEYS)
+            if let Some((_, place)) = behind(LEAD_KEYS)
                 && let Some(address) = self.cache.guess(hashes[place])
             {
-                // The first rows will be used at once. Of the rest only the keys are needed yet, and `prefetch` does more.
-                let wanted_bytes = if turn < 2 * LEAD_KEYS { self.usual_row_bytes } else { HEADER_BYTES + key.len() };
+                // The first rows will be used at once. Of the rest only the keys and marks are needed yet, and `prefetch` does more.
+                let wanted_bytes = if turn < 2 * LEAD_KEYS { self.usual_row_bytes } else { self.usual_row_bytes.min(HEAD_BYTES) };
                 self.cache.arena.prefetch(address, 0..wanted_bytes);
             }
             if let Some((key, place)) = behind(0) {
@@ -47,18 +46,15 @@ impl State {
     #[inline]
     fn resolve_one(&mut self, hash: Hash, key: &[u8]) -> Row {
         let Some(address) = self.cache.find(hash, key) else { return self.add_empty(hash, key) };
-        let header = self.cache.arena.row_mut(address).header;
-        header.set(Flag::Reused, true);
-        self.changes.find(address, header).unwrap_or_else(|| {
-            let before = if header.body_bytes() == 0 { Before::Absent } else { Before::Warm };
-            self.changes.add(address, header, before)
-        })
+        let row = self.cache.arena.row_mut(address);
+        row.header.set(Flag::Reused, true);
+        self.changes.find(address, row.header).unwrap_or_else(|| self.changes.add(address, row))
     }
 
     fn add_empty(&mut self, hash: Hash, key: &[u8]) -> Row {
         let header = Header::new(key, NEW_ROOM_BYTES, self.sweeps.generation());
         let address = self.cache.insert(Area::Scratch, hash, header, key);
-        let row = self.changes.add(address, self.cache.arena.row_mut(address).header, Before::Absent);
+        let row = self.changes.add(address, self.cache.arena.row_mut(address));
         self.unsettled.push(row);
         row
     }
@@ -69,22 +65,21 @@ impl State {
         let claims: Vec<_> = keys.clone().map(|key| self.ahead.claim(key)).collect();
         let unforeseen: Vec<_> = keys.zip(&claims).filter(|(_, claim)| claim.is_none()).map(|(key, _)| key).collect();
         let awaited =
-            unforeseen.len() + claims.iter().flatten().filter(|(reading, place)| !reading.has(*place)).count();
-        let (started, own) = (Instant::now(), self.store.read(&unforeseen));
+            unforeseen.len() + claims.iter().flatten().filter(|(reading, _)| !reading.is_done()).count();
+        let (started, own) = (Instant::now(), self.reading(&unforeseen));
         self.count_reads(own.keys().len());
-        let (mut places, mut outcome) = (0.., Ok(()));
+        let mut places = 0..;
         for (row, claim) in rows.into_iter().zip(&claims) {
             let own_place = || (&own, places.next().expect("there are more numbers than keys"));
             let (reading, place) = claim.as_ref().map_or_else(own_place, |(reading, place)| (reading, *place));
-            // Even after a failure, every row must be asked for.
-            outcome = outcome.and(self.store.body(reading, place).map(|body| self.fill(row, body)));
+            self.fill(row, reading.body(place)?);
         }
         if awaited > 0 {
             self.counts.awaited_time += started.elapsed();
             self.counts.awaited_reads += awaited as u64;
             self.account.pool.count_awaited_reads(awaited);
         }
-        outcome
+        Ok(())
     }
 
     fn fill(&mut self, row: Row, body: Option<&[u8]>) {
@@ -93,10 +88,8 @@ impl State {
         let mut cached = self.cache.arena.row_mut(address);
         cached.resize(body.len()).copy_from_slice(body);
         cached.header.set(Flag::InStore, true);
-        self.changes.get_mut(row).before = Before::Cold;
-        if !body.is_empty() {
-            self.rows_on_disk_alone = self.rows_on_disk_alone.and_then(|rows| rows.checked_sub(1));
-        }
+        self.changes.get_mut(row).existed = true;
+        self.rows_on_disk_alone = self.rows_on_disk_alone.and_then(|rows| rows.checked_sub(1));
         if self.holds_all() {
             self.ahead.forget_rows();
         }
@@ -123,13 +116,12 @@ impl State {
 
     /// Puts a value, which may be empty, in one slot of a row. It is cheapest if the length stays the same.
     pub fn set(&mut self, row: Row, slot: u8, value: &[u8]) {
-        let address = self.changes.get(row).address;
-        self.make_dirty(address);
+        let address = self.begin_write(row);
         let mut cached = self.cache.arena.row_mut(address);
-        let body = cached.body_mut();
+        let (mut marks, body) = cached.marks_and_body();
         let old = match slots::find(body, slot) {
             Some(span) if span.value.len() == value.len() => {
-                return self.changes.get_mut(row).mask.overwrite(body, span.value.start, value);
+                return marks.overwrite(body, span.value.start, value);
             }
             Some(span) => span.start..span.value.end,
             None => body.len()..body.len(),
@@ -141,9 +133,18 @@ impl State {
     pub fn clear(&mut self, row: Row, slot: u8) {
         let address = self.changes.get(row).address;
         if let Some(span) = slots::find(self.cache.arena.row(address).body(), slot) {
-            self.make_dirty(address);
+            self.begin_write(row);
             self.splice(row, span.start..span.value.end, &[], &[]);
         }
+    }
+
+    #[inline]
+    fn begin_write(&mut self, row: Row) -> Address {
+        let change = self.changes.get_mut(row);
+        change.is_written = true;
+        let address = change.address;
+        self.make_dirty(address);
+        address
     }
 
     /// Replaces the stretch `old` of a body with a label and a value, of another length.
@@ -155,16 +156,16 @@ impl State {
 
         let mut cached = self.cache.arena.row_mut(address);
         cached.resize(old_bytes.max(new_bytes)).copy_within(old.end..old_bytes, new_end);
-        let body = cached.resize(new_bytes);
-        let mask = &mut self.changes.get_mut(row).mask;
-        mask.overwrite(body, old.start, label);
-        mask.overwrite(body, old.start + label.len(), value);
-        if new_bytes > 0 && block_shift(new_bytes) == block_shift(old_bytes) {
-            // The last byte is always marked, since a change of length alone must reach the standby too.
-            mask.mark(old.end.min(new_end).min(new_bytes - 1)..new_bytes, block_shift(new_bytes));
-        } else {
-            *mask = Mask::ALL;
-        }
+        cached.resize(new_bytes);
+        let (mut marks, body) = cached.marks_and_body();
+        marks.overwrite(body, old.start, label);
+        // Beyond the old stretch there is nothing to compare with.
+        let value_start = old.start + label.len();
+        let (compared, added) = value.split_at(old.end.saturating_sub(value_start).min(value.len()));
+        marks.overwrite(body, value_start, compared);
+        body[new_end - added.len()..new_end].copy_from_slice(added);
+        marks.mark(old.end.min(new_end)..new_bytes);
+        marks.mark_end(new_bytes);
     }
 
     /// Makes sure that a body of this length fits, and that the row is looked at again if its place will not do.
