@@ -1,0 +1,97 @@
+//! Making a run of a batch of records.
+
+use crate::error::{Error, Result};
+use crate::hashes::{Hashes, hash_of};
+use crate::policy;
+use crate::record::Record;
+use crate::segment::Writer;
+use crate::store::Budget;
+use crate::versions::Versions;
+use crate::view::{Run, Slice, View};
+
+/// Where a record is in its batch.
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    hash: u64,
+    start: u32,
+    /// Twice its length, and one more for a patch.
+    length_and_kind: u32,
+}
+
+impl Entry {
+    const BATCH_BYTES_MAX: usize = (u32::MAX / 2) as usize;
+
+    #[inline]
+    fn bytes(self, batch: &[u8]) -> &[u8] {
+        &batch[self.start as usize..][..self.length_and_kind as usize / 2]
+    }
+
+    fn record(self, batch: &[u8]) -> Record<'_> {
+        Record::take(&mut self.bytes(batch)).expect("it has been decoded once")
+    }
+}
+
+/// Writes a run that is to lie on `view`.
+pub(crate) fn write_run(view: &View, batch: &[u8], budget: &Budget) -> Result<Run> {
+    let (mut entries, mut run) = (sort(entries_of(batch)?), Run::default());
+    let files = policy::files_for_batch(batch.len() as u64, budget);
+    let file_bytes = batch.len() as u64 / files;
+    let is_direct = policy::is_direct(view, file_bytes, budget);
+    let (mut rest, mut versions, mut joined) = (&mut entries[..], Versions::default(), Vec::new());
+    for hashes in Hashes::ALL.split(files) {
+        let count = rest.partition_point(|entry| entry.hash <= hashes.last);
+        let Some(own) = rest.split_off_mut(..count).filter(|own| !own.is_empty()) else { continue };
+        let mut writer = Writer::create(&view.folder, hashes, is_direct, file_bytes)?;
+        for same_hash in own.chunk_by_mut(|one, next| one.hash == next.hash) {
+            if let [only] = same_hash {
+                writer.push(only.hash, only.length_and_kind % 2 == 1, only.bytes(batch))?;
+                continue;
+            }
+            same_hash.sort_unstable_by_key(|entry| (entry.record(batch).key, entry.start));
+            for same_key in same_hash.chunk_by(|one, next| one.record(batch).key == next.record(batch).key) {
+                same_key.iter().try_for_each(|entry| versions.add(&entry.record(batch)))?;
+                let is_patch = versions.finish(same_key[0].record(batch).key, &mut joined);
+                writer.push(same_key[0].hash, is_patch, &joined)?;
+            }
+        }
+        run.slices.push(Slice::new(hashes, writer.finish(&view.runs)?));
+    }
+    Ok(run)
+}
+
+fn entries_of(batch: &[u8]) -> Result<Vec<Entry>> {
+    if batch.len() > Entry::BATCH_BYTES_MAX {
+        return Err(Error::Invalid(format!("a batch of rows has {} bytes, and the limit is 2 GiB", batch.len())));
+    }
+    let (mut entries, mut rest) = (Vec::new(), batch);
+    while !rest.is_empty() {
+        let start = batch.len() - rest.len();
+        let Some(record) = Record::take(&mut rest).filter(|record| record.fits(record.body_bytes)) else {
+            return Err(Error::Invalid(format!("a batch of rows has a malformed record at byte {start}")));
+        };
+        let length_and_kind = 2 * (batch.len() - rest.len() - start) as u32 + u32::from(record.is_patch);
+        entries.push(Entry { hash: hash_of(record.key), start: start as u32, length_and_kind });
+    }
+    Ok(entries)
+}
+
+/// Sorts by hash. Hashes are spread evenly, so dealing the entries out by their leading bits does nearly all the work.
+fn sort(entries: Vec<Entry>) -> Vec<Entry> {
+    let bits = (entries.len() / 4).max(2).ilog2().min(16);
+    let bucket_of = |entry: &Entry| (entry.hash >> (u64::BITS - bits)) as usize;
+    let mut places = vec![0u32; 1 << bits];
+    entries.iter().for_each(|entry| places[bucket_of(entry)] += 1);
+    places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
+    let mut sorted = vec![Entry::default(); entries.len()];
+    for entry in entries {
+        let place = &mut places[bucket_of(&entry)];
+        sorted[*place as usize] = entry;
+        *place += 1;
+    }
+    let mut start = 0;
+    for end in places {
+        sorted[start..end as usize].sort_unstable_by_key(|entry| entry.hash);
+        start = end as usize;
+    }
+    sorted
+}

@@ -1,0 +1,102 @@
+//! Local files, read and written with or without the page cache.
+
+mod batch;
+mod output;
+mod ring;
+
+pub(crate) use batch::read_batch;
+pub(crate) use output::{Output, TEMPORARY_EXTENSION};
+
+use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags};
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+/// Direct I/O that is aligned to this works on any disk.
+pub(crate) const PAGE_BYTES: usize = 4096;
+/// Whole files move in pieces of this size. Reads of rows would queue behind larger ones.
+pub(crate) const PIECE_BYTES: usize = 1 << 20;
+
+/// Memory that starts at a page, as direct I/O needs.
+#[derive(Default)]
+pub(crate) struct Buffer {
+    bytes: Vec<u8>,
+    start: usize,
+}
+
+impl Buffer {
+    /// Its first `size_bytes`. If it has to grow, its contents are lost.
+    pub fn room(&mut self, size_bytes: usize) -> &mut [u8] {
+        if self.bytes.len() - self.start < size_bytes {
+            self.bytes = vec![0; size_bytes + size_bytes / 8 + PAGE_BYTES];
+            self.start = self.bytes.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        }
+        &mut self.bytes[self.start..][..size_bytes]
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes[self.start..]
+    }
+
+    pub fn into_bytes(self) -> bytes::Bytes {
+        bytes::Bytes::from(self.bytes).slice(self.start..)
+    }
+}
+
+/// An open segment.
+#[derive(Debug)]
+pub(crate) struct LocalFile {
+    file: File,
+    /// Reads start and end at multiples of this. It is 1 for a file that goes through the page cache.
+    sector_bytes: u64,
+}
+
+impl LocalFile {
+    /// A file system that has no direct I/O is read through the page cache.
+    pub fn new(file: File, is_direct: bool) -> LocalFile {
+        if is_direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok() {
+            let status = rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+            // Linux says this from 6.1 on.
+            let told = status.map_or(0, |status| status.stx_dio_offset_align.max(status.stx_dio_mem_align));
+            return LocalFile { file, sector_bytes: if told == 0 { PAGE_BYTES as u64 } else { told.into() } };
+        }
+        // This turns off the kernel's reading ahead. If it is refused, reads of rows only cost more.
+        let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
+        LocalFile { file, sector_bytes: 1 }
+    }
+
+    /// Makes the file durable, and then read-only. So a read-only file is whole even after a loss of power.
+    pub fn sync(&self) -> io::Result<()> {
+        let mut permissions = self.file.metadata()?.permissions();
+        if !permissions.readonly() {
+            self.file.sync_data()?;
+            permissions.set_readonly(true);
+            // A file system that refuses this only has the file checked again when it is next found.
+            let _ = self.file.set_permissions(permissions);
+        }
+        Ok(())
+    }
+
+    /// The whole sectors that hold `range`: their offset, their length, and where `range` lies in them.
+    fn widen(&self, range: &Range<u64>) -> (u64, usize, Range<usize>) {
+        let offset = range.start - range.start % self.sector_bytes;
+        let size_bytes = range.end.next_multiple_of(self.sector_bytes) - offset;
+        (offset, size_bytes as usize, (range.start - offset) as usize..(range.end - offset) as usize)
+    }
+
+    /// Reads a range, and returns where in `buffer` it is.
+    pub fn read(&self, range: &Range<u64>, buffer: &mut Buffer) -> io::Result<Range<usize>> {
+        let (offset, size_bytes, wanted) = self.widen(range);
+        self.file.read_exact_at(buffer.room(size_bytes), offset).map(|()| wanted)
+    }
+}
+
+/// One read of a batch.
+struct Request<'a> {
+    file: &'a File,
+    offset: u64,
+    into: &'a mut [u8],
+    is_done: bool,
+}

@@ -1,0 +1,191 @@
+//! The segments on one local disk, and where to find those that are not there yet.
+
+use crate::disk::{LocalFile, Output, TEMPORARY_EXTENSION};
+use crate::error::{At, Error, Result};
+use crate::list::{FileInfo, List, ListedRun, Marker, Name, Share};
+use crate::segment::Segment;
+use crate::view::{Run, Slice, View};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::{fs, io};
+
+const EXTENSION: &str = "seg";
+
+/// Serves the segments that are not on the local disk yet.
+pub trait Remote: Send + Sync {
+    /// The bytes of each range, in the same order. It blocks, and should fetch the ranges side by side.
+    fn read(&self, ranges: &[(&FileInfo, Range<u64>)]) -> Result<Vec<Bytes>>;
+}
+
+/// Given a key and its body, takes out of the body whatever is not in a [`Share`]. An empty body deletes the row.
+pub type Sieve = Arc<dyn Fn(&[u8], &mut Vec<u8>) + Send + Sync>;
+
+type Sieves = Arc<dyn Fn(&[u8]) -> Option<Sieve> + Send + Sync>;
+
+/// A folder of segments, which any number of stores may share. A process must have only one for each path.
+///
+/// Nothing is removed from the disk when a view or a store is dropped, so dropping never waits for the disk.
+#[derive(Clone)]
+pub struct Folder(Arc<Shared>);
+
+struct Shared {
+    path: PathBuf,
+    /// Starts the names of temporary files, to tell them from those that an earlier process left.
+    own_prefix: String,
+    held: Mutex<HashMap<Name, Weak<Segment>>>,
+    released: Mutex<Vec<(Name, Option<Arc<LocalFile>>)>>,
+    remote: Mutex<Option<Arc<dyn Remote>>>,
+    sieves: Mutex<Option<Sieves>>,
+    may_use_ring: AtomicBool,
+}
+
+impl Folder {
+    /// The folder need not exist until a file is written.
+    pub fn new(path: PathBuf) -> Folder {
+        Folder(Arc::new(Shared {
+            path,
+            own_prefix: Name::random().to_string(),
+            held: Mutex::default(),
+            released: Mutex::default(),
+            remote: Mutex::default(),
+            sieves: Mutex::default(),
+            may_use_ring: true.into(),
+        }))
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.0.path
+    }
+
+    /// Says where to read the segments that are not here.
+    pub fn set_remote(&self, remote: Arc<dyn Remote>) {
+        *self.0.remote.lock() = Some(remote);
+    }
+
+    /// Says how to make a sieve of a [`Share::description`]. `None` means that the description is malformed.
+    pub fn set_sieves(&self, sieves: impl Fn(&[u8]) -> Option<Sieve> + Send + Sync + 'static) {
+        *self.0.sieves.lock() = Some(Arc::new(sieves));
+    }
+
+    /// Reads rows as on a system that forbids io_uring. That only costs more, so it is for tests and benchmarks. See
+    /// `journal/segments.md`.
+    pub fn read_by_threads(&self) {
+        self.0.may_use_ring.store(false, Relaxed);
+    }
+
+    pub(crate) fn may_use_ring(&self) -> bool {
+        self.0.may_use_ring.load(Relaxed)
+    }
+
+    /// Opens a list, and takes up those of its files that are here. The rest are [missing](View::missing). Blocks.
+    pub fn view(&self, list: &List) -> Result<View> {
+        list.check()?;
+        let open = |ListedRun { slices, marker }: &ListedRun| {
+            let slices = slices.iter().map(|(hashes, info)| Ok(Slice::new(*hashes, self.segment(info)?)));
+            let with_sieve = |marker: Marker| self.sieve(&marker.share).map(|sieve| (marker, sieve));
+            let marker = marker.clone().map(with_sieve).transpose()?;
+            Ok(Arc::new(Run { slices: slices.collect::<Result<_>>()?, marker }))
+        };
+        let view = View::new(self, list.runs.iter().map(open).collect::<Result<_>>()?, list.fold_from);
+        view.segments().iter().try_for_each(|segment| segment.look_for_file())?;
+        Ok(view)
+    }
+
+    /// Removes the files that views of this process held, and that none holds any more. Blocks.
+    pub fn remove_released(&self) -> Result<()> {
+        let released = std::mem::take(&mut *self.0.released.lock());
+        // Each file is still open, so the slow work of freeing its blocks comes afterwards, outside the lock.
+        released.iter().try_for_each(|(name, _)| self.remove_unless_held(*name))
+    }
+
+    /// Removes every segment that no view holds, and what earlier processes left half written. Blocks.
+    pub fn remove_unused(&self) -> Result<()> {
+        self.remove_released()?;
+        let entries = match fs::read_dir(self.path()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            entries => entries.at(self.path())?,
+        };
+        for entry in entries {
+            let path = entry.at(self.path())?.path();
+            match path.file_name().and_then(|name| name.to_str()?.split_once('.')) {
+                Some((stem, EXTENSION)) => stem.parse().map_or(Ok(()), |name| self.remove_unless_held(name))?,
+                Some((stem, TEMPORARY_EXTENSION)) if !stem.starts_with(&self.0.own_prefix) => remove(&path)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn remove_unless_held(&self, name: Name) -> Result<()> {
+        let mut held = self.0.held.lock();
+        if held.get(&name).is_some_and(|segment| segment.strong_count() > 0) {
+            return Ok(());
+        }
+        held.remove(&name);
+        remove(&self.path_of(name))
+    }
+
+    /// Where a segment is kept, if it is here.
+    pub fn path_of(&self, name: Name) -> PathBuf {
+        self.path().join(format!("{name}.{EXTENSION}"))
+    }
+
+    /// The one `Segment` that all views share for this file.
+    pub(crate) fn segment(&self, info: &FileInfo) -> Result<Arc<Segment>> {
+        let mut held = self.0.held.lock();
+        let known = held.entry(info.name).or_default();
+        let segment = known.upgrade().unwrap_or_else(|| Arc::new(Segment::new(self, info.clone())));
+        *known = Arc::downgrade(&segment);
+        if segment.info() != info {
+            return Err(Error::Invalid(format!("two different segments have the name {}", info.name)));
+        }
+        Ok(segment)
+    }
+
+    pub(crate) fn release(&self, name: Name, file: Option<Arc<LocalFile>>) {
+        self.0.released.lock().push((name, file));
+    }
+
+    pub(crate) fn create(&self, is_direct: bool, expected_bytes: u64) -> Result<Output> {
+        fs::create_dir_all(self.path()).at(self.path())?;
+        let name = format!("{}-{}.{TEMPORARY_EXTENSION}", self.0.own_prefix, Name::random());
+        Output::create(self.path().join(name), is_direct, expected_bytes)
+    }
+
+    pub(crate) fn sieve(&self, share: &Share) -> Result<Sieve> {
+        let sieves = self.0.sieves.lock().clone();
+        let sieve = sieves.and_then(|sieves| sieves(&share.description));
+        sieve.ok_or_else(|| Error::Invalid("a list of segments keeps a share of the keys that is not known".to_owned()))
+    }
+
+    pub(crate) fn read_remote(&self, ranges: &[(&Segment, Range<u64>)]) -> Result<Vec<Bytes>> {
+        let Some((first, _)) = ranges.first() else { return Ok(Vec::new()) };
+        let remote = self.0.remote.lock().clone().ok_or_else(|| first.damaged("it is missing"))?;
+        let answers = remote.read(&Vec::from_iter(ranges.iter().map(|(file, range)| (file.info(), range.clone()))))?;
+        assert_eq!(answers.len(), ranges.len(), "a remote answers for every range");
+        match ranges.iter().zip(&answers).find(|((_, range), bytes)| bytes.len() as u64 != range.end - range.start) {
+            Some(((segment, _), _)) => Err(segment.damaged("the copy that was fetched is cut short")),
+            None => Ok(answers),
+        }
+    }
+}
+
+impl std::fmt::Debug for Folder {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("Folder").field(&self.0.path).finish()
+    }
+}
+
+/// Removes a file, if it is there.
+pub(crate) fn remove(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome.at(path),
+    }
+}

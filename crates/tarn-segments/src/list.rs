@@ -1,0 +1,211 @@
+//! What a store consists of, in a form that can be sent and saved.
+
+use crate::error::{Error, Result};
+use crate::hashes::Hashes;
+use serde::{Deserialize, Serialize};
+use std::collections::HashSet;
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+/// A store's contents at one moment, as the names of its files. It takes about 90 bytes for each file. It has no
+/// checksum of its own, so whoever sends or saves it adds one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct List {
+    /// Oldest first. The first run is the images.
+    pub(crate) runs: Vec<ListedRun>,
+    /// The hash at which the next fold starts.
+    pub(crate) fold_from: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ListedRun {
+    /// In order, each with the hashes for which it still counts. The rest of the file has been merged into others.
+    pub slices: Vec<(Hashes, FileInfo)>,
+    pub marker: Option<Marker>,
+}
+
+/// Stands in place of a run, and says that only a share of the older runs' rows counts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Marker {
+    pub share: Share,
+    /// The hashes that have not been folded since.
+    pub ranges: Vec<Hashes>,
+}
+
+/// Which of another store's rows a store keeps when it adopts that store's files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// What [`Folder::set_sieves`](crate::Folder::set_sieves) makes a sieve of.
+    pub description: Vec<u8>,
+    /// About how much is kept. It is used only to estimate sizes.
+    pub kept_percent: u8,
+}
+
+/// A segment's name: 128 random bits, so that no two hosts or processes ever choose the same.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Name([u8; 16]);
+
+/// What a list says of one segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileInfo {
+    /// Its name.
+    pub name: Name,
+    /// Its length.
+    pub size_bytes: u64,
+    /// The CRC-32C of all its bytes.
+    pub checksum: u32,
+    pub(crate) tail_checksum: u32,
+    /// Whether it is read and written past the page cache. Its length is then a whole number of pages.
+    pub(crate) is_direct: bool,
+    pub(crate) hashes: Hashes,
+    pub(crate) sizes: Sizes,
+}
+
+/// What a segment holds and what it makes obsolete.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sizes {
+    /// The blocks of whole rows and deletions, with which the file starts.
+    pub row_bytes: u64,
+    pub patch_bytes: u64,
+    /// An estimate of the rows in older runs that it replaces or deletes.
+    pub hidden_run_bytes: u64,
+    /// The same for rows in images.
+    pub hidden_image_bytes: u64,
+}
+
+impl Sizes {
+    pub fn total_bytes(self) -> u64 {
+        self.row_bytes + self.patch_bytes
+    }
+
+    pub fn hidden_bytes(self) -> u64 {
+        self.hidden_run_bytes + self.hidden_image_bytes
+    }
+
+    /// Of all the runs in some range: the rows that a fold would leave.
+    pub fn live_bytes(self) -> u64 {
+        self.row_bytes.saturating_sub(self.hidden_bytes())
+    }
+}
+
+impl std::iter::Sum for Sizes {
+    fn sum<I: Iterator<Item = Sizes>>(all: I) -> Sizes {
+        all.fold(Sizes::default(), |sum, next| Sizes {
+            row_bytes: sum.row_bytes + next.row_bytes,
+            patch_bytes: sum.patch_bytes + next.patch_bytes,
+            hidden_run_bytes: sum.hidden_run_bytes + next.hidden_run_bytes,
+            hidden_image_bytes: sum.hidden_image_bytes + next.hidden_image_bytes,
+        })
+    }
+}
+
+impl FileInfo {
+    /// Offsets in a segment have 32 bits.
+    pub(crate) const BYTES_MAX: u64 = u32::MAX as u64;
+    /// Estimates stop here, so that no sum of them overflows.
+    pub(crate) const HIDDEN_BYTES_MAX: u64 = 1 << 40;
+
+    /// The end of the file, which has its patches, indexes and filters. Loading a segment reads exactly this.
+    pub fn tail(&self) -> Range<u64> {
+        self.sizes.row_bytes..self.size_bytes
+    }
+
+    /// About how much of the file lies in a range. Hashes spread rows evenly, so this needs no index.
+    pub(crate) fn sizes_in(&self, hashes: Hashes) -> Sizes {
+        let fraction = self.hashes.fraction_in(hashes);
+        let part = |size_bytes: u64| (size_bytes as f64 * fraction).ceil() as u64;
+        Sizes {
+            row_bytes: part(self.sizes.row_bytes),
+            patch_bytes: part(self.sizes.patch_bytes),
+            hidden_run_bytes: part(self.sizes.hidden_run_bytes),
+            hidden_image_bytes: part(self.sizes.hidden_image_bytes),
+        }
+    }
+
+    fn is_sound(&self) -> bool {
+        let Sizes { row_bytes, patch_bytes, hidden_run_bytes, hidden_image_bytes } = self.sizes;
+        self.size_bytes <= FileInfo::BYTES_MAX
+            && row_bytes.saturating_add(patch_bytes) < self.size_bytes
+            && hidden_run_bytes.max(hidden_image_bytes) <= FileInfo::HIDDEN_BYTES_MAX
+            && (!self.is_direct || self.size_bytes.is_multiple_of(crate::disk::PAGE_BYTES as u64))
+    }
+}
+
+impl List {
+    /// Its files, once each and oldest first.
+    pub fn files(&self) -> Vec<&FileInfo> {
+        let mut seen = HashSet::new();
+        let files = self.runs.iter().flat_map(|run| &run.slices).map(|(_, file)| file);
+        files.filter(|file| seen.insert(file.name)).collect()
+    }
+
+    /// The length of all its files.
+    pub fn stored_bytes(&self) -> u64 {
+        self.files().iter().fold(0, |sum, file| sum.saturating_add(file.size_bytes))
+    }
+
+    /// About what its rows would take with nothing obsolete among them.
+    pub fn row_bytes(&self) -> u64 {
+        let mut size_bytes = 0.0;
+        for run in &self.runs {
+            for sizes in run.slices.iter().map(|(hashes, file)| file.sizes_in(*hashes)) {
+                size_bytes += sizes.row_bytes as f64 - sizes.hidden_run_bytes as f64 - sizes.hidden_image_bytes as f64;
+            }
+            if let Some(Marker { share, ranges }) = &run.marker {
+                let unfolded: f64 = ranges.iter().map(|range| Hashes::ALL.fraction_in(*range)).sum();
+                size_bytes *= 1.0 - unfolded * (1.0 - f64::from(share.kept_percent.min(100)) / 100.0);
+            }
+        }
+        size_bytes as u64
+    }
+
+    /// Refuses a list that no store could have made.
+    pub fn check(&self) -> Result<()> {
+        for (place, ListedRun { slices, marker }) in self.runs.iter().enumerate() {
+            let fits = |(hashes, file): &(Hashes, FileInfo)| file.hashes.intersection(*hashes) == Some(*hashes);
+            let is_sound = slices.iter().all(|slice| fits(slice) && slice.1.is_sound())
+                && slices.is_sorted_by(|(one, _), (next, _)| one.last < next.first)
+                && (marker.is_none() || place > 0 && slices.is_empty());
+            if !is_sound {
+                return Err(Error::Invalid(format!("run {place} of a list of segments is malformed")));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Name {
+    pub(crate) fn random() -> Name {
+        let mut name = Name([0; _]);
+        getrandom::fill(&mut name.0).expect("the system gives random numbers");
+        name
+    }
+
+    #[inline]
+    pub(crate) fn salt(self) -> u32 {
+        u128::from_be_bytes(self.0) as u32
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for Name {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Name> {
+        let name = u128::from_str_radix(text, 16).ok().map(|number| Name(number.to_be_bytes()));
+        name.filter(|name| name.to_string() == text)
+            .ok_or_else(|| Error::Invalid(format!("\"{text}\" is not a segment's name, which has 32 hex digits")))
+    }
+}

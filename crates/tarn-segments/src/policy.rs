@@ -1,0 +1,164 @@
+//! What to merge next, and how large files are.
+//!
+//! Runs are *merged* with each other when there are too many, or when they mostly replace each other's rows. They are
+//! *folded* into the images when they hide too many rows there, or when their patches take too much memory.
+//!
+//! Folds go round the hashes in order. So each takes the range that has waited longest, which has gathered twice the
+//! average, and the files of old runs are freed one after another.
+
+use crate::hashes::Hashes;
+use crate::list::Sizes;
+use crate::store::Budget;
+use crate::view::{Run, View, sizes_in};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Each run costs every read a look at a filter, but fewer runs take more merging.
+const RUNS_WANTED: usize = 24;
+/// Obsolete rows may take this share of the disk, over the live ones. A byte that is overwritten then costs two more.
+const HIDDEN_PERCENT_WANTED: u64 = 25;
+/// Patches may take this share of the rows' size. A byte of a patch then costs twelve more.
+const PATCH_PERCENT_WANTED: u64 = 4;
+/// At this many times any of those limits, appends should wait.
+const BEHIND_FACTOR: u64 = 2;
+/// A fold needs room for its output beside its input, so an image is about this fraction of the store.
+const IMAGES_WANTED: u64 = 32;
+/// A large run is cut into this many files, so that folds can free it piece by piece.
+const RUN_FILES_WANTED: u64 = 8;
+const FILE_BYTES_MAX: u64 = 128 << 20;
+
+/// Runs to be joined in a range of hashes. If they start with the images, it is a fold.
+#[derive(Clone, Debug)]
+pub(crate) struct Plan {
+    pub runs: Range<usize>,
+    pub hashes: Hashes,
+    pub files: u64,
+    /// About how large each file will be.
+    pub file_bytes: u64,
+}
+
+impl Plan {
+    pub fn is_fold(&self) -> bool {
+        self.runs.start == 0
+    }
+
+    /// Runs are merged one file at a time. This gives the next part, once `view` has the outcome of this part.
+    pub fn sequel(&self, view: &View) -> Option<Plan> {
+        let from = self.hashes.last.checked_add(1).filter(|_| !self.is_fold())?;
+        Some(merge_from(view, self.runs.clone(), from, self.file_bytes))
+    }
+}
+
+pub(crate) fn files_for_batch(size_bytes: u64, budget: &Budget) -> u64 {
+    // Most runs are soon merged, and each file costs a checkpoint a request, so these are larger than others.
+    (size_bytes / (2 * budget.file_bytes_min)).clamp(1, RUN_FILES_WANTED).max(size_bytes.div_ceil(FILE_BYTES_MAX))
+}
+
+/// Whether a new file of about `file_bytes` should pass the page cache by. A small one is not worth padding and syncing.
+pub(crate) fn is_direct(view: &View, file_bytes: u64, budget: &Budget) -> bool {
+    let all_bytes = sizes_in(&view.runs, Hashes::ALL).total_bytes() + file_bytes;
+    all_bytes > budget.page_cache_bytes && file_bytes >= budget.file_bytes_min / 8
+}
+
+/// Whether the hidden rows or the patches are over `factor` times their limits.
+fn excess(all: Sizes, budget: &Budget, factor: u64) -> (bool, bool) {
+    // A small store may have some of both, or else every append would rewrite it.
+    let slack_bytes = budget.file_bytes_min / 32 * factor.pow(5);
+    let hidden_bytes_max = all.live_bytes() * HIDDEN_PERCENT_WANTED / 100;
+    let patch_bytes_max = (all.row_bytes * PATCH_PERCENT_WANTED / 100).min(budget.memory_bytes / 4 * 3);
+    let is_over = |size_bytes: u64, limit_bytes: u64| size_bytes > (factor * limit_bytes).max(slack_bytes);
+    (is_over(all.hidden_bytes(), hidden_bytes_max), is_over(all.patch_bytes, patch_bytes_max))
+}
+
+/// If this is true, [`next`] has a plan.
+pub(crate) fn is_behind(view: &View, budget: &Budget) -> bool {
+    view.runs.len() > BEHIND_FACTOR as usize * RUNS_WANTED
+        || excess(sizes_in(&view.runs, Hashes::ALL), budget, BEHIND_FACTOR) != (false, false)
+}
+
+pub(crate) fn next(view: &View, budget: &Budget) -> Option<Plan> {
+    let (all, images) = (sizes_in(&view.runs, Hashes::ALL), sizes_in(&view.runs[..1], Hashes::ALL));
+    let (hides_too_much, has_too_many_patches) = excess(all, budget, 1);
+    // No merge takes runs from both sides of a marker.
+    let marker = view.runs.iter().rposition(|run| run.marker.is_some());
+    let mergeable = marker.unwrap_or(0) + 1..view.runs.len();
+    let is_short_of_memory = view.stats().memory_bytes > budget.memory_bytes;
+    // A file's patches stay in memory until all of the file has been folded, so they take more than their live size.
+    let has_too_many_patches = has_too_many_patches || is_short_of_memory && all.patch_bytes > budget.memory_bytes / 4;
+    // Runs of new keys hide nothing, but their filters are larger than those of images, and cannot be left out.
+    let run_bytes_max = (images.row_bytes / if is_short_of_memory { 4 } else { 1 }).max(budget.file_bytes_min);
+
+    if mergeable.len() > RUNS_WANTED {
+        Some(merge(view, most_alike(&view.runs, mergeable), budget))
+    } else if hides_too_much {
+        let fold = fold(view, budget);
+        let (folded, merged) = (sizes_in(&view.runs, fold.hashes), sizes_in(&view.runs[1..], Hashes::ALL));
+        // The oldest run's figure is of runs that have been folded since.
+        let freed_bytes = sizes_in(view.runs.get(2..).unwrap_or_default(), Hashes::ALL).hidden_run_bytes;
+        let gain = |freed_bytes: u64, of: Sizes| freed_bytes as f64 / of.total_bytes().max(1) as f64;
+        let is_merge_better =
+            marker.is_none() && gain(freed_bytes, merged) > gain(folded.hidden_bytes(), folded).max(0.3);
+        Some(if is_merge_better { merge(view, mergeable, budget) } else { fold })
+    } else {
+        let has_outgrown_images = all.row_bytes - images.row_bytes > run_bytes_max;
+        (has_too_many_patches || has_outgrown_images || marker.is_some()).then(|| fold(view, budget))
+    }
+}
+
+/// The neighbours whose merging does the most sorting for each byte that it writes: many runs of much the same size.
+/// The measure is the entropy of their sizes.
+fn most_alike(runs: &[Arc<Run>], among: Range<usize>) -> Range<usize> {
+    let sizes = Vec::from_iter(runs.chunks(1).map(|run| sizes_in(run, Hashes::ALL).total_bytes().max(1) as f64));
+    let mut best = (0.0, among.clone());
+    for start in among.clone() {
+        let (mut total, mut weighted) = (0.0, 0.0);
+        // A merge has a buffer for each run, so it takes no more than a store ever should have.
+        for (end, size) in (start + 1..).zip(&sizes[start..among.end]).take(BEHIND_FACTOR as usize * RUNS_WANTED) {
+            (total, weighted) = (total + size, weighted + size * size.ln());
+            let entropy = total.ln() - weighted / total;
+            if end - start > 1 && entropy > best.0 {
+                best = (entropy, start..end);
+            }
+        }
+    }
+    best.1
+}
+
+fn merge(view: &View, runs: Range<usize>, budget: &Budget) -> Plan {
+    let size_bytes = sizes_in(&view.runs[runs.clone()], Hashes::ALL).total_bytes();
+    merge_from(view, runs, 0, (size_bytes / RUN_FILES_WANTED).max(budget.file_bytes_min).min(FILE_BYTES_MAX))
+}
+
+fn merge_from(view: &View, runs: Range<usize>, from: u64, file_bytes: u64) -> Plan {
+    Plan { hashes: range_holding(&view.runs[runs.clone()], from, file_bytes), runs, files: 1, file_bytes }
+}
+
+/// The next fold, whether or not one is due.
+pub(crate) fn fold(view: &View, budget: &Budget) -> Plan {
+    let live_bytes = sizes_in(&view.runs, Hashes::ALL).live_bytes();
+    let image_bytes = (live_bytes / IMAGES_WANTED).max(budget.file_bytes_min).min(FILE_BYTES_MAX);
+    let least = range_holding(&view.runs, view.fold_from, image_bytes / 2);
+    // It goes on to the end of an image, so that the image's file is freed, unless that is too much for one fold.
+    let most = range_holding(&view.runs, view.fold_from, 4 * image_bytes);
+    let hashes = match view.runs[0].slices.iter().find(|image| image.hashes.contains(least.last)) {
+        Some(image) => Hashes { last: image.hashes.last.min(most.last), ..least },
+        None => range_holding(&view.runs, view.fold_from, image_bytes / 4 * 3),
+    };
+    let size_bytes = sizes_in(&view.runs, hashes).live_bytes();
+    let files = size_bytes.div_ceil(image_bytes).max(1);
+    Plan { runs: 0..view.runs.len(), hashes, files, file_bytes: size_bytes / files }
+}
+
+/// The range from `first` on in which the runs have about `size_bytes`. It leaves no small remainder at the end.
+fn range_holding(runs: &[Arc<Run>], first: u64, size_bytes: u64) -> Hashes {
+    let bytes_through = |last| sizes_in(runs, Hashes { first, last }).total_bytes();
+    let (mut low, mut high) = (first, u64::MAX);
+    if bytes_through(high) > size_bytes + size_bytes / 4 {
+        // Sizes are estimates, so a millionth of all hashes is near enough.
+        while high - low > u64::MAX >> 20 {
+            let middle = low.midpoint(high);
+            if bytes_through(middle) < size_bytes { low = middle } else { high = middle }
+        }
+    }
+    Hashes { first, last: high }
+}

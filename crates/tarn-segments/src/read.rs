@@ -1,0 +1,202 @@
+//! Reading the rows of many keys at once.
+//!
+//! Each key goes down the runs from the newest, and gathers its patches from memory, until a filter says that a run may
+//! have its whole row. Those blocks are then read together. The few keys that a filter misled go on in another round.
+
+use crate::disk::{self, Buffer};
+use crate::error::{Error, Result};
+use crate::folder::Sieve;
+use crate::hashes::hash_of;
+use crate::record::Record;
+use crate::segment::{self, Segment};
+use crate::view::View;
+use std::cell::Cell;
+use std::ops::Range;
+
+/// Keys are looked up in groups of this many, which bounds the memory for their blocks.
+const GROUP_KEYS: usize = 512;
+/// A thread keeps its buffer for the next read, unless very large rows have made it larger than this.
+const KEPT_BUFFER_BYTES_MAX: usize = 4 << 20;
+
+thread_local! {
+    static BUFFER: Cell<Buffer> = Cell::default();
+}
+
+/// What [`View::read`] found.
+#[derive(Clone, Debug, Default)]
+pub struct Bodies {
+    bytes: Vec<u8>,
+    places: Vec<Range<usize>>,
+    blocks_read: usize,
+}
+
+impl Bodies {
+    /// The body for the key at `place`, if that key has a row.
+    #[inline]
+    pub fn get(&self, place: usize) -> Option<&[u8]> {
+        Some(&self.bytes[self.places[place].clone()]).filter(|body| !body.is_empty())
+    }
+
+    /// The length of all the bodies.
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// How many reads of files it took.
+    pub fn blocks_read(&self) -> usize {
+        self.blocks_read
+    }
+}
+
+/// One key on its way down the runs.
+#[derive(Clone, Copy)]
+struct Lookup {
+    place: usize,
+    hash: u64,
+    /// It has yet to look in the runs before this one.
+    run: usize,
+    /// The oldest of the changes that it has gathered.
+    change: Option<usize>,
+}
+
+enum Change<'a> {
+    Patch(Record<'a>),
+    Sift(&'a Sieve),
+}
+
+/// A block that may have a lookup's row.
+struct Candidate<'a> {
+    lookup: Lookup,
+    segment: &'a Segment,
+    block: Range<u64>,
+}
+
+struct Reading<'a> {
+    view: &'a View,
+    keys: &'a [&'a [u8]],
+    /// Each with the next newer change to the same row.
+    changes: Vec<(Change<'a>, Option<usize>)>,
+    bodies: Bodies,
+}
+
+impl View {
+    /// The bodies of these keys. It costs about one read of the disk for each key that has a row. Blocks.
+    pub fn read(&self, keys: &[impl AsRef<[u8]>]) -> Result<Bodies> {
+        self.read_slices(&Vec::from_iter(keys.iter().map(AsRef::as_ref)))
+    }
+
+    fn read_slices(&self, keys: &[&[u8]]) -> Result<Bodies> {
+        let bodies = Bodies { places: vec![0..0; keys.len()], ..Bodies::default() };
+        let (mut reading, mut buffer) = (Reading { view: self, keys, changes: Vec::new(), bodies }, BUFFER.take());
+        for first in (0..keys.len()).step_by(GROUP_KEYS) {
+            let start = |place: usize| Lookup { place, hash: hash_of(keys[place]), run: self.runs.len(), change: None };
+            let mut lookups = Vec::from_iter((first..keys.len().min(first + GROUP_KEYS)).map(start));
+            while !lookups.is_empty() {
+                let candidates = reading.descend(lookups)?;
+                lookups = reading.fetch(candidates, &mut buffer)?;
+            }
+            reading.changes.clear();
+        }
+        if buffer.bytes().len() <= KEPT_BUFFER_BYTES_MAX {
+            BUFFER.set(buffer);
+        }
+        Ok(reading.bodies)
+    }
+}
+
+impl<'a> Reading<'a> {
+    /// Takes each lookup as far as memory can. All keys try one run before the next, so their cache misses overlap.
+    fn descend(&mut self, mut lookups: Vec<Lookup>) -> Result<Vec<Candidate<'a>>> {
+        let mut candidates = Vec::with_capacity(lookups.len());
+        for (age, run) in self.view.runs.iter().enumerate().rev() {
+            let mut next = 0;
+            while let Some(lookup) = lookups.get_mut(next) {
+                let hash = lookup.hash;
+                next += 1;
+                if lookup.run <= age {
+                    continue;
+                }
+                if let Some(sieve) = run.sieve_of(hash) {
+                    self.gather(lookup, Change::Sift(sieve));
+                }
+                let Some(slice) = run.slice_of(hash) else { continue };
+                let (segment, tail) = (&*slice.segment, slice.load(usize::MAX)?);
+                if tail.patch_index.may_have(hash)
+                    && let Some(block) = tail.patch_index.block_of(hash)
+                    && let Some(patch) = self.find(lookup, segment, &tail.patches[block])?
+                {
+                    self.gather(lookup, Change::Patch(patch));
+                } else if tail.row_index.may_have(hash)
+                    && let Some(block) = tail.row_index.block_of(hash)
+                {
+                    next -= 1;
+                    let lookup = Lookup { run: age, ..lookups.swap_remove(next) };
+                    candidates.push(Candidate { lookup, segment, block: block.start as u64..block.end as u64 });
+                }
+            }
+        }
+        lookups.iter().try_for_each(|lookup| self.finish(lookup, &Record::default()))?;
+        Ok(candidates)
+    }
+
+    fn gather(&mut self, lookup: &mut Lookup, change: Change<'a>) {
+        let newer = lookup.change.replace(self.changes.len());
+        self.changes.push((change, newer));
+    }
+
+    fn find<'b>(&self, lookup: &Lookup, segment: &Segment, records: &'b [u8]) -> Result<Option<Record<'b>>> {
+        segment::find(records, self.keys[lookup.place]).ok_or_else(|| segment.malformed())
+    }
+
+    /// Reads the blocks, and returns the lookups whose rows were not in them.
+    fn fetch(&mut self, candidates: Vec<Candidate<'a>>, buffer: &mut Buffer) -> Result<Vec<Lookup>> {
+        let (mut here, mut local_ranges, mut away, mut remote_ranges) = (vec![], vec![], vec![], vec![]);
+        for candidate @ Candidate { segment, block, .. } in &candidates {
+            if let Some(local) = segment.local() {
+                here.push(candidate);
+                local_ranges.push((local, block.clone()));
+            } else {
+                away.push(candidate);
+                remote_ranges.push((*segment, block.clone()));
+            }
+        }
+        let folder = &self.view.folder;
+        let places = disk::read_batch(&local_ranges, buffer, folder.may_use_ring())
+            .map_err(|(place, error)| here[place].segment.blame(error))?;
+        let fetched = folder.read_remote(&remote_ranges)?;
+        let blocks = places.into_iter().map(|place| &buffer.bytes()[place]).chain(fetched.iter().map(|it| &it[..]));
+
+        self.bodies.blocks_read += candidates.len();
+        let (mut found, mut misled) = (Vec::with_capacity(candidates.len()), Vec::new());
+        for (Candidate { lookup, segment, block }, bytes) in here.into_iter().chain(away).zip(blocks) {
+            match self.find(lookup, segment, segment.records_of(block.start, bytes)?)? {
+                Some(row) => found.push((lookup, row)),
+                None => misled.push(*lookup),
+            }
+        }
+        self.bodies.bytes.reserve(found.iter().map(|(_, row)| row.data.len()).sum());
+        found.iter().try_for_each(|(lookup, row)| self.finish(lookup, row))?;
+        Ok(misled)
+    }
+
+    /// Applies a lookup's changes to the row that it has come to, which is a deletion if there is none.
+    fn finish(&mut self, lookup: &Lookup, row: &Record<'_>) -> Result<()> {
+        let (key, bytes) = (self.keys[lookup.place], &mut self.bodies.bytes);
+        let (start, mut next) = (bytes.len(), lookup.change);
+        let mut fits = row.apply_from(start, bytes);
+        while let Some((change, newer)) = next.map(|place| &self.changes[place]) {
+            match change {
+                Change::Patch(patch) => fits &= patch.apply_from(start, bytes),
+                Change::Sift(_) if bytes.len() == start => {}
+                Change::Sift(sieve) => {
+                    let mut body = bytes.split_off(start);
+                    sieve(key, &mut body);
+                    bytes.extend(body);
+                }
+            }
+            next = *newer;
+        }
+        self.bodies.places[lookup.place] = start..bytes.len();
+        if fits { Ok(()) } else { Err(Error::misfit(key)) }
+    }
+}

@@ -1,0 +1,250 @@
+//! One immutable file, wherever its bytes are.
+//!
+//! ```text
+//! segment:  block*  tail
+//! block:    whole records and deletions, in order of hash and then of key  checksum:u32
+//! ```
+//!
+//! No byte is used before it has been checked. A block has its own checksum, and the list has that of the [tail](tail).
+
+mod filter;
+mod tail;
+mod writer;
+
+pub(crate) use tail::{Tail, find};
+pub(crate) use writer::Writer;
+
+use crate::disk::{Buffer, LocalFile, Output, PIECE_BYTES};
+use crate::error::{At, Error, Result};
+use crate::folder::Folder;
+use crate::list::{FileInfo, Name};
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
+use parking_lot::Mutex;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+const CHECKSUM_BYTES: usize = size_of::<u32>();
+
+/// It depends on the file and the offset too, so that a sound block in the wrong place is refused.
+#[inline]
+fn block_checksum(name: Name, offset: u64, records: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    (crc_fast::crc32_iscsi(records) ^ name.salt() ^ offset as u32).to_le_bytes()
+}
+
+/// One file of a store. While anyone holds it, its [`Folder`] does not remove the file.
+pub struct Segment {
+    info: FileInfo,
+    /// Views that are loaded hold it, and share it through this.
+    tail: Mutex<Weak<Tail>>,
+    local: Mutex<Option<Arc<LocalFile>>>,
+    /// Held while the file is put at its path, judged there or removed from there.
+    placing: Mutex<()>,
+    path: PathBuf,
+    folder: Folder,
+}
+
+impl Segment {
+    pub(crate) fn new(folder: &Folder, info: FileInfo) -> Segment {
+        let path = folder.path_of(info.name);
+        Segment {
+            info,
+            tail: Mutex::default(),
+            local: Mutex::default(),
+            placing: Mutex::default(),
+            path,
+            folder: folder.clone(),
+        }
+    }
+
+    /// What lists say of it.
+    pub fn info(&self) -> &FileInfo {
+        &self.info
+    }
+
+    /// Where it is on the local disk, or will be.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Whether it is on the local disk. Until then, reads go to the folder's [`Remote`](crate::Remote).
+    pub fn is_here(&self) -> bool {
+        self.local.lock().is_some()
+    }
+
+    pub(crate) fn local(&self) -> Option<Arc<LocalFile>> {
+        self.local.lock().clone()
+    }
+
+    pub(crate) fn damaged(&self, reason: &str) -> Error {
+        Error::Damaged { path: self.path.clone(), reason: reason.to_owned() }
+    }
+
+    pub(crate) fn malformed(&self) -> Error {
+        self.damaged("it matches its checksums, but cannot be decoded")
+    }
+
+    pub(crate) fn blame(&self, error: io::Error) -> Error {
+        match error.kind() {
+            ErrorKind::UnexpectedEof => self.damaged("it is cut short"),
+            _ => Error::Disk { path: self.path.clone(), reason: error.to_string() },
+        }
+    }
+
+    /// Takes up the file if the folder has it already, as from an earlier process. One that was never synced may have been
+    /// torn by a loss of power, so it is checked in full, and removed if it fails.
+    pub(crate) fn look_for_file(&self) -> Result<()> {
+        let _placing = self.placing.lock();
+        if self.is_here() {
+            return Ok(());
+        }
+        let file = match File::open(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            opened => opened.at(&self.path)?,
+        };
+        let FileInfo { size_bytes, is_direct, checksum, .. } = self.info;
+        let (found, local) = (file.metadata().at(&self.path)?, LocalFile::new(file, is_direct));
+        if found.len() == size_bytes && (found.permissions().readonly() || self.checksum_of(&local)? == checksum) {
+            *self.local.lock() = Some(Arc::new(local));
+            return Ok(());
+        }
+        crate::folder::remove(&self.path)
+    }
+
+    fn checksum_of(&self, local: &LocalFile) -> Result<u32> {
+        let (mut buffer, mut digest) = (Buffer::default(), Digest::new(CrcAlgorithm::Crc32Iscsi));
+        for start in (0..self.info.size_bytes).step_by(PIECE_BYTES) {
+            let range = start..self.info.size_bytes.min(start + PIECE_BYTES as u64);
+            let place = local.read(&range, &mut buffer).map_err(|error| self.blame(error))?;
+            digest.update(&buffer.bytes()[place]);
+        }
+        Ok(digest.finalize() as u32)
+    }
+
+    /// Reads every byte of the local file, and compares their checksum with the list's. Blocks.
+    pub fn check(&self) -> Result<()> {
+        let local = self.local().ok_or_else(|| self.damaged("it is missing"))?;
+        let is_whole = self.checksum_of(&local)? == self.info.checksum;
+        if is_whole { Ok(()) } else { Err(self.damaged("it does not match its checksum")) }
+    }
+
+    /// Some of its bytes, unchecked: whoever copies a file compares [`FileInfo::checksum`] at its end. Blocks.
+    pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        if range.start > range.end || range.end > self.info.size_bytes {
+            return Err(Error::Invalid(format!("segment {} has no bytes {range:?}", self.info.name)));
+        }
+        let mut buffer = Buffer::default();
+        self.read_into(range, &mut buffer).map(|place| buffer.into_bytes().slice(place))
+    }
+
+    /// Reads a range, and returns where in `buffer` it is.
+    pub(crate) fn read_into(&self, range: Range<u64>, buffer: &mut Buffer) -> Result<Range<usize>> {
+        if let Some(local) = self.local() {
+            return local.read(&range, buffer).map_err(|error| self.blame(error));
+        }
+        let bytes = self.folder.read_remote(&[(self, range)])?.remove(0);
+        buffer.room(bytes.len()).copy_from_slice(&bytes);
+        Ok(0..bytes.len())
+    }
+
+    /// The records of the block that was read at `offset`, once its checksum has been checked.
+    #[inline]
+    pub(crate) fn records_of<'a>(&self, offset: u64, block: &'a [u8]) -> Result<&'a [u8]> {
+        match block.split_last_chunk() {
+            Some((records, checksum)) if block_checksum(self.info.name, offset, records) == *checksum => Ok(records),
+            _ => Err(self.damaged(&format!("the block at byte {offset} does not match its checksum"))),
+        }
+    }
+
+    /// Its tail, to be kept. A filter that is larger than `filter_bytes_max` is left out.
+    pub(crate) fn shared_tail(&self, filter_bytes_max: usize) -> Result<Arc<Tail>> {
+        let mut known = self.tail.lock();
+        let tail = known.upgrade().map_or_else(|| self.read_tail(filter_bytes_max), Ok)?;
+        *known = Arc::downgrade(&tail);
+        Ok(tail)
+    }
+
+    pub(crate) fn read_tail(&self, filter_bytes_max: usize) -> Result<Arc<Tail>> {
+        let bytes = self.read(self.info.tail())?;
+        if crc_fast::crc32_iscsi(&bytes) != self.info.tail_checksum {
+            return Err(self.damaged("its index does not match its checksum"));
+        }
+        Tail::decode(&bytes, &self.info, filter_bytes_max).map(Arc::new).ok_or_else(|| self.malformed())
+    }
+
+    /// Makes the local file durable, if there is one. Nothing else syncs a segment. A later process takes up a synced
+    /// file at once, but has to read all of any other. A second call costs next to nothing. Blocks.
+    pub fn sync(&self) -> Result<()> {
+        self.local().map_or(Ok(()), |local| local.sync().at(&self.path))
+    }
+
+    /// Removes the local file, as when it is damaged, so that the segment is missing until it is fetched again. Blocks.
+    pub fn discard(&self) -> Result<()> {
+        let _placing = self.placing.lock();
+        let _file = self.local.lock().take();
+        crate::folder::remove(&self.path)
+    }
+
+    /// Starts a local copy of a segment that is not here. Of several at once, the first to finish counts. Blocks.
+    pub fn receive(self: &Arc<Segment>) -> Result<Incoming> {
+        Ok(Incoming { output: self.folder.create(self.info.is_direct, self.info.size_bytes)?, segment: self.clone() })
+    }
+
+    /// Makes a local copy by a hard link to the same segment in another folder of the same file system. Blocks.
+    pub fn link_from(&self, path: &Path) -> Result<()> {
+        fs::create_dir_all(self.folder.path()).at(self.folder.path())?;
+        match fs::hard_link(path, &self.path) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error).at(path),
+            _ => self.look_for_file(),
+        }
+    }
+
+    fn attach(&self, output: Output) -> Result<()> {
+        let _placing = self.placing.lock();
+        if !self.is_here() {
+            let local = Arc::new(output.rename(&self.path)?);
+            *self.local.lock() = Some(local);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        self.folder.release(self.info.name, self.local.get_mut().take());
+    }
+}
+
+impl std::fmt::Debug for Segment {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("Segment").field(&self.info.name).finish()
+    }
+}
+
+/// A segment on its way to the local disk. Dropping it removes what has come.
+pub struct Incoming {
+    segment: Arc<Segment>,
+    output: Output,
+}
+
+impl Incoming {
+    /// Adds the next bytes, of any length. Blocks.
+    pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        if self.output.size_bytes() + bytes.len() as u64 > self.segment.info.size_bytes {
+            return Err(self.segment.damaged("the copy that was fetched is too long"));
+        }
+        self.output.write(bytes)
+    }
+
+    /// Checks what has come. From then on, every view that has the segment reads it from the local disk. Blocks.
+    pub fn finish(mut self) -> Result<()> {
+        let FileInfo { size_bytes, checksum, .. } = self.segment.info;
+        if self.output.size_bytes() != size_bytes || self.output.end()? != checksum {
+            return Err(self.segment.damaged("the copy that was fetched does not match its checksum"));
+        }
+        self.segment.attach(self.output)
+    }
+}

@@ -1,0 +1,168 @@
+//! The part of a segment that stays in memory: its patches, and an index each for those and for its rows.
+//!
+//! ```text
+//! tail:   patches  index of patches  index of rows  padding
+//! index:  records:u32  blocks:u32  filter_blocks:u32  prefix:u32 * blocks  end:u32 * blocks  filter
+//! ```
+
+use super::filter::{self, Filter};
+use crate::hashes::Hashes;
+use crate::list::FileInfo;
+use crate::record::Record;
+use std::ops::Range;
+
+/// Small rows share a block of up to this size. A larger row has a block to itself.
+pub(super) const ROW_BLOCK_BYTES: usize = 2048;
+/// Patches are in memory, where looking through a block is all that a read costs.
+pub(super) const PATCH_BLOCK_BYTES: usize = 256;
+
+pub(crate) struct Tail {
+    pub patches: Vec<u8>,
+    pub patch_index: Index,
+    pub row_index: Index,
+}
+
+/// Finds the one block in which a hash can be. Records whose hashes have the same prefix are always in the same block.
+pub(crate) struct Index {
+    range: Hashes,
+    records: u32,
+    /// The prefix of the first hash in each block.
+    prefixes: Vec<u32>,
+    /// The offset at which each block ends, and the next starts.
+    ends: Vec<u32>,
+    filter: Filter,
+}
+
+impl Tail {
+    /// `None` if it is malformed. A filter that is larger than `filter_bytes_max` is left out.
+    pub(super) fn decode(mut bytes: &[u8], info: &FileInfo, filter_bytes_max: usize) -> Option<Tail> {
+        let patches = bytes.split_off(..info.sizes.patch_bytes as usize)?.to_vec();
+        let patch_index = Index::take(&mut bytes, info.hashes, info.sizes.patch_bytes, filter_bytes_max)?;
+        let row_index = Index::take(&mut bytes, info.hashes, info.sizes.row_bytes, filter_bytes_max)?;
+        Some(Tail { patches, patch_index, row_index })
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.patches.len() + self.patch_index.memory_bytes() + self.row_index.memory_bytes()
+    }
+}
+
+/// Looks through a block for a key. The outer `None` means that the block is malformed.
+#[inline]
+pub(crate) fn find<'a>(mut block: &'a [u8], key: &[u8]) -> Option<Option<Record<'a>>> {
+    while !block.is_empty() {
+        let record = Record::take(&mut block)?;
+        // Keys mostly differ at one of their ends, and looking there first saves a call.
+        if (record.key.last() == key.last()) & (record.key.first() == key.first()) && record.key == key {
+            return Some(Some(record));
+        }
+    }
+    Some(None)
+}
+
+fn take_words(bytes: &mut &[u8], count: u32) -> Option<Vec<u32>> {
+    let words = bytes.split_off(..count as usize * size_of::<u32>())?;
+    Some(words.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect())
+}
+
+impl Index {
+    fn take(bytes: &mut &[u8], range: Hashes, size_bytes: u64, filter_bytes_max: usize) -> Option<Index> {
+        let [records, blocks, filter_blocks] = take_words(bytes, 3)?.try_into().ok()?;
+        let (prefixes, ends) = (take_words(bytes, blocks)?, take_words(bytes, blocks)?);
+        let filter = bytes.split_off(..filter_blocks as usize * filter::BLOCK_BYTES)?;
+        let filter = if filter.len() <= filter_bytes_max { Filter::decode(filter, range) } else { Filter::default() };
+        let is_sound = [&prefixes, &ends].iter().all(|words| words.is_sorted_by(|one, next| one < next))
+            && u64::from(ends.last().copied().unwrap_or(0)) == size_bytes
+            && records >= blocks;
+        is_sound.then_some(Index { range, records, prefixes, ends, filter })
+    }
+
+    /// False only if no record has this hash.
+    #[inline]
+    pub fn may_have(&self, hash: u64) -> bool {
+        !self.ends.is_empty() && self.filter.may_have(self.range.prefix(hash), hash)
+    }
+
+    /// How many blocks start at or before a hash.
+    #[inline]
+    fn blocks_through(&self, hash: u64) -> usize {
+        let prefix = self.range.prefix(hash);
+        self.prefixes.partition_point(|first| *first <= prefix)
+    }
+
+    /// The bytes of the block that would have a hash.
+    #[inline]
+    pub fn block_of(&self, hash: u64) -> Option<Range<usize>> {
+        self.blocks_through(hash).checked_sub(1).map(|block| self.bytes_of(block..block + 1))
+    }
+
+    /// The blocks that may have hashes of a range.
+    pub fn blocks_in(&self, hashes: Hashes) -> Range<usize> {
+        self.blocks_through(hashes.first).saturating_sub(1)..self.blocks_through(hashes.last)
+    }
+
+    #[inline]
+    pub fn bytes_of(&self, blocks: Range<usize>) -> Range<usize> {
+        let start_of = |block: usize| block.checked_sub(1).map_or(0, |before| self.ends[before] as usize);
+        start_of(blocks.start)..start_of(blocks.end)
+    }
+
+    /// As many of the first of `blocks` as fit in `size_bytes`, and at least one.
+    pub fn first_blocks(&self, blocks: Range<usize>, size_bytes: usize) -> Range<usize> {
+        let limit = self.bytes_of(blocks.clone()).start + size_bytes;
+        blocks.start..blocks.start + self.ends[blocks].partition_point(|end| *end as usize <= limit).max(1)
+    }
+
+    /// About how large the row with this hash is, if there may be one.
+    pub fn row_bytes(&self, hash: u64) -> Option<usize> {
+        let block_bytes = self.may_have(hash).then(|| self.block_of(hash))??.len();
+        let mean_bytes = (self.ends.last()? / self.records) as usize;
+        Some(if block_bytes > ROW_BLOCK_BYTES { block_bytes } else { mean_bytes.min(block_bytes) })
+    }
+
+    fn memory_bytes(&self) -> usize {
+        size_of_val(&self.prefixes[..]) + size_of_val(&self.ends[..]) + self.filter.size_bytes()
+    }
+}
+
+/// An index of records that come in order of hash.
+pub(super) struct IndexBuilder {
+    range: Hashes,
+    pub hashes: Vec<u64>,
+    prefixes: Vec<u32>,
+    starts: Vec<u32>,
+}
+
+impl IndexBuilder {
+    pub fn new(range: Hashes) -> IndexBuilder {
+        IndexBuilder { range, hashes: Vec::new(), prefixes: Vec::new(), starts: Vec::new() }
+    }
+
+    /// Whether the next record starts a block, given whether it would overfill the present one.
+    #[inline]
+    pub fn needs_block(&self, hash: u64, is_full: bool) -> bool {
+        self.hashes.last().is_none_or(|last| is_full && self.range.prefix(*last) != self.range.prefix(hash))
+    }
+
+    /// Offsets that do not fit are cut short here, and the writer refuses such a file at its end.
+    pub fn start_block(&mut self, hash: u64, offset: u64) {
+        self.prefixes.push(self.range.prefix(hash));
+        self.starts.push(offset as u32);
+    }
+
+    #[inline]
+    pub fn add(&mut self, hash: u64) {
+        let least = self.hashes.last().copied().unwrap_or(self.range.first);
+        assert!((least..=self.range.last).contains(&hash), "a segment's records are in order, and in its range");
+        self.hashes.push(hash);
+    }
+
+    pub fn encode(&self, size_bytes: u64, filter_bits_per_key: usize, out: &mut Vec<u8>) {
+        let filter = Filter::build(&self.hashes, self.range, filter_bits_per_key);
+        let counts = [self.hashes.len(), self.prefixes.len(), filter.size_bytes() / filter::BLOCK_BYTES];
+        let ends = self.starts.iter().copied().chain([size_bytes as u32]).skip(1);
+        let words = counts.map(|count| count as u32).into_iter().chain(self.prefixes.iter().copied()).chain(ends);
+        out.extend(words.flat_map(u32::to_le_bytes));
+        filter.encode(out);
+    }
+}

@@ -1,0 +1,192 @@
+//! A view that moves on: by appends, by merges, and by switching to another store's list.
+
+use crate::append;
+use crate::error::Result;
+use crate::folder::Folder;
+use crate::merge::Merge;
+use crate::policy::{self, Plan};
+use crate::view::View;
+use parking_lot::{Mutex, MutexGuard};
+use std::sync::Arc;
+
+/// What one store may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Budget {
+    /// Memory for patches, indexes and filters. A store of large rows can use about 6% of its size. With less it folds
+    /// sooner and does without the filters of images. It always needs 0.4% for indexes.
+    pub memory_bytes: u64,
+    /// While the store is no larger than this, new files go through the page cache, which can then serve most reads.
+    /// Beyond this they use direct I/O, which costs less for a read that has to go to the disk.
+    pub page_cache_bytes: u64,
+    /// Runs and images are not cut into files that are smaller than this.
+    pub file_bytes_min: u64,
+}
+
+impl Default for Budget {
+    fn default() -> Budget {
+        Budget { memory_bytes: 1 << 30, page_cache_bytes: 0, file_bytes_min: 2 << 20 }
+    }
+}
+
+/// One replica's rows on disk. Clones share the store, and one thread may append while another merges.
+///
+/// Until it is [loaded](Store::load) a store only collects files, as suits a state that fits in memory: it keeps nothing
+/// in memory, merges nothing, and leaves writing back to the kernel.
+#[derive(Clone)]
+pub struct Store(Arc<Mutex<Shared>>);
+
+struct Shared {
+    view: View,
+    budget: Budget,
+    is_loaded: bool,
+    /// Rises when the view is replaced, which makes a merge that is under way void.
+    switches: u64,
+    is_merging: bool,
+    /// The rest of a merge of runs. No run is dropped while there is one, so the places that it names stay right.
+    sequel: Option<Plan>,
+}
+
+impl Store {
+    /// An empty store. It touches no disk.
+    pub fn new(folder: &Folder) -> Store {
+        let (view, budget) = (View::new(folder, Vec::new(), 0), Budget::default());
+        let shared = Shared { view, budget, is_loaded: false, switches: 0, is_merging: false, sequel: None };
+        Store(Arc::new(Mutex::new(shared)))
+    }
+
+    /// Its contents as of now.
+    pub fn view(&self) -> View {
+        self.0.lock().view.clone()
+    }
+
+    /// Applies to the files that are written or loaded from now on.
+    pub fn set_budget(&self, budget: Budget) {
+        assert!(budget.file_bytes_min >= 64, "files of {} bytes are too small", budget.file_bytes_min);
+        self.0.lock().budget = budget;
+    }
+
+    /// Gets ready for reads: from now on every file's patches, indexes and filters are in memory. Blocks.
+    pub fn load(&self) -> Result<()> {
+        self.0.lock().is_loaded = true;
+        self.prepare(&self.view())
+    }
+
+    /// Undoes [`load`](Store::load). The memory is freed once the views from before this call are dropped.
+    pub fn unload(&self) {
+        let mut shared = self.0.lock();
+        shared.is_loaded = false;
+        let view = shared.view.unloaded();
+        replace(shared, view);
+    }
+
+    /// Loads a view that is about to be the store's, so that no read waits for that.
+    fn prepare(&self, view: &View) -> Result<()> {
+        let Shared { is_loaded, budget, .. } = *self.0.lock();
+        if is_loaded { view.load(budget.memory_bytes) } else { Ok(()) }
+    }
+
+    /// Replaces its contents. Blocks.
+    pub fn switch(&self, view: View) -> Result<()> {
+        self.prepare(&view)?;
+        let folder = view.folder.clone();
+        replace(self.0.lock(), view);
+        folder.remove_released()
+    }
+
+    /// Makes it empty. It touches no disk.
+    pub fn clear(&self) {
+        let empty = View::new(&self.view().folder, Vec::new(), 0);
+        replace(self.0.lock(), empty);
+    }
+
+    /// Adds a batch of [records](crate::record) as one run, unless the batch is empty. They may be in any order. Records
+    /// with the same key apply in the order in which they come. Blocks.
+    pub fn append(&self, batch: &[u8]) -> Result<()> {
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let Shared { is_loaded, budget, .. } = *self.0.lock();
+        let budget = if is_loaded { budget } else { Budget { page_cache_bytes: u64::MAX, ..budget } };
+        let view = self.view();
+        view.folder.remove_released()?;
+        let run = Arc::new(append::write_run(&view, batch, &budget)?);
+        self.prepare(&view.with_runs([run.clone()]))?;
+        let mut shared = self.0.lock();
+        shared.view = shared.view.with_runs([run]);
+        Ok(())
+    }
+
+    /// The merge or fold that is due, unless one is under way. It touches no disk.
+    pub fn next_merge(&self) -> Option<Merge> {
+        self.start_merge(policy::next)
+    }
+
+    fn start_merge(&self, choose: impl Fn(&View, &Budget) -> Option<Plan>) -> Option<Merge> {
+        let mut shared = self.0.lock();
+        if !shared.is_loaded || std::mem::replace(&mut shared.is_merging, true) {
+            return None;
+        }
+        let turn = Turn { store: self.clone(), switches: shared.switches };
+        let (view, budget, sequel) = (shared.view.clone(), shared.budget, shared.sequel.clone());
+        drop(shared);
+        let plan = sequel.or_else(|| choose(&view, &budget))?;
+        let is_direct = policy::is_direct(&view, plan.file_bytes, &budget);
+        Some(Merge::new(turn, view, plan, is_direct))
+    }
+
+    /// Whether merging lags so far that appends should wait for it. That bounds the store's disk and memory.
+    pub fn is_behind(&self) -> bool {
+        let Shared { is_loaded, budget, .. } = *self.0.lock();
+        is_loaded && policy::is_behind(&self.view(), &budget)
+    }
+
+    /// Loads the store, and folds until it has only images. No merge may be under way. Blocks.
+    ///
+    /// To build a store in bulk, append large batches and then call this. Each row is written twice and read once.
+    pub fn fold_all(&self) -> Result<()> {
+        self.load()?;
+        while self.view().runs.len() > 1 {
+            self.start_merge(|view, budget| Some(policy::fold(view, budget)))
+                .expect("no merge is under way")
+                .commit()?;
+        }
+        Ok(())
+    }
+}
+
+fn replace(mut shared: MutexGuard<'_, Shared>, view: View) {
+    (shared.switches, shared.sequel) = (shared.switches + 1, None);
+    let old = std::mem::replace(&mut shared.view, view);
+    // Freeing the old view's memory takes a while, and nobody should wait for the lock meanwhile.
+    drop((shared, old));
+}
+
+/// The right to merge, which only one holder has at a time.
+pub(crate) struct Turn {
+    store: Store,
+    switches: u64,
+}
+
+impl Turn {
+    /// `outcome` is given the store's view, which may have more runs at its end than the view that `plan` was made for.
+    pub fn commit(self, plan: &Plan, outcome: impl FnOnce(&View) -> View) -> Result<()> {
+        let lock = || Some(self.store.0.lock()).filter(|shared| shared.switches == self.switches);
+        let Some(before) = lock().map(|shared| shared.view.clone()) else { return Ok(()) };
+        let after = outcome(&before);
+        self.store.prepare(&after)?;
+        let sequel = plan.sequel(&after);
+
+        let Some(mut shared) = lock() else { return Ok(()) };
+        let View { folder, runs, fold_from } = after.with_runs(shared.view.runs[before.runs.len()..].iter().cloned());
+        let kept = runs.iter().enumerate().filter(|(place, run)| *place == 0 || sequel.is_some() || !run.is_empty());
+        shared.view = View::new(&folder, kept.map(|(_, run)| run.clone()).collect(), fold_from);
+        shared.sequel = sequel;
+        Ok(())
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.store.0.lock().is_merging = false;
+    }
+}

@@ -1,0 +1,213 @@
+//! A store's contents at one moment, with its files held open.
+
+use crate::error::Result;
+use crate::folder::{Folder, Sieve};
+use crate::hashes::Hashes;
+use crate::list::{List, ListedRun, Marker, Share, Sizes};
+use crate::segment::{Segment, Tail};
+use std::collections::HashSet;
+use std::sync::{Arc, OnceLock};
+
+/// A [`List`] that has been opened. It never changes, whatever its store does later, and clones are cheap.
+#[derive(Clone)]
+pub struct View {
+    pub(crate) folder: Folder,
+    /// Oldest first. The first run is the images, and is there even if it is empty.
+    pub(crate) runs: Arc<[Arc<Run>]>,
+    pub(crate) fold_from: u64,
+}
+
+/// Segments that have each key at most once between them, or else a marker.
+#[derive(Default)]
+pub(crate) struct Run {
+    pub slices: Vec<Slice>,
+    pub marker: Option<(Marker, Sieve)>,
+}
+
+/// The part of a segment that still counts.
+#[derive(Clone)]
+pub(crate) struct Slice {
+    pub hashes: Hashes,
+    pub segment: Arc<Segment>,
+    tail: OnceLock<Arc<Tail>>,
+}
+
+impl Slice {
+    pub fn new(hashes: Hashes, segment: Arc<Segment>) -> Slice {
+        Slice { hashes, segment, tail: OnceLock::new() }
+    }
+
+    pub fn narrowed(&self, hashes: Hashes) -> Slice {
+        Slice { hashes, ..self.clone() }
+    }
+
+    #[inline]
+    pub fn loaded(&self) -> Option<&Arc<Tail>> {
+        self.tail.get()
+    }
+
+    /// The segment's tail, which stays in memory from now on. A filter larger than `filter_bytes_max` is left out.
+    #[inline]
+    pub fn load(&self, filter_bytes_max: usize) -> Result<&Arc<Tail>> {
+        match self.loaded() {
+            Some(tail) => Ok(tail),
+            None => self.segment.shared_tail(filter_bytes_max).map(|tail| self.tail.get_or_init(|| tail)),
+        }
+    }
+}
+
+/// A view's sizes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// The length of all its files.
+    pub stored_bytes: u64,
+    /// About what its rows would take with nothing obsolete among them.
+    pub row_bytes: u64,
+    /// The patches, indexes and filters that are in memory.
+    pub memory_bytes: u64,
+    /// Its runs, apart from the images.
+    pub runs: usize,
+    /// Its files.
+    pub files: usize,
+}
+
+impl Run {
+    #[inline]
+    pub fn slice_of(&self, hash: u64) -> Option<&Slice> {
+        let slice = self.slices.get(self.slices.partition_point(|slice| slice.hashes.last < hash))?;
+        (slice.hashes.first <= hash).then_some(slice)
+    }
+
+    #[inline]
+    pub fn sieve_of(&self, hash: u64) -> Option<&Sieve> {
+        let (marker, sieve) = self.marker.as_ref()?;
+        marker.ranges.iter().any(|range| range.contains(hash)).then_some(sieve)
+    }
+
+    /// Its slices, cut down to a range.
+    pub fn slices_in(&self, range: Hashes) -> impl Iterator<Item = (Hashes, &Slice)> {
+        self.slices.iter().filter_map(move |slice| Some((slice.hashes.intersection(range)?, slice)))
+    }
+
+    /// What is left of it when a range is taken out.
+    pub fn without(&self, range: Hashes) -> Run {
+        let mut left = Run::default();
+        for slice in &self.slices {
+            left.slices.extend(slice.hashes.without(range).map(|hashes| slice.narrowed(hashes)));
+        }
+        if let Some((Marker { share, ranges }, sieve)) = &self.marker {
+            let ranges = Vec::from_iter(ranges.iter().flat_map(|hashes| hashes.without(range)));
+            left.marker = (!ranges.is_empty()).then(|| (Marker { share: share.clone(), ranges }, sieve.clone()));
+        }
+        left
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slices.is_empty() && self.marker.is_none()
+    }
+}
+
+/// About how much some runs have in a range.
+pub(crate) fn sizes_in(runs: &[Arc<Run>], range: Hashes) -> Sizes {
+    runs.iter().flat_map(|run| run.slices_in(range)).map(|(hashes, slice)| slice.segment.info().sizes_in(hashes)).sum()
+}
+
+impl View {
+    pub(crate) fn new(folder: &Folder, mut runs: Vec<Arc<Run>>, fold_from: u64) -> View {
+        if runs.is_empty() {
+            runs.push(Arc::default());
+        }
+        View { folder: folder.clone(), runs: runs.into(), fold_from }
+    }
+
+    pub(crate) fn with_runs(&self, newer: impl IntoIterator<Item = Arc<Run>>) -> View {
+        View::new(&self.folder, self.runs.iter().cloned().chain(newer).collect(), self.fold_from)
+    }
+
+    /// The folder that has its files.
+    pub fn folder(&self) -> &Folder {
+        &self.folder
+    }
+
+    /// What another process needs, beside the files, to open the same view.
+    pub fn list(&self) -> List {
+        let listed = |run: &Arc<Run>| ListedRun {
+            slices: run.slices.iter().map(|slice| (slice.hashes, slice.segment.info().clone())).collect(),
+            marker: run.marker.as_ref().map(|(marker, _)| marker.clone()),
+        };
+        match &self.runs[..] {
+            [images] if images.is_empty() => List::default(),
+            runs => List { runs: runs.iter().map(listed).collect(), fold_from: self.fold_from },
+        }
+    }
+
+    /// Its files, once each and oldest first.
+    pub fn segments(&self) -> Vec<Arc<Segment>> {
+        self.first_slices().map(|slice| slice.segment.clone()).collect()
+    }
+
+    /// One slice of each file.
+    fn first_slices(&self) -> impl Iterator<Item = &Slice> {
+        let mut seen = HashSet::new();
+        self.runs.iter().flat_map(|run| &run.slices).filter(move |slice| seen.insert(slice.segment.info().name))
+    }
+
+    /// The same view, holding its files but no memory. This is the form to keep for long, as for a checkpoint.
+    pub fn unloaded(&self) -> View {
+        let unload = |run: &Arc<Run>| {
+            let slices = run.slices.iter().map(|slice| Slice::new(slice.hashes, slice.segment.clone())).collect();
+            Arc::new(Run { slices, marker: run.marker.clone() })
+        };
+        View::new(&self.folder, self.runs.iter().map(unload).collect(), self.fold_from)
+    }
+
+    /// Those of its files that are not on the local disk.
+    pub fn missing(&self) -> Vec<Arc<Segment>> {
+        self.segments().into_iter().filter(|segment| !segment.is_here()).collect()
+    }
+
+    /// Its sizes. This looks at every file's entry, so keep the answer until the store changes.
+    pub fn stats(&self) -> Stats {
+        let files = Vec::from_iter(self.first_slices());
+        Stats {
+            stored_bytes: files.iter().map(|slice| slice.segment.info().size_bytes).sum(),
+            row_bytes: self.list().row_bytes(),
+            memory_bytes: files.iter().filter_map(|slice| Some(slice.loaded()?.memory_bytes() as u64)).sum(),
+            runs: self.runs.len() - 1,
+            files: files.len(),
+        }
+    }
+
+    /// This view with the last `count` appends of `other` on top. They must not have been merged since.
+    pub fn with_newest_runs_of(&self, other: &View, count: usize) -> View {
+        assert!(count < other.runs.len(), "{count} runs were asked of a view that has {}", other.runs.len() - 1);
+        self.with_runs(other.runs[other.runs.len() - count..].iter().cloned())
+    }
+
+    /// This view with only a share of its rows. It reads nothing: the rest is hidden now, and dropped by later folds.
+    /// Rows that are appended afterwards are all kept.
+    pub fn keeping(&self, share: Share) -> Result<View> {
+        let sieve = self.folder.sieve(&share)?;
+        let marker = Some((Marker { share, ranges: vec![Hashes::ALL] }, sieve));
+        Ok(self.with_runs([Arc::new(Run { slices: Vec::new(), marker })]))
+    }
+
+    /// Brings the patches, indexes and filters of all its files into memory, so that no read has to. Filters of images
+    /// are left out if they would take the total over `memory_bytes`. Blocks.
+    pub fn load(&self, memory_bytes: u64) -> Result<()> {
+        for slice in self.runs[1..].iter().flat_map(|run| &run.slices) {
+            slice.load(usize::MAX)?;
+        }
+        let mut free_bytes = memory_bytes.saturating_sub(self.stats().memory_bytes) as usize;
+        for image in self.runs[0].slices.iter().filter(|image| image.loaded().is_none()) {
+            free_bytes = free_bytes.saturating_sub(image.load(free_bytes)?.memory_bytes());
+        }
+        Ok(())
+    }
+}
+
+impl std::fmt::Debug for View {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("View").field(&self.folder).field(&self.stats()).finish()
+    }
+}

@@ -1,0 +1,124 @@
+//! What merging keeps within bounds: disk, memory, files, reads and the bytes that it writes.
+
+use crate::support::{SMALL, Subject, key};
+use tarn_segments::{Budget, record};
+
+const KEYS: u32 = 4000;
+
+fn loaded(row_bytes: usize, budget: Budget) -> (Subject, u64) {
+    let mut subject = Subject::new(0, budget);
+    subject.put(0..KEYS, row_bytes);
+    subject.store.fold_all().unwrap();
+    let stored_bytes = subject.store.view().stats().stored_bytes;
+    (subject, stored_bytes)
+}
+
+fn patch(subject: &mut Subject, count: usize) {
+    let mut batch = Vec::new();
+    for _ in 0..count {
+        let key = key(subject.rng.u32(..KEYS));
+        let body = subject.rows.get_mut(&key).unwrap();
+        let start = subject.rng.usize(..body.len() - 8);
+        subject.rng.fill(&mut body[start..start + 8]);
+        record::write_patch(&mut batch, &key, body, Some(start..start + 8));
+    }
+    subject.store.append(&batch).unwrap();
+}
+
+#[test]
+fn a_patch_costs_a_fraction_of_its_row_and_no_more_reads() {
+    let ((mut subject, first_bytes), mut written_bytes) = (loaded(2048, SMALL), 0);
+    for _ in 0..150 {
+        patch(&mut subject, 400);
+        written_bytes += subject.settle();
+        let stats = subject.store.view().stats();
+        assert!(
+            stats.stored_bytes < first_bytes / 100 * 108 && stats.memory_bytes < first_bytes / 100 * 8,
+            "{stats:?}"
+        );
+    }
+    assert!((100..600).contains(&(written_bytes / (150 * 400))), "{written_bytes}");
+    let bodies = subject.store.view().read(&Vec::from_iter((0..KEYS).map(key))).unwrap();
+    assert_eq!(bodies.blocks_read(), KEYS as usize);
+    subject.check(KEYS);
+}
+
+#[test]
+fn patches_stay_within_a_small_budget() {
+    let (mut subject, _) = loaded(1000, Budget { memory_bytes: 100_000, ..SMALL });
+    for _ in 0..100 {
+        patch(&mut subject, 100);
+        subject.settle();
+        assert!(subject.store.view().stats().memory_bytes < 110_000, "{:?}", subject.store.view());
+    }
+}
+
+#[test]
+fn rewritten_rows_take_bounded_disk_and_writes() {
+    let ((mut subject, first_bytes), mut written_bytes) = (loaded(500, SMALL), 0);
+    for _ in 0..300 {
+        let numbers = Vec::from_iter((0..40).map(|_| subject.rng.u32(..KEYS)));
+        subject.put(numbers, 500);
+        written_bytes += subject.settle();
+        let stats = subject.store.view().stats();
+        assert!(stats.stored_bytes < first_bytes / 10 * 15 && stats.runs <= 24, "{stats:?}");
+        assert!(stats.row_bytes.abs_diff(first_bytes) < first_bytes / 10, "{stats:?}");
+    }
+    assert!(written_bytes < 4 * 300 * 40 * 500, "{written_bytes}");
+}
+
+#[test]
+fn a_few_hot_rows_do_not_have_the_images_rewritten() {
+    let (mut subject, _) = loaded(500, SMALL);
+    let images = subject.store.view().list();
+    for _ in 0..60 {
+        subject.put(0..KEYS / 20, 500);
+        subject.settle();
+    }
+    assert!(subject.store.view().list().files().starts_with(&images.files()));
+}
+
+#[test]
+fn deleting_rows_frees_their_disk() {
+    let (mut subject, first_bytes) = loaded(1000, SMALL);
+    for part in 0..10 {
+        subject.put(part * KEYS / 10..(part + 1) * KEYS / 10, 0);
+        subject.settle();
+        let left_bytes = first_bytes * u64::from(9 - part) / 10;
+        assert!(subject.store.view().stats().stored_bytes <= left_bytes / 2 * 3, "{:?}", subject.store.view());
+    }
+}
+
+#[test]
+fn a_queue_of_large_rows_among_small_ones_does_not_grow() {
+    let (mut subject, first_bytes) = loaded(20, SMALL);
+    for number in KEYS + 10..KEYS + 300 {
+        subject.put([number], 30_000);
+        subject.put([number - 10], 0);
+        subject.settle();
+        let stats = subject.store.view().stats();
+        assert!(stats.stored_bytes < 2 * (first_bytes + 10 * 30_000) && stats.files < 120, "{stats:?}");
+    }
+}
+
+#[test]
+fn absent_keys_seldom_cost_a_read() {
+    let (mut subject, _) = loaded(20, SMALL);
+    (0..24).for_each(|run| subject.put(KEYS + run * 500..KEYS + (run + 1) * 500, 20));
+    let bodies = subject.store.view().read(&Vec::from_iter((100_000..110_000).map(key))).unwrap();
+    assert!(bodies.blocks_read() < 600, "{}", bodies.blocks_read());
+}
+
+#[test]
+fn a_store_that_is_not_loaded_takes_no_memory_and_merges_nothing() {
+    let (mut subject, _) = loaded(100, SMALL);
+    subject.store.unload();
+    (0..60).for_each(|_| patch(&mut subject, 100));
+    assert!(crate::support::scanned(&subject.store.view()).unwrap() == subject.rows);
+    assert_eq!(subject.store.view().stats().memory_bytes, 0);
+    assert!(subject.store.next_merge().is_none() && !subject.store.is_behind());
+    subject.store.load().unwrap();
+    assert!(subject.store.is_behind());
+    subject.settle();
+    subject.check(KEYS);
+}
