@@ -4,10 +4,10 @@ use crate::error::{Error, Result};
 use crate::hashes::{Hashes, hash_of};
 use crate::policy;
 use crate::record::Record;
-use crate::segment::Writer;
+use crate::run_writer::RunWriter;
 use crate::store::Budget;
 use crate::versions::Versions;
-use crate::view::{Run, Slice, View};
+use crate::view::{Run, View};
 
 /// Where a record is in its batch.
 #[derive(Clone, Copy, Default)]
@@ -33,30 +33,23 @@ impl Entry {
 
 /// Writes a run that is to lie on `view`.
 pub(crate) fn write_run(view: &View, batch: &[u8], budget: &Budget) -> Result<Run> {
-    let (mut entries, mut run) = (sort(entries_of(batch)?), Run::default());
-    let files = policy::files_for_batch(batch.len() as u64, budget);
-    let file_bytes = batch.len() as u64 / files;
-    let is_direct = policy::is_direct(view, file_bytes, budget);
-    let (mut rest, mut versions, mut joined) = (&mut entries[..], Versions::default(), Vec::new());
-    for hashes in Hashes::ALL.split(files) {
-        let count = rest.partition_point(|entry| entry.hash <= hashes.last);
-        let Some(own) = rest.split_off_mut(..count).filter(|own| !own.is_empty()) else { continue };
-        let mut writer = Writer::create(&view.folder, hashes, is_direct, file_bytes)?;
-        for same_hash in own.chunk_by_mut(|one, next| one.hash == next.hash) {
-            if let [only] = same_hash {
-                writer.push(only.hash, only.length_and_kind % 2 == 1, only.bytes(batch))?;
-                continue;
-            }
-            same_hash.sort_unstable_by_key(|entry| (entry.record(batch).key, entry.start));
-            for same_key in same_hash.chunk_by(|one, next| one.record(batch).key == next.record(batch).key) {
-                same_key.iter().try_for_each(|entry| versions.add(&entry.record(batch)))?;
-                let is_patch = versions.finish(same_key[0].record(batch).key, &mut joined);
-                writer.push(same_key[0].hash, is_patch, &joined)?;
-            }
+    let files = policy::files_for_batch(view, batch.len() as u64, budget);
+    let mut writer = RunWriter::new(&view.folder, &view.runs, Hashes::ALL, files);
+    let (mut versions, mut joined) = (Versions::default(), Vec::new());
+    for same_hash in sort(entries_of(batch)?).chunk_by_mut(|one, next| one.hash == next.hash) {
+        if let [only] = same_hash {
+            writer.push(only.hash, only.length_and_kind % 2 == 1, only.bytes(batch))?;
+            continue;
         }
-        run.slices.push(Slice::new(hashes, writer.finish(&view.runs)?));
+        same_hash.sort_unstable_by_key(|entry| (entry.record(batch).key, entry.start));
+        for same_key in same_hash.chunk_by(|one, next| one.record(batch).key == next.record(batch).key) {
+            same_key.iter().try_for_each(|entry| versions.add(&entry.record(batch)))?;
+            let is_patch = versions.finish(same_key[0].record(batch).key, &mut joined);
+            writer.push(same_key[0].hash, is_patch, &joined)?;
+        }
     }
-    Ok(run)
+    writer.finish()?;
+    Ok(Run { slices: writer.finished, marker: None })
 }
 
 fn entries_of(batch: &[u8]) -> Result<Vec<Entry>> {
@@ -75,7 +68,7 @@ fn entries_of(batch: &[u8]) -> Result<Vec<Entry>> {
     Ok(entries)
 }
 
-/// Sorts by hash. Hashes are spread evenly, so dealing the entries out by their leading bits does nearly all the work.
+/// Sorts by hash. Dealing the entries out by their leading bits does nearly all the work, except in large families.
 fn sort(entries: Vec<Entry>) -> Vec<Entry> {
     let bits = (entries.len() / 4).max(2).ilog2().min(16);
     let bucket_of = |entry: &Entry| (entry.hash >> (u64::BITS - bits)) as usize;

@@ -87,7 +87,7 @@ impl Folder {
     pub fn view(&self, list: &List) -> Result<View> {
         list.check()?;
         let open = |ListedRun { slices, marker }: &ListedRun| {
-            let slices = slices.iter().map(|(hashes, info)| Ok(Slice::new(*hashes, self.segment(info)?)));
+            let slices = slices.iter().map(|it| Ok(Slice::new(self.segment(&it.file)?, it.hashes, it.sizes)));
             let with_sieve = |marker: Marker| self.sieve(&marker.share).map(|sieve| (marker, sieve));
             let marker = marker.clone().map(with_sieve).transpose()?;
             Ok(Arc::new(Run { slices: slices.collect::<Result<_>>()?, marker }))

@@ -1,11 +1,41 @@
 //! The hash that orders keys, and ranges of it.
+//!
+//! Hashing scatters keys, but the entries of one collection are read one after another. So keys of this form are a
+//! *family*, whose hashes share their upper half, and whose rows lie together:
+//!
+//! ```text
+//! FAMILY_MARKER  any:u8  length:varint bytes  length:varint bytes      member
+//! └────────────────────── the family's name ────────────────────┘
+//! ```
+//!
+//! A family may be of any size, so nothing may assume that rows are spread evenly over the hashes.
 
+use crate::varint;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The first byte of a key that is in a family. After it come any one byte and two fields, each with its length before it
+/// as a [varint]. Keys that are the same that far are stored together.
+pub const FAMILY_MARKER: u8 = 0xfe;
+
+/// The name of a key's family, if it is in one.
+#[inline]
+pub(crate) fn family_of(key: &[u8]) -> Option<&[u8]> {
+    let ([FAMILY_MARKER, _], mut member) = key.split_first_chunk()? else { return None };
+    for _ in 0..2 {
+        let field_bytes = varint::take(&mut member)?;
+        member = member.get(field_bytes..)?;
+    }
+    Some(&key[..key.len() - member.len()])
+}
 
 /// Stored files depend on this function, so it can never change.
 #[inline]
 pub(crate) fn hash_of(key: &[u8]) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(key)
+    let Some((family, (last, rest))) = family_of(key).zip(key.split_last()) else { return xxh3_64(key) };
+    // Members that differ only in their last byte are neighbours, so even a very long list is read a block at a time.
+    let member = (xxh3_64(rest) as u32).wrapping_add(u32::from(*last));
+    xxh3_64(family) << 32 | u64::from(member)
 }
 
 /// A range of hashes that includes both its ends.
@@ -42,17 +72,10 @@ impl Hashes {
     }
 
     /// Up to `count` equal parts, in order.
-    pub fn split(self, count: u64) -> impl DoubleEndedIterator<Item = Hashes> {
+    pub fn split(self, count: u64) -> impl Iterator<Item = Hashes> {
         let width = u128::from(self.last - self.first) + 1;
         let count = u128::from(count).clamp(1, width);
         let start = move |part: u128| u128::from(self.first) + width * part / count;
         (0..count).map(move |part| Hashes { first: start(part) as u64, last: (start(part + 1) - 1) as u64 })
-    }
-
-    /// The leading 32 bits of a hash's place in this range, which are all that an index keeps.
-    #[inline]
-    pub fn prefix(self, hash: u64) -> u32 {
-        debug_assert!(self.contains(hash));
-        ((hash - self.first) >> 32u32.saturating_sub((self.last - self.first).leading_zeros())) as u32
     }
 }

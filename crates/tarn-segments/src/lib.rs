@@ -45,6 +45,7 @@ mod merge;
 mod policy;
 mod read;
 pub mod record;
+mod run_writer;
 mod scan;
 mod segment;
 mod store;
@@ -54,6 +55,7 @@ mod view;
 
 pub use error::{Error, Result};
 pub use folder::{Folder, Remote, Sieve};
+pub use hashes::FAMILY_MARKER;
 pub use list::{FileInfo, List, Name, Share};
 pub use merge::Merge;
 pub use read::Bodies;

@@ -8,7 +8,7 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-/// A store's contents at one moment, as the names of its files. It takes about 90 bytes for each file. It has no
+/// A store's contents at one moment, as the names of its files. It takes about 70 bytes for each file. It has no
 /// checksum of its own, so whoever sends or saves it adds one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct List {
@@ -20,9 +20,17 @@ pub struct List {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ListedRun {
-    /// In order, each with the hashes for which it still counts. The rest of the file has been merged into others.
-    pub slices: Vec<(Hashes, FileInfo)>,
+    /// In order of hash.
+    pub slices: Vec<ListedSlice>,
     pub marker: Option<Marker>,
+}
+
+/// The part of a file that still counts. The rest has been merged into other files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ListedSlice {
+    pub file: FileInfo,
+    pub hashes: Hashes,
+    pub sizes: Sizes,
 }
 
 /// Stands in place of a run, and says that only a share of the older runs' rows counts.
@@ -56,16 +64,17 @@ pub struct FileInfo {
     /// The CRC-32C of all its bytes.
     pub checksum: u32,
     pub(crate) tail_checksum: u32,
-    /// Whether it is read and written past the page cache. Its length is then a whole number of pages.
+    /// Whether it is written past the page cache, and can be read so. Its length is then a whole number of pages.
     pub(crate) is_direct: bool,
-    pub(crate) hashes: Hashes,
-    pub(crate) sizes: Sizes,
+    /// The blocks of whole rows and deletions, with which the file starts.
+    pub(crate) row_bytes: u64,
+    pub(crate) patch_bytes: u64,
 }
 
-/// What a segment holds and what it makes obsolete.
+/// What a slice holds and what it makes obsolete.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sizes {
-    /// The blocks of whole rows and deletions, with which the file starts.
+    /// Whole rows and deletions.
     pub row_bytes: u64,
     pub patch_bytes: u64,
     /// An estimate of the rows in older runs that it replaces or deletes.
@@ -75,6 +84,9 @@ pub(crate) struct Sizes {
 }
 
 impl Sizes {
+    /// Estimates stop here, so that no sum of them overflows.
+    pub const BYTES_MAX: u64 = 1 << 40;
+
     pub fn total_bytes(self) -> u64 {
         self.row_bytes + self.patch_bytes
     }
@@ -103,32 +115,22 @@ impl std::iter::Sum for Sizes {
 impl FileInfo {
     /// Offsets in a segment have 32 bits.
     pub(crate) const BYTES_MAX: u64 = u32::MAX as u64;
-    /// Estimates stop here, so that no sum of them overflows.
-    pub(crate) const HIDDEN_BYTES_MAX: u64 = 1 << 40;
 
     /// The end of the file, which has its patches, indexes and filters. Loading a segment reads exactly this.
     pub fn tail(&self) -> Range<u64> {
-        self.sizes.row_bytes..self.size_bytes
+        self.row_bytes..self.size_bytes
     }
+}
 
-    /// About how much of the file lies in a range. Hashes spread rows evenly, so this needs no index.
-    pub(crate) fn sizes_in(&self, hashes: Hashes) -> Sizes {
-        let fraction = self.hashes.fraction_in(hashes);
-        let part = |size_bytes: u64| (size_bytes as f64 * fraction).ceil() as u64;
-        Sizes {
-            row_bytes: part(self.sizes.row_bytes),
-            patch_bytes: part(self.sizes.patch_bytes),
-            hidden_run_bytes: part(self.sizes.hidden_run_bytes),
-            hidden_image_bytes: part(self.sizes.hidden_image_bytes),
-        }
-    }
-
+impl ListedSlice {
     fn is_sound(&self) -> bool {
-        let Sizes { row_bytes, patch_bytes, hidden_run_bytes, hidden_image_bytes } = self.sizes;
-        self.size_bytes <= FileInfo::BYTES_MAX
-            && row_bytes.saturating_add(patch_bytes) < self.size_bytes
-            && hidden_run_bytes.max(hidden_image_bytes) <= FileInfo::HIDDEN_BYTES_MAX
-            && (!self.is_direct || self.size_bytes.is_multiple_of(crate::disk::PAGE_BYTES as u64))
+        let ListedSlice { file, hashes, sizes } = self;
+        let sizes = [sizes.row_bytes, sizes.patch_bytes, sizes.hidden_run_bytes, sizes.hidden_image_bytes];
+        hashes.first <= hashes.last
+            && sizes.iter().all(|size_bytes| *size_bytes <= Sizes::BYTES_MAX)
+            && file.size_bytes <= FileInfo::BYTES_MAX
+            && file.row_bytes.saturating_add(file.patch_bytes) < file.size_bytes
+            && (!file.is_direct || file.size_bytes.is_multiple_of(crate::disk::PAGE_BYTES as u64))
     }
 }
 
@@ -136,7 +138,7 @@ impl List {
     /// Its files, once each and oldest first.
     pub fn files(&self) -> Vec<&FileInfo> {
         let mut seen = HashSet::new();
-        let files = self.runs.iter().flat_map(|run| &run.slices).map(|(_, file)| file);
+        let files = self.runs.iter().flat_map(|run| &run.slices).map(|slice| &slice.file);
         files.filter(|file| seen.insert(file.name)).collect()
     }
 
@@ -149,7 +151,7 @@ impl List {
     pub fn row_bytes(&self) -> u64 {
         let mut size_bytes = 0.0;
         for run in &self.runs {
-            for sizes in run.slices.iter().map(|(hashes, file)| file.sizes_in(*hashes)) {
+            for ListedSlice { sizes, .. } in &run.slices {
                 size_bytes += sizes.row_bytes as f64 - sizes.hidden_run_bytes as f64 - sizes.hidden_image_bytes as f64;
             }
             if let Some(Marker { share, ranges }) = &run.marker {
@@ -163,9 +165,8 @@ impl List {
     /// Refuses a list that no store could have made.
     pub fn check(&self) -> Result<()> {
         for (place, ListedRun { slices, marker }) in self.runs.iter().enumerate() {
-            let fits = |(hashes, file): &(Hashes, FileInfo)| file.hashes.intersection(*hashes) == Some(*hashes);
-            let is_sound = slices.iter().all(|slice| fits(slice) && slice.1.is_sound())
-                && slices.is_sorted_by(|(one, _), (next, _)| one.last < next.first)
+            let is_sound = slices.iter().all(ListedSlice::is_sound)
+                && slices.is_sorted_by(|one, next| one.hashes.last < next.hashes.first)
                 && (marker.is_none() || place > 0 && slices.is_empty());
             if !is_sound {
                 return Err(Error::Invalid(format!("run {place} of a list of segments is malformed")));

@@ -1,12 +1,12 @@
 //! Joining some runs in one range of hashes, a step at a time.
 
 use crate::error::{Error, Result};
-use crate::hashes::Hashes;
 use crate::policy::Plan;
+use crate::run_writer::RunWriter;
 use crate::scan::Merged;
-use crate::segment::{Segment, Writer};
+use crate::segment::Segment;
 use crate::store::Turn;
-use crate::view::{Run, Slice, View, sizes_in};
+use crate::view::{View, sizes_in};
 use std::sync::Arc;
 
 /// What handling a record costs, in bytes of copying.
@@ -18,20 +18,16 @@ pub struct Merge {
     turn: Turn,
     view: View,
     plan: Plan,
-    is_direct: bool,
     input: Merged,
-    /// The ranges of the files that are not finished, last first.
-    parts: Vec<Hashes>,
-    writer: Option<Writer>,
-    outputs: Vec<Slice>,
+    output: RunWriter,
     failure: Option<Error>,
 }
 
 impl Merge {
-    pub(crate) fn new(turn: Turn, view: View, plan: Plan, is_direct: bool) -> Merge {
+    pub(crate) fn new(turn: Turn, view: View, plan: Plan) -> Merge {
         let input = Merged::new(&view.runs[plan.runs.clone()], plan.hashes);
-        let parts = plan.hashes.split(plan.files).rev().collect();
-        Merge { turn, view, plan, is_direct, input, parts, writer: None, outputs: Vec::new(), failure: None }
+        let output = RunWriter::new(&view.folder, &view.runs[..plan.runs.start], plan.hashes, plan.files);
+        Merge { turn, view, plan, input, output, failure: None }
     }
 
     /// About how much it reads in all.
@@ -55,54 +51,35 @@ impl Merge {
                 return Err(Error::misfit(self.input.record().key));
             }
             if !self.input.is_deletion() || self.may_be_older(hash) {
-                let part = self.finish_parts_before(Some(hash))?.expect("the parts cover the range");
-                let writer = match &mut self.writer {
-                    Some(writer) => writer,
-                    none => none.insert(Writer::create(&self.view.folder, part, self.is_direct, self.plan.file_bytes)?),
-                };
-                writer.push(hash, is_patch, self.input.bytes())?;
+                self.output.push(hash, is_patch, self.input.bytes())?;
             }
             work_bytes += RECORD_COST_BYTES + self.input.bytes().len();
             if work_bytes >= size_bytes {
                 return Ok(true);
             }
         }
-        self.finish_parts_before(None).map(|_| false)
-    }
-
-    fn older_runs(&self) -> &[Arc<Run>] {
-        &self.view.runs[..self.plan.runs.start]
+        self.output.finish().map(|()| false)
     }
 
     /// Whether a deletion may still have a row to hide.
     fn may_be_older(&self, hash: u64) -> bool {
-        let mut slices = self.older_runs().iter().filter_map(|run| run.slice_of(hash));
+        let mut slices = self.output.older.iter().filter_map(|run| run.slice_of(hash));
         slices.any(|slice| slice.loaded().is_none_or(|tail| tail.row_index.may_have(hash)))
-    }
-
-    /// Finishes the files that end before `hash`, or all of them. Returns the range of the next.
-    #[inline]
-    fn finish_parts_before(&mut self, hash: Option<u64>) -> Result<Option<Hashes>> {
-        while let Some(hashes) = self.parts.pop_if(|part| hash.is_none_or(|hash| part.last < hash)) {
-            if let Some(writer) = self.writer.take() {
-                self.outputs.push(Slice::new(hashes, writer.finish(self.older_runs())?));
-            }
-        }
-        Ok(self.parts.last().copied())
     }
 
     /// The files that it has finished. If they are uploaded before the commit, no checkpoint has to wait for them.
     pub fn outputs(&self) -> Vec<Arc<Segment>> {
-        self.outputs.iter().map(|slice| slice.segment.clone()).collect()
+        self.output.finished.iter().map(|slice| slice.segment.clone()).collect()
     }
 
     /// Does whatever steps are left, and puts the new files in place of the old. If the store has been switched or
     /// cleared meanwhile, it only removes the new files. Blocks.
     pub fn commit(mut self) -> Result<()> {
         while self.step(usize::MAX)? {}
-        let Merge { turn, view, plan, input, outputs, .. } = self;
+        let Merge { turn, view, plan, input, mut output, .. } = self;
         let folder = view.folder.clone();
-        drop((view, input));
+        let outputs = std::mem::take(&mut output.finished);
+        drop((view, input, output));
         turn.commit(&plan.clone(), move |view| {
             let mut runs = view.runs.to_vec();
             for place in plan.runs.clone() {

@@ -25,16 +25,32 @@ const BEHIND_FACTOR: u64 = 2;
 const IMAGES_WANTED: u64 = 32;
 /// A large run is cut into this many files, so that folds can free it piece by piece.
 const RUN_FILES_WANTED: u64 = 8;
-const FILE_BYTES_MAX: u64 = 128 << 20;
+pub(crate) const FILE_BYTES_MAX: u64 = 128 << 20;
 
 /// Runs to be joined in a range of hashes. If they start with the images, it is a fold.
 #[derive(Clone, Debug)]
 pub(crate) struct Plan {
     pub runs: Range<usize>,
     pub hashes: Hashes,
-    pub files: u64,
-    /// About how large each file will be.
-    pub file_bytes: u64,
+    pub files: Files,
+}
+
+/// The files that an append or a merge is expected to write.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Files {
+    pub count: u64,
+    pub each_bytes: u64,
+    pub is_direct: bool,
+}
+
+impl Files {
+    fn new(view: &View, size_bytes: u64, count: u64, budget: &Budget) -> Files {
+        let each_bytes = size_bytes / count;
+        // A small file is not worth padding to whole pages, nor a wait for the disk.
+        let is_direct =
+            view.size_bytes + size_bytes > budget.page_cache_bytes && each_bytes >= budget.file_bytes_min / 8;
+        Files { count, each_bytes, is_direct }
+    }
 }
 
 impl Plan {
@@ -45,19 +61,14 @@ impl Plan {
     /// Runs are merged one file at a time. This gives the next part, once `view` has the outcome of this part.
     pub fn sequel(&self, view: &View) -> Option<Plan> {
         let from = self.hashes.last.checked_add(1).filter(|_| !self.is_fold())?;
-        Some(merge_from(view, self.runs.clone(), from, self.file_bytes))
+        Some(merge_from(view, self.runs.clone(), from, self.files))
     }
 }
 
-pub(crate) fn files_for_batch(size_bytes: u64, budget: &Budget) -> u64 {
+pub(crate) fn files_for_batch(view: &View, size_bytes: u64, budget: &Budget) -> Files {
     // Most runs are soon merged, and each file costs a checkpoint a request, so these are larger than others.
-    (size_bytes / (2 * budget.file_bytes_min)).clamp(1, RUN_FILES_WANTED).max(size_bytes.div_ceil(FILE_BYTES_MAX))
-}
-
-/// Whether a new file of about `file_bytes` should pass the page cache by. A small one is not worth padding and syncing.
-pub(crate) fn is_direct(view: &View, file_bytes: u64, budget: &Budget) -> bool {
-    let all_bytes = sizes_in(&view.runs, Hashes::ALL).total_bytes() + file_bytes;
-    all_bytes > budget.page_cache_bytes && file_bytes >= budget.file_bytes_min / 8
+    let count = (size_bytes / (2 * budget.file_bytes_min)).clamp(1, RUN_FILES_WANTED);
+    Files::new(view, size_bytes, count.max(size_bytes.div_ceil(FILE_BYTES_MAX)), budget)
 }
 
 /// Whether the hidden rows or the patches are over `factor` times their limits.
@@ -126,11 +137,12 @@ fn most_alike(runs: &[Arc<Run>], among: Range<usize>) -> Range<usize> {
 
 fn merge(view: &View, runs: Range<usize>, budget: &Budget) -> Plan {
     let size_bytes = sizes_in(&view.runs[runs.clone()], Hashes::ALL).total_bytes();
-    merge_from(view, runs, 0, (size_bytes / RUN_FILES_WANTED).max(budget.file_bytes_min).min(FILE_BYTES_MAX))
+    let file_bytes = (size_bytes / RUN_FILES_WANTED).max(budget.file_bytes_min).min(FILE_BYTES_MAX);
+    merge_from(view, runs, 0, Files::new(view, file_bytes.min(size_bytes), 1, budget))
 }
 
-fn merge_from(view: &View, runs: Range<usize>, from: u64, file_bytes: u64) -> Plan {
-    Plan { hashes: range_holding(&view.runs[runs.clone()], from, file_bytes), runs, files: 1, file_bytes }
+fn merge_from(view: &View, runs: Range<usize>, from: u64, files: Files) -> Plan {
+    Plan { hashes: range_holding(&view.runs[runs.clone()], from, files.each_bytes), runs, files }
 }
 
 /// The next fold, whether or not one is due.
@@ -145,8 +157,8 @@ pub(crate) fn fold(view: &View, budget: &Budget) -> Plan {
         None => range_holding(&view.runs, view.fold_from, image_bytes / 4 * 3),
     };
     let size_bytes = sizes_in(&view.runs, hashes).live_bytes();
-    let files = size_bytes.div_ceil(image_bytes).max(1);
-    Plan { runs: 0..view.runs.len(), hashes, files, file_bytes: size_bytes / files }
+    let files = Files::new(view, size_bytes, size_bytes.div_ceil(image_bytes).max(1), budget);
+    Plan { runs: 0..view.runs.len(), hashes, files }
 }
 
 /// The range from `first` on in which the runs have about `size_bytes`. It leaves no small remainder at the end.
@@ -154,8 +166,7 @@ fn range_holding(runs: &[Arc<Run>], first: u64, size_bytes: u64) -> Hashes {
     let bytes_through = |last| sizes_in(runs, Hashes { first, last }).total_bytes();
     let (mut low, mut high) = (first, u64::MAX);
     if bytes_through(high) > size_bytes + size_bytes / 4 {
-        // Sizes are estimates, so a millionth of all hashes is near enough.
-        while high - low > u64::MAX >> 20 {
+        while high - low > 1 {
             let middle = low.midpoint(high);
             if bytes_through(middle) < size_bytes { low = middle } else { high = middle }
         }

@@ -3,10 +3,10 @@
 //! Each key goes down the runs from the newest, and gathers its patches from memory, until a filter says that a run may
 //! have its whole row. Those blocks are then read together. The few keys that a filter misled go on in another round.
 
-use crate::disk::{self, Buffer};
+use crate::disk::{self, Buffer, Wanted};
 use crate::error::{Error, Result};
 use crate::folder::Sieve;
-use crate::hashes::hash_of;
+use crate::hashes::{family_of, hash_of};
 use crate::record::Record;
 use crate::segment::{self, Segment};
 use crate::view::View;
@@ -151,10 +151,12 @@ impl<'a> Reading<'a> {
     /// Reads the blocks, and returns the lookups whose rows were not in them.
     fn fetch(&mut self, candidates: Vec<Candidate<'a>>, buffer: &mut Buffer) -> Result<Vec<Lookup>> {
         let (mut here, mut local_ranges, mut away, mut remote_ranges) = (vec![], vec![], vec![], vec![]);
-        for candidate @ Candidate { segment, block, .. } in &candidates {
-            if let Some(local) = segment.local() {
+        for candidate @ Candidate { lookup, segment, block } in &candidates {
+            if let Some(file) = segment.local() {
                 here.push(candidate);
-                local_ranges.push((local, block.clone()));
+                // The rest of a family is likely to be read next, and lies in the same pages.
+                let wants_page_cache = self.view.fits_page_cache || family_of(self.keys[lookup.place]).is_some();
+                local_ranges.push(Wanted { file, range: block.clone(), wants_page_cache });
             } else {
                 away.push(candidate);
                 remote_ranges.push((*segment, block.clone()));

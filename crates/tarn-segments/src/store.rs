@@ -13,9 +13,9 @@ use std::sync::Arc;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
     /// Memory for patches, indexes and filters. A store of large rows can use about 6% of its size. With less it folds
-    /// sooner and does without the filters of images. It always needs 0.4% for indexes.
+    /// sooner and does without the filters of images. It always needs 0.6% for indexes.
     pub memory_bytes: u64,
-    /// While the store is no larger than this, new files go through the page cache, which can then serve most reads.
+    /// While the store is no larger than this, its files go through the page cache, which can then serve most reads.
     /// Beyond this they use direct I/O, which costs less for a read that has to go to the disk.
     pub page_cache_bytes: u64,
     /// Runs and images are not cut into files that are smaller than this.
@@ -56,7 +56,8 @@ impl Store {
 
     /// Its contents as of now.
     pub fn view(&self) -> View {
-        self.0.lock().view.clone()
+        let shared = self.0.lock();
+        View { fits_page_cache: shared.view.size_bytes <= shared.budget.page_cache_bytes, ..shared.view.clone() }
     }
 
     /// Applies to the files that are written or loaded from now on.
@@ -130,8 +131,7 @@ impl Store {
         let (view, budget, sequel) = (shared.view.clone(), shared.budget, shared.sequel.clone());
         drop(shared);
         let plan = sequel.or_else(|| choose(&view, &budget))?;
-        let is_direct = policy::is_direct(&view, plan.file_bytes, &budget);
-        Some(Merge::new(turn, view, plan, is_direct))
+        Some(Merge::new(turn, view, plan))
     }
 
     /// Whether merging lags so far that appends should wait for it. That bounds the store's disk and memory.
@@ -177,7 +177,8 @@ impl Turn {
         let sequel = plan.sequel(&after);
 
         let Some(mut shared) = lock() else { return Ok(()) };
-        let View { folder, runs, fold_from } = after.with_runs(shared.view.runs[before.runs.len()..].iter().cloned());
+        let View { folder, runs, fold_from, .. } =
+            after.with_runs(shared.view.runs[before.runs.len()..].iter().cloned());
         let kept = runs.iter().enumerate().filter(|(place, run)| *place == 0 || sequel.is_some() || !run.is_empty());
         shared.view = View::new(&folder, kept.map(|(_, run)| run.clone()).collect(), fold_from);
         shared.sequel = sequel;

@@ -3,7 +3,7 @@
 use crate::error::Result;
 use crate::folder::{Folder, Sieve};
 use crate::hashes::Hashes;
-use crate::list::{List, ListedRun, Marker, Share, Sizes};
+use crate::list::{List, ListedRun, ListedSlice, Marker, Share, Sizes};
 use crate::segment::{Segment, Tail};
 use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
@@ -15,6 +15,10 @@ pub struct View {
     /// Oldest first. The first run is the images, and is there even if it is empty.
     pub(crate) runs: Arc<[Arc<Run>]>,
     pub(crate) fold_from: u64,
+    /// The records of all its slices.
+    pub(crate) size_bytes: u64,
+    /// Whether all rows are read through the page cache, however their files were written.
+    pub(crate) fits_page_cache: bool,
 }
 
 /// Segments that have each key at most once between them, or else a marker.
@@ -29,16 +33,31 @@ pub(crate) struct Run {
 pub(crate) struct Slice {
     pub hashes: Hashes,
     pub segment: Arc<Segment>,
+    sizes: Sizes,
     tail: OnceLock<Arc<Tail>>,
 }
 
 impl Slice {
-    pub fn new(hashes: Hashes, segment: Arc<Segment>) -> Slice {
-        Slice { hashes, segment, tail: OnceLock::new() }
+    pub fn new(segment: Arc<Segment>, hashes: Hashes, sizes: Sizes) -> Slice {
+        Slice { hashes, segment, sizes, tail: OnceLock::new() }
     }
 
     pub fn narrowed(&self, hashes: Hashes) -> Slice {
-        Slice { hashes, ..self.clone() }
+        Slice { hashes, sizes: self.sizes_in(hashes), ..self.clone() }
+    }
+
+    /// How much it has in a part of its range. Without the index, it can only suppose that rows are spread evenly.
+    fn sizes_in(&self, part: Hashes) -> Sizes {
+        let Sizes { row_bytes, patch_bytes, hidden_run_bytes, hidden_image_bytes } = self.sizes;
+        let scale = |size_bytes: u64, fraction: f64| (size_bytes as f64 * fraction.min(1.0)) as u64;
+        let [rows, patches] = match self.loaded() {
+            _ if part == self.hashes => return self.sizes,
+            Some(tail) => [&tail.row_index, &tail.patch_index].map(|index| index.bytes_in(part)),
+            None => [row_bytes, patch_bytes].map(|size_bytes| scale(size_bytes, self.hashes.fraction_in(part))),
+        };
+        let [hidden_run_bytes, hidden_image_bytes] =
+            [hidden_run_bytes, hidden_image_bytes].map(|hidden| scale(hidden, rows as f64 / row_bytes.max(1) as f64));
+        Sizes { row_bytes: rows, patch_bytes: patches, hidden_run_bytes, hidden_image_bytes }
     }
 
     #[inline]
@@ -109,7 +128,7 @@ impl Run {
 
 /// About how much some runs have in a range.
 pub(crate) fn sizes_in(runs: &[Arc<Run>], range: Hashes) -> Sizes {
-    runs.iter().flat_map(|run| run.slices_in(range)).map(|(hashes, slice)| slice.segment.info().sizes_in(hashes)).sum()
+    runs.iter().flat_map(|run| run.slices_in(range)).map(|(hashes, slice)| slice.sizes_in(hashes)).sum()
 }
 
 impl View {
@@ -117,7 +136,8 @@ impl View {
         if runs.is_empty() {
             runs.push(Arc::default());
         }
-        View { folder: folder.clone(), runs: runs.into(), fold_from }
+        let size_bytes = sizes_in(&runs, Hashes::ALL).total_bytes();
+        View { folder: folder.clone(), runs: runs.into(), fold_from, size_bytes, fits_page_cache: false }
     }
 
     pub(crate) fn with_runs(&self, newer: impl IntoIterator<Item = Arc<Run>>) -> View {
@@ -131,8 +151,10 @@ impl View {
 
     /// What another process needs, beside the files, to open the same view.
     pub fn list(&self) -> List {
+        let listed_slice =
+            |it: &Slice| ListedSlice { file: it.segment.info().clone(), hashes: it.hashes, sizes: it.sizes };
         let listed = |run: &Arc<Run>| ListedRun {
-            slices: run.slices.iter().map(|slice| (slice.hashes, slice.segment.info().clone())).collect(),
+            slices: run.slices.iter().map(listed_slice).collect(),
             marker: run.marker.as_ref().map(|(marker, _)| marker.clone()),
         };
         match &self.runs[..] {
@@ -155,7 +177,7 @@ impl View {
     /// The same view, holding its files but no memory. This is the form to keep for long, as for a checkpoint.
     pub fn unloaded(&self) -> View {
         let unload = |run: &Arc<Run>| {
-            let slices = run.slices.iter().map(|slice| Slice::new(slice.hashes, slice.segment.clone())).collect();
+            let slices = run.slices.iter().map(|it| Slice::new(it.segment.clone(), it.hashes, it.sizes)).collect();
             Arc::new(Run { slices, marker: run.marker.clone() })
         };
         View::new(&self.folder, self.runs.iter().map(unload).collect(), self.fold_from)

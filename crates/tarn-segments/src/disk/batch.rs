@@ -18,24 +18,32 @@ static READERS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
     threads.build().expect("threads can be started")
 });
 
+/// A range to read.
+pub(crate) struct Wanted {
+    pub file: Arc<LocalFile>,
+    pub range: Range<u64>,
+    pub wants_page_cache: bool,
+}
+
 /// Reads all the ranges, and returns where in `buffer` each is. An error comes with the place of the range that failed.
 pub(crate) fn read_batch(
-    ranges: &[(Arc<LocalFile>, Range<u64>)],
+    wanted: &[Wanted],
     buffer: &mut Buffer,
     may_use_ring: bool,
 ) -> Result<Vec<Range<usize>>, (usize, io::Error)> {
-    let alignment = ranges.iter().map(|(file, _)| file.sector_bytes as usize).max().unwrap_or(1);
-    let total_bytes = ranges.iter().map(|(file, range)| file.widen(range).1.next_multiple_of(alignment)).sum();
+    let ranges = wanted.iter().map(|wanted| (wanted.file.handle(wanted.wants_page_cache), &wanted.range));
+    let alignment = ranges.clone().map(|(handle, _)| handle.sector_bytes as usize).max().unwrap_or(1);
+    let total_bytes = ranges.clone().map(|(handle, range)| handle.widen(range).1.next_multiple_of(alignment)).sum();
     let mut room = buffer.room(total_bytes);
     let (mut requests, mut places) = (Vec::with_capacity(ranges.len()), Vec::with_capacity(ranges.len()));
-    for (local, range) in ranges {
-        let ((offset, size_bytes, wanted), start) = (local.widen(range), total_bytes - room.len());
+    for (handle, range) in ranges {
+        let ((offset, size_bytes, wanted), start) = (handle.widen(range), total_bytes - room.len());
         let own = room.split_off_mut(..size_bytes.next_multiple_of(alignment)).expect("there is room for each");
         let into = &mut own[..size_bytes];
         // What the page cache has needs no other thread, and so no waking.
-        let is_done = local.sector_bytes == 1
-            && preadv2(&local.file, &mut [IoSliceMut::new(into)], offset, ReadWriteFlags::NOWAIT) == Ok(size_bytes);
-        requests.push(Request { file: &local.file, offset, into, is_done });
+        let is_done = handle.sector_bytes == 1
+            && preadv2(&handle.file, &mut [IoSliceMut::new(into)], offset, ReadWriteFlags::NOWAIT) == Ok(size_bytes);
+        requests.push(Request { file: &handle.file, offset, into, is_done });
         places.push(start + wanted.start..start + wanted.end);
     }
     if may_use_ring && requests.iter().filter(|request| !request.is_done).count() > 1 {

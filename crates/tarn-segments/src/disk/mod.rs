@@ -4,14 +4,15 @@ mod batch;
 mod output;
 mod ring;
 
-pub(crate) use batch::read_batch;
+pub(crate) use batch::{Wanted, read_batch};
 pub(crate) use output::{Output, TEMPORARY_EXTENSION};
 
 use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags};
-use std::fs::File;
+use std::fs::{File, Metadata, OpenOptions};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 /// Direct I/O that is aligned to this works on any disk.
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -48,48 +49,68 @@ impl Buffer {
 /// An open segment.
 #[derive(Debug)]
 pub(crate) struct LocalFile {
+    cached: Handle,
+    direct: Option<Handle>,
+}
+
+/// One way to a file's bytes.
+#[derive(Debug)]
+struct Handle {
     file: File,
-    /// Reads start and end at multiples of this. It is 1 for a file that goes through the page cache.
+    /// Reads start and end at multiples of this. It is 1 if they go through the page cache.
     sector_bytes: u64,
 }
 
 impl LocalFile {
-    /// A file system that has no direct I/O is read through the page cache.
-    pub fn new(file: File, is_direct: bool) -> LocalFile {
-        if is_direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok() {
-            let status = rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
-            // Linux says this from 6.1 on.
-            let told = status.map_or(0, |status| status.stx_dio_offset_align.max(status.stx_dio_mem_align));
-            return LocalFile { file, sector_bytes: if told == 0 { PAGE_BYTES as u64 } else { told.into() } };
-        }
+    /// On a file system that has no direct I/O, everything goes through the page cache.
+    pub fn open(path: &Path, options: &OpenOptions, is_direct: bool) -> io::Result<LocalFile> {
+        let file = options.open(path)?;
         // This turns off the kernel's reading ahead. If it is refused, reads of rows only cost more.
         let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
-        LocalFile { file, sector_bytes: 1 }
+        let second = is_direct.then(|| options.open(path)).transpose()?;
+        let direct = second.filter(|file| rustix::fs::fcntl_setfl(file, OFlags::DIRECT).is_ok()).map(|file| {
+            // Linux says this from 6.1 on.
+            let status = rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+            let told = status.map_or(0, |status| status.stx_dio_offset_align.max(status.stx_dio_mem_align));
+            Handle { file, sector_bytes: if told == 0 { PAGE_BYTES as u64 } else { told.into() } }
+        });
+        Ok(LocalFile { cached: Handle { file, sector_bytes: 1 }, direct })
+    }
+
+    fn handle(&self, wants_page_cache: bool) -> &Handle {
+        self.direct.as_ref().filter(|_| !wants_page_cache).unwrap_or(&self.cached)
+    }
+
+    pub fn metadata(&self) -> io::Result<Metadata> {
+        self.cached.file.metadata()
     }
 
     /// Makes the file durable, and then read-only. So a read-only file is whole even after a loss of power.
     pub fn sync(&self) -> io::Result<()> {
-        let mut permissions = self.file.metadata()?.permissions();
+        let mut permissions = self.metadata()?.permissions();
         if !permissions.readonly() {
-            self.file.sync_data()?;
+            self.cached.file.sync_data()?;
             permissions.set_readonly(true);
             // A file system that refuses this only has the file checked again when it is next found.
-            let _ = self.file.set_permissions(permissions);
+            let _ = self.cached.file.set_permissions(permissions);
         }
         Ok(())
     }
 
+    /// Reads a range, and returns where in `buffer` it is.
+    pub fn read(&self, range: &Range<u64>, buffer: &mut Buffer) -> io::Result<Range<usize>> {
+        let handle = self.handle(false);
+        let (offset, size_bytes, wanted) = handle.widen(range);
+        handle.file.read_exact_at(buffer.room(size_bytes), offset).map(|()| wanted)
+    }
+}
+
+impl Handle {
     /// The whole sectors that hold `range`: their offset, their length, and where `range` lies in them.
     fn widen(&self, range: &Range<u64>) -> (u64, usize, Range<usize>) {
         let offset = range.start - range.start % self.sector_bytes;
         let size_bytes = range.end.next_multiple_of(self.sector_bytes) - offset;
         (offset, size_bytes as usize, (range.start - offset) as usize..(range.end - offset) as usize)
-    }
-
-    /// Reads a range, and returns where in `buffer` it is.
-    pub fn read(&self, range: &Range<u64>, buffer: &mut Buffer) -> io::Result<Range<usize>> {
-        let (offset, size_bytes, wanted) = self.widen(range);
-        self.file.read_exact_at(buffer.room(size_bytes), offset).map(|()| wanted)
     }
 }
 

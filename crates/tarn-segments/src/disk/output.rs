@@ -32,10 +32,9 @@ impl Drop for TemporaryPath {
 
 impl Output {
     pub fn create(path: PathBuf, is_direct: bool, expected_bytes: u64) -> Result<Output> {
-        let file = File::options().read(true).write(true).create_new(true).open(&path).at(&path)?;
         let piece_bytes_max = if is_direct { PIECE_BYTES } else { CACHED_PIECE_BYTES };
         Ok(Output {
-            local: LocalFile::new(file, is_direct),
+            local: LocalFile::open(&path, File::options().read(true).write(true).create(true), is_direct).at(&path)?,
             path: TemporaryPath(path),
             buffer: Buffer::default(),
             piece_bytes: (expected_bytes as usize + 8 * PAGE_BYTES).next_multiple_of(PAGE_BYTES).min(piece_bytes_max),
@@ -67,7 +66,7 @@ impl Output {
     fn flush(&mut self) -> Result<()> {
         let piece = &self.buffer.bytes()[..std::mem::take(&mut self.buffered_bytes)];
         self.digest.update(piece);
-        self.local.file.write_all(piece).at(&self.path.0)
+        (&self.local.handle(false).file).write_all(piece).at(&self.path.0)
     }
 
     /// Writes what is left, and returns the CRC-32C of the whole file.

@@ -50,8 +50,8 @@ impl Merged {
             let piece_bytes = ((share * BUFFERS_BYTES) as usize).clamp(PIECE_BYTES_MIN, PIECE_BYTES);
             for has_patches in [false, true] {
                 let slices = run.slices_in(range).filter_map(|(hashes, slice)| {
-                    let sizes = slice.segment.info().sizes;
-                    let size_bytes = if has_patches { sizes.patch_bytes } else { sizes.row_bytes };
+                    let file = slice.segment.info();
+                    let size_bytes = if has_patches { file.patch_bytes } else { file.row_bytes };
                     (size_bytes > 0).then(|| slice.narrowed(hashes))
                 });
                 cursors.push(Cursor::new(age, has_patches, slices.collect(), piece_bytes));

@@ -8,6 +8,10 @@
 //! No byte is used before it has been checked. A block has its own checksum, and the list has that of the [tail](tail).
 
 mod filter;
+#[cfg(test)]
+mod fuzz;
+#[cfg(test)]
+mod golden;
 mod tail;
 mod writer;
 
@@ -101,12 +105,12 @@ impl Segment {
         if self.is_here() {
             return Ok(());
         }
-        let file = match File::open(&self.path) {
+        let local = match LocalFile::open(&self.path, File::options().read(true), self.info.is_direct) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
             opened => opened.at(&self.path)?,
         };
-        let FileInfo { size_bytes, is_direct, checksum, .. } = self.info;
-        let (found, local) = (file.metadata().at(&self.path)?, LocalFile::new(file, is_direct));
+        let FileInfo { size_bytes, checksum, .. } = self.info;
+        let found = local.metadata().at(&self.path)?;
         if found.len() == size_bytes && (found.permissions().readonly() || self.checksum_of(&local)? == checksum) {
             *self.local.lock() = Some(Arc::new(local));
             return Ok(());

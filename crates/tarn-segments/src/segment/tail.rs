@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! tail:   patches  index of patches  index of rows  padding
-//! index:  records:u32  blocks:u32  filter_blocks:u32  prefix:u32 * blocks  end:u32 * blocks  filter
+//! index:  records:u32  blocks:u32  filter_blocks:u32  first_hash:u64 * blocks  end:u32 * blocks  filter
 //! ```
 
 use super::filter::{self, Filter};
@@ -22,12 +22,11 @@ pub(crate) struct Tail {
     pub row_index: Index,
 }
 
-/// Finds the one block in which a hash can be. Records whose hashes have the same prefix are always in the same block.
+/// Finds the one block in which a hash can be. Records with the same hash are always in the same block.
 pub(crate) struct Index {
-    range: Hashes,
     records: u32,
-    /// The prefix of the first hash in each block.
-    prefixes: Vec<u32>,
+    /// The first hash in each block.
+    first_hashes: Vec<u64>,
     /// The offset at which each block ends, and the next starts.
     ends: Vec<u32>,
     filter: Filter,
@@ -36,9 +35,9 @@ pub(crate) struct Index {
 impl Tail {
     /// `None` if it is malformed. A filter that is larger than `filter_bytes_max` is left out.
     pub(super) fn decode(mut bytes: &[u8], info: &FileInfo, filter_bytes_max: usize) -> Option<Tail> {
-        let patches = bytes.split_off(..info.sizes.patch_bytes as usize)?.to_vec();
-        let patch_index = Index::take(&mut bytes, info.hashes, info.sizes.patch_bytes, filter_bytes_max)?;
-        let row_index = Index::take(&mut bytes, info.hashes, info.sizes.row_bytes, filter_bytes_max)?;
+        let patches = bytes.split_off(..info.patch_bytes as usize)?.to_vec();
+        let patch_index = Index::take(&mut bytes, info.patch_bytes, filter_bytes_max)?;
+        let row_index = Index::take(&mut bytes, info.row_bytes, filter_bytes_max)?;
         Some(Tail { patches, patch_index, row_index })
     }
 
@@ -60,34 +59,34 @@ pub(crate) fn find<'a>(mut block: &'a [u8], key: &[u8]) -> Option<Option<Record<
     Some(None)
 }
 
-fn take_words(bytes: &mut &[u8], count: u32) -> Option<Vec<u32>> {
-    let words = bytes.split_off(..count as usize * size_of::<u32>())?;
-    Some(words.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect())
+fn take_words<T, const BYTES: usize>(bytes: &mut &[u8], count: u32, decode: fn([u8; BYTES]) -> T) -> Option<Vec<T>> {
+    Some(bytes.split_off(..count as usize * BYTES)?.as_chunks().0.iter().copied().map(decode).collect())
 }
 
 impl Index {
-    fn take(bytes: &mut &[u8], range: Hashes, size_bytes: u64, filter_bytes_max: usize) -> Option<Index> {
-        let [records, blocks, filter_blocks] = take_words(bytes, 3)?.try_into().ok()?;
-        let (prefixes, ends) = (take_words(bytes, blocks)?, take_words(bytes, blocks)?);
+    fn take(bytes: &mut &[u8], size_bytes: u64, filter_bytes_max: usize) -> Option<Index> {
+        let [records, blocks, filter_blocks] = take_words(bytes, 3, u32::from_le_bytes)?.try_into().ok()?;
+        let first_hashes = take_words(bytes, blocks, u64::from_le_bytes)?;
+        let ends = take_words(bytes, blocks, u32::from_le_bytes)?;
         let filter = bytes.split_off(..filter_blocks as usize * filter::BLOCK_BYTES)?;
-        let filter = if filter.len() <= filter_bytes_max { Filter::decode(filter, range) } else { Filter::default() };
-        let is_sound = [&prefixes, &ends].iter().all(|words| words.is_sorted_by(|one, next| one < next))
+        let filter = if filter.len() <= filter_bytes_max { Filter::decode(filter) } else { Filter::default() };
+        let is_sound = first_hashes.is_sorted_by(|one, next| one < next)
+            && ends.is_sorted_by(|one, next| one < next)
             && u64::from(ends.last().copied().unwrap_or(0)) == size_bytes
             && records >= blocks;
-        is_sound.then_some(Index { range, records, prefixes, ends, filter })
+        is_sound.then_some(Index { records, first_hashes, ends, filter })
     }
 
     /// False only if no record has this hash.
     #[inline]
     pub fn may_have(&self, hash: u64) -> bool {
-        !self.ends.is_empty() && self.filter.may_have(self.range.prefix(hash), hash)
+        !self.ends.is_empty() && self.filter.may_have(hash)
     }
 
     /// How many blocks start at or before a hash.
     #[inline]
     fn blocks_through(&self, hash: u64) -> usize {
-        let prefix = self.range.prefix(hash);
-        self.prefixes.partition_point(|first| *first <= prefix)
+        self.first_hashes.partition_point(|first| *first <= hash)
     }
 
     /// The bytes of the block that would have a hash.
@@ -99,6 +98,12 @@ impl Index {
     /// The blocks that may have hashes of a range.
     pub fn blocks_in(&self, hashes: Hashes) -> Range<usize> {
         self.blocks_through(hashes.first).saturating_sub(1)..self.blocks_through(hashes.last)
+    }
+
+    /// The length of the blocks that start in a range.
+    pub fn bytes_in(&self, hashes: Hashes) -> u64 {
+        let before = hashes.first.checked_sub(1).map_or(0, |hash| self.blocks_through(hash));
+        self.bytes_of(before..self.blocks_through(hashes.last)).len() as u64
     }
 
     #[inline]
@@ -121,48 +126,44 @@ impl Index {
     }
 
     fn memory_bytes(&self) -> usize {
-        size_of_val(&self.prefixes[..]) + size_of_val(&self.ends[..]) + self.filter.size_bytes()
+        size_of_val(&self.first_hashes[..]) + size_of_val(&self.ends[..]) + self.filter.size_bytes()
     }
 }
 
 /// An index of records that come in order of hash.
+#[derive(Default)]
 pub(super) struct IndexBuilder {
-    range: Hashes,
     pub hashes: Vec<u64>,
-    prefixes: Vec<u32>,
+    first_hashes: Vec<u64>,
     starts: Vec<u32>,
 }
 
 impl IndexBuilder {
-    pub fn new(range: Hashes) -> IndexBuilder {
-        IndexBuilder { range, hashes: Vec::new(), prefixes: Vec::new(), starts: Vec::new() }
-    }
-
     /// Whether the next record starts a block, given whether it would overfill the present one.
     #[inline]
     pub fn needs_block(&self, hash: u64, is_full: bool) -> bool {
-        self.hashes.last().is_none_or(|last| is_full && self.range.prefix(*last) != self.range.prefix(hash))
+        self.hashes.last().is_none_or(|last| is_full && *last != hash)
     }
 
     /// Offsets that do not fit are cut short here, and the writer refuses such a file at its end.
     pub fn start_block(&mut self, hash: u64, offset: u64) {
-        self.prefixes.push(self.range.prefix(hash));
+        self.first_hashes.push(hash);
         self.starts.push(offset as u32);
     }
 
     #[inline]
     pub fn add(&mut self, hash: u64) {
-        let least = self.hashes.last().copied().unwrap_or(self.range.first);
-        assert!((least..=self.range.last).contains(&hash), "a segment's records are in order, and in its range");
+        assert!(self.hashes.last().is_none_or(|last| *last <= hash), "a segment's records are in order");
         self.hashes.push(hash);
     }
 
     pub fn encode(&self, size_bytes: u64, filter_bits_per_key: usize, out: &mut Vec<u8>) {
-        let filter = Filter::build(&self.hashes, self.range, filter_bits_per_key);
-        let counts = [self.hashes.len(), self.prefixes.len(), filter.size_bytes() / filter::BLOCK_BYTES];
+        let filter = Filter::build(&self.hashes, filter_bits_per_key);
+        let counts = [self.hashes.len(), self.first_hashes.len(), filter.size_bytes() / filter::BLOCK_BYTES];
         let ends = self.starts.iter().copied().chain([size_bytes as u32]).skip(1);
-        let words = counts.map(|count| count as u32).into_iter().chain(self.prefixes.iter().copied()).chain(ends);
-        out.extend(words.flat_map(u32::to_le_bytes));
+        out.extend(counts.into_iter().flat_map(|count| (count as u32).to_le_bytes()));
+        out.extend(self.first_hashes.iter().copied().flat_map(u64::to_le_bytes));
+        out.extend(ends.flat_map(u32::to_le_bytes));
         filter.encode(out);
     }
 }

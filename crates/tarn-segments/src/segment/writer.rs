@@ -1,13 +1,14 @@
 //! Writing a segment from records that come in order of hash.
 
 use super::tail::{IndexBuilder, PATCH_BLOCK_BYTES, ROW_BLOCK_BYTES};
-use super::{CHECKSUM_BYTES, Segment, block_checksum};
+use super::{CHECKSUM_BYTES, block_checksum};
 use crate::disk::{Output, PAGE_BYTES};
 use crate::error::{Error, Result};
 use crate::folder::Folder;
 use crate::hashes::Hashes;
 use crate::list::{FileInfo, Name, Sizes};
-use crate::view::Run;
+use crate::record::Record;
+use crate::view::{Run, Slice};
 use std::sync::Arc;
 
 /// A read asks the filter of every run, so each may be wrong only about once in 800 times.
@@ -20,27 +21,27 @@ const SAMPLES: usize = 512;
 pub(crate) struct Writer {
     folder: Folder,
     name: Name,
-    hashes: Hashes,
     is_direct: bool,
     output: Output,
     block: Vec<u8>,
+    deletion_bytes: usize,
     row_index: IndexBuilder,
     patches: Vec<u8>,
     patch_index: IndexBuilder,
 }
 
 impl Writer {
-    pub fn create(folder: &Folder, hashes: Hashes, is_direct: bool, expected_bytes: u64) -> Result<Writer> {
+    pub fn create(folder: &Folder, is_direct: bool, expected_bytes: u64) -> Result<Writer> {
         Ok(Writer {
             folder: folder.clone(),
             name: Name::random(),
-            hashes,
             is_direct,
             output: folder.create(is_direct, expected_bytes)?,
             block: Vec::new(),
-            row_index: IndexBuilder::new(hashes),
+            deletion_bytes: 0,
+            row_index: IndexBuilder::default(),
             patches: Vec::new(),
-            patch_index: IndexBuilder::new(hashes),
+            patch_index: IndexBuilder::default(),
         })
     }
 
@@ -59,10 +60,19 @@ impl Writer {
                 self.end_block()?;
                 self.row_index.start_block(hash, self.output.size_bytes());
             }
+            if Record::take(&mut { record }).is_some_and(|record| record.is_deletion()) {
+                self.deletion_bytes += record.len();
+            }
             self.row_index.add(hash);
             self.block.extend_from_slice(record);
         }
         Ok(())
+    }
+
+    /// The length of its records so far.
+    #[inline]
+    pub fn size_bytes(&self) -> u64 {
+        self.output.size_bytes() + (self.block.len() + self.patches.len()) as u64
     }
 
     fn end_block(&mut self) -> Result<()> {
@@ -75,9 +85,9 @@ impl Writer {
     }
 
     /// `older` is the runs that the segment will lie on, so none for an image.
-    pub fn finish(mut self, older: &[Arc<Run>]) -> Result<Arc<Segment>> {
+    pub fn finish(mut self, hashes: Hashes, older: &[Arc<Run>]) -> Result<Slice> {
         self.end_block()?;
-        let Writer { folder, name, hashes, is_direct, mut output, row_index, patches, patch_index, .. } = self;
+        let Writer { folder, name, is_direct, mut output, row_index, patches, patch_index, .. } = self;
         let (row_bytes, patch_bytes, mut tail) = (output.size_bytes(), patches.len() as u64, patches);
         patch_index.encode(patch_bytes, RUN_FILTER_BITS, &mut tail);
         row_index.encode(row_bytes, if older.is_empty() { IMAGE_FILTER_BITS } else { RUN_FILTER_BITS }, &mut tail);
@@ -91,17 +101,24 @@ impl Writer {
         tail.resize((size_bytes - row_bytes) as usize, 0);
         output.write(&tail)?;
         let (checksum, tail_checksum) = (output.end()?, crc_fast::crc32_iscsi(&tail));
-        let sizes = Sizes { row_bytes, patch_bytes, ..hidden_by(&row_index.hashes, older) };
-        let segment =
-            folder.segment(&FileInfo { name, size_bytes, checksum, tail_checksum, is_direct, hashes, sizes })?;
+        let sizes = Sizes { row_bytes, patch_bytes, ..hidden_by(&row_index.hashes, self.deletion_bytes, older) };
+        let segment = folder.segment(&FileInfo {
+            name,
+            size_bytes,
+            checksum,
+            tail_checksum,
+            is_direct,
+            row_bytes,
+            patch_bytes,
+        })?;
         segment.attach(output)?;
-        Ok(segment)
+        Ok(Slice::new(segment, hashes, sizes))
     }
 }
 
 /// Estimates from the filters how much of `older` the rows with these hashes replace. Runs that are not loaded are
 /// passed over.
-fn hidden_by(hashes: &[u64], older: &[Arc<Run>]) -> Sizes {
+fn hidden_by(hashes: &[u64], deletion_bytes: usize, older: &[Arc<Run>]) -> Sizes {
     let samples = hashes.iter().step_by(hashes.len().div_ceil(SAMPLES).max(1));
     let (weight, mut in_runs, mut in_images) = (hashes.len() as f64 / samples.len() as f64, 0, 0);
     for &hash in samples {
@@ -112,6 +129,8 @@ fn hidden_by(hashes: &[u64], older: &[Arc<Run>]) -> Sizes {
             None => {}
         }
     }
-    let of_all = |size_bytes: usize| ((size_bytes as f64 * weight) as u64).min(FileInfo::HIDDEN_BYTES_MAX);
+    // A deletion goes when the row that it hides goes, so it counts with that row.
+    let weight = weight + deletion_bytes as f64 / (in_runs + in_images).max(1) as f64;
+    let of_all = |size_bytes: usize| ((size_bytes as f64 * weight) as u64).min(Sizes::BYTES_MAX);
     Sizes { hidden_run_bytes: of_all(in_runs), hidden_image_bytes: of_all(in_images), ..Sizes::default() }
 }

@@ -21,9 +21,18 @@ pub struct Subject {
     pub dir: TempDir,
 }
 
-/// Keys of several lengths, the empty one among them.
+/// Keys of several lengths, the empty one among them. Some are in small families, and many in one large family.
 pub fn key(number: u32) -> Vec<u8> {
-    if number == 0 { Vec::new() } else { format!("{number}.").repeat(1 + number as usize % 3).into_bytes() }
+    match number % 5 {
+        _ if number == 0 => Vec::new(),
+        1 => member(number / 50, &number.to_le_bytes()),
+        2 | 3 => member(u32::MAX, &number.to_be_bytes()),
+        _ => format!("{number}.").repeat(1 + number as usize % 3).into_bytes(),
+    }
+}
+
+pub fn member(family: u32, id: &[u8]) -> Vec<u8> {
+    [&[tarn_segments::FAMILY_MARKER, 0, 4][..], &family.to_le_bytes(), &[0], id].concat()
 }
 
 /// The description `[n]` drops one key in `n`, and halves the body of another.

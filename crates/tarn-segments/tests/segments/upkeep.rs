@@ -1,7 +1,11 @@
 //! What merging keeps within bounds: disk, memory, files, reads and the bytes that it writes.
 
-use crate::support::{SMALL, Subject, key};
-use tarn_segments::{Budget, record};
+use crate::support::{SMALL, Source, Subject, key, member};
+use bytes::Bytes;
+use std::collections::HashSet;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+use tarn_segments::{Budget, FileInfo, Name, Remote, Result, record};
 
 const KEYS: u32 = 4000;
 
@@ -98,6 +102,33 @@ fn a_queue_of_large_rows_among_small_ones_does_not_grow() {
         subject.settle();
         let stats = subject.store.view().stats();
         assert!(stats.stored_bytes < 2 * (first_bytes + 10 * 30_000) && stats.files < 120, "{stats:?}");
+    }
+}
+
+/// Notes which ranges are read.
+struct Watched(Source, Mutex<HashSet<(Name, u64)>>);
+
+impl Remote for Watched {
+    fn read(&self, ranges: &[(&FileInfo, Range<u64>)]) -> Result<Vec<Bytes>> {
+        self.1.lock().unwrap().extend(ranges.iter().map(|(file, range)| (file.name, range.start)));
+        self.0.read(ranges)
+    }
+}
+
+#[test]
+fn the_entries_of_a_small_map_or_of_a_long_list_share_blocks() {
+    let (subject, copy, mut batch) = (Subject::new(0, SMALL), Subject::new(0, SMALL), Vec::new());
+    let maps = Vec::from_iter((0..10_000u32).map(|number| member(number / 100, &number.to_le_bytes())));
+    let list = Vec::from_iter((0..10_000u32).map(|number| member(u32::MAX, &number.to_be_bytes())));
+    maps.iter().chain(&list).for_each(|key| record::write_whole(&mut batch, key, &[1; 20]));
+    subject.store.append(&batch).unwrap();
+    let watched = Arc::new(Watched(Source(subject.store.view()), Mutex::default()));
+    copy.folder.set_remote(watched.clone());
+    copy.store.switch(copy.folder.view(&subject.store.view().list()).unwrap()).unwrap();
+    for keys in [&maps[500..600], &list[600..700]] {
+        watched.1.lock().unwrap().clear();
+        copy.store.view().read(keys).unwrap();
+        assert!((2..=4).contains(&watched.1.lock().unwrap().len()));
     }
 }
 
