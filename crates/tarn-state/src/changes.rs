@@ -103,7 +103,8 @@ impl Changes {
             let (offset, body_bytes) = (row.header.body_offset(), row.header.body_bytes());
             if offset + body_bytes > HEAD_BYTES {
                 let stretches = row.uncut().stretches(body_bytes);
-                stretches.for_each(|stretch| arena.prefetch(near.address, offset + stretch.start..offset + stretch.end));
+                stretches
+                    .for_each(|stretch| arena.prefetch(near.address, offset + stretch.start..offset + stretch.end));
             }
         }
     }

@@ -8,8 +8,8 @@ use rustix::fs::{Advice, fadvise};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -22,14 +22,11 @@ const QUEUED_ROWS_MIN: usize = 64;
 /// However long rows queue, a worker's bulk work still gets this much, or it would never be protected again.
 const BULK_BYTES_PER_SECOND_MIN: f64 = 40e6;
 const GLANCE: Duration = Duration::from_millis(1);
-/// The usual time of a read is an average over about this many.
-const READS_REMEMBERED: u64 = 64;
 
 /// What a worker's states know of their disk.
 #[derive(Debug, Default)]
 pub(crate) struct Disk {
     queued_rows: AtomicUsize,
-    read_ns: AtomicU64,
     /// Held by the bulk work that is standing back, so that the least rate is for all of it together.
     standing_back: Mutex<()>,
 }
@@ -40,16 +37,8 @@ impl Disk {
         self.queued_rows.fetch_add(rows, Relaxed);
     }
 
-    pub fn note_read(&self, took: Duration) {
-        self.queued_rows.fetch_sub(1, Relaxed);
-        // A race only loses a sample.
-        let kept_ns = self.read_ns.load(Relaxed) * (READS_REMEMBERED - 1);
-        self.read_ns.store((kept_ns + took.as_nanos() as u64) / READS_REMEMBERED, Relaxed);
-    }
-
-    /// What a row has lately taken to read: microseconds from the page cache, milliseconds from a busy disk.
-    pub fn usual_read_time(&self) -> Duration {
-        Duration::from_nanos(self.read_ns.load(Relaxed))
+    pub fn note_read(&self, rows: usize) {
+        self.queued_rows.fetch_sub(rows, Relaxed);
     }
 
     /// Bulk work calls this for whatever it moves. It waits for as long as rows queue, within limits.

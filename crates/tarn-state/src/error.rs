@@ -3,10 +3,8 @@
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
-/// How RocksDB's errors start that are about a bad block.
-const CORRUPTION: &str = "Corruption: ";
-/// How all its errors start that are about what a file says. Those of the disk start with "IO error".
-const UNSOUND: [&str; 3] = [CORRUPTION, "Invalid argument", "Not implemented"];
+/// How the reason starts when a file is not what was written.
+const DAMAGE: &str = "the file is damaged: ";
 
 /// This crate's results.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -62,20 +60,35 @@ impl Error {
     /// files that have matched their checksums, that means they were unsound when they were written.
     pub fn unsoundness(&self) -> Option<&str> {
         match self {
-            Error::Disk { reason, .. } if UNSOUND.iter().any(|kind| reason.starts_with(kind)) => Some(reason),
+            Error::Disk { reason, .. } if reason.starts_with(DAMAGE) => Some(reason),
             // Records that cannot be decoded.
             Error::Transfer(reason) => Some(reason),
             _ => None,
         }
     }
 
-    /// Whether a `message` quotes an error about a bad block in a table.
+    /// Whether a `message` quotes an error about a bad block in a file.
     pub fn tells_of_bad_block(message: &str) -> bool {
-        message.contains(CORRUPTION)
+        message.contains(DAMAGE)
+    }
+
+    pub(crate) fn missed_chunk() -> Error {
+        Error::transfer("a cut changes a row that this standby lacks, so it has missed a chunk")
     }
 
     pub(crate) fn transfer(reason: impl Display) -> Error {
         Error::Transfer(reason.to_string())
+    }
+}
+
+impl From<tarn_segments::Error> for Error {
+    fn from(error: tarn_segments::Error) -> Error {
+        match error {
+            tarn_segments::Error::Disk { path, reason } => Error::Disk { path, reason },
+            tarn_segments::Error::Damaged { path, reason } => Error::Disk { path, reason: format!("{DAMAGE}{reason}") },
+            tarn_segments::Error::Unavailable(reason) => Error::Unavailable(reason),
+            tarn_segments::Error::Invalid(reason) => Error::Transfer(reason),
+        }
     }
 }
 

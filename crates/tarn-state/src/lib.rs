@@ -10,8 +10,9 @@
 //!                         store ──► Snapshot ──► Checkpoints, or a new standby
 //! ```
 //!
-//! While a state fits in memory, its store is only a series of dumps that are written for snapshots. When it first has
-//! to evict a row it *spills*: from then on its store is RocksDB.
+//! Cuts and sweeps carry only the words that changed. The store is a list of immutable files, which a primary writes and
+//! its standbys and checkpoints share. A state that has to evict rows *spills*: its store then keeps indexes in memory and
+//! merges its files, until every row fits again. The files are of the same kind either way.
 //!
 //! ```
 //! use tarn_state::{Pool, State};
@@ -34,20 +35,18 @@
 //! # Ok::<(), tarn_state::Error>(())
 //! ```
 
+mod backlog;
 mod cache;
 mod changes;
 mod checkpoints;
-mod difference;
 mod disk;
 mod error;
 mod folder;
-mod heaps;
-mod key_log;
-mod mask;
+mod marks;
+mod migrate;
 mod pace;
 mod pool;
 mod priority;
-mod record;
 mod sealed;
 mod slack;
 mod slots;
@@ -58,19 +57,20 @@ mod store;
 mod sweep;
 mod threads;
 mod transfer;
-mod varint;
 
 pub use changes::{Row, changed_keys};
 pub use checkpoints::{Checkpoints, Flaw, Materializer, ReadyPart, SpreadCheckpoints, Uploaded};
 pub use error::{Error, Result};
-pub use mask::same_bytes;
+pub use marks::same_bytes;
+pub use migrate::migrate;
 pub use pace::Pace;
 pub use pool::Pool;
 pub use priority::{IdleClass, give_way};
 pub use slack::{Slack, Turn, pace};
 pub use snapshot::{CheckpointId, LocalCheckpoint, PendingSnapshot, Snapshot};
 pub use spool::Spool;
-pub use state::{Peek, Resend, State, Stats};
+pub use state::{Mark, Peek, State, Stats};
 pub use tarn_protocol::background::Chore;
+pub use tarn_segments::{FileInfo, Folder, List, Remote, Segment, View};
 pub use threads::IDLE_THREAD_TIME_MAX;
 pub use transfer::Transfer;

@@ -6,23 +6,31 @@ use crate::error::{Error, Result};
 use crate::threads::Threads;
 use crate::{Chore, Slack};
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
+use tarn_segments::Budget;
 
 /// Of the budget: what rows may fill before they are evicted, and before their states take no more steps. The rest is
-/// for batches on their way to disk, and for RocksDB's indexes and filters.
+/// for batches on their way to disk, and for the stores' indexes and patches.
 const ROWS_PERCENT: usize = 76;
 const ROWS_CONGESTED_PERCENT: usize = 86;
-const BLOCK_CACHE_PERCENT: usize = 8;
+const INDEX_PERCENT: usize = 8;
+/// The stores' indexes and patches take up to this much, at the cost of the rows. A byte of a patch that has no room in memory
+/// costs far more writing than a byte of a row saves in reading.
+const INDEX_PERCENT_MAX: usize = 40;
+/// All standbys' backlogs together, before they are written.
+const BACKLOG_PERCENT: usize = 5;
+const BACKLOG_BYTES: RangeInclusive<usize> = 4 << 10..=64 << 20;
+/// A standby that lacks some rows must read after a takeover anyway, so when memory is short its cache gets this fraction of
+/// what another state's does.
+const COLD_STANDBY_DIVISOR: usize = 16;
 /// The most that rows give up to what is kept beside them. With no cache left, a job would all but stop.
 const ROOM_LEFT_PERCENT_MAX: usize = 38;
-/// A small budget is what is left of a larger memory, and so has more state for its size. Every read needs several
-/// filters and only some need a given row, so up to this much is taken from the rows, within a quarter of the budget.
-const BLOCK_CACHE_BYTES_WANTED: usize = 24 << 20;
-/// RocksDB maps address space in proportion, and aborts if that is nothing or more than it can have.
-const BLOCK_CACHE_BYTES_MIN: usize = 4 << 10;
-const BLOCK_CACHE_BYTES_MAX: usize = 2 << 30;
+/// Whatever else needs room, rows keep this much.
+const ROWS_PERCENT_MIN: usize = 15;
 
 const WRITERS_MAX: usize = 4;
 /// A state has one merge in hand at a time, and never waits for another state's.
@@ -30,7 +38,7 @@ const MERGERS_MAX: usize = 4096;
 /// Between the loop and the readers. When merges starve, every read has more tables to look at, and they starve more.
 const MERGER_NICENESS: i32 = 4;
 /// Readers mostly wait for the disk, so there may be more of them than cores.
-pub(crate) const READERS_MAX: usize = 32;
+const READERS_MAX: usize = 32;
 /// Each waits for one on another worker, so none may be left waiting for a thread.
 const COPIERS_MAX: usize = 4096;
 
@@ -43,7 +51,7 @@ pub struct Pool(Arc<Shared>);
 
 struct Shared {
     budget_bytes: usize,
-    cached_bytes: AtomicUsize,
+    page_cache_bytes: AtomicUsize,
     room_left_bytes: AtomicUsize,
     store_reads: AtomicU64,
     awaited_reads: AtomicU64,
@@ -52,10 +60,7 @@ struct Shared {
     waker: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Jobs that all its states' stores have yet to finish.
     jobs_queued: AtomicUsize,
-    usages: Mutex<Vec<Arc<Usage>>>,
-    /// Made when the first state spills.
-    block_cache: OnceLock<rocksdb::Cache>,
-    rocks_options: OnceLock<rocksdb::Options>,
+    usages: Mutex<Usages>,
     spares: Spares,
     writers: Threads,
     spillers: Threads,
@@ -64,10 +69,37 @@ struct Shared {
     copiers: Threads,
 }
 
+/// What one state uses, or all together.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Usage {
+    pub cached_bytes: usize,
+    pub in_transit_bytes: usize,
+    /// Its store's indexes, filters and patches.
+    pub index_bytes: usize,
+    /// The size of its store's rows, if they may be read.
+    pub spilled_bytes: usize,
+    /// 1 for a standby that lacks some rows.
+    pub cold_standbys: usize,
+}
+
 #[derive(Default)]
-struct Usage {
-    cached_bytes: AtomicUsize,
-    in_transit_bytes: AtomicUsize,
+struct Usages {
+    each: BTreeMap<u64, Usage>,
+    total: Usage,
+}
+
+impl Usages {
+    fn set(&mut self, number: u64, new: Usage) {
+        let (old, total) = (self.each.insert(number, new).unwrap_or_default(), self.total);
+        let sum = |field: fn(Usage) -> usize| field(total) + field(new) - field(old);
+        self.total = Usage {
+            cached_bytes: sum(|usage| usage.cached_bytes),
+            in_transit_bytes: sum(|usage| usage.in_transit_bytes),
+            index_bytes: sum(|usage| usage.index_bytes),
+            spilled_bytes: sum(|usage| usage.spilled_bytes),
+            cold_standbys: sum(|usage| usage.cold_standbys),
+        };
+    }
 }
 
 impl Pool {
@@ -75,7 +107,7 @@ impl Pool {
     pub fn new(memory_bytes: usize) -> Result<Pool> {
         Ok(Pool(Arc::new(Shared {
             budget_bytes: memory_bytes,
-            cached_bytes: AtomicUsize::new(0),
+            page_cache_bytes: AtomicUsize::new(memory_bytes),
             room_left_bytes: AtomicUsize::new(0),
             store_reads: AtomicU64::new(0),
             awaited_reads: AtomicU64::new(0),
@@ -84,8 +116,6 @@ impl Pool {
             waker: OnceLock::new(),
             jobs_queued: AtomicUsize::new(0),
             usages: Mutex::default(),
-            block_cache: OnceLock::new(),
-            rocks_options: OnceLock::new(),
             spares: Spares::default(),
             writers: Threads::crowd("state-write", WRITERS_MAX)?,
             spillers: Threads::urgent("state-spill", WRITERS_MAX)?,
@@ -103,14 +133,14 @@ impl Pool {
 
     /// The memory that its states use, as of each one's last [`maintain`](crate::State::maintain).
     pub fn used_bytes(&self) -> usize {
-        let in_transit_bytes: usize =
-            self.0.usages.lock().iter().map(|usage| usage.in_transit_bytes.load(Relaxed)).sum();
-        self.0.cached_bytes.load(Relaxed) + in_transit_bytes + self.block_bytes() + self.0.spares.size_bytes()
+        let total = self.0.usages.lock().total;
+        total.cached_bytes + total.in_transit_bytes + total.index_bytes + self.0.spares.size_bytes()
     }
 
-    /// The part of that which is blocks that RocksDB has cached. They outlast their states.
-    pub fn block_bytes(&self) -> usize {
-        self.0.block_cache.get().map_or(0, rocksdb::Cache::get_usage)
+    /// Says how much of the kernel's page cache its states can count on. Stores that are larger together use direct I/O.
+    /// Until this is called, it is as much again as the budget.
+    pub fn set_page_cache_bytes(&self, size_bytes: usize) {
+        self.0.page_cache_bytes.store(size_bytes, Relaxed);
     }
 
     /// How many rows its states have ever looked for on disk.
@@ -170,25 +200,10 @@ impl Pool {
         self.0.budget_bytes / 100 * percent
     }
 
-    fn block_cache_bytes(&self) -> usize {
-        self.share_bytes(BLOCK_CACHE_PERCENT).max(BLOCK_CACHE_BYTES_WANTED.min(self.0.budget_bytes / 4))
-    }
-
-    /// What rows may fill before they are evicted. If the block cache has more than its share, it comes out of this, and
-    /// so a small budget also has more room in which to wait for the disk before it is congested.
-    fn rows_bytes(&self) -> usize {
-        let taken_bytes = |_| self.block_cache_bytes() - self.share_bytes(BLOCK_CACHE_PERCENT);
-        let others_bytes = self.0.block_cache.get().map_or(0, taken_bytes) + self.0.room_left_bytes.load(Relaxed);
-        self.share_bytes(ROWS_PERCENT).saturating_sub(others_bytes)
-    }
-
-    fn rows_congested_bytes(&self) -> usize {
-        self.share_bytes(ROWS_CONGESTED_PERCENT) - self.0.room_left_bytes.load(Relaxed)
-    }
-
-    /// How much more could be cached before anything is evicted.
-    pub(crate) fn free_bytes(&self) -> usize {
-        self.rows_bytes().saturating_sub(self.0.cached_bytes.load(Relaxed))
+    /// What rows give up to the stores' indexes and to what is kept beside the states.
+    fn given_up_bytes(&self, total: Usage) -> usize {
+        let index_bytes = total.index_bytes.saturating_sub(self.share_bytes(INDEX_PERCENT));
+        (index_bytes + self.0.room_left_bytes.load(Relaxed)).min(self.share_bytes(ROWS_PERCENT - ROWS_PERCENT_MIN))
     }
 
     pub(crate) fn spares(&self) -> Spares {
@@ -200,18 +215,6 @@ impl Pool {
         if let Some(work) = self.0.spares.restocking() {
             self.read_in_background(work);
         }
-    }
-
-    /// It takes no locks, since all the readers look at the same few filters. Its table grows to suit the blocks.
-    pub(crate) fn block_cache(&self) -> &rocksdb::Cache {
-        let size_bytes = self.block_cache_bytes().clamp(BLOCK_CACHE_BYTES_MIN, BLOCK_CACHE_BYTES_MAX);
-        self.0.block_cache.get_or_init(|| rocksdb::Cache::new_hyper_clock_cache(size_bytes, 0))
-    }
-
-    /// What each database's options are cloned from, so that they share one rate limiter.
-    pub(crate) fn rocks_options(&self, make: fn() -> rocksdb::Options) -> &rocksdb::Options {
-        crate::heaps::keep_small(&self.0.spillers);
-        self.0.rocks_options.get_or_init(make)
     }
 
     pub(crate) fn write_in_background(&self, work: impl FnOnce() + Send + 'static) {
@@ -235,64 +238,72 @@ impl Pool {
 /// One state's standing in the pool.
 pub(crate) struct Account {
     pub pool: Pool,
-    usage: Arc<Usage>,
+    number: u64,
+    usage: Usage,
+    /// Of all the pool's states, as of the last report.
+    total: Usage,
 }
 
 impl Account {
     pub fn open(pool: &Pool) -> Account {
-        let usage = Arc::<Usage>::default();
-        pool.0.usages.lock().push(usage.clone());
-        Account { pool: pool.clone(), usage }
+        let mut usages = pool.0.usages.lock();
+        let number = usages.each.last_key_value().map_or(0, |(last, _)| last + 1);
+        usages.set(number, Usage::default());
+        Account { pool: pool.clone(), number, usage: Usage::default(), total: usages.total }
     }
 
-    pub fn report(&self, cached_bytes: usize, in_transit_bytes: usize) {
-        let before = self.usage.cached_bytes.load(Relaxed);
-        if before != cached_bytes {
-            self.usage.cached_bytes.store(cached_bytes, Relaxed);
-            self.pool.0.cached_bytes.fetch_add(cached_bytes.wrapping_sub(before), Relaxed);
+    pub fn report(&mut self, usage: Usage) {
+        let mut usages = self.pool.0.usages.lock();
+        if std::mem::replace(&mut self.usage, usage) != usage {
+            usages.set(self.number, usage);
         }
-        self.usage.in_transit_bytes.store(in_transit_bytes, Relaxed);
+        self.total = usages.total;
     }
 
     pub fn must_evict(&self) -> bool {
-        self.is_above_level(self.pool.rows_bytes())
+        self.is_above_level(ROWS_PERCENT, self.usage)
     }
 
     pub fn is_far_over(&self) -> bool {
-        self.is_above_level(self.pool.rows_congested_bytes())
+        self.is_above_level(ROWS_CONGESTED_PERCENT, self.usage)
     }
 
-    /// Whether the states would overfill that limit even if none were larger than this one.
-    fn is_above_level(&self, limit_bytes: usize) -> bool {
-        let own_bytes = self.usage.cached_bytes.load(Relaxed);
-        let levelled = |usage: &Arc<Usage>| usage.cached_bytes.load(Relaxed).min(own_bytes);
-        self.pool.0.cached_bytes.load(Relaxed) > limit_bytes
-            && self.pool.0.usages.lock().iter().map(levelled).sum::<usize>() > limit_bytes
+    /// Whether it could cache this much more and not have to evict, though larger states might.
+    pub fn has_room_for(&self, size_bytes: usize) -> bool {
+        let cached_bytes = self.usage.cached_bytes + size_bytes;
+        !self.is_above_level(ROWS_PERCENT, Usage { cached_bytes, cold_standbys: 0, ..self.usage })
+    }
+
+    /// Whether the states would overfill that share of the budget even if none had more than its due beside `own`.
+    fn is_above_level(&self, percent: usize, own: Usage) -> bool {
+        let usages = self.pool.0.usages.lock();
+        let limit_bytes = self.pool.share_bytes(percent) - self.pool.given_up_bytes(usages.total);
+        let divisor = |usage: &Usage| if usage.cold_standbys > 0 { COLD_STANDBY_DIVISOR } else { 1 };
+        let levelled = |usage: &Usage| usage.cached_bytes.min(own.cached_bytes * divisor(&own) / divisor(usage));
+        let others = usages.each.iter().filter(|(number, _)| **number != self.number);
+        usages.total.cached_bytes - self.usage.cached_bytes + own.cached_bytes > limit_bytes
+            && own.cached_bytes + others.map(|(_, usage)| levelled(usage)).sum::<usize>() > limit_bytes
+    }
+
+    pub fn backlog_bytes_max(&self) -> usize {
+        let share_bytes = self.pool.share_bytes(BACKLOG_PERCENT) / self.total.cold_standbys.max(1);
+        share_bytes.clamp(*BACKLOG_BYTES.start(), *BACKLOG_BYTES.end())
+    }
+
+    /// The stores share their memory by the size of their rows.
+    pub fn store_budget(&self) -> Budget {
+        let share = (self.usage.spilled_bytes + 1) as f64 / (self.total.spilled_bytes + 1) as f64;
+        Budget {
+            memory_bytes: (share * self.pool.share_bytes(INDEX_PERCENT_MAX) as f64) as u64,
+            page_cache_bytes: (share * self.pool.0.page_cache_bytes.load(Relaxed) as f64) as u64,
+            ..Budget::default()
+        }
     }
 }
 
 impl Drop for Account {
     fn drop(&mut self) {
-        self.report(0, 0);
-        self.pool.0.usages.lock().retain(|usage| !Arc::ptr_eq(usage, &self.usage));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// What the cache holds may pass its capacity by a block or two, so only RocksDB's own word on that is exact.
-    #[test]
-    fn the_block_cache_has_exactly_its_share_of_the_budget() {
-        for (budget_bytes, expected_bytes) in [(100 << 10, 25 << 10), (200 << 20, 24 << 20), (1000 << 20, 80 << 20)] {
-            let (pool, dir) = (Pool::new(budget_bytes).unwrap(), tempfile::tempdir().unwrap());
-            let (mut options, mut tables) = (rocksdb::Options::default(), rocksdb::BlockBasedOptions::default());
-            tables.set_block_cache(pool.block_cache());
-            options.set_block_based_table_factory(&tables);
-            options.create_if_missing(true);
-            let database = rocksdb::DB::open(&options, dir.path()).unwrap();
-            assert_eq!(database.property_int_value("rocksdb.block-cache-capacity"), Ok(Some(expected_bytes)));
-        }
+        self.report(Usage::default());
+        self.pool.0.usages.lock().each.remove(&self.number);
     }
 }

@@ -254,7 +254,8 @@ impl Sweep {
         }
         while self.cursor.sequence < self.end_sequence {
             // The previous sweep took whatever was made dirty before these generations.
-            let is_idle = self.kind != Kind::Rewrite && arena.dirtied_in(self.cursor.sequence) < *self.generations.start();
+            let is_idle =
+                self.kind != Kind::Rewrite && arena.dirtied_in(self.cursor.sequence) < *self.generations.start();
             while !is_idle && let Some(address) = arena.address_at(self.cursor) {
                 if *work_bytes == 0 || !self.jobs.is_empty() {
                     return false;
@@ -269,7 +270,8 @@ impl Sweep {
                 if copied_bytes.is_some() && arena.row(address).header.is_void() {
                     void.push(address);
                 }
-                *work_bytes = work_bytes.saturating_sub(VISIT_BYTES + copied_bytes.map_or(0, |copied| copied.max(VISIT_BYTES)));
+                *work_bytes =
+                    work_bytes.saturating_sub(VISIT_BYTES + copied_bytes.map_or(0, |copied| copied.max(VISIT_BYTES)));
                 self.cursor.offset += header.size_bytes();
             }
             self.cursor = Position { sequence: self.cursor.sequence + 1, offset: 0 };

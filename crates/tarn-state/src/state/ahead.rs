@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// Enough to keep every reader busy between two rounds.
+/// Enough to keep the disk busy between two rounds.
 const ROWS_MAX: usize = 1024;
 /// And they may take this fraction of the pool's memory.
 const BUDGET_DIVISOR: usize = 64;
@@ -76,7 +76,8 @@ impl State {
         }
         missing.sort_unstable();
         missing.dedup();
-        let reading = self.store.read_ahead(&missing);
+        let reading = self.reading(&missing);
+        self.store.read_ahead(&reading);
         self.count_reads(missing.len());
         let places = reading.keys().iter().enumerate();
         self.ahead.unclaimed.extend(places.map(|(place, key)| (key.clone(), (reading.clone(), place))));

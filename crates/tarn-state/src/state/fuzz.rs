@@ -1,14 +1,10 @@
-//! Any bytes at all, as rows in a cut's chunk, in a dump and in a whole snapshot.
+//! Any bytes at all, as rows in a cut's chunk.
 
 use super::State;
-use super::standby::Stored;
-use crate::key_log::LoggedKeys;
-use crate::record::Record;
-use crate::sealed;
-use crate::snapshot::listing::Listed;
-use crate::{Pool, Snapshot};
+use crate::Pool;
 use bytes::Bytes;
 use tarn_fuzz::Fuzz;
+use tarn_segments::Record;
 
 const MEMORY_BYTES: usize = 256 << 20;
 /// A state takes memory in large pieces.
@@ -66,27 +62,5 @@ fn chunks() {
     rows("state chunks", |state, records| {
         let _ = state.apply(records);
         state.apply(&[records, &tarn_protocol::wire::checksum(records).to_le_bytes()].concat())
-    });
-}
-
-#[test]
-fn dumps() {
-    rows("dumps", |state, records| state.apply_records(records, Stored::Already));
-}
-
-#[test]
-fn whole_snapshots() {
-    let (pool, dir) = (Pool::new(MEMORY_BYTES).unwrap(), tempfile::tempdir().unwrap());
-    let files = examples(State::create(&pool, dir.path().join("state"))).into_iter().map(|rows| ("1.dump", rows));
-    let fuzz = files.fold(Fuzz::new("whole snapshots, received and opened"), |fuzz, file| fuzz.value(&vec![file]));
-    fuzz.slower_by(100).allowing(ALLOWANCE_BYTES).run(|input| {
-        let Ok(files) = postcard::from_bytes::<Vec<(&str, &[u8])>>(input) else { return false };
-        let (mut stream, place) = (Vec::new(), dir.path().join("received"));
-        let list: Vec<_> = files.iter().map(|(name, bytes)| Listed::of_bytes(name, bytes)).collect();
-        sealed::send(&mut stream, &list).unwrap();
-        files.iter().for_each(|(_, bytes)| stream.extend(*bytes));
-        sealed::send(&mut stream, &LoggedKeys::default()).unwrap();
-        let is_copied = State::receive(&pool, place.clone(), &mut &stream[..], &Default::default()).is_ok();
-        is_copied & Snapshot::receive(&mut &stream[..], &place).and_then(|()| State::open(&pool, place)).is_ok()
     });
 }

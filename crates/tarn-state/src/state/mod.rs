@@ -3,44 +3,40 @@
 mod ahead;
 #[cfg(test)]
 mod fuzz;
-mod logging;
 mod open;
 mod peek;
 mod refill;
-mod resend;
 mod scan;
 mod standby;
 mod step;
 mod upkeep;
 
 pub use peek::Peek;
-pub use resend::Resend;
+pub use standby::Mark;
 
+use crate::Chore;
+use crate::backlog::Backlog;
 use crate::cache::{Address, Area, Cache, Flag};
 use crate::changes::{Changes, Row};
-use crate::folder::{self, Folder};
-use crate::key_log::KeyLog;
-use crate::pace::Pace;
 use crate::pool::{Account, Pool};
-use crate::snapshot::{PendingSnapshot, Promise};
-use crate::store::Store;
-use crate::sweep::{Kind, Sweeps, VISIT_BYTES};
+use crate::snapshot::PendingSnapshot;
+use crate::store::{Job, Reading, Store};
+use crate::sweep::{Kind, Sweeps};
 use ahead::Ahead;
 use bytes::Bytes;
 use refill::Refill;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
+use tarn_segments::Folder;
 
-/// What one more dump costs a checkpoint and a rollback, beyond its length.
-const DUMP_OVERHEAD_BYTES: u64 = 16 << 10;
-/// Dumps beyond those that the rows fill, at most.
-const SMALL_DUMPS_MAX: usize = 128;
+/// What one more file costs a checkpoint and a rollback, beyond its length.
+const FILE_OVERHEAD_BYTES: u64 = 16 << 10;
+/// A state that fits in memory has at most this many runs beyond those that its rows fill.
+const SMALL_RUNS_MAX: usize = 64;
 /// One request to the object store.
-const DUMP_BYTES_MAX: usize = 8 << 20;
-const TABLE_BYTES_MAX: usize = 64 << 20;
-/// Any worker can spare this much, so a small state is swept at once.
-const SWEPT_BYTES_PER_SECOND_MIN: f64 = (24 << 20) as f64;
-const SWEEP_SAVED_TIME_MAX: Duration = Duration::from_millis(20);
+const BATCH_BYTES_MAX: usize = 8 << 20;
+const SPILLED_BATCH_BYTES_MAX: usize = 64 << 20;
 /// A larger cache is freed in the background.
 const FREED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
 
@@ -48,12 +44,12 @@ const FREED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
 ///
 /// A primary's step calls [`resolve`](State::resolve), then [`get`](State::get), [`set`](State::set) and
 /// [`clear`](State::clear), then [`end_step`](State::end_step). Between steps it may [`cut`](State::cut) and
-/// [`snapshot`](State::snapshot). A standby calls [`apply`](State::apply). Both call [`maintain`](State::maintain) in
-/// every round.
+/// [`snapshot`](State::snapshot). A standby calls [`apply`](State::apply), [`mark`](State::mark) and
+/// [`follow`](State::follow). Both call [`maintain`](State::maintain) in every round.
 pub struct State {
     cache: Cache,
     changes: Changes,
-    key_log: KeyLog,
+    backlog: Backlog,
     sweeps: Sweeps,
     store: Store,
     ahead: Ahead,
@@ -61,6 +57,12 @@ pub struct State {
     account: Account,
     /// At most this many rows are in the store and not in the cache. Nobody has counted those of a store that was opened.
     rows_on_disk_alone: Option<u64>,
+    /// Whether it was last used as a primary, and not as a standby.
+    leads: bool,
+    /// The generation that the last [`Mark`] ended.
+    marked: u32,
+    /// How many times it has told its store to get ready for reads.
+    spills: u64,
     is_in_step: bool,
     /// As of the last `resolve`.
     usual_row_bytes: usize,
@@ -96,21 +98,26 @@ pub struct Stats {
 }
 
 impl State {
-    /// An empty state, which touches no disk until it must.
-    ///
-    /// Its folder and its snapshots' are *beside* `dir`, and named after it. So a successor may be given the same
-    /// `dir` at once, while this state's files are still being removed.
+    /// An empty state with a folder of its own, at `dir`.
     pub fn create(pool: &Pool, dir: PathBuf) -> State {
+        State::new(pool, &Folder::new(dir))
+    }
+
+    /// An empty state, which touches no disk until it must.
+    pub fn new(pool: &Pool, folder: &Folder) -> State {
         State {
             cache: Cache::new(pool.spares()),
             changes: Changes::default(),
-            key_log: KeyLog::default(),
-            sweeps: Sweeps::new(false),
-            store: Store::new(pool, Folder::own(folder::sibling(&dir, "store"))),
+            backlog: Backlog::default(),
+            sweeps: Sweeps::default(),
+            store: Store::new(pool, folder),
             ahead: Ahead::default(),
             refill: Refill::default(),
             account: Account::open(pool),
             rows_on_disk_alone: Some(0),
+            leads: false,
+            marked: 0,
+            spills: 0,
             is_in_step: false,
             usual_row_bytes: 0,
             unsettled: Vec::new(),
@@ -124,6 +131,7 @@ impl State {
     /// If they are not `wanted` they are only forgotten. Ends the step.
     pub fn cut(&mut self, wanted: bool) -> Vec<Bytes> {
         self.end_step();
+        self.leads = true;
         let chunks = self.changes.cut(wanted, &self.cache.arena);
         self.count_cut(chunks)
     }
@@ -145,17 +153,16 @@ impl State {
     /// Starts a snapshot of the state exactly as it is now, which [`maintain`](State::maintain) carries on. Several may
     /// be pending. Ends the step.
     pub fn snapshot(&mut self) -> PendingSnapshot {
-        self.snapshot_over(Duration::ZERO)
+        self.snapshot_as(Chore::Checkpoint)
     }
 
-    /// As [`snapshot`](State::snapshot), but if there is much to write, that is spread over up to about `time`.
-    ///
-    /// Every task snapshots at the same tick. At full speed that is a second in which every worker has half as much
-    /// again to do, which at peak traffic is more than it can.
-    pub fn snapshot_over(&mut self, time: Duration) -> PendingSnapshot {
+    /// As [`snapshot`](State::snapshot), with the turns of another chore.
+    pub fn snapshot_as(&mut self, chore: Chore) -> PendingSnapshot {
         self.end_step();
+        self.leads = true;
         let (promise, pending) = PendingSnapshot::new();
-        self.start_sweep(if self.are_dumps_stale() { Kind::Rewrite } else { Kind::Changed }, Some(promise), time);
+        self.start_sweep(if self.are_files_stale() { Kind::Rewrite } else { Kind::Changed }, Some(chore));
+        self.sweeps.submit(&self.store, Job::Snapshot(promise));
         pending
     }
 
@@ -164,31 +171,31 @@ impl State {
         !self.sweeps.is_idle() || self.store.jobs_queued() > 0
     }
 
-    /// Whether the dumps hold so much that has been overwritten that it is better to start afresh.
-    fn are_dumps_stale(&self) -> bool {
-        let (written, live_bytes) = (self.store.written(), self.cache.arena.live_bytes());
-        let cost_bytes = written.stored_bytes + written.dumps as u64 * DUMP_OVERHEAD_BYTES;
-        let dumps_max = 2 * live_bytes / self.batch_bytes_max(false) + SMALL_DUMPS_MAX;
-        !self.sweeps.has_spilled() && (cost_bytes > 2 * live_bytes as u64 || written.dumps > dumps_max)
+    /// Whether the files hold so much that has been overwritten that it is better to start afresh. When every row is in
+    /// memory, that costs less than merging.
+    fn are_files_stale(&self) -> bool {
+        let (stats, live_bytes) = (self.store.written().stats, self.cache.arena.live_bytes());
+        let cost_bytes = stats.stored_bytes + stats.files as u64 * FILE_OVERHEAD_BYTES;
+        let runs_max = 2 * live_bytes / self.batch_bytes_max() + SMALL_RUNS_MAX;
+        !self.sweeps.is_spilled && (cost_bytes > 2 * live_bytes as u64 || stats.runs > runs_max)
     }
 
-    fn start_sweep(&mut self, kind: Kind, promise: Option<Promise>, time: Duration) {
-        let batch_bytes_max = self.batch_bytes_max(kind == Kind::Spill || self.sweeps.has_spilled());
-        let work_bytes = self.cache.arena.live_bytes() + self.cache.rows() * VISIT_BYTES;
-        let bytes_per_second = (work_bytes as f64 / time.as_secs_f64()).max(SWEPT_BYTES_PER_SECOND_MIN);
-        let pace = Pace::new(bytes_per_second, SWEEP_SAVED_TIME_MAX);
-        self.sweeps.start(kind, &self.cache.arena, batch_bytes_max, promise, pace);
+    fn start_sweep(&mut self, kind: Kind, chore: Option<Chore>) {
+        // The sweep's patches go on top of what is left from its time as a standby.
+        self.write_backlog();
+        let (generation, batch_bytes_max) = (self.sweeps.end_generation(), self.batch_bytes_max());
+        self.sweeps.start(kind, generation, &self.cache.arena, batch_bytes_max, chore);
     }
 
-    /// A state has about four dumps in memory while it sweeps, so they are sized to be a small share of it. Every read
-    /// looks at every young table, so those are larger, and fewer are in memory at once.
-    fn batch_bytes_max(&self, is_table: bool) -> usize {
+    /// A state has about four batches in memory while it sweeps, so they are sized to be a small share of it. Every read
+    /// looks at every run, so a spilled state's are larger, and fewer are in memory at once.
+    fn batch_bytes_max(&self) -> usize {
         let (live_bytes, budget_bytes) = (self.cache.arena.live_bytes(), self.account.pool.budget_bytes());
-        if is_table {
-            return (budget_bytes / 16).min(2 * live_bytes).clamp(1 << 10, TABLE_BYTES_MAX);
+        if self.sweeps.is_spilled {
+            return (budget_bytes / 16).min(2 * live_bytes).clamp(1 << 10, SPILLED_BATCH_BYTES_MAX);
         }
         let least_bytes = (budget_bytes / 64).min(4 << 20).min(2 * live_bytes).max(1 << 10);
-        (live_bytes / 32).clamp(least_bytes, DUMP_BYTES_MAX)
+        (live_bytes / 32).clamp(least_bytes, BATCH_BYTES_MAX)
     }
 
     /// Its sizes and counts.
@@ -196,8 +203,8 @@ impl State {
         Stats {
             cached_rows: self.cache.rows() as u64,
             cached_bytes: self.cached_bytes() as u64,
-            size_bytes: self.store.written().row_bytes.max(self.cache.arena.live_bytes() as u64),
-            stored_bytes: self.store.written().stored_bytes,
+            size_bytes: self.store.written().stats.row_bytes.max(self.cache.arena.live_bytes() as u64),
+            stored_bytes: self.store.written().stats.stored_bytes,
             ..self.counts
         }
     }
@@ -218,13 +225,19 @@ impl State {
         self.rows_on_disk_alone == Some(0)
     }
 
+    /// For keys that are not in the cache.
+    fn reading(&self, keys: &[&[u8]]) -> Arc<Reading> {
+        self.store.reading(keys, &self.backlog)
+    }
+
     fn count_reads(&mut self, rows: usize) {
         self.counts.store_reads += rows as u64;
+        self.refill.note_misses(rows);
         self.account.pool.count_reads(rows);
     }
 
     fn cached_bytes(&self) -> usize {
-        self.cache.allocated_bytes() + self.changes.allocated_bytes() + self.key_log.size_bytes()
+        self.cache.allocated_bytes() + self.changes.allocated_bytes()
     }
 
     /// Must be called before a row's body changes.
@@ -232,10 +245,10 @@ impl State {
     fn make_dirty(&mut self, address: Address) {
         self.writes += 1;
         self.sweeps.collect(&mut self.cache.arena, address);
-        // A row that is still dirty has changed since the last sweep began, and was logged then.
-        let row = self.cache.arena.row(address);
-        if !row.header.is(Flag::Dirty) {
-            self.key_log.push(row.key(), row.header.body_bytes());
+        let header = self.cache.arena.row_mut(address).header;
+        if header.generation <= self.marked {
+            // The row is in the primary's files of that mark, which may yet become this store's.
+            header.set(Flag::InStore, true);
         }
         self.cache.arena.mark_dirty(address, self.sweeps.generation());
     }

@@ -15,13 +15,16 @@ enum Body {
 }
 
 impl State {
-    /// Starts reading a row, and never waits for the disk. The result is true only if the row does not change until
-    /// [`Peek::value`] has returned.
+    /// Starts reading a row as it is now, and never waits for the disk.
     pub fn peek(&self, key: &[u8]) -> Peek {
         Peek(match self.cache.find(self.cache.prepare(key), key) {
             Some(address) => Body::Cached(self.cache.arena.row(address).body().to_vec()),
             None if self.holds_all() => Body::Cached(Vec::new()),
-            None => Body::Stored(self.store.read_ahead(&[key])),
+            None => {
+                let reading = self.reading(&[key]);
+                self.store.read_ahead(&reading);
+                Body::Stored(reading)
+            }
         })
     }
 }
@@ -31,7 +34,7 @@ impl Peek {
     pub fn value(&self, slot: u8) -> Result<Option<&[u8]>> {
         let body = match &self.0 {
             Body::Cached(body) => body,
-            Body::Stored(reading) => reading.wait_for(0)?.unwrap_or_default(),
+            Body::Stored(reading) => reading.body(0)?.unwrap_or_default(),
         };
         Ok(slots::find(body, slot).map(|span| &body[span.value]))
     }

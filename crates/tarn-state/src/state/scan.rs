@@ -4,6 +4,7 @@ use super::State;
 use crate::cache::{Flag, Position};
 use crate::error::{Error, Result};
 use crate::slots;
+use tarn_segments::Scan;
 
 /// The state gets to flush and evict after this many values.
 const CLEARED_PER_STEP: usize = 1024;
@@ -20,7 +21,7 @@ impl State {
         &mut self,
         mut visit: impl FnMut(&[u8], u8, &[u8]) -> Result<bool, E>,
     ) -> Result<(), E> {
-        self.end_step();
+        let stored = self.scan_store()?;
         let mut visit_row = |key: &[u8], body: &[u8]| {
             slots::all(body).try_fold(true, |goes_on, (slot, value)| Ok::<_, E>(goes_on && visit(key, slot, value)?))
         };
@@ -29,16 +30,12 @@ impl State {
                 return Ok(());
             }
         }
-        if self.holds_all() {
-            return Ok(());
-        }
-        let mut scan = self.store.rocks().scan();
-        while let Some((key, body)) = scan.row()? {
+        let Some(mut scan) = stored else { return Ok(()) };
+        while let Some((key, body)) = scan.next_row()? {
             // The cache has the later word on any key that it knows.
             if self.cache.find(self.cache.prepare(key), key).is_none() && !visit_row(key, body)? {
                 break;
             }
-            scan.advance();
         }
         Ok(())
     }
@@ -46,25 +43,33 @@ impl State {
     /// Clears every slot of every row for which `keep` gives false, and writes nothing else. It blocks, ends the step,
     /// and [forgets](State::absorb) the changes.
     pub fn retain(&mut self, keep: impl Fn(&[u8], u8) -> bool) -> Result<()> {
-        self.end_step();
+        let stored = self.scan_store()?;
         let add_unwanted = |unwanted: &mut Vec<(Vec<u8>, u8)>, key: &[u8], body: &[u8]| {
             unwanted.extend(slots::all(body).filter(|(slot, _)| !keep(key, *slot)).map(|(slot, _)| (key.into(), slot)));
         };
         let mut unwanted = Vec::new();
         self.cached_rows().for_each(|(key, body)| add_unwanted(&mut unwanted, key, body));
-        let rocks = (!self.holds_all()).then(|| self.rocks());
         self.clear_all(&mut unwanted)?;
-        let Some(rocks) = rocks else { return Ok(()) };
+        let Some(mut scan) = stored else { return Ok(()) };
         // A row that is stale in the store only has a slot cleared that is clear already.
-        let mut scan = rocks.scan();
-        while let Some((key, body)) = scan.row()? {
+        while let Some((key, body)) = scan.next_row()? {
             add_unwanted(&mut unwanted, key, body);
             if unwanted.len() >= CLEARED_PER_STEP {
                 self.clear_all(&mut unwanted)?;
             }
-            scan.advance();
         }
         self.clear_all(&mut unwanted)
+    }
+
+    /// A scan that has every row which the cache lacks, if it lacks any. It blocks, and ends the step.
+    fn scan_store(&mut self) -> Result<Option<Scan>> {
+        self.end_step();
+        while !self.holds_all() && self.backlog.close() > self.store.written().pieces {
+            self.write_backlog();
+            self.sweeps.hurry();
+            self.maintain_until(|state| !state.is_writing())?;
+        }
+        Ok((!self.holds_all()).then(|| self.store.view().0.scan()))
     }
 
     fn clear_all(&mut self, unwanted: &mut Vec<(Vec<u8>, u8)>) -> Result<()> {
@@ -96,6 +101,6 @@ impl State {
     /// blocks, and ends the step.
     pub fn absorb(&mut self) -> Result<()> {
         self.cut(false);
-        self.make_way()
+        self.maintain_until(|state| !state.is_congested())
     }
 }

@@ -1,12 +1,27 @@
-//! Applying records that were made elsewhere.
+//! What a standby does: it applies its primary's changes, and from time to time switches to its primary's files.
+//!
+//! A change goes into the cache if that needs no read, and otherwise into the [backlog](crate::backlog). So a standby whose
+//! rows fit in memory has them all there, ready for a takeover.
 
 use super::{State, room_for};
-use crate::cache::{Address, Area, Flag, HEADER_BYTES, Hash, Header, LEAD_KEYS};
-use crate::changes::{records_of, unchecked_records_of};
+use crate::Chore;
+use crate::cache::{Address, Area, Flag, Hash, Header, LEAD_KEYS};
+use crate::changes::records_of;
 use crate::error::{Error, Result};
-use crate::mask::Mask;
-use crate::record::Record;
+use crate::snapshot::Snapshot;
+use crate::store::{Job, Written};
+use crate::sweep::Kind;
 use std::collections::VecDeque;
+use tarn_segments::Record;
+
+/// A moment in one standby's history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mark {
+    /// The generation of the cache that ended then.
+    generation: u32,
+    /// How many pieces the backlog had had.
+    pub(crate) pieces: u64,
+}
 
 /// Whether the store already has the records that are being applied.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,46 +36,49 @@ impl State {
     /// After an error the state is of no use.
     pub fn apply(&mut self, chunk: &[u8]) -> Result<()> {
         self.end_step();
-        let records = records_of(chunk)?;
-        if !self.holds_all() {
-            self.load_for_patches(records)?;
-        }
-        self.apply_records(records, Stored::NotYet)?;
-        self.pass(chunk.len());
-        Ok(())
+        self.leads = false;
+        self.apply_records(records_of(chunk)?, Stored::NotYet)
     }
 
-    /// As [`apply`](State::apply), for a state in which some rows may be stale or missing. Those end up as anything, so
-    /// the primary must [send them whole](State::resend_some) in this chunk or a later one.
-    pub fn apply_to_stale(&mut self, chunk: &[u8]) -> Result<()> {
+    /// Notes that this standby is exactly at a cut of which its primary takes a snapshot.
+    pub fn mark(&mut self) -> Mark {
         self.end_step();
-        let mut records = records_of(chunk)?;
-        if !self.holds_all() {
-            self.load_for_patches(records)?;
+        (self.leads, self.marked) = (false, self.sweeps.end_generation());
+        Mark { generation: self.marked, pieces: self.backlog.close() }
+    }
+
+    /// Starts switching to the files of the primary's snapshot at `mark`, which replace its own files and its changes up
+    /// to then. Its rows stay as they are. It does nothing if the state has taken a snapshot of its own since the mark,
+    /// or followed a later mark.
+    pub fn follow(&mut self, mark: Mark, snapshot: Snapshot) {
+        if !self.sweeps.has_taken(mark.generation) {
+            self.sweeps.submit(&self.store, Job::Follow(mark, snapshot));
         }
-        while !records.is_empty() {
-            let record = Record::take(&mut records).ok_or_else(cut_short)?;
-            let hash = self.cache.prepare(record.key);
-            if self.fits(self.cache.find(hash, record.key), &record) {
-                self.apply_record(hash, &record, Stored::NotYet)?;
+    }
+
+    /// Drops the changes that the store has by now, and bounds the rest.
+    pub(super) fn tend_backlog(&mut self, written: &Written) {
+        if !self.sweeps.has_taken(written.followed.generation) {
+            self.sweeps.start(Kind::Forget, written.followed.generation, &self.cache.arena, 0, Some(Chore::Checkpoint));
+        }
+        if !self.backlog.is_empty() {
+            self.backlog.trim(written.pieces, self.refill.first_piece());
+            if self.backlog.waiting_bytes() > self.account.backlog_bytes_max() {
+                self.write_backlog();
+                self.sweeps.hurry();
             }
         }
-        self.pass(chunk.len());
-        Ok(())
     }
 
-    /// [Reads ahead](State::read_ahead) for a chunk that will be applied after those that it has been shown before.
-    pub fn read_ahead_for(&mut self, chunk: &[u8]) {
-        // It is checked when it is applied, and until then damage can only make for a wrong guess.
-        self.read_ahead(&patched_keys(unchecked_records_of(chunk)), chunk.len());
+    pub(super) fn write_backlog(&mut self) {
+        for (number, piece) in self.backlog.hand_over() {
+            self.sweeps.submit(&self.store, Job::WritePiece(number, piece));
+        }
     }
 
-    fn load_for_patches(&mut self, records: &[u8]) -> Result<()> {
-        self.resolve(&patched_keys(records), &mut Vec::new())?;
-        self.end_step();
-        // Nothing has changed, and a list that no cut empties would only take up memory.
-        self.changes.retire_oldest(self.changes.count(), &self.cache.arena);
-        Ok(())
+    /// Whether the backlog grows faster than the disk takes it.
+    pub(super) fn is_backlog_full(&self) -> bool {
+        !self.backlog.is_empty() && self.backlog.size_bytes() > 2 * self.account.backlog_bytes_max()
     }
 
     pub(super) fn apply_records(&mut self, mut records: &[u8], stored: Stored) -> Result<()> {
@@ -86,18 +104,30 @@ impl State {
     #[inline]
     fn prefetch_target(&self, hash: Hash, record: &Record<'_>) {
         let Some(address) = self.cache.guess(hash) else { return };
-        let body_offset = HEADER_BYTES + record.key.len();
+        let body_offset = Header::new(record.key, room_for(record.body_bytes), 0).body_offset();
+        if !record.is_patch {
+            return self.cache.arena.prefetch(address, 0..body_offset + record.body_bytes);
+        }
         self.cache.arena.prefetch(address, 0..body_offset);
-        for stretch in record.patch.unwrap_or(Mask::ALL).stretches(record.body_bytes) {
-            self.cache.arena.prefetch(address, body_offset + stretch.start..body_offset + stretch.end);
+        for (start, bytes) in record.stretches() {
+            self.cache.arena.prefetch(address, body_offset + start..body_offset + start + bytes.len());
         }
     }
 
     #[inline]
     pub(super) fn apply_record(&mut self, hash: Hash, record: &Record<'_>, stored: Stored) -> Result<()> {
         let found = self.cache.find(hash, record.key);
-        if !self.fits(found, record) {
-            return Err(Error::transfer("a cut changes a row that this standby lacks, so it has missed a chunk"));
+        if found.is_none() && !self.holds_all() {
+            self.ahead.claim(record.key);
+            self.refill.note_misses(1);
+            if record.is_patch {
+                self.writes += 1;
+                self.backlog.push(record.key, |records| record.write(records));
+                return Ok(());
+            }
+        }
+        if !record.fits(found.map_or(0, |address| self.cache.arena.row(address).header.body_bytes())) {
+            return Err(Error::missed_chunk());
         }
         let mut address = found.unwrap_or_else(|| self.add_for(hash, record));
         if stored == Stored::NotYet {
@@ -110,7 +140,15 @@ impl State {
         record.write_into(row.resize(record.body_bytes));
         match stored {
             Stored::Already => row.header.set(Flag::InStore, record.body_bytes > 0),
-            Stored::NotYet => row.header.set(Flag::Reused, found.is_some()),
+            Stored::NotYet => {
+                row.header.set(Flag::Reused, found.is_some());
+                let mut marks = row.marks();
+                // A primary marks the end of a body whose length has changed, so no patch is without a stretch.
+                match record.is_patch {
+                    true => record.stretches().for_each(|(start, bytes)| marks.mark(start..start + bytes.len())),
+                    false => marks.mark(0..record.body_bytes),
+                }
+            }
         }
         if row.header.is_void() {
             self.remove(address);
@@ -118,16 +156,8 @@ impl State {
         Ok(())
     }
 
-    /// Whether a record is whole, or a patch that could have been made of the row that was `found`.
-    #[inline]
-    fn fits(&self, found: Option<Address>, record: &Record<'_>) -> bool {
-        let old_bytes = || found.map_or(0, |address| self.cache.arena.row(address).header.body_bytes());
-        record.patch.is_none() || old_bytes() > 0 && record.body_bytes <= old_bytes() + record.data.len()
-    }
-
     fn add_for(&mut self, hash: Hash, record: &Record<'_>) -> Address {
         // Whether the store has the key is not known, so it stays counted among the rows that are there alone.
-        self.ahead.claim(record.key);
         let mut header = Header::new(record.key, room_for(record.body_bytes), self.sweeps.generation());
         header.set(Flag::InStore, !self.holds_all());
         self.cache.insert(Area::Log, hash, header, record.key)
@@ -136,9 +166,4 @@ impl State {
 
 fn cut_short() -> Error {
     Error::transfer("a row is cut short")
-}
-
-fn patched_keys(mut records: &[u8]) -> Vec<&[u8]> {
-    let patches = std::iter::from_fn(|| Record::take(&mut records)).filter(|record| record.patch.is_some());
-    patches.map(|record| record.key).collect()
 }

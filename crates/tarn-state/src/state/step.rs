@@ -30,7 +30,8 @@ impl State {
                 && let Some(address) = self.cache.guess(hashes[place])
             {
                 // The first rows will be used at once. Of the rest only the keys and marks are needed yet, and `prefetch` does more.
-                let wanted_bytes = if turn < 2 * LEAD_KEYS { self.usual_row_bytes } else { self.usual_row_bytes.min(HEAD_BYTES) };
+                let wanted_bytes =
+                    if turn < 2 * LEAD_KEYS { self.usual_row_bytes } else { self.usual_row_bytes.min(HEAD_BYTES) };
                 self.cache.arena.prefetch(address, 0..wanted_bytes);
             }
             if let Some((key, place)) = behind(0) {
@@ -64,8 +65,7 @@ impl State {
         let keys = rows.iter().map(|&row| self.cache.arena.row(self.changes.get(row).address).key());
         let claims: Vec<_> = keys.clone().map(|key| self.ahead.claim(key)).collect();
         let unforeseen: Vec<_> = keys.zip(&claims).filter(|(_, claim)| claim.is_none()).map(|(key, _)| key).collect();
-        let awaited =
-            unforeseen.len() + claims.iter().flatten().filter(|(reading, _)| !reading.is_done()).count();
+        let awaited = unforeseen.len() + claims.iter().flatten().filter(|(reading, _)| !reading.is_done()).count();
         let (started, own) = (Instant::now(), self.reading(&unforeseen));
         self.count_reads(own.keys().len());
         let mut places = 0..;
@@ -89,10 +89,7 @@ impl State {
         cached.resize(body.len()).copy_from_slice(body);
         cached.header.set(Flag::InStore, true);
         self.changes.get_mut(row).existed = true;
-        self.rows_on_disk_alone = self.rows_on_disk_alone.and_then(|rows| rows.checked_sub(1));
-        if self.holds_all() {
-            self.ahead.forget_rows();
-        }
+        self.count_loaded_row();
     }
 
     /// Starts loading a row that will be used a few rows from now, so that the wait overlaps with the work on those.

@@ -1,17 +1,18 @@
 //! The work between steps: sweeping, evicting and closing holes, a slice at a time.
 //!
 //! Eviction is a clock. Its hand takes the log's oldest segment apart: a row that has been reused moves to the log's
-//! end, and any other is dropped, as soon as the store has it.
+//! end, and any other is dropped, as soon as the store has it. A standby moves its dirty rows' changes to the backlog.
 
 use super::State;
 use crate::cache::{Address, Area, Flag, Header, LEAD_KEYS, Position, SEGMENTS_MAX};
 use crate::error::Result;
-use crate::sweep::{Kind, Progress, VISIT_BYTES};
-use std::time::Duration;
+use crate::pool::Usage;
+use crate::store::{Job, Written};
+use crate::sweep::{Kind, VISIT_BYTES, write_unswept};
 
 /// One slice of work, in bytes of copying: a few hundred microseconds.
 const SLICE_BYTES: usize = 768 << 10;
-/// A state that is no larger is left alone: it would free next to nothing, and RocksDB itself takes more.
+/// A state that is no larger is left alone: it would free next to nothing.
 const EVICTED_FROM_BYTES: usize = 16 << 10;
 /// Bounds the time that a cut takes. Once the changed rows are about this large, the oldest are encoded early.
 const CHANGED_BYTES_MAX: usize = 12 << 20;
@@ -38,9 +39,13 @@ impl State {
             return Ok(false);
         }
         self.account.pool.restock();
-        self.changes.has_spilled = self.sweeps.has_spilled();
-        self.bound_key_log();
+        let written = self.store.written();
+        self.store.set_leads(self.leads);
+        self.tend_backlog(&written);
         self.report_memory();
+        if self.sweeps.is_spilled {
+            self.store.set_budget(self.account.store_budget());
+        }
         let more = [self.shorten_changes(), self.move_hand(), self.sweep()];
         self.refill();
         self.report_memory();
@@ -52,6 +57,7 @@ impl State {
     pub fn is_congested(&self) -> bool {
         let is_full = self.account.is_far_over() || self.segments() > SEGMENTS_MAX / 16 * 15;
         (is_full && self.can_shrink())
+            || self.is_backlog_full()
             || (!self.sweeps.is_idle() && self.sweeps.jobs_held() + self.store.jobs_queued() > JOBS_CONGESTED)
     }
 
@@ -60,9 +66,25 @@ impl State {
         self.changes.chunk_bytes()
     }
 
-    pub(super) fn report_memory(&self) {
+    pub(super) fn report_memory(&mut self) {
         let in_transit_bytes = self.sweeps.batch_bytes() + self.store.queued_bytes() + self.changes.chunk_bytes();
-        self.account.report(self.cached_bytes(), in_transit_bytes);
+        let stats = self.store.written().stats;
+        self.account.report(Usage {
+            cached_bytes: self.cached_bytes(),
+            in_transit_bytes: in_transit_bytes + self.backlog.size_bytes(),
+            index_bytes: stats.memory_bytes as usize,
+            spilled_bytes: if self.sweeps.is_spilled { stats.row_bytes as usize } else { 0 },
+            cold_standbys: usize::from(!self.leads && !self.holds_all() && !self.refill.is_under_way()),
+        });
+    }
+
+    /// Has the store get ready for reads, so that rows can leave the cache.
+    pub(super) fn spill(&mut self) {
+        (self.sweeps.is_spilled, self.spills) = (true, self.spills + 1);
+        self.report_memory();
+        self.store.set_budget(self.account.store_budget());
+        // This comes after the sweeps so far, which drop a tombstone from the cache before the store has the deletion.
+        self.sweeps.submit(&self.store, Job::Load);
     }
 
     pub(super) fn segments(&self) -> usize {
@@ -101,7 +123,7 @@ impl State {
             Some(Aim::CloseHoles)
         } else if !self.account.must_evict() && self.segments() <= SEGMENTS_MAX / 8 * 7 {
             None
-        } else if !self.sweeps.has_spilled() && hole_bytes > live_bytes / 4 {
+        } else if !self.sweeps.is_spilled && hole_bytes > live_bytes / 4 {
             Some(Aim::CloseHoles)
         } else if self.account.is_far_over() {
             Some(Aim::EvictAll)
@@ -114,7 +136,7 @@ impl State {
         let mut work_bytes = 0;
         while let Some(aim) = self.aim() {
             self.cache.arena.close_oldest();
-            let (sequence, progress) = (self.cache.arena.sequences().start, self.store.written().progress);
+            let (sequence, written) = (self.cache.arena.sequences().start, self.store.written());
             let mut scout = Position { sequence, offset: self.hand_offset };
             (0..LEAD_KEYS).for_each(|_| self.look_ahead(&mut scout));
             while let Some(address) = self.cache.arena.address_at(Position { sequence, offset: self.hand_offset }) {
@@ -123,7 +145,7 @@ impl State {
                 }
                 self.look_ahead(&mut scout);
                 let size_bytes = self.cache.arena.row(address).header.size_bytes();
-                if !self.clear_out(address, aim, progress) {
+                if !self.clear_out(address, aim, &written) {
                     return false;
                 }
                 self.hand_offset += size_bytes;
@@ -147,39 +169,51 @@ impl State {
     }
 
     /// Moves or drops the row under the hand. False if it must wait until the store has it.
-    fn clear_out(&mut self, address: Address, aim: Aim, progress: Progress) -> bool {
+    fn clear_out(&mut self, address: Address, aim: Aim, written: &Written) -> bool {
         let header = *self.cache.arena.row(address).header;
         if header.is(Flag::Dead) {
             return true;
         }
-        let is_stored = self.is_stored(&header, progress);
+        let may_leave = self.may_leave(&header, written);
         if header.is_void() {
             self.remove(address);
         } else if aim == Aim::CloseHoles {
             self.relocate(address, Area::Log, header.room_bytes());
-        } else if header.is(Flag::Reused) && !(aim == Aim::EvictAll && is_stored) {
+        } else if header.is(Flag::Reused) && !(aim == Aim::EvictAll && may_leave) {
             self.cache.arena.row_mut(address).header.set(Flag::Reused, false);
             self.relocate(address, Area::Log, header.room_bytes());
-        } else if is_stored {
+        } else if may_leave {
+            if header.is(Flag::Dirty) {
+                let row = self.cache.arena.row(address);
+                self.backlog.push(row.key(), |records| write_unswept(records, row));
+            }
+            self.refill.give_up();
             self.remove(address);
             self.rows_on_disk_alone.iter_mut().for_each(|rows| *rows += u64::from(header.body_bytes() > 0));
             self.counts.evictions += 1;
         } else {
-            if !self.sweeps.has_spilled() {
-                self.start_sweep(Kind::Spill, None, Duration::ZERO);
-            } else if header.is(Flag::Dirty) && !self.sweeps.are_owed(&header) {
-                self.start_sweep(Kind::Changed, None, Duration::ZERO);
+            if !self.sweeps.is_spilled {
+                self.spill();
             }
+            if self.leads && header.is(Flag::Dirty) && !self.sweeps.are_owed(&header) {
+                self.start_sweep(Kind::Changed, None);
+            }
+            self.sweeps.hurry();
             return false;
         }
         true
     }
 
-    /// Whether a read of the store would give this row of the oldest segment as it is.
-    fn is_stored(&self, header: &Header, progress: Progress) -> bool {
-        self.sweeps.has_spilled()
-            && !header.is(Flag::Dirty)
-            && !self.sweeps.are_owed(header)
-            && progress.covers(header, self.cache.arena.sequences().start)
+    /// Whether this row of the oldest segment could be evicted now, and read back as it is.
+    fn may_leave(&self, header: &Header, written: &Written) -> bool {
+        if !self.sweeps.is_spilled || written.loads < self.spills {
+            return false;
+        }
+        let are_sweeps_stored = self.sweeps.are_stored(written.progress);
+        if header.is(Flag::Dirty) {
+            return !self.leads && are_sweeps_stored && !self.is_backlog_full();
+        }
+        are_sweeps_stored
+            || !self.sweeps.are_owed(header) && written.progress.covers(header, self.cache.arena.sequences().start)
     }
 }

@@ -1,36 +1,36 @@
-//! A state's files, written in the background, one job at a time and in order.
+//! A state's files, which [`tarn_segments`] keeps. They are written in the background, one job at a time and in order.
 
-mod files;
-mod ingest;
-mod manifest;
-mod merger;
-mod ranges;
+mod merging;
 mod reading;
-mod rocks;
 
-pub(crate) use files::{is_dump, is_table};
 pub(crate) use reading::Reading;
-pub(crate) use rocks::{Page, Rocks, Scan};
 
+use crate::backlog::Piece;
 use crate::error::{Error, Result};
-use crate::folder::Folder;
 use crate::pool::Pool;
-use crate::snapshot::{Promise, Snapshot, SnapshotFile};
+use crate::snapshot::{Promise, Snapshot};
+use crate::state::Mark;
 use crate::sweep::Progress;
-use files::{Dumps, Tables};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use std::collections::VecDeque;
-use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, OnceLock};
+use tarn_segments::{Budget, Folder, Stats, View};
 
 pub(crate) enum Job {
-    /// Forget the dumps: what follows replaces them.
-    DropDumps,
-    /// Forget the dumps. From here on, batches go to RocksDB.
-    OpenRocks,
-    /// Whole [records](crate::record), no two with one key.
+    /// Forget every row: what follows replaces them.
+    Clear,
+    /// Get ready for reads.
+    Load,
+    /// Free the memory that reads need.
+    Unload,
+    /// A sweep's [records](tarn_segments::record).
     Write { batch: Vec<u8>, progress: Progress },
+    /// A piece of the [backlog](crate::backlog), with its number.
+    WritePiece(u64, Arc<Piece>),
+    /// Switch to the primary's files as of a mark.
+    Follow(Mark, Snapshot),
     /// Make a snapshot of all that has been written.
     Snapshot(Promise),
 }
@@ -45,45 +45,41 @@ impl Job {
 #[derive(Clone, Copy)]
 pub(crate) struct Written {
     pub progress: Progress,
-    pub stored_bytes: u64,
-    /// What a spilled state's rows take of that, or else 0.
-    pub row_bytes: u64,
-    pub dumps: usize,
+    pub stats: Stats,
+    /// How many pieces of the backlog the files include.
+    pub pieces: u64,
+    /// How many times it has done [`Job::Load`].
+    pub loads: u64,
+    /// The last mark at which it has switched to a primary's files.
+    pub followed: Mark,
 }
 
-/// The rows of a spilled state's snapshot.
-pub(crate) fn open_to_read(pool: &Pool, snapshot: &Snapshot) -> Result<Rocks> {
-    if snapshot.files().iter().all(|file| is_dump(&file.listed.name)) {
-        return Err(Error::transfer("a state that fits in memory is only sent whole"));
-    }
-    Tables::default().adopt(snapshot.path(), snapshot.files().to_vec())?;
-    Rocks::open_to_read(pool, snapshot.path())
-}
-
-/// Reads every row of the tables in `dir`, so that RocksDB checks each block of them.
-pub(crate) fn check_rows(pool: &Pool, dir: &Path) -> Result<()> {
-    let rocks = Rocks::open_to_read(pool, dir)?;
-    let mut scan = rocks.scan();
-    while scan.row()?.is_some() {
-        scan.advance();
-    }
-    Ok(())
-}
-
-/// Dropping it abandons its jobs, and removes its folder in the background.
-pub(crate) struct Store(Option<Arc<Shared>>);
+/// Dropping it abandons its jobs, and removes in the background the files that nothing else holds.
+pub(crate) struct Store(Arc<Shared>);
 
 struct Shared {
     pool: Pool,
+    segments: tarn_segments::Store,
     queue: Mutex<Queue>,
-    written: Mutex<Written>,
-    /// After a failure the files are not to be trusted, so nothing more is written.
+    /// Held from a change of the files until that is published.
+    changing: Mutex<Changing>,
+    merged: Condvar,
+    /// The view is exactly what the counts say.
+    published: Mutex<(Written, Arc<View>)>,
+    readings: Mutex<reading::Queue>,
+    /// Whether the state is a primary's.
+    leads: AtomicBool,
+    /// After a failure the files lack something, so nothing more is written.
     failure: OnceLock<Error>,
-    dumps: Mutex<Dumps>,
-    tables: Mutex<Tables>,
-    rocks: OnceLock<Arc<Rocks>>,
-    /// Last, so that RocksDB has closed before its files go.
-    folder: Folder,
+    /// Last, so that the views above have let their files go.
+    _tidy: Tidy,
+}
+
+#[derive(Default)]
+struct Changing {
+    /// The pieces before this may have been merged with older runs, and can no longer be told from those.
+    merged_pieces: u64,
+    is_merging: bool,
 }
 
 #[derive(Default)]
@@ -92,133 +88,107 @@ struct Queue {
     /// These two include the job that is being done.
     count: usize,
     size_bytes: usize,
-    /// Whether it has had [`Job::OpenRocks`].
-    is_spilling: bool,
+    /// Whether eviction may be waiting for the jobs.
+    is_urgent: bool,
+    /// Whether the job that is being done waits for merges.
+    awaits_merges: bool,
+}
+
+struct Tidy(Pool, Folder);
+
+impl Drop for Tidy {
+    fn drop(&mut self) {
+        let folder = self.1.clone();
+        self.0.write_in_background(move || {
+            if let Err(error) = folder.remove_released() {
+                tracing::warn!(%error, "could not remove a state's files");
+            }
+        });
+    }
 }
 
 impl Store {
-    pub fn new(pool: &Pool, folder: Folder) -> Store {
-        Store(Some(Arc::new(Shared {
+    pub fn new(pool: &Pool, folder: &Folder) -> Store {
+        let segments = tarn_segments::Store::new(folder);
+        let (view, followed) = (segments.view(), Mark::default());
+        let written = Written { progress: Progress::START, stats: view.stats(), pieces: 0, loads: 0, followed };
+        Store(Arc::new(Shared {
             pool: pool.clone(),
+            segments,
             queue: Mutex::default(),
-            written: Mutex::new(Written { progress: Progress::START, stored_bytes: 0, row_bytes: 0, dumps: 0 }),
+            changing: Mutex::default(),
+            merged: Condvar::new(),
+            published: Mutex::new((written, Arc::new(view))),
+            readings: Mutex::default(),
+            leads: AtomicBool::new(false),
             failure: OnceLock::new(),
-            dumps: Mutex::default(),
-            tables: Mutex::default(),
-            rocks: OnceLock::new(),
-            folder,
-        })))
+            _tidy: Tidy(pool.clone(), folder.clone()),
+        }))
     }
 
-    fn shared(&self) -> &Arc<Shared> {
-        self.0.as_ref().expect("it is there until it is dropped")
+    /// Gives a store that has had no jobs the files of a snapshot. Blocks.
+    pub fn adopt(&self, snapshot: &Snapshot) -> Result<()> {
+        self.0.segments.switch(snapshot.view().unloaded())?;
+        self.0.publish(|_| ())
     }
 
-    pub fn path(&self) -> &Path {
-        self.shared().folder.path()
+    pub fn set_leads(&self, leads: bool) {
+        self.0.leads.store(leads, Relaxed);
     }
 
-    /// Takes on dumps that are already in its folder, oldest first.
-    pub fn adopt_dumps(&self, dumps: Vec<SnapshotFile>) {
-        self.shared().dumps.lock().adopt_dumps(dumps);
-        self.shared().note_size();
-    }
-
-    /// Opens the RocksDB that is already in its folder. Blocks.
-    pub fn adopt_rocks(&self, files: Vec<SnapshotFile>) -> Result<()> {
-        let shared = self.shared();
-        shared.tables.lock().adopt(self.path(), files)?;
-        let rocks = Rocks::open(&shared.pool, self.path())?;
-        shared.rocks.get_or_init(|| Arc::new(rocks));
-        shared.note_size();
-        Ok(())
-    }
-
-    /// If it has spilled, its folder is moved to `path` in the end, instead of being removed. Returns whether it has.
-    pub fn leave_at(&self, path: PathBuf) -> bool {
-        let is_of_use = self.shared().rocks.get().is_some() && self.check().is_ok();
-        if is_of_use {
-            self.shared().folder.leave_at(path);
-        }
-        is_of_use
+    pub fn set_budget(&self, budget: Budget) {
+        self.0.segments.set_budget(budget);
     }
 
     pub fn submit(&self, job: Job) {
-        let mut queue = self.shared().queue.lock();
-        self.shared().pool.jobs_queued().fetch_add(1, Relaxed);
-        queue.is_spilling |= matches!(job, Job::OpenRocks);
+        let mut queue = self.0.queue.lock();
+        self.0.pool.jobs_queued().fetch_add(1, Relaxed);
+        queue.is_urgent = matches!(job, Job::Load) || queue.is_urgent && !matches!(job, Job::Unload);
         queue.count += 1;
         queue.size_bytes += job.size_bytes();
         queue.jobs.push_back(job);
         if queue.count == 1 {
-            self.shared().clone().schedule(&queue);
+            self.0.clone().schedule(&queue);
         }
     }
 
     pub fn jobs_queued(&self) -> usize {
-        self.shared().queue.lock().count
-    }
-
-    /// A snapshot of all that has been written, for a store that has no jobs. Blocks.
-    pub fn snapshot_now(&self) -> Result<Snapshot> {
-        self.shared().snapshot()
+        self.0.queue.lock().count
     }
 
     /// The jobs of all the worker's states together.
     pub fn all_jobs_queued(&self) -> usize {
-        self.shared().pool.jobs_queued().load(Relaxed)
+        self.0.pool.jobs_queued().load(Relaxed)
     }
 
     pub fn queued_bytes(&self) -> usize {
-        self.shared().queue.lock().size_bytes
+        self.0.queue.lock().size_bytes
     }
 
     pub fn written(&self) -> Written {
-        *self.shared().written.lock()
+        self.0.written()
+    }
+
+    /// Its rows as of now, and how many pieces of the backlog those include.
+    pub fn view(&self) -> (Arc<View>, u64) {
+        let (written, view) = &*self.0.published.lock();
+        (view.clone(), written.pieces)
     }
 
     /// The first failure of a job, if there has been one.
     pub fn check(&self) -> Result<()> {
-        self.shared().check()
-    }
-
-    /// Only a state that has evicted a row, or was opened from RocksDB's files, has anything to read.
-    pub fn rocks(&self) -> &Arc<Rocks> {
-        self.shared().rocks()
-    }
-
-    /// Starts reading rows for a caller that will wait for the [`body`](Store::body) of each.
-    pub fn read(&self, keys: &[&[u8]]) -> Arc<Reading> {
-        Reading::start(self.shared(), keys.iter().copied().map(Box::from).collect(), false)
-    }
-
-    /// Starts reading rows, and wakes the loop when they have come.
-    pub fn read_ahead(&self, keys: &[&[u8]]) -> Arc<Reading> {
-        Reading::start(self.shared(), keys.iter().copied().map(Box::from).collect(), true)
-    }
-
-    /// Starts reading a [page](Rocks::page). If that fails, none comes.
-    pub fn read_page(&self, from: Vec<u8>, size_bytes: usize) -> mpsc::Receiver<Page> {
-        let ((reply, coming), shared) = (mpsc::channel(), self.shared().clone());
-        self.shared().pool.read_in_background(move || {
-            let _ = shared.check().and_then(|()| shared.rocks().page(&from, size_bytes)).map(|page| reply.send(page));
-        });
-        coming
-    }
-
-    /// What a reading finds for the key at `place`. Blocks until it has.
-    pub fn body<'a>(&self, reading: &'a Reading, place: usize) -> Result<Option<&'a [u8]>> {
-        reading.body(self.shared(), place)
+        self.0.check()
     }
 }
 
 impl Drop for Store {
     fn drop(&mut self) {
-        let Some(shared) = self.0.take() else { return };
-        let _ = shared.failure.set(Error::Abandoned);
-        // Closing RocksDB waits for its compactions.
-        if shared.rocks.get().is_some() {
-            shared.pool.clone().write_in_background(move || drop(shared));
+        let _ = self.0.failure.set(Error::Abandoned);
+        // Freeing the patches and indexes of a large store takes a while.
+        let view = self.view();
+        if self.written().stats.memory_bytes > 0 {
+            let tidy = Tidy(self.0.pool.clone(), view.0.folder().clone());
+            self.0.pool.write_in_background(move || drop((view, tidy)));
         }
     }
 }
@@ -228,13 +198,13 @@ impl Shared {
         self.failure.get().cloned().map_or(Ok(()), Err)
     }
 
-    fn rocks(&self) -> &Arc<Rocks> {
-        self.rocks.get().expect("the state has spilled")
+    fn written(&self) -> Written {
+        self.published.lock().0
     }
 
     /// One job at a turn, so that a busy state does not keep a thread from the others.
     fn schedule(self: Arc<Shared>, queue: &Queue) {
-        let (pool, has_spilled) = (self.pool.clone(), queue.is_spilling || self.rocks.get().is_some());
+        let pool = self.pool.clone();
         let turn = move || {
             let job = self.queue.lock().jobs.pop_front().expect("each turn is scheduled for a job");
             let size_bytes = job.size_bytes();
@@ -249,55 +219,71 @@ impl Shared {
                 self.clone().schedule(&queue);
             }
         };
-        if has_spilled { pool.spill_in_background(turn) } else { pool.write_in_background(turn) }
+        if queue.is_urgent { pool.spill_in_background(turn) } else { pool.write_in_background(turn) }
     }
 
-    fn fulfil(&self, promise: Promise, snapshot: Result<Snapshot>) {
-        if let Err(error) = &snapshot {
-            let _ = self.failure.set(error.clone());
-        }
-        // If nobody waits for it any more, it is dropped here.
-        let _ = promise.send(snapshot);
-    }
-
-    fn snapshot(&self) -> Result<Snapshot> {
-        self.check()?;
-        let (dir, disk) = (self.folder.path(), self.pool.disk());
-        let Some(rocks) = self.rocks.get() else { return self.dumps.lock().snapshot(dir, disk) };
-        let folder = files::snapshot_folder(dir);
-        rocks.link_into(folder.path())?;
-        self.tables.lock().snapshot(folder, disk)
-    }
-
-    fn perform(&self, job: Job) -> Result<()> {
-        let (dir, rocks) = (self.folder.path(), self.rocks.get());
-        match (job, self.check()) {
-            (Job::Snapshot(promise), _) => self.fulfil(promise, self.snapshot()),
-            (_, Err(failure)) => return Err(failure),
-            (Job::DropDumps, _) => self.dumps.lock().drop_dumps(dir)?,
-            (Job::OpenRocks, _) => {
-                self.dumps.lock().drop_dumps(dir)?;
-                let rocks = Rocks::create(&self.pool, dir)?;
-                self.rocks.get_or_init(|| Arc::new(rocks));
+    fn perform(self: &Arc<Shared>, job: Job) -> Result<()> {
+        if let Err(failure) = self.check() {
+            if let Job::Snapshot(promise) = job {
+                let _ = promise.send(Err(failure.clone()));
             }
-            (Job::Write { batch, progress }, _) => {
-                match rocks {
-                    _ if batch.is_empty() => {}
-                    Some(rocks) => rocks.ingest(&batch, || self.check())?,
-                    None => self.dumps.lock().add_dump(dir, &batch)?,
+            return Err(failure);
+        }
+        let (mut changing, before) = (self.changing.lock(), self.written());
+        match job {
+            Job::Snapshot(promise) => {
+                // If nobody waits for it any more, it is dropped here.
+                let _ = promise.send(Ok(Snapshot::new(&self.segments.view())));
+            }
+            Job::Clear => {
+                self.segments.clear();
+                self.publish(|_| ())?;
+            }
+            Job::Load => {
+                self.segments.load()?;
+                self.publish(|written| written.loads += 1)?;
+            }
+            Job::Unload => {
+                self.segments.unload();
+                self.publish(|_| ())?;
+            }
+            Job::Write { batch, progress } => {
+                if !batch.is_empty() {
+                    self.await_merges(&mut changing)?;
+                    self.segments.append(&batch)?;
                 }
-                self.written.lock().progress = progress;
+                self.publish(|written| written.progress = progress)?;
+            }
+            // The primary's files have brought it meanwhile.
+            Job::WritePiece(number, _) if number < before.pieces => {}
+            Job::WritePiece(number, piece) => {
+                if number - before.followed.pieces >= merging::UNMERGED_PIECES_MAX {
+                    self.await_merges(&mut changing)?;
+                }
+                self.segments.append(&piece.records)?;
+                self.publish(|written| written.pieces = number + 1)?;
+            }
+            // Its changes since the mark are mixed with older ones, so it must wait for a later mark.
+            Job::Follow(mark, _) if mark.pieces < changing.merged_pieces || mark <= before.followed => {}
+            Job::Follow(mark, snapshot) => {
+                // Since the mark it has written nothing but pieces, each as one run.
+                let own_runs = before.pieces.saturating_sub(mark.pieces) as usize;
+                let view = snapshot.view().unloaded().with_newest_runs_of(&self.segments.view(), own_runs);
+                self.segments.switch(view)?;
+                self.publish(|written| (written.followed, written.pieces) = (mark, before.pieces.max(mark.pieces)))?;
             }
         }
-        self.note_size();
+        self.start_merging(&mut changing);
         Ok(())
     }
 
-    fn note_size(&self) {
-        let (dumps, dump_bytes) = self.dumps.lock().dumps_and_bytes();
-        let stored_bytes = dump_bytes + self.rocks.get().map_or(0, |rocks| rocks.size_bytes());
-        let row_bytes = self.rocks.get().map_or(0, |rocks| rocks.row_bytes());
-        let mut written = self.written.lock();
-        *written = Written { stored_bytes, row_bytes, dumps, ..*written };
+    /// Lets readers see the files as they are now.
+    fn publish(&self, note: impl FnOnce(&mut Written)) -> Result<()> {
+        let view = Arc::new(self.segments.view());
+        let mut written = Written { stats: view.stats(), ..self.written() };
+        note(&mut written);
+        let former = std::mem::replace(&mut *self.published.lock(), (written, view.clone()));
+        drop(former);
+        Ok(view.folder().remove_released()?)
     }
 }

@@ -1,77 +1,127 @@
-//! Rows on their way from the store. Any number of threads share the work, each taking the next key that is left.
+//! Rows on their way from the store.
+//!
+//! A read costs far less in a batch. So each store has one reader, which takes together all that was asked for while it was
+//! busy with the previous batch.
 
-use super::Shared;
-use crate::error::Result;
-use crate::pool::READERS_MAX;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+use super::{Shared, Store};
+use crate::backlog::Backlog;
+use crate::error::{Error, Result};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use tarn_segments::{Bodies, Record, View};
 
-/// Waking a thread costs as much as several reads from the page cache, so each is called for about this much work.
-const SHARE_TIME: Duration = Duration::from_millis(2);
-/// Or this much, if the loop waits meanwhile.
-const AWAITED_SHARE_TIME: Duration = Duration::from_micros(200);
-
-/// The bodies of some keys, as the store has them at some time between this being made and being done.
+/// The bodies of some keys, as the store and the backlog had them when this was made.
 pub(crate) struct Reading {
     keys: Vec<Box<[u8]>>,
-    bodies: Vec<OnceLock<Result<Option<Vec<u8>>>>>,
-    taken: AtomicUsize,
-    unread: AtomicUsize,
-    /// Whether the loop has gone on to other work, and so must be told when it is done.
-    is_ahead: bool,
+    /// Whoever does the reading takes this, so that a reading which is done holds no files.
+    view: Mutex<Option<Arc<View>>>,
+    /// The backlog's records, by the place of their key.
+    changes: BTreeMap<usize, Vec<u8>>,
+    outcome: OnceLock<Result<Found>>,
+}
+
+struct Found {
+    /// Those of a whole batch, in which this reading's start at `first`.
+    stored: Arc<Bodies>,
+    first: usize,
+    /// The bodies that the backlog has changed.
+    changed: BTreeMap<usize, Vec<u8>>,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    readings: Vec<Arc<Reading>>,
+    has_reader: bool,
+}
+
+impl Store {
+    /// A reading that nobody has started. The first to ask for a [body](Reading::body) does it.
+    pub fn reading(&self, keys: &[&[u8]], backlog: &Backlog) -> Arc<Reading> {
+        let ((view, pieces), mut changes) = (self.view(), BTreeMap::new());
+        if !backlog.is_empty() {
+            for (place, key) in keys.iter().enumerate() {
+                backlog.records_of(key, pieces).for_each(|record| record.write(changes.entry(place).or_default()));
+            }
+        }
+        let (view, keys) = ((!keys.is_empty()).then_some(view).into(), keys.iter().copied().map(Box::from).collect());
+        Arc::new(Reading { keys, view, changes, outcome: OnceLock::new() })
+    }
+
+    /// Starts a reading in the background, and wakes the loop when it is done.
+    pub fn read_ahead(&self, reading: &Arc<Reading>) {
+        if reading.is_done() {
+            return;
+        }
+        self.0.pool.disk().note_queued(reading.keys.len());
+        let mut queue = self.0.readings.lock();
+        queue.readings.push(reading.clone());
+        if !std::mem::replace(&mut queue.has_reader, true) {
+            let shared = self.0.clone();
+            self.0.pool.read_in_background(move || while shared.read_queued() {});
+        }
+    }
+}
+
+impl Shared {
+    /// False if nothing was queued.
+    fn read_queued(&self) -> bool {
+        let mut queue = self.readings.lock();
+        let readings = std::mem::take(&mut queue.readings);
+        queue.has_reader = !readings.is_empty();
+        drop(queue);
+        if !readings.is_empty() {
+            read_together(readings.iter().map(Arc::as_ref));
+            self.pool.disk().note_read(readings.iter().map(|reading| reading.keys.len()).sum());
+            self.pool.wake();
+        }
+        !readings.is_empty()
+    }
+}
+
+/// Does those of the readings that no other thread has taken.
+fn read_together<'a>(readings: impl IntoIterator<Item = &'a Reading>) {
+    let taken = Vec::from_iter(readings.into_iter().filter_map(|reading| Some((reading.view.lock().take()?, reading))));
+    for batch in taken.chunk_by(|(one, _), (other, _)| Arc::ptr_eq(one, other)) {
+        let keys = Vec::from_iter(batch.iter().flat_map(|(_, reading)| &reading.keys));
+        let (stored, mut first) = (batch[0].0.read(&keys).map(Arc::new).map_err(Error::from), 0);
+        for (_, reading) in batch {
+            reading.outcome.get_or_init(|| reading.finish(stored.clone()?, first));
+            first += reading.keys.len();
+        }
+    }
 }
 
 impl Reading {
-    /// If it is not `ahead`, the caller must ask for every [`body`](Reading::body), and so counts as one of its readers.
-    pub(super) fn start(store: &Arc<Shared>, keys: Vec<Box<[u8]>>, is_ahead: bool) -> Arc<Reading> {
-        let (count, pool) = (keys.len(), &store.pool);
-        let bodies = keys.iter().map(|_| OnceLock::new()).collect();
-        let reading = Arc::new(Reading { keys, bodies, taken: 0.into(), unread: count.into(), is_ahead });
-        pool.disk().note_queued(count);
-        let share_time = if is_ahead { SHARE_TIME } else { AWAITED_SHARE_TIME };
-        let shares = (pool.disk().usual_read_time().div_duration_f64(share_time) * count as f64) as usize + 1;
-        for _ in usize::from(!is_ahead)..shares.min(count).min(READERS_MAX) {
-            let (reading, store) = (reading.clone(), store.clone());
-            pool.read_in_background(move || while reading.read_next(&store) {});
-        }
-        reading
-    }
-
     pub fn keys(&self) -> &[Box<[u8]>] {
         &self.keys
     }
 
     pub fn is_done(&self) -> bool {
-        self.unread.load(Acquire) == 0
+        self.keys.is_empty() || self.outcome.get().is_some()
     }
 
-    pub fn has(&self, place: usize) -> bool {
-        self.bodies[place].get().is_some()
-    }
-
-    /// The body of one of its keys, if that has a row. Blocks, and helps with the reading meanwhile.
-    pub(super) fn body(&self, store: &Shared, place: usize) -> Result<Option<&[u8]>> {
-        while !self.has(place) && self.read_next(store) {}
-        self.wait_for(place)
-    }
-
-    /// The same without helping, for a reading that was started ahead.
-    pub fn wait_for(&self, place: usize) -> Result<Option<&[u8]>> {
-        self.bodies[place].wait().as_ref().map(Option::as_deref).map_err(Clone::clone)
-    }
-
-    /// False if no key was left.
-    fn read_next(&self, store: &Shared) -> bool {
-        let place = self.taken.fetch_add(1, Relaxed);
-        let Some(key) = self.keys.get(place) else { return false };
-        let (started, body) = (Instant::now(), store.check().and_then(|()| store.rocks().get(key)));
-        store.pool.disk().note_read(started.elapsed());
-        self.bodies[place].get_or_init(|| body);
-        if self.unread.fetch_sub(1, AcqRel) == 1 && self.is_ahead {
-            store.pool.wake();
+    /// The body of one of its keys, if that has a row. Blocks.
+    pub fn body(&self, place: usize) -> Result<Option<&[u8]>> {
+        if !self.is_done() {
+            read_together([self]);
         }
-        true
+        let found = self.outcome.wait().as_ref().map_err(Clone::clone)?;
+        Ok(match found.changed.get(&place) {
+            Some(body) => Some(&body[..]).filter(|body| !body.is_empty()),
+            None => found.stored.get(found.first + place),
+        })
+    }
+
+    fn finish(&self, stored: Arc<Bodies>, first: usize) -> Result<Found> {
+        let mut changed = BTreeMap::new();
+        for (&place, records) in &self.changes {
+            let (mut body, mut records) = (stored.get(first + place).unwrap_or_default().to_vec(), &records[..]);
+            if !std::iter::from_fn(|| Record::take(&mut records)).all(|record| record.apply(&mut body)) {
+                return Err(Error::missed_chunk());
+            }
+            changed.insert(place, body);
+        }
+        Ok(Found { stored, first, changed })
     }
 }
