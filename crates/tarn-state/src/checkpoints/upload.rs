@@ -66,7 +66,7 @@ impl Checkpoints {
         let uploads = Vec::from_iter(lacking.map(|(file, (_, object))| store.send(file, object, scrub)));
         stream::iter(uploads).buffer_unordered(TRANSFERS_MAX).try_collect::<()>().await?;
 
-        let list = Bytes::from(postcard::to_stdvec(snapshot.list()).expect("plain data encodes into memory"));
+        let list = Bytes::from(postcard::to_stdvec(&snapshot.list()).expect("plain data encodes into memory"));
         let mut files: Vec<_> = blocking(move || small.into_iter().map(inline).collect()).await?;
         files.push((Listed::of_bytes(LIST_FILE, &list), Contents::Inline(list)));
         files.extend(objects.into_iter().map(|(listed, object)| (listed, Contents::Object(object))));

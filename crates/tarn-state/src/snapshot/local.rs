@@ -48,7 +48,7 @@ impl LocalCopy {
     /// Writes the snapshot's list to a new file in `dir`.
     pub fn write(dir: &Path, id: SnapshotId, is_primarys: bool, snapshot: Snapshot) -> Result<LocalCopy> {
         let path = dir.join(format!("task-{}-at-{}-{:016x}", id.task, id.tick, random_word()));
-        let manifest = seal(&Manifest { id, is_primarys, list: snapshot.list().clone() });
+        let manifest = seal(&Manifest { id, is_primarys, list: snapshot.list() });
         fs::create_dir_all(dir).and_then(|()| fs::write(&path, manifest)).at(&path)?;
         Ok(LocalCopy { id, is_primarys, snapshot, path })
     }

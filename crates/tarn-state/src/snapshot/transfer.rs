@@ -15,7 +15,7 @@ use tarn_segments::Name;
 impl Snapshot {
     /// The primary's side, which lasts until the standby has what it wants. Blocks.
     pub fn serve(&self, stream: &mut (impl Read + Write)) -> Result<()> {
-        sealed::send(stream, self.list())?;
+        sealed::send(stream, &self.list())?;
         let files: HashMap<Name, _> = self.view().segments().into_iter().map(|file| (file.info().name, file)).collect();
         loop {
             let wanted: Vec<Name> = sealed::receive(stream, "the request for files")?;

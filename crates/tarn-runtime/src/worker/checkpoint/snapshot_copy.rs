@@ -55,9 +55,7 @@ impl Snapshots {
     }
 
     pub fn keep(&self, task: TaskId, cut: Tick, snapshot: PendingSnapshot) {
-        // It may be kept for long, and must not hold the memory of files that its state has let go.
-        let only_files = |snapshot: Snapshot| Snapshot::new(snapshot.folder(), snapshot.view().unloaded());
-        let kept = snapshot.ready().map(move |ready| ready.map(only_files)).boxed().shared();
+        let kept = snapshot.ready().boxed().shared();
         if cut.is_checkpoint() {
             self.checkpoints.lock().insert(task, (cut, kept.clone()));
         }

@@ -1,10 +1,11 @@
 //! Lengths as seven bits a byte, lowest first.
 
 /// Enough for 35 bits.
-pub(crate) const BYTES_MAX: usize = 5;
+pub const BYTES_MAX: usize = 5;
 
+/// Gives `put` each byte of a length.
 #[inline]
-pub(crate) fn write(mut value: usize, mut put: impl FnMut(u8)) {
+pub fn write(mut value: usize, mut put: impl FnMut(u8)) {
     while value >= 0x80 {
         put(value as u8 | 0x80);
         value >>= 7;
@@ -12,8 +13,9 @@ pub(crate) fn write(mut value: usize, mut put: impl FnMut(u8)) {
     put(value as u8);
 }
 
+/// Takes a length off the front of `bytes`. `None` if it is cut short or too long.
 #[inline]
-pub(crate) fn take(bytes: &mut &[u8]) -> Option<usize> {
+pub fn take(bytes: &mut &[u8]) -> Option<usize> {
     let mut value = 0;
     for place in 0..BYTES_MAX {
         let byte = *bytes.split_off_first()?;
