@@ -19,7 +19,7 @@ use super::local::downloads;
 use super::{Case, long, short};
 use crate::rig::Cluster;
 use crate::run::{Aftermath, Options, Report, Run};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use std::time::Duration;
 use stores::{Kind, Stores};
 

@@ -46,7 +46,8 @@ impl Checkpoints {
         if files.is_empty() {
             return Ok(base);
         }
-        let others = Vec::from_iter(self.parts_read.lock().iter().filter(|it| it.0 == tick && it.1 != task).map(|it| it.1));
+        let others =
+            Vec::from_iter(self.parts_read.lock().iter().filter(|it| it.0 == tick && it.1 != task).map(|it| it.1));
         for owner in [task].into_iter().chain(others).filter(|_| tick != Tick::ZERO) {
             let (part, written_at) = match self.read_dated_part(owner, tick).await {
                 // The new checkpoint then does without it, and so ends the damage.

@@ -57,7 +57,8 @@ impl<'a> Address<'a> {
         build: impl Fn(RetryConfig) -> object_store::Result<Store>,
     ) -> Result<Checkpoints> {
         let Address { url, prefix, .. } = *self;
-        let [store, patient] = [quick_retries(), PATIENT_RETRIES].map(|it| build(it).map_err(|error| refusal(url, error)));
+        let [store, patient] =
+            [quick_retries(), PATIENT_RETRIES].map(|it| build(it).map_err(|error| refusal(url, error)));
         let root = root_under(ObjectPath::parse(prefix).map_err(|error| refusal(url, error))?, job, instance);
         let origin = format!("{}/", url[..url.len() - prefix.len()].trim_end_matches('/'));
         Ok(Checkpoints { patient_store: Arc::new(patient?), ..Checkpoints::on(store?, &origin, root, None) })
@@ -78,14 +79,27 @@ impl Checkpoints {
     }
 
     /// The same for Google Cloud Storage.
-    pub fn with_google_settings(url: &str, job: &str, instance: u64, google: GoogleCloudStorageBuilder) -> Result<Checkpoints> {
+    pub fn with_google_settings(
+        url: &str,
+        job: &str,
+        instance: u64,
+        google: GoogleCloudStorageBuilder,
+    ) -> Result<Checkpoints> {
         let address = Address::parse(url)?;
-        address.open(job, instance, |retries| google.clone().with_bucket_name(address.bucket).with_retry(retries).build())
+        address
+            .open(job, instance, |retries| google.clone().with_bucket_name(address.bucket).with_retry(retries).build())
     }
 
     /// The same for Azure Blob Storage.
-    pub fn with_azure_settings(url: &str, job: &str, instance: u64, azure: MicrosoftAzureBuilder) -> Result<Checkpoints> {
+    pub fn with_azure_settings(
+        url: &str,
+        job: &str,
+        instance: u64,
+        azure: MicrosoftAzureBuilder,
+    ) -> Result<Checkpoints> {
         let address = Address::parse(url)?;
-        address.open(job, instance, |retries| azure.clone().with_container_name(address.bucket).with_retry(retries).build())
+        address.open(job, instance, |retries| {
+            azure.clone().with_container_name(address.bucket).with_retry(retries).build()
+        })
     }
 }

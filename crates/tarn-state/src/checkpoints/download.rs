@@ -54,7 +54,9 @@ impl StoredPart {
 
     /// Its snapshot, with whichever files `folder` has already.
     pub async fn snapshot(&self, folder: &Folder, transfer: &Transfer) -> Result<Snapshot> {
-        let Some((_, Contents::Inline(list))) = self.file(LIST_FILE) else { return self.migrate(folder, transfer).await };
+        let Some((_, Contents::Inline(list))) = self.file(LIST_FILE) else {
+            return self.migrate(folder, transfer).await;
+        };
         let list = postcard::from_bytes(list).ok().filter(|list: &List| list.check().is_ok());
         let (list, folder) = (list.ok_or_else(|| self.malformed("has a malformed list of files"))?, folder.clone());
         blocking(move || Snapshot::open(&folder, &list)).await

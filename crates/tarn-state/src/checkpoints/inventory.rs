@@ -32,7 +32,8 @@ impl Checkpoints {
     /// At most `limit` of the objects under `prefix`, which are all of one `kind`.
     pub(super) async fn list(&self, kind: &str, prefix: ObjectPath, limit: usize) -> Result<Listing> {
         let root = format!("{}/{kind}/", self.root);
-        let by_name = |meta: ObjectMeta| (meta.location.as_ref().strip_prefix(&root).unwrap_or_default().to_owned(), meta);
+        let by_name =
+            |meta: ObjectMeta| (meta.location.as_ref().strip_prefix(&root).unwrap_or_default().to_owned(), meta);
         self.store.list(Some(&prefix)).take(limit).map_ok(by_name).try_collect().await.map_err(unavailable)
     }
 
@@ -75,7 +76,8 @@ impl Checkpoints {
     async fn find_files_of(&self, part: &Part, listing: &Listing) -> Result<()> {
         let objects = part.stored_files().map(|(listed, name)| (name, listed.size_bytes));
         let unlisted = objects.filter(|(name, size_bytes)| listing.get(*name).is_none_or(|it| it.size != *size_bytes));
-        let looks = Vec::from_iter(unlisted.map(|(name, size)| async move { self.find(&self.file_path(name), size).await }));
+        let looks =
+            Vec::from_iter(unlisted.map(|(name, size)| async move { self.find(&self.file_path(name), size).await }));
         stream::iter(looks).buffer_unordered(LOOKS_MAX).map_ok(drop).try_collect().await
     }
 

@@ -106,7 +106,8 @@ pub(super) fn file_of(object: &str) -> Option<Name> {
 /// The checkpoint and the task for which a part or a file was written. `None` if the name is not one of ours.
 pub(super) fn parse_name(name: &str) -> Option<(Tick, TaskId)> {
     let name = folder_of(name).map_or(name, |folder| &name[folder.len() + 1..]);
-    let mut numbers = Some(name).filter(|name| !name.contains('/'))?.split(['.', '_', '#']).map(|number| number.parse().ok());
+    let mut numbers =
+        Some(name).filter(|name| !name.contains('/'))?.split(['.', '_', '#']).map(|number| number.parse().ok());
     let mut next = || numbers.next().flatten();
     Some((Tick { epoch: Epoch(next()?), span: next()?, beat: next()? }, TaskId(next()?)))
 }
@@ -158,7 +159,9 @@ mod fuzz {
         let fuzz = Fuzz::new("checkpoint parts and names").value(&part);
         fuzz.examples([object_name(part.task, part.tick, "0".repeat(32).parse().unwrap())]).run(|input| {
             let name = String::from_utf8_lossy(input);
- parse_name(&name).is_some() | file_of(&name).is_some() | unseal::<Part>(&crate::sealed::forge(input)).is_ok()
+            parse_name(&name).is_some()
+                | file_of(&name).is_some()
+                | unseal::<Part>(&crate::sealed::forge(input)).is_ok()
         });
     }
 }

@@ -32,10 +32,10 @@
 //! so long its primary's parts *reserve* those objects.
 
 mod backups;
+mod base;
 #[cfg(feature = "s3")]
 mod buckets;
 mod claim;
-mod base;
 mod download;
 mod inventory;
 mod layout;
@@ -49,29 +49,29 @@ mod spread;
 mod unfinished;
 mod upload;
 
-pub use inventory::Flaw;
-pub use spread::SpreadCheckpoints;
-pub use upload::ReadyPart;
 pub use download::StoredPart;
+pub use inventory::Flaw;
 pub use remote::StoredFiles;
 pub use scrub::Scrub;
+pub use spread::SpreadCheckpoints;
+pub use upload::ReadyPart;
 
 use crate::error::{Error, Result};
 use crate::{Name, Slack};
 use bytes::Bytes;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path as ObjectPath;
 use object_store::{ObjectStore, ObjectStoreExt};
+#[cfg(feature = "s3")]
+use object_store::{aws::AmazonS3Builder, azure::MicrosoftAzureBuilder, gcp::GoogleCloudStorageBuilder};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
-use tarn_protocol::{TaskId, Tick};
-#[cfg(feature = "s3")]
-use object_store::{aws::AmazonS3Builder, azure::MicrosoftAzureBuilder, gcp::GoogleCloudStorageBuilder};
-use object_store::local::LocalFileSystem;
-use object_store::path::Path as ObjectPath;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
+use tarn_protocol::{TaskId, Tick};
 use tokio::sync::Semaphore;
 
 /// Files move in pieces of this size. S3 takes none under 5 MiB.
@@ -157,11 +157,11 @@ impl Checkpoints {
             uploads: limit(),
             downloads: limit(),
             slack: Slack::default(),
-scrub_bytes: 0,
-reserved: Arc::default(),
+            scrub_bytes: 0,
+            reserved: Arc::default(),
             distrusts_before: None,
             uploaded_bytes: Arc::default(),
-parts_read: Arc::default(),
+            parts_read: Arc::default(),
             upload_memory: upload_memory(PIECE_BYTES * TRANSFERS_MAX as u64),
         }
     }

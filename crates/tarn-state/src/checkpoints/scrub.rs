@@ -163,8 +163,7 @@ impl Checkpoints {
             let end = stretch.end.min(start + PIECE_BYTES);
             self.slack.admit_bytes(Chore::Checkpoint, end - start).await;
             let _room = self.upload_memory.acquire_many((end - start) as u32).await;
-            let piece =
-                self.read_range(object, start..end).await?;
+            let piece = self.read_range(object, start..end).await?;
             checksum = crc32c::crc32c_append(checksum, &piece);
         }
         Ok(checksum)

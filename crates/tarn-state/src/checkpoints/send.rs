@@ -71,7 +71,8 @@ fn copy_file(file: FileReader, to: &Path) -> Result<()> {
     let failed = |error: io::Error| Error::Unavailable(format!("cannot write {}: {error}", to.display()));
     let folder = to.parent().expect("files have a folder of their own");
     let staged = PathBuf::from(format!("{}#{}", to.display(), random_word()));
-    let (mut copy, mut unsynced_bytes) = (fs::create_dir_all(folder).and_then(|()| File::create(&staged)).map_err(failed)?, 0);
+    let (mut copy, mut unsynced_bytes) =
+        (fs::create_dir_all(folder).and_then(|()| File::create(&staged)).map_err(failed)?, 0);
     let copied = file.forward(|piece| {
         unsynced_bytes += piece.len();
         if unsynced_bytes > UNSYNCED_BYTES_MAX {

@@ -23,7 +23,8 @@ impl Snapshot {
                 return Ok(());
             }
             for name in wanted {
-                let file = files.get(&name).ok_or_else(|| Error::transfer(format!("the snapshot has no file {name}")))?;
+                let file =
+                    files.get(&name).ok_or_else(|| Error::transfer(format!("the snapshot has no file {name}")))?;
                 FileReader::new(file.clone()).forward(|piece| stream.write_all(piece).map_err(Error::transfer))?;
             }
             stream.flush().map_err(Error::transfer)?;

@@ -273,7 +273,10 @@ async fn a_busy_store_may_refuse_one_piece_again_and_again_and_no_work_starts_ov
     task.store.prune(tick(2, 1), &[TASK]).await.unwrap();
     let other = Worker::new(ROOMY);
     let (snapshot, _) = task.store.download(TASK, tick(2, 1), &other.folder).await.unwrap();
-    in_steps(&mut tarn_state::State::open(&other.pool, &snapshot).unwrap(), 0..1, |state, _, row| assert!(state.get(row, 0) == Some(&value))).unwrap();
+    in_steps(&mut tarn_state::State::open(&other.pool, &snapshot).unwrap(), 0..1, |state, _, row| {
+        assert!(state.get(row, 0) == Some(&value))
+    })
+    .unwrap();
     let counts = counts.lock();
     assert_eq!(counts.values().filter(|count| **count > REFUSALS).count(), 5, "{counts:?}");
 }

@@ -179,7 +179,8 @@ async fn however_a_primary_came_by_its_state_its_first_checkpoint_costs_what_has
         task.change(20..40, 2);
         let (uploaded_bytes, slight_bytes) = (task.checkpoint(true).await, stored.size_bytes() / 50);
         // A state that has spilled may have merged files meanwhile, as it would have under one primary.
-        let merged_bytes = if memory_bytes == ROOMY { 0 } else { new_bytes(&task.primary.copy, &stored) + slight_bytes };
+        let merged_bytes =
+            if memory_bytes == ROOMY { 0 } else { new_bytes(&task.primary.copy, &stored) + slight_bytes };
         assert!(uploaded_bytes < merged_bytes + slight_bytes, "{uploaded_bytes} bytes, in way {way}");
         task.place.prune(task.last()).await;
         task.restore(&Worker::new(ROOMY)).await.unwrap();
@@ -328,7 +329,12 @@ async fn a_state_reads_from_the_store_the_files_that_it_lacks_for_as_long_as_tho
     let unrelated = snapshot_of(&mut other.create(), 100, 2);
     for span in 2..=4 {
         let reserved = in_store.iter().filter(|_| span < 4).map(|file| file.info().name).collect();
-        store.clone().reserving(reserved).upload(TASK, tick(1, span), tick(1, span - 1), &unrelated, META).await.unwrap();
+        store
+            .clone()
+            .reserving(reserved)
+            .upload(TASK, tick(1, span), tick(1, span - 1), &unrelated, META)
+            .await
+            .unwrap();
         check(&mut state, &task.rows);
         task.place.prune(tick(1, span)).await;
     }

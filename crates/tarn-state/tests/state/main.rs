@@ -3,9 +3,9 @@
 mod ahead;
 mod bucket;
 mod cache;
-mod copies;
 mod checkpoints;
 mod claims;
+mod copies;
 mod corruption;
 mod local;
 mod model;

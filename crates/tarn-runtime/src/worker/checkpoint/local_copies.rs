@@ -105,7 +105,8 @@ impl LocalCopies {
 
     /// Keeps the snapshot's files, also those that have yet to come. So a fetch that is broken off is not in vain. Blocks.
     pub fn keep(&self, id: SnapshotId, is_primarys: bool, snapshot: &Snapshot) -> LocalCopy {
-        let copy = LocalCopy::write(&self.dir.join(LISTS), id, is_primarys, snapshot.clone()).unwrap_or_else(|error| die(error));
+        let copy = LocalCopy::write(&self.dir.join(LISTS), id, is_primarys, snapshot.clone())
+            .unwrap_or_else(|error| die(error));
         self.add(copy.clone());
         copy
     }
