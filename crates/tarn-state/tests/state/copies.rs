@@ -58,8 +58,8 @@ fn fetch(snapshot: &Snapshot, to: &Worker) -> (Snapshot, u64) {
 
 /// The length of the files that `later` has and `earlier` has not.
 fn new_bytes(later: &Snapshot, earlier: &Snapshot) -> u64 {
-    let known = earlier.list().files();
-    later.list().files().iter().filter(|file| !known.contains(file)).map(|file| file.size_bytes).sum()
+    let known = earlier.list();
+    later.list().files().iter().filter(|file| !known.files().contains(file)).map(|file| file.size_bytes).sum()
 }
 
 struct Replica {

@@ -20,7 +20,7 @@ use tarn_connectors::{Error, Ledger};
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Repairs, Role, TaskId, Tick, unrestorable};
-use tarn_state::{Checkpoints, Scrub, SnapshotId, State, Transfer};
+use tarn_state::{Checkpoints, Scrub, Snapshot, StoredPart, SnapshotId, State, Transfer};
 use tokio::sync::oneshot;
 
 /// Rule 9: loads the checkpoint and the ledger side by side. Under a waiver, which has `repairs`, it needs no ledger.

@@ -35,7 +35,7 @@ impl Checkpointing for WorkerDriver {
     }
 
     fn release_snapshot(&mut self, primary: Role, cut: Tick) {
-        self.process.snapshots.release(primary.task, Some(cut));
+        self.process.snapshots.release(primary.task, cut);
     }
 
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes) {

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::message::{Body, Message, Piece, TaskMessage, ToStandby};
 use tarn_protocol::worker::{Backpressure, Driver};
-use tarn_protocol::{Assignment, Role, TaskId, TraceEvent, WorkerId};
+use tarn_protocol::{Assignment, Role, TaskId, Tick, TraceEvent, WorkerId};
 use tarn_state::{SnapshotId, State};
 
 pub(crate) struct WorkerDriver {
@@ -59,7 +59,7 @@ pub(crate) struct WorkerDriver {
     /// Whether an operator has asked that the stopping point be read back from the store.
     pub is_verifying_stop: bool,
     /// The last complete one.
-    pub checkpoint: tarn_protocol::Tick,
+    pub checkpoint: Tick,
 }
 
 const NOT_STARTED: &str = "the task's stages could not be started";

@@ -83,14 +83,6 @@ impl Replication for WorkerDriver {
         self.replica(standby).pending_changes.complete(size_bytes as u64);
     }
 
-    fn apply_to_stale(&mut self, standby: Role, chunk: Bytes) {
-        let size_bytes = chunk.len();
-        self.hold(standby, chunk);
-        self.apply(standby, size_bytes);
-        let replica = self.replica(standby);
-        replica.stale_bytes = replica.pending_changes.complete_bytes();
-    }
-
     fn forget(&mut self, standby: Role) {
         self.replica(standby).pending_changes.forget_incomplete();
         self.replica(standby).stop_following();

@@ -14,7 +14,6 @@ use super::sink::Sink;
 use super::task::TaskRunner;
 use crate::program::BroadcastCache;
 use crate::threads::{BackgroundTask, die};
-use bytes::Bytes;
 use pending_changes::PendingChanges;
 use queries::Loan;
 use std::path::PathBuf;
