@@ -25,7 +25,7 @@ pub(crate) fn is_worthwhile(process: &Process, snapshot: &Snapshot, are_stored: 
     let awaited_bytes = AWAITED_SECONDS.saturating_mul(process.job.settings.rebuild_bytes_per_second);
     !process.local.was_marked
         && stored.map(|file| file.info().size_bytes).sum::<u64>() > awaited_bytes
-        && snapshot.list().row_bytes() > process.pool.free_bytes() as u64
+        && snapshot.list().row_bytes() as usize + process.pool.used_bytes() > process.job.state_memory_bytes()
 }
 
 impl LazyCopy {

@@ -20,7 +20,7 @@ use tarn_connectors::{Error, Ledger};
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Repairs, Role, TaskId, Tick, unrestorable};
-use tarn_state::{Checkpoints, Scrub, Snapshot, StoredPart, SnapshotId, State, Transfer};
+use tarn_state::{Checkpoints, Scrub, Snapshot, SnapshotId, State, StoredPart, Transfer};
 use tokio::sync::oneshot;
 
 /// Rule 9: loads the checkpoint and the ledger side by side. Under a waiver, which has `repairs`, it needs no ledger.
@@ -237,7 +237,7 @@ pub(crate) struct Upload {
 }
 
 pub(crate) async fn upload(process: Arc<Process>, store: Checkpoints, upload: Upload) {
-    let Upload { primary, id: id @ SnapshotId { tick: cut, task, .. }, kept, part, base, scrub } = upload;
+    let Upload { primary, id: SnapshotId { tick: cut, task, .. }, kept, part, base, scrub } = upload;
     let (Ok(snapshot), Ok(base)) = (unless_disk(kept.await), base.await) else { return };
     let uploaded = async {
         // A part in a store that no other worker sees would make the checkpoint seem complete.

@@ -578,7 +578,7 @@ impl TaskRunner {
         let memo = self.memo(state)?;
         self.limits.note_cut();
         let chunks = state.cut(wanted);
-        Ok(Changed { chunks,  memo })
+        Ok(Changed { chunks, memo })
     }
 
     /// Has the stages put into `state` all that belongs there, and gives the rest as an encoded [`TaskMeta`].
