@@ -13,7 +13,7 @@ use tarn_segments::{Folder, Store, record};
 /// Rows are sorted this many bytes at a time.
 const BATCH_BYTES: usize = 32 << 20;
 /// As many as those formats gave RocksDB.
-const LEVELS: i32 = 64;
+const LEVELS: i32 = 48;
 
 /// Writes into `folder` the rows of an earlier format's snapshot, whose files are in `dir` and have been checked. Blocks.
 pub fn migrate(folder: &Folder, dir: &Path) -> Result<Snapshot> {

@@ -1,7 +1,6 @@
 //! What the states of one worker share: memory and threads.
 
 use crate::cache::Spares;
-use crate::disk::Disk;
 use crate::error::{Error, Result};
 use crate::threads::Threads;
 use crate::{Chore, Slack};
@@ -55,7 +54,6 @@ struct Shared {
     room_left_bytes: AtomicUsize,
     store_reads: AtomicU64,
     awaited_reads: AtomicU64,
-    disk: Arc<Disk>,
     slack: Slack,
     waker: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Jobs that all its states' stores have yet to finish.
@@ -111,7 +109,6 @@ impl Pool {
             room_left_bytes: AtomicUsize::new(0),
             store_reads: AtomicU64::new(0),
             awaited_reads: AtomicU64::new(0),
-            disk: Arc::default(),
             slack: Slack::default(),
             waker: OnceLock::new(),
             jobs_queued: AtomicUsize::new(0),
@@ -158,7 +155,7 @@ impl Pool {
         let _ = self.0.waker.set(Box::new(waker));
     }
 
-    /// Runs either end of a copy to a new standby, or of a [mending](crate::State::mend). On threads that give way to
+    /// Runs either end of a copy to a new standby. On threads that give way to
     /// everything, a busy machine would leave the task unprotected for minutes.
     pub async fn run_copy<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
         let (reply, outcome) = tokio::sync::oneshot::channel();
@@ -174,10 +171,6 @@ impl Pool {
 
     pub(crate) fn wake(&self) {
         self.0.waker.get().into_iter().for_each(|waker| waker());
-    }
-
-    pub(crate) fn disk(&self) -> &Arc<Disk> {
-        &self.0.disk
     }
 
     pub(crate) fn count_awaited_reads(&self, rows: usize) {
@@ -204,6 +197,11 @@ impl Pool {
     fn given_up_bytes(&self, total: Usage) -> usize {
         let index_bytes = total.index_bytes.saturating_sub(self.share_bytes(INDEX_PERCENT));
         (index_bytes + self.0.room_left_bytes.load(Relaxed)).min(self.share_bytes(ROWS_PERCENT - ROWS_PERCENT_MIN))
+    }
+
+    /// Whether a new state with rows of this size could keep them all in memory. Larger states may have to make room.
+    pub fn has_room_for(&self, size_bytes: usize) -> bool {
+        Account::open(self).has_room_for(size_bytes)
     }
 
     pub(crate) fn spares(&self) -> Spares {

@@ -7,7 +7,7 @@ mod prefetch;
 mod spares;
 
 pub(crate) use arena::{Address, Area, Arena, Position, SEGMENTS_MAX};
-pub(crate) use header::{Flag, HEADER_BYTES, Header, RowMut, RowRef};
+pub(crate) use header::{Flag, Header, RowMut, RowRef};
 pub(crate) use index::Hash;
 pub(crate) use spares::Spares;
 

@@ -31,7 +31,7 @@ impl State {
             }
         }
         let Some(mut scan) = stored else { return Ok(()) };
-        while let Some((key, body)) = scan.next_row()? {
+        while let Some((key, body)) = scan.next_row().map_err(Error::from)? {
             // The cache has the later word on any key that it knows.
             if self.cache.find(self.cache.prepare(key), key).is_none() && !visit_row(key, body)? {
                 break;

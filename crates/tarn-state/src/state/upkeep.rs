@@ -105,7 +105,8 @@ impl State {
 
     fn sweep(&mut self) -> bool {
         let mut void = Vec::new();
-        let has_more = self.sweeps.advance(&mut self.cache.arena, &self.store, SLICE_BYTES, &mut void);
+        let has_more =
+            self.sweeps.advance(&mut self.cache.arena, &self.store, self.account.pool.slack(), SLICE_BYTES, &mut void);
         for address in void {
             // Two sweeps may both have passed it.
             if !self.cache.arena.row(address).header.is(Flag::Dead) {

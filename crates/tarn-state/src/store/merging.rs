@@ -57,7 +57,6 @@ impl Shared {
             }
             if !self.is_awaited() {
                 crate::pace();
-                self.pool.disk().give_way(STEP_BYTES);
             }
         }
         let _changing = self.changing.lock();

@@ -53,7 +53,6 @@ impl Store {
         if reading.is_done() {
             return;
         }
-        self.0.pool.disk().note_queued(reading.keys.len());
         let mut queue = self.0.readings.lock();
         queue.readings.push(reading.clone());
         if !std::mem::replace(&mut queue.has_reader, true) {
@@ -72,7 +71,6 @@ impl Shared {
         drop(queue);
         if !readings.is_empty() {
             read_together(readings.iter().map(Arc::as_ref));
-            self.pool.disk().note_read(readings.iter().map(|reading| reading.keys.len()).sum());
             self.pool.wake();
         }
         !readings.is_empty()
