@@ -63,12 +63,21 @@ fn so_is_one_that_a_standby_is_sent_whole() {
     let (worker, other) = (Worker::new(CRAMPED), Worker::new(CRAMPED));
     let (mut primary, mut standby) = (spilled(&worker), other.create());
     apply(&mut standby, primary.cut(true));
-    // Each chunk passes one input, so these keep the rows below waiting until all have been applied.
-    (0..1000).for_each(|_| standby.read_ahead(&[], 1 << 20));
     read_ahead(&other, &mut standby, 100);
     write(&mut primary, 0..2000, 2).unwrap();
     apply(&mut standby, primary.cut(true));
     verify(&mut standby, COLD, 2).unwrap();
+}
+
+#[test]
+fn so_is_one_that_a_standby_is_sent_a_patch_for() {
+    let (worker, other) = (Worker::new(CRAMPED), Worker::new(CRAMPED));
+    let (mut primary, mut standby) = (spilled(&worker), other.create());
+    apply(&mut standby, primary.cut(true));
+    read_ahead(&other, &mut standby, 100);
+    poke(&mut primary, COLD);
+    apply(&mut standby, primary.cut(true));
+    in_steps(&mut standby, COLD, |state, _, row| assert_eq!(state.get(row, 0).unwrap()[200], 2)).unwrap();
 }
 
 #[test]

@@ -8,15 +8,6 @@ fn cut_bytes(state: &mut State) -> usize {
     state.cut(true).iter().map(|chunk| chunk.len()).sum()
 }
 
-fn poke(state: &mut State, key: u32) {
-    in_steps(state, key..key + 1, |state, _, row| {
-        let mut value = state.get(row, 0).unwrap().to_vec();
-        value[200] += 1;
-        state.set(row, 0, &value);
-    })
-    .unwrap();
-}
-
 #[test]
 fn a_small_state_is_small_and_leaves_the_disk_alone() {
     let worker = Worker::new(ROOMY);
@@ -33,10 +24,24 @@ fn a_cut_carries_a_row_once_and_only_the_part_that_changed() {
     let mut state = worker.create();
     write(&mut state, 0..10, 1).unwrap();
     assert!(cut_bytes(&mut state) > 5000);
-    (0..50).for_each(|_| poke(&mut state, 3));
+    (0..50).for_each(|_| poke(&mut state, 3..4));
     assert!(cut_bytes(&mut state) < 40);
     write(&mut state, 4..10, 1).unwrap();
     assert_eq!(cut_bytes(&mut state), 0, "setting the same values changes nothing");
+}
+
+#[test]
+fn a_snapshot_adds_only_the_words_that_changed_however_large_the_rows() {
+    for memory_bytes in [ROOMY, 4 << 20] {
+        let (first, second) = (Worker::new(ROOMY), Worker::new(memory_bytes));
+        let mut state = first.create();
+        in_steps(&mut state, 0..100, |state, _, row| state.set(row, 0, &[7; 100_000])).unwrap();
+        let before = snapshot(&mut state);
+        let mut opened = second.seed(&before);
+        (0..3).for_each(|_| poke(&mut opened, 0..20));
+        assert!(cut_bytes(&mut opened) < 3 * 20 * 24);
+        assert!(snapshot(&mut opened).size_bytes() < before.size_bytes() + 10_000);
+    }
 }
 
 #[test]
@@ -49,11 +54,11 @@ fn a_cut_that_is_not_wanted_is_forgotten() {
 }
 
 #[test]
-fn a_row_that_was_cold_on_the_primary_spares_the_standby_a_read() {
+fn a_row_that_was_cold_on_the_primary_costs_the_standby_no_read() {
     let (first, second) = (Worker::new(CRAMPED), Worker::new(CRAMPED));
     let (mut primary, mut standby) = (first.create(), second.create());
     write(&mut primary, 0..2000, 1).unwrap();
-    poke(&mut primary, 0);
+    poke(&mut primary, 0..1);
     for chunk in primary.cut(true) {
         standby.apply(&chunk).and_then(|()| relieve(&mut standby)).unwrap();
     }
@@ -67,7 +72,7 @@ fn a_standby_that_missed_a_chunk_refuses_a_patch_to_a_row_that_it_lacks() {
     let (mut primary, mut standby) = (worker.create(), worker.create());
     write(&mut primary, 0..1, 1).unwrap();
     primary.cut(true);
-    poke(&mut primary, 0);
+    poke(&mut primary, 0..1);
     assert!(matches!(standby.apply(&primary.cut(true)[0]), Err(Error::Transfer(_))));
 }
 
@@ -92,18 +97,25 @@ fn states_that_outgrow_the_pool_stay_within_it_and_the_small_one_keeps_its_rows(
 
 #[test]
 fn rows_that_come_and_go_leave_nothing_behind_on_primary_standby_or_disk() {
-    let worker = Worker::new(ROOMY);
-    let (mut primary, mut standby) = (worker.create(), worker.create());
-    for start in (0..40_000).step_by(200) {
-        write(&mut primary, start + 200..start + 400, 1).unwrap();
-        in_steps(&mut primary, start..start + 200, |state, _, row| state.clear(row, 0)).unwrap();
-        primary.cut(true).iter().try_for_each(|chunk| standby.apply(chunk)).unwrap();
-        relieve(&mut standby).unwrap();
-        assert!(snapshot(&mut primary).size_bytes() < 500_000);
-    }
-    for stats in [primary.stats(), standby.stats()] {
-        assert_eq!(stats.cached_rows, 200);
-        assert!(stats.cached_bytes < 1 << 20, "{stats:?}");
+    for follows in [false, true] {
+        let worker = Worker::new(ROOMY);
+        let (mut primary, mut standby) = (worker.create(), worker.create());
+        for start in (0..40_000).step_by(200) {
+            write(&mut primary, start + 200..start + 400, 1).unwrap();
+            in_steps(&mut primary, start..start + 200, |state, _, row| state.clear(row, 0)).unwrap();
+            primary.cut(true).iter().try_for_each(|chunk| standby.apply(chunk)).unwrap();
+            let snapshot = snapshot(&mut primary);
+            assert!(snapshot.size_bytes() < 500_000);
+            if follows {
+                let mark = standby.mark();
+                standby.follow(mark, snapshot);
+            }
+            settle(&mut standby);
+        }
+        for stats in [primary.stats(), standby.stats()] {
+            assert_eq!(stats.cached_rows, 200);
+            assert!(stats.cached_bytes < 1 << 20, "{stats:?}");
+        }
     }
 }
 
@@ -170,11 +182,8 @@ fn a_snapshot_outlives_its_state_and_then_the_disk_and_the_pool_are_empty() {
         assert!(matches!(unfinished.ready().now_or_never(), Some(Err(Error::Abandoned))));
         verify(&mut other.seed(&done), 0..2000, 1).unwrap();
         drop(done);
-        eventually(|| worker.disk.path().read_dir().unwrap().next().is_none().then_some(()));
-        assert_eq!(worker.pool.used_bytes(), worker.pool.block_bytes(), "only blocks that RocksDB cached may be left");
-        // RocksDB's limit is soft: it takes a block in even if it cannot make room just then. A spill and a merge may each have.
-        let (left_bytes, excess_bytes_max) = (worker.pool.block_bytes(), 2 * (4 << 10));
-        assert!(left_bytes <= if memory_bytes == ROOMY { 0 } else { CRAMPED / 4 + excess_bytes_max }, "{left_bytes}");
+        eventually(|| worker.folder.remove_released().ok().filter(|()| files_under(worker.disk.path()).is_empty()));
+        assert_eq!(worker.pool.used_bytes(), 0);
     }
 }
 
@@ -254,20 +263,17 @@ fn so_does_one_that_was_opened_with_its_rows_on_disk() {
     assert_eq!(opened.stats().store_reads, before);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// known-40: each snapshot of a state that has once spilled writes tables, which are then merged. Once every row is
-    /// back in memory they should be rewritten as dumps.
-    #[test]
-    #[should_panic(expected = "is still written as tables")]
-    fn a_state_that_has_spilled_is_written_as_dumps_once_it_fits_again() {
-        let worker = Worker::new(4 << 20);
-        let mut state = spilled_and_shrunk(&worker);
-        await_refill(&mut state);
-        let other = Worker::new(ROOMY);
-        other.receive(&snapshot(&mut state)).unwrap();
-        let is_table = |path: &std::path::PathBuf| path.extension().is_some_and(|it| it == "sst");
-        assert!(!files_under(&other.dir()).iter().any(is_table), "it is still written as tables");
+#[test]
+fn a_state_that_has_spilled_costs_what_any_other_does_once_it_fits_again() {
+    let worker = Worker::new(4 << 20);
+    let mut state = spilled_and_shrunk(&worker);
+    await_refill(&mut state);
+    settle(&mut state);
+    assert_eq!(worker.pool.used_bytes() as u64, state.stats().cached_bytes, "its store keeps no index in memory");
+    // Its files are written afresh from memory when they are stale, and never merged. Deleted rows leave no trace.
+    for version in 2..8 {
+        write(&mut state, 0..500, version).unwrap();
+        assert!(snapshot(&mut state).size_bytes() < 4 * 500 * 550);
     }
+    assert_eq!(state.stats().cached_rows, 500);
 }

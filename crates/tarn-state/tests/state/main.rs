@@ -16,4 +16,5 @@ mod scrubs;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;
 mod spool;
+mod standby;
 mod support;

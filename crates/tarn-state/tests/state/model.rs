@@ -1,19 +1,18 @@
 //! Random histories of a primary, its standby and their snapshots, against a plain map.
 
-use crate::support::{ROOMY, Worker, finish, relieve};
+use crate::support::{ROOMY, Worker, eventually, finish, relieve};
 use bytes::Bytes;
+use futures::FutureExt;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use tarn_state::{Error, PendingSnapshot, Resend, Snapshot, State};
+use tarn_state::{Error, Mark, PendingSnapshot, Snapshot, State};
 
 const KEYS: u16 = 400;
 const SLOTS: [u8; 3] = [0, 1, 255];
 
 type Model = BTreeMap<(u16, u8), Vec<u8>>;
-
-type Steps = [Vec<(u16, u8, Edit)>];
 
 #[derive(Clone, Debug)]
 enum Edit {
@@ -48,19 +47,28 @@ enum Event {
     Cut,
     Snapshot,
     CheckOldestSnapshot,
-    /// The primary is lost, with whatever it did since the last cut. Its files, if any, become the new standby's.
+    /// A cut, at which the primary starts a snapshot and the standby sets a mark.
+    Checkpoint,
+    /// The files of one of the checkpoints so far reach the state that set its mark, whatever role that has by now.
+    Follow(usize),
+    /// Both look at some rows, which takes none into memory.
+    Peek(Vec<u16>),
+    /// Each worker's memory is halved or restored.
+    Squeeze([bool; 2]),
+    /// The primary is lost, with whatever it did since the last cut. Its worker gets the new standby.
     Promote,
-    /// The same, but the former primary returns by what has changed. The new one takes some of these steps while it is
-    /// away, and the rest while it sends rows again.
-    Return(usize, Vec<Vec<(u16, u8, Edit)>>),
     /// The two change places at a cut, with whatever snapshots are still pending.
     Trade,
     /// Both start again from a snapshot.
     Restore,
-    /// Both start again from a snapshot, with its rows left on disk if it has spilled, and then change places.
+    /// Both start again from a snapshot, with its rows left on disk, and then change places.
     RestoreCold,
     /// Both are maintained for a while, in which pages of their rows may come back.
     Refill,
+}
+
+fn pokes() -> impl Strategy<Value = Edit> {
+    (0..6000usize, any::<u8>()).prop_map(|(place, byte)| Edit::Poke { place, byte })
 }
 
 fn edits() -> impl Strategy<Value = Edit> {
@@ -68,7 +76,7 @@ fn edits() -> impl Strategy<Value = Edit> {
     prop_oneof![
         2 => Just(Edit::Read),
         6 => (length, any::<u8>()).prop_map(|(length, byte)| Edit::Fill { length, byte }),
-        4 => (0..6000usize, any::<u8>()).prop_map(|(place, byte)| Edit::Poke { place, byte }),
+        4 => pokes(),
         3 => (-20..20isize).prop_map(|by| Edit::Stretch { by }),
         1 => Just(Edit::Clear),
         2 => Just(Edit::Delete),
@@ -80,7 +88,11 @@ fn events() -> impl Strategy<Value = Event> {
     let step = || vec((key.clone(), prop::sample::select(&SLOTS[..]), edits()), 0..80);
     prop_oneof![
         30 => step().prop_map(Event::Step),
-        2 => (0..6usize, vec(step(), 0..10)).prop_map(|(away, steps)| Event::Return(away, steps)),
+        10 => vec((key.clone(), Just(0), pokes()), 0..200).prop_map(Event::Step),
+        6 => Just(Event::Checkpoint),
+        6 => (0..3usize).prop_map(Event::Follow),
+        3 => vec(key.clone(), 0..50).prop_map(Event::Peek),
+        3 => any::<[bool; 2]>().prop_map(Event::Squeeze),
         8 => vec(key.clone(), 0..200).prop_map(Event::ReadAhead),
         2 => (0..4usize).prop_map(Event::Pass),
         3 => Just(Event::ReadAll),
@@ -172,6 +184,8 @@ struct World {
     at_cut: Model,
     early_chunks: Vec<Bytes>,
     snapshots: Vec<(PendingSnapshot, Model)>,
+    /// Each with whether the state that set the mark is the primary now.
+    checkpoints: VecDeque<(PendingSnapshot, Mark, bool)>,
 }
 
 impl World {
@@ -185,6 +199,7 @@ impl World {
             at_cut: Model::new(),
             early_chunks: Vec::new(),
             snapshots: Vec::new(),
+            checkpoints: VecDeque::new(),
         }
     }
 
@@ -204,7 +219,15 @@ impl World {
             Event::Snapshot => self.snapshots.push((self.primary.snapshot(), self.now.clone())),
             Event::CheckOldestSnapshot => self.check_snapshots(1),
             Event::Promote => self.promote(),
-            Event::Return(away, steps) => self.let_return(steps.split_at(steps.len().min(*away))),
+            Event::Checkpoint => {
+                self.cut();
+                self.checkpoints.push_front((self.primary.snapshot(), self.standby.mark(), false));
+            }
+            Event::Follow(age) => self.follow(*age),
+            Event::Peek(keys) => self.peek(keys),
+            Event::Squeeze(are_squeezed) => self.workers.iter().zip(are_squeezed).for_each(|(worker, is_squeezed)| {
+                worker.pool.leave_room_for(if *is_squeezed { usize::MAX } else { 0 });
+            }),
             Event::Trade => self.trade(),
             Event::Restore => self.restore(Worker::seed),
             Event::RestoreCold => {
@@ -239,84 +262,70 @@ impl World {
     fn retain(&mut self, divisor: u16) {
         self.cut();
         self.check_snapshots(usize::MAX);
+        self.checkpoints.clear();
         self.primary.retain(|key, _| !key_of(key).is_multiple_of(divisor)).unwrap();
-        self.primary.take_changed_keys();
         self.now.retain(|(key, _), _| !key.is_multiple_of(divisor));
         self.at_cut = self.now.clone();
         let pending = self.primary.snapshot();
-        self.standby = self.workers[1].copy(&finish(&mut self.primary, pending).unwrap());
+        self.standby = self.workers[1].seed(&finish(&mut self.primary, pending).unwrap());
     }
 
     fn cut(&mut self) {
         for chunk in self.early_chunks.drain(..).chain(self.primary.cut(true)) {
             self.standby.apply(&chunk).unwrap();
         }
-        self.primary.take_changed_keys();
         self.at_cut = self.now.clone();
     }
 
+    /// The snapshot may be of either state, since they may have traded places.
+    fn finish(&mut self, pending: PendingSnapshot) -> Snapshot {
+        let mut ready = Box::pin(pending.ready());
+        let outcome = eventually(|| {
+            self.happen(&Event::Maintain);
+            ready.as_mut().now_or_never()
+        });
+        outcome.unwrap()
+    }
+
+    /// A former primary's must be as they were, whatever it has applied since.
     fn check_snapshots(&mut self, count: usize) {
-        for (pending, then) in self.snapshots.drain(..count.min(self.snapshots.len())) {
+        for (pending, then) in Vec::from_iter(self.snapshots.drain(..count.min(self.snapshots.len()))) {
             let worker = Worker::new(ROOMY);
-            check(&mut worker.seed(&finish(&mut self.primary, pending).unwrap()), &then);
+            check(&mut worker.seed(&self.finish(pending)), &then);
+        }
+    }
+
+    fn follow(&mut self, age: usize) {
+        let age = age.min(self.checkpoints.len().saturating_sub(1));
+        let Some((pending, mark, is_primary)) = self.checkpoints.remove(age) else { return };
+        let snapshot = self.finish(pending);
+        let (state, worker) = if is_primary { (&mut self.primary, 0) } else { (&mut self.standby, 1) };
+        state.follow(mark, self.workers[worker].receive(&snapshot).unwrap());
+    }
+
+    fn peek(&self, keys: &[u16]) {
+        for (state, model) in [(&self.primary, &self.now), (&self.standby, &self.at_cut)] {
+            for (&key, peek) in Vec::from_iter(keys.iter().map(|key| (key, state.peek(&key_bytes(*key))))) {
+                assert_eq!(peek.value(0).unwrap(), model.get(&(key, 0)).map(Vec::as_slice), "key {key}");
+            }
         }
     }
 
     fn promote(&mut self) {
         self.check_snapshots(usize::MAX);
+        self.checkpoints.clear();
         self.early_chunks.clear();
         self.now = self.at_cut.clone();
         self.workers.swap(0, 1);
         std::mem::swap(&mut self.primary, &mut self.standby);
         assert!(self.primary.cut(true).is_empty(), "what a standby applied is not its own change");
         let pending = self.primary.snapshot();
-        let (snapshot, worker) = (finish(&mut self.primary, pending).unwrap(), &self.workers[1]);
-        let deposed = std::mem::replace(&mut self.standby, worker.create());
-        let mended = worker.leave(deposed).then(|| worker.mend(&snapshot));
-        self.standby = match mended {
-            Some(Ok((state, _))) => state,
-            // The new primary's state may fit in its memory.
-            None | Some(Err(Error::Transfer(_))) => worker.copy(&snapshot),
-            Some(Err(error)) => panic!("{error}"),
-        };
-    }
-
-    fn let_return(&mut self, (while_away, meanwhile): (&Steps, &Steps)) {
-        let pending = std::mem::take(&mut self.snapshots);
-        self.early_chunks.clear();
-        self.now = self.at_cut.clone();
-        self.workers.swap(0, 1);
-        std::mem::swap(&mut self.primary, &mut self.standby);
-        while_away.iter().for_each(|edits| step(&mut self.primary, &mut self.now, edits));
-        let mut resend = Resend::default();
-        resend.add([&mut self.primary, &mut self.standby].map(|state| {
-            state.cut(false);
-            state.take_changed_keys().unwrap()
-        }));
-        let mut meanwhile = meanwhile.iter();
-        while !resend.is_done() {
-            self.primary.resend_some(&mut resend).unwrap();
-            meanwhile.next().into_iter().for_each(|edits| step(&mut self.primary, &mut self.now, edits));
-            self.primary.cut(true).iter().for_each(|chunk| self.standby.apply_to_stale(chunk).unwrap());
-            if pending.is_empty() {
-                self.happen(&Event::Relieve);
-            }
-        }
-        self.cut();
-        self.check_former_primarys(pending);
-    }
-
-    /// Its part of a checkpoint must be as it was, whatever it has applied since.
-    fn check_former_primarys(&mut self, snapshots: Vec<(PendingSnapshot, Model)>) {
-        for (pending, then) in snapshots {
-            let worker = Worker::new(ROOMY);
-            check(&mut worker.seed(&finish(&mut self.standby, pending).unwrap()), &then);
-        }
+        self.standby = self.workers[1].seed(&finish(&mut self.primary, pending).unwrap());
     }
 
     fn trade(&mut self) {
         self.cut();
-        self.snapshots.clear();
+        self.checkpoints.iter_mut().for_each(|(_, _, is_primary)| *is_primary ^= true);
         self.workers.swap(0, 1);
         std::mem::swap(&mut self.primary, &mut self.standby);
     }
@@ -324,6 +333,7 @@ impl World {
     fn restore(&mut self, open: fn(&Worker, &Snapshot) -> State) {
         self.cut();
         self.check_snapshots(usize::MAX);
+        self.checkpoints.clear();
         let pending = self.primary.snapshot();
         let snapshot = finish(&mut self.primary, pending).unwrap();
         [self.primary, self.standby] = self.workers.each_ref().map(|worker| open(worker, &snapshot));

@@ -2,13 +2,11 @@
 
 use futures::FutureExt;
 use std::fs;
-use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::os::unix::net::UnixStream;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use tarn_protocol::TaskId;
-use tarn_state::{CheckpointId, LocalCheckpoint, PendingSnapshot, Pool, Result, Snapshot, State};
+use tarn_state::{Folder, PendingSnapshot, Pool, Result, Snapshot, State};
 use tempfile::TempDir;
 
 /// More than any test fills.
@@ -19,102 +17,37 @@ pub const CRAMPED: usize = 100 << 10;
 /// A worker's pool and disk.
 pub struct Worker {
     pub pool: Pool,
+    pub folder: Folder,
     pub disk: TempDir,
 }
 
 impl Worker {
     pub fn new(memory_bytes: usize) -> Worker {
-        #[cfg(target_env = "gnu")]
-        exit_without_destructors();
-        Worker { pool: Pool::new(memory_bytes).unwrap(), disk: TempDir::new().unwrap() }
-    }
-
-    /// Every state gets this same name, which they must not mind.
-    pub fn dir(&self) -> PathBuf {
-        self.disk.path().join("task")
+        let disk = TempDir::new().unwrap();
+        Worker { pool: Pool::new(memory_bytes).unwrap(), folder: Folder::new(disk.path().join("state")), disk }
     }
 
     pub fn create(&self) -> State {
-        State::create(&self.pool, self.dir())
+        State::new(&self.pool, &self.folder)
     }
 
-    pub fn open(&self) -> Result<State> {
-        State::open(&self.pool, self.dir())
-    }
-
-    pub fn receive(&self, snapshot: &Snapshot) -> Result<()> {
-        let mut stream = Vec::new();
-        snapshot.send(&mut stream)?;
-        Snapshot::receive(&mut &stream[..], &self.dir())
+    /// Copies those files of another worker's snapshot that this worker lacks.
+    pub fn receive(&self, snapshot: &Snapshot) -> Result<Snapshot> {
+        let own = Snapshot::open(&self.folder, &snapshot.list())?;
+        for (from, to) in snapshot.view().segments().iter().zip(own.view().segments()).filter(|(_, to)| !to.is_here()) {
+            let mut incoming = to.receive()?;
+            incoming.write(&from.read(0..from.info().size_bytes)?)?;
+            incoming.finish()?;
+        }
+        Ok(own)
     }
 
     pub fn seed(&self, snapshot: &Snapshot) -> State {
-        self.receive(snapshot).and_then(|()| self.open()).unwrap()
+        State::open(&self.pool, &self.receive(snapshot).unwrap()).unwrap()
     }
 
-    /// As [`seed`](Worker::seed), in the way that a new standby does it.
-    pub fn copy(&self, snapshot: &Snapshot) -> State {
-        let mut stream = Vec::new();
-        snapshot.send(&mut stream).unwrap();
-        State::receive(&self.pool, self.dir(), &mut &stream[..], &Default::default()).unwrap()
-    }
-
-    /// By way of a local copy, which leaves a spilled state's rows on disk.
     pub fn open_cold(&self, snapshot: &Snapshot) -> State {
-        let id = CheckpointId { instance: 1, tick: Default::default(), task: TaskId(0), leader: Default::default() };
-        let copy = LocalCheckpoint::of_snapshot(self.disk.path(), id, true, snapshot).unwrap();
-        copy.open(&self.pool, self.dir()).unwrap()
-    }
-
-    /// Retires a state, and says whether it has left files in [`dir`](Worker::dir).
-    pub fn leave(&self, state: State) -> bool {
-        state.leave(self.dir()) && eventually(|| State::is_leftover(&self.dir()).then_some(true))
-    }
-
-    /// Mends what was left, and counts the bytes that passed either way.
-    pub fn mend(&self, snapshot: &Snapshot) -> Result<(State, usize)> {
-        let (near, mut far) = UnixStream::pair().unwrap();
-        std::thread::scope(|scope| {
-            scope.spawn(move || snapshot.send_difference(&Pool::new(ROOMY).unwrap(), &mut far, drop));
-            let mut near = Counted(near, 0);
-            Ok((State::mend(&self.pool, self.dir(), &mut near, &Default::default())?, near.1))
-        })
-    }
-}
-
-/// Has the process end as a worker's does. The last test's state is closed in the background, and RocksDB aborts if its static
-/// destructors have run meanwhile.
-#[cfg(target_env = "gnu")]
-#[expect(unsafe_code)]
-fn exit_without_destructors() {
-    use std::ffi::{c_int, c_void};
-    unsafe extern "C" {
-        fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
-    }
-    extern "C" fn end(status: c_int, _: *mut c_void) {
-        // SAFETY: the results have been printed, and nothing else needs to run.
-        unsafe { libc::_exit(status) }
-    }
-    static REGISTERED: std::sync::Once = std::sync::Once::new();
-    // SAFETY: this is glibc's signature, and the handler ignores its argument.
-    REGISTERED.call_once(|| _ = unsafe { on_exit(end, std::ptr::null_mut()) });
-}
-
-struct Counted(UnixStream, usize);
-
-impl Read for Counted {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.read(buffer).inspect(|count| self.1 += count)
-    }
-}
-
-impl Write for Counted {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes).inspect(|count| self.1 += count)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
+        State::open_cold(&self.pool, &self.receive(snapshot).unwrap()).unwrap()
     }
 }
 
@@ -138,6 +71,12 @@ pub fn relieve(state: &mut State) -> Result<()> {
     })
 }
 
+/// Maintains a state until it has nothing left to write.
+pub fn settle(state: &mut State) {
+    // A job that ends just after the maintaining may call for more.
+    eventually(|| (!state.is_writing() & !state.maintain().unwrap() & !state.is_writing()).then_some(()));
+}
+
 pub fn finish(state: &mut State, pending: PendingSnapshot) -> Result<Snapshot> {
     let mut ready = Box::pin(pending.ready());
     eventually(|| state.maintain().err().map(Err).or_else(|| ready.as_mut().now_or_never()))
@@ -156,6 +95,16 @@ pub fn value(key: u32, version: u8) -> Vec<u8> {
 /// Sets slot 0 of some rows, in steps of 20.
 pub fn write(state: &mut State, keys: Range<u32>, version: u8) -> Result<()> {
     in_steps(state, keys, |state, key, row| state.set(row, 0, &value(key, version)))
+}
+
+/// Changes one byte in each of some rows.
+pub fn poke(state: &mut State, keys: Range<u32>) {
+    let change = |state: &mut State, _, row| {
+        let mut value = state.get(row, 0).unwrap().to_vec();
+        value[200] = value[200].wrapping_add(1);
+        state.set(row, 0, &value);
+    };
+    in_steps(state, keys, change).unwrap();
 }
 
 /// Panics on a wrong value, but passes errors on.
@@ -191,6 +140,12 @@ pub fn flip_middle(path: &Path) {
     let middle = bytes.len() / 2;
     bytes[middle] ^= 0x10;
     fs::write(path, bytes).unwrap();
+}
+
+/// Inverts every byte, in place. Doing that again mends the file.
+pub fn flip_all(path: &Path) {
+    let flipped = Vec::from_iter(fs::read(path).unwrap().iter().map(|byte| !byte));
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&flipped, 0).unwrap();
 }
 
 /// As a disk's decay would, with no trace in what the file system says of the file.
