@@ -39,7 +39,6 @@ mod backlog;
 mod cache;
 mod changes;
 mod checkpoints;
-mod disk;
 mod error;
 mod folder;
 mod marks;
