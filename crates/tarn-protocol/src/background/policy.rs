@@ -73,7 +73,8 @@ impl Policy {
             return Allowance::UNLIMITED_CORES;
         }
         let slack = if has_primaries { self.slack() } else { self.slack().max(OWN_CORES) };
-        let doubled = |since: Option<Time>, every| doubled(since.map_or(Duration::ZERO, |at| now - at), every);
+        let doubled =
+            |since: Option<Time>, every| doubled(since.map_or(Duration::ZERO, |at| now.saturating_sub(at)), every);
         let floor_since = |since| FLOOR_CORES_MIN * doubled(since, FLOOR_DOUBLING_TIME);
         let (floor, ceiling) = match chore {
             Chore::Rebuild => (floor_since(self.rebuilding_since), f64::INFINITY),
