@@ -7,7 +7,7 @@ use crate::coordinator::leader::STEADY_SILENCES;
 use crate::{Assignment, StandbySlot, TaskId, Time};
 
 /// A move copies a task's state, so it must take at least this share of a core off the heavier of its two workers.
-const GAIN_MIN: f32 = 0.05;
+pub(crate) const GAIN_MIN: f32 = 0.05;
 
 /// Plans to take one task off each worker that is too heavy, and to re-seat standbys so that no host's failure
 /// overloads a worker. Returns whether it planned anything.
