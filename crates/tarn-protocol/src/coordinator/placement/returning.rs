@@ -8,7 +8,7 @@
 use super::balance::{move_standby, send_primary};
 use super::load::Load;
 use crate::coordinator::Coordinator;
-use crate::{Assignment, Member, Placement, TaskId, Time};
+use crate::{Assignment, Member, Placement, TaskId, Time, WorkerId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -47,6 +47,11 @@ impl Displaced {
 
     pub fn forget_expired(&mut self, now: Time) {
         self.0.retain(|_, home| now < home.until);
+    }
+
+    /// Whether a worker runs a task that was taken over lately.
+    pub fn has_heir(&self, assignment: &Assignment, worker: WorkerId) -> bool {
+        self.0.keys().any(|task| assignment.tasks[task.index()].primary == worker)
     }
 
     /// Plans the trades that take tasks home. Returns whether any task is going home, or may yet.
