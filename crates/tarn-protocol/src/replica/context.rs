@@ -3,9 +3,13 @@
 use super::routes::Links;
 use super::uploads::Uploads;
 use crate::driver::Driver;
+use crate::lag::StampClock;
 use crate::message::{Body, Message, TaskMessage};
-use crate::{Assignment, Config, Placement, Progress, Record, TaskId, Tick, Time, Topology, Watermarks, WorkerId};
-use std::collections::VecDeque;
+use crate::{
+    Assignment, Config, Lag, Placement, Progress, Record, Role, Stamp, TaskId, Tick, Time, Topology, Watermarks,
+    WorkerId,
+};
+use std::collections::{BTreeMap, VecDeque};
 
 /// What all of a worker's roles share.
 pub(crate) struct Shared {
@@ -20,6 +24,9 @@ pub(crate) struct Shared {
     /// Those that came with `heard`, unless a rollback has begun since.
     pub watermarks: Watermarks,
     pub as_of: Option<Tick>,
+    /// The clock and the whole job's lag, which come with each tick.
+    pub clock: StampClock,
+    pub lag: Lag,
     /// What its disk has of checkpoints.
     pub local: Vec<crate::message::LocalCopies>,
     /// Whether its primaries' logs had used up their share of [`logs_bytes`](crate::Limits::logs_bytes) as this round began.
@@ -38,6 +45,8 @@ impl Shared {
 pub(crate) struct Outgoing {
     /// Those for roles on this same worker.
     pub local: VecDeque<TaskMessage>,
+    /// How much of its log is safe, as each primary that has run on this worker last said (rule 2).
+    pub safe_ends: BTreeMap<TaskId, (Role, u64)>,
     pub links: Links,
     pub uploads: Uploads,
     /// How many channels have been probed in this sweep.
@@ -54,6 +63,10 @@ pub(crate) struct Cx<'a> {
 impl<'a> Cx<'a> {
     pub fn config(&self) -> &'a Config {
         &self.shared.config
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.shared.clock.read(self.now)
     }
 
     pub fn assignment(&self) -> &'a Assignment {
