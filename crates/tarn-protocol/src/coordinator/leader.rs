@@ -144,8 +144,8 @@ impl Coordinator {
         changed |= drain::note(&mut next, &self.contacts, epoch);
         changed |= drain::advance(&mut next, &self.topology, &self.placer.loads, tolerate, cut);
         // A standby that lacks files would be a slow primary, so only a failure promotes it.
-        let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len())
-            && !self.reports().any(|(_, report)| report.lacks_files);
+        let have_files = !self.reports().any(|(_, report)| report.lacks_files);
+        let is_protected = have_files && next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
         if !changed && is_protected && self.record.is_protected(tolerate) {
             changed = overwork::plan(&mut next, &self.health.overworked());
         }
@@ -155,7 +155,7 @@ impl Coordinator {
             let is_steady = quiet >= silence * STEADY_SILENCES;
             changed = balance::plan(&mut next, &self.topology, &self.placer.loads, &self.placer.displaced, is_steady);
         }
-        let is_relieving = self.relieve_heirs(&mut next, cut);
+        let is_relieving = have_files && self.relieve_heirs(&mut next, cut);
         // A worker that is being restarted is the best home for the standbys that are missing, so it gets a moment.
         if changed || next.members.len() >= workers || quiet >= silence {
             changed |= standbys::fill(&mut next, &self.topology, &self.placer.loads, tolerate);

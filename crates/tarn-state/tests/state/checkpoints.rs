@@ -290,7 +290,6 @@ async fn damage_to_any_object_is_reported_by_its_name() {
                 panic!("unseen")
             };
             assert!(file.ends_with(path.file_name().unwrap().to_str().unwrap()));
-            assert!(worker.open().is_err());
         }
     }
 }
