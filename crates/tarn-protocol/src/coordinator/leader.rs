@@ -21,7 +21,7 @@ impl Coordinator {
         {
             self.propose(now, change);
         }
-        if self.ticker.beat(now, &self.config, &self.record.progress, !self.store.is_busy) {
+        if self.ticker.beat(now, &self.config, &self.record, !self.store.is_busy) {
             let beat = self.last_beat(now);
             match self.ticker.audience(now, &self.config) {
                 Some(heads) => self.actions.extend(heads.iter().map(|head| Action::Send(*head, beat.clone()))),
@@ -130,9 +130,8 @@ impl Coordinator {
         next.members.extend(newcomers);
         next.members.sort_by_key(|member| member.id);
         changed |= cut_completes && balance::finish(&mut next, tolerate, cut);
-        changed |= standbys::drop_stuck(&mut next, &self.contacts, epoch);
         changed |= standbys::list(&mut next, &self.contacts, epoch, quiet >= silence);
-        changed |= standbys::reuse_leftovers(
+        changed |= standbys::reuse_copies(
             &mut next,
             &self.topology,
             &self.placer.loads,
@@ -144,7 +143,9 @@ impl Coordinator {
         self.reseat_newcomers(&mut next);
         changed |= drain::note(&mut next, &self.contacts, epoch);
         changed |= drain::advance(&mut next, &self.topology, &self.placer.loads, tolerate, cut);
-        let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
+        // A standby that lacks files would be a slow primary, so only a failure promotes it.
+        let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len())
+            && !self.reports().any(|(_, report)| report.lacks_files);
         if !changed && is_protected && self.record.is_protected(tolerate) {
             changed = overwork::plan(&mut next, &self.health.overworked());
         }

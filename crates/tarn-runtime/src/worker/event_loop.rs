@@ -63,12 +63,13 @@ pub(crate) fn run(
         uploads: Default::default(),
         intake: Intake::new(notes),
         pacing: Pacing::new(&process.job.settings, Instant::now()),
-        scheduler: Scheduler::new(&process.job.settings, Instant::now()),
+        scheduler: Scheduler::new(process.pool.slack().clone(), Instant::now()),
         ledger_writes: Vec::new(),
         failed_starts: Vec::new(),
         needs_cut: false,
         lacks_room: false,
         is_verifying_stop: false,
+        checkpoint: Default::default(),
     };
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
     let meter = Meter::start();
@@ -85,7 +86,6 @@ pub(crate) fn run(
         is_exiting: false,
         is_dismissed: false,
     };
-    event_loop.review_leftovers();
     let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
     loop {
         match event_loop.meter.wait(wait, || poll.poll(&mut events, Some(wait))) {
@@ -108,10 +108,10 @@ pub(crate) fn run(
                 .for_each(|(peer, message)| event_loop.worker.on_message(now, &mut event_loop.driver, peer, message));
         }
         wait = event_loop.finish(started, now);
-        if event_loop.is_exiting && event_loop.worker.may_exit(now) && !event_loop.driver.uploads.is_keeping() {
+        if event_loop.is_exiting && event_loop.worker.may_exit(now) {
             exit("it was asked to");
         }
-        if event_loop.is_dismissed && !event_loop.driver.uploads.is_keeping() {
+        if event_loop.is_dismissed {
             upgrade::make_way(&event_loop.process.job);
         }
     }
@@ -131,6 +131,11 @@ impl EventLoop {
             Note::Loaded(role, state) => {
                 if let Some(replica) = driver.replicas.get_mut(&role) {
                     replica.state = Some(*state);
+                }
+            }
+            Note::Followed(standby, mark, snapshot) => {
+                if let Some(replica) = driver.replicas.get_mut(&standby) {
+                    replica.follow(mark, snapshot);
                 }
             }
             Note::LedgerScanned(role, pages) => {
@@ -204,8 +209,9 @@ impl EventLoop {
         self.tell_of_local_copies();
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
+        driver.checkpoint = worker.record().progress.checkpoint;
         driver.pacing.begin_steps(started);
-        driver.scheduler.begin_round(worker.record().progress.phase.awaits_checkpoint());
+        driver.scheduler.begin_round(heard_until, worker);
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         let round = driver.pacing.end_steps(started, has_more);
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
@@ -225,6 +231,8 @@ impl EventLoop {
         }
         let timers = self.driver.replicas.values().filter_map(|replica| replica.startup.running()?.next_timer_us());
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
-        self.driver.pacing.idle_wait(round, until_timer.map(Duration::from_micros), self.driver.links.has_unwritten())
+        let until_due =
+            until_timer.map(Duration::from_micros).into_iter().chain(self.driver.scheduler.take_next_try()).min();
+        self.driver.pacing.idle_wait(round, until_due, self.driver.links.has_unwritten())
     }
 }

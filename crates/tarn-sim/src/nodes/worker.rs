@@ -5,7 +5,7 @@ use super::greetings::Greetings;
 use super::{Life, Process};
 use crate::FailureKind;
 use crate::world::{Cargo, Due, Node, Reply, Store, World};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tarn_protocol::message::{Broker, Disk, LoadReport, LocalCopies, Order, Reach, Report, StoreReach};
 use tarn_protocol::worker::{Event, Tally};
@@ -18,13 +18,14 @@ const BROKERS: [Store; 2] = [Store::Ledger, Store::Output];
 /// For how many heartbeats a broker that does not answer is still heard, and not yet lost. A silence is ten.
 const GOOD_BEATS: u32 = 5;
 const UNKNOWN_BEATS: u32 = 11;
+/// How long a worker says that input has queued, in a job that is said to be overloaded.
+const OVERLOADED_QUEUED_MS: u32 = 1000;
 
 pub(crate) struct WorkerNode {
     pub process: Process,
     pub member: Member,
     pub machine: Worker,
     pub replicas: Holdings,
-    leftovers: BTreeSet<TaskId>,
     pub local: LocalCheckpoints,
     uploads: BTreeMap<TaskId, Upload>,
     /// Since when its event loop has stood still, while its heartbeats go on.
@@ -58,7 +59,6 @@ impl WorkerNode {
             member: Member { id, name, host, ..Member::default() },
             machine: Worker::new(id, world.setup.config.clone(), world.setup.topology.clone()),
             replicas: Holdings::default(),
-            leftovers: BTreeSet::new(),
             local: LocalCheckpoints::new(),
             uploads: BTreeMap::new(),
             hung_at: None,
@@ -139,7 +139,6 @@ impl WorkerNode {
             version: self.process.version,
             world,
             replicas: &mut self.replicas,
-            leftovers: &mut self.leftovers,
             local: &mut self.local,
             uploads: &mut self.uploads,
             has_stepped: false,
@@ -166,14 +165,16 @@ impl WorkerNode {
                 },
             }
         }
-        let leftovers = Event::Leftovers(driver.leftovers.iter().copied().collect());
-        machine.on_event(now, &mut driver, leftovers);
         let instance = driver.world.stores.record.assignment.instance;
         driver.local.retain(|(checkpoint, task), _| machine.needs_local_copy(instance, *checkpoint, *task));
         let local = Event::LocalCopies(describe(driver.local, instance));
         machine.on_event(now, &mut driver, local);
         let busy = machine.poll(now, &mut driver);
-        let (report, leader) = (machine.report(now), Node::Coordinator(machine.record().assignment.leader.0 as usize));
+        let (mut report, leader) =
+            (machine.report(now), Node::Coordinator(machine.record().assignment.leader.0 as usize));
+        if world.is_overloaded {
+            report.standing.lag.queued_ms = OVERLOADED_QUEUED_MS;
+        }
         let to_all = std::mem::take(&mut self.heartbeat_is_due);
         for to in coordinators.filter(|to| to_all || *to == leader && machine.is_news(&self.last_report, &report)) {
             world.send(me, to, Cargo::Report(Box::new(report.clone())));
@@ -252,5 +253,5 @@ fn describe(local: &LocalCheckpoints, instance: u64) -> Vec<LocalCopies> {
     for ((checkpoint, task), (_, is_primarys)) in local {
         by_checkpoint.entry(*checkpoint).or_default().push((*task, *is_primarys));
     }
-    by_checkpoint.into_iter().map(|(checkpoint, tasks)| LocalCopies { instance, checkpoint, tasks }).collect()
+    by_checkpoint.into_iter().map(|(cut, tasks)| LocalCopies { instance, cut, tasks }).collect()
 }

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
 use tarn_connectors::InputPosition;
 use tarn_protocol::{Epoch, Repairs, TaskId, emptied_part, memo_of_part, part_between};
-use tarn_state::CheckpointId;
+use tarn_state::SnapshotId;
 
 const READS_AT_ONCE: usize = 16;
 
@@ -44,7 +44,7 @@ pub(crate) fn part_without_state(task: TaskId, part: &[u8]) -> Result<Bytes, Str
 pub(crate) async fn part_anew(
     process: &Process,
     instance: &Instance,
-    id: CheckpointId,
+    id: SnapshotId,
     repairs: &Repairs,
 ) -> Result<Bytes, String> {
     tracing::warn!("task {} goes on without its part of the checkpoint, as the waiver allows", id.task);
@@ -52,7 +52,7 @@ pub(crate) async fn part_anew(
     let mut neighbours = [topology.producers(id.task), topology.consumers(id.task)].concat();
     neighbours.retain(|task| !repairs.lost_parts.contains(task));
     let read =
-        |task| async move { read_part(process, instance, CheckpointId { task, ..id }).await.map(|part| (task, part)) };
+        |task| async move { read_part(process, instance, SnapshotId { task, ..id }).await.map(|part| (task, part)) };
     let parts: BTreeMap<_, _> = stream::iter(neighbours).map(read).buffered(READS_AT_ONCE).try_collect().await?;
     part_between(
         topology,

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tarn_connectors::certificates::first_expiry_unix_seconds;
 use tarn_protocol::message::LoadReport;
 use tarn_protocol::{Role, Worker};
-use tarn_state::State;
+use tarn_state::{Chore, State};
 
 pub(crate) fn take(
     process: &Process,
@@ -25,6 +25,10 @@ pub(crate) fn take(
     driver.coordinators.mention(FromWorker::Readings(Box::new(readings)));
     process.health.lock().note(process, worker.record());
     process.counters.state_reads.set(process.pool.store_reads());
+    let spent_ms = |chore| process.pool.slack().spent(chore).as_millis() as u64;
+    process.counters.rebuild_milliseconds.set(spent_ms(Chore::Rebuild));
+    process.counters.checkpoint_milliseconds.set(spent_ms(Chore::Checkpoint));
+    process.counters.compaction_milliseconds.set(spent_ms(Chore::Compaction));
     process.counters.certificate_expiry_timestamp_seconds.set(first_expiry_unix_seconds().unwrap_or(0));
     meter.excuse_reads(process.pool.take_awaited_reads());
     let primaries = || driver.replicas.values().filter_map(|replica| replica.startup.running());
@@ -64,9 +68,8 @@ pub(crate) fn take(
         .standby_lag_bytes
         .set(driver.replicas.values().map(|it| it.pending_changes.complete_bytes()).sum());
     process.counters.copied_bytes.set(process.snapshots.copied_bytes.load(Relaxed));
-    process.counters.uploaded_bytes.set(process.uploaded.awaited_bytes.load(Relaxed));
-    process.counters.materialized_bytes.set(process.uploaded.background_bytes.load(Relaxed));
-    process.counters.chained_parts.set(process.uploaded.chained_parts.load(Relaxed));
+    process.counters.uploaded_bytes.set(process.uploaded_bytes.load(Relaxed));
+    process.counters.followed_bytes.set(process.snapshots.followed_bytes.load(Relaxed));
     process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
     process.counters.sent_log_disk_bytes.set(driver.archive.sizes.disk_bytes.load(Relaxed));
     process.counters.sent_log_disk_frames.set(driver.archive.sizes.disk_frames.load(Relaxed));

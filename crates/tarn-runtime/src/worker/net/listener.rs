@@ -33,9 +33,7 @@ async fn receive(process: Arc<Process>, tcp: TcpStream, ticket: Ticket) -> Resul
     ticket.trust();
     match purpose {
         Purpose::Link { from, .. } => links::hand_over(&process, from, stream, false),
-        Purpose::Snapshot { task, cut, has_leftover, .. } => {
-            snapshot_copy::serve(process, stream, task, cut, has_leftover).await
-        }
+        Purpose::Snapshot { id, is_new, .. } => snapshot_copy::serve(process, stream, id, is_new).await,
         Purpose::Query { .. } => queries::serve(process, stream).await,
         Purpose::Probe { name, .. } => answer_probe(&process.job, &name, stream).await,
         Purpose::ClaimCheck { store, at_least, .. } => answer_claim_check(&process.job, store, at_least, stream).await,
