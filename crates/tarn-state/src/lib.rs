@@ -61,7 +61,7 @@ pub use changes::{Row, changed_keys};
 pub use checkpoints::{Checkpoints, Flaw, ReadyPart, Scrub, SpreadCheckpoints, StoredFiles, StoredPart};
 pub use error::{Error, Result};
 pub use marks::same_bytes;
-pub use migrate::migrate;
+pub use migrate::{LACK_OF_ROCKSDB, migrate};
 pub use pool::Pool;
 pub use priority::give_way;
 pub use slack::{Slack, Turn, pace};

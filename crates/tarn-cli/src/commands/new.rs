@@ -50,9 +50,6 @@ pub fn run(Options { name: dir, python, tarn }: Options) -> Result<()> {
         fs::write(dir.join("Cargo.toml"), MANIFEST.replace(PLACEHOLDER, name).replace("TARN_PATH", &library))?;
         fs::write(dir.join("src/main.rs"), MAIN.replace(PLACEHOLDER, name))?;
         fs::write(dir.join(".gitignore"), "/target\n/tarn-data\n")?;
-        // It has RocksDB compiled quickly, once for all projects, and with a fast checksum.
-        fs::create_dir(dir.join(".cargo"))?;
-        fs::copy(tarn.join(".cargo/config.toml"), dir.join(".cargo/config.toml"))?;
         // Cargo then starts from the versions that Tarn is tested with.
         fs::copy(tarn.join("Cargo.lock"), dir.join("Cargo.lock"))
     };

@@ -89,6 +89,7 @@ pub fn encode(call: u64, content: &impl Serialize) -> io::Result<Vec<u8>> {
 pub struct Frame<T> {
     pub call: u64,
     pub content: T,
+    #[cfg_attr(not(feature = "log-server"), allow(dead_code))]
     pub size_bytes: usize,
 }
 

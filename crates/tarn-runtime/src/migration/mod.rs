@@ -17,6 +17,7 @@
 //! Claims and the checkpoint store's markers are read before the migration, so every release must read their earlier forms.
 
 mod format19;
+mod tables;
 
 use crate::history;
 use crate::job::Job;
@@ -118,6 +119,7 @@ async fn prepare_stores(job: &Job, record: &Record) -> Result<bool> {
         history::read_rightful_record(job, store).await?;
     }
     crate::custody::check(job, &instance.checkpoints).await?;
+    tables::require_readable(&instance.checkpoints, record).await?;
     let now = job.preview_record().await?;
     if now.assignment.epoch != record.assignment.epoch {
         return Ok(false);

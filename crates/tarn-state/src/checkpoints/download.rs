@@ -52,6 +52,11 @@ impl StoredPart {
         self.part.meta.clone()
     }
 
+    /// Whether it is of stored format 20 or earlier, and has its rows in RocksDB's tables.
+    pub fn needs_rocksdb(&self) -> bool {
+        self.file(crate::migrate::ROCKSDB_FILE).is_some()
+    }
+
     /// Its snapshot, with whichever files `folder` has already.
     pub async fn snapshot(&self, folder: &Folder, transfer: &Transfer) -> Result<Snapshot> {
         let Some((_, Contents::Inline(list))) = self.file(LIST_FILE) else {

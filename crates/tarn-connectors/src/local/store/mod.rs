@@ -15,8 +15,7 @@ mod stream;
 mod table;
 
 pub use appends::{Admission, Appended, Receipt, Refusal};
-pub use retention::Retention;
-pub use stream::{Run, Stream};
+pub use stream::Stream;
 
 use crate::{Error, Result};
 use committer::Committer;

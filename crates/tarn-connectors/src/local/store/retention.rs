@@ -8,21 +8,13 @@ use super::database::Database;
 use super::table::Table;
 use super::{Store, blocking};
 use crate::Result;
+use crate::local::Retention;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 /// So the store keeps up to a thirty-second more than it is asked to.
 const MARKS_PER_LIMIT: u32 = 32;
-
-/// How much a store keeps of what the job no longer needs. A message goes once it is beyond either limit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Retention {
-    /// For how long after it was written.
-    pub time: Option<Duration>,
-    /// How many bytes of later messages there may be, in all streams together.
-    pub size_bytes: Option<u64>,
-}
 
 /// Offsets of each partition, by stream number.
 type Offsets = BTreeMap<u32, Vec<u64>>;
