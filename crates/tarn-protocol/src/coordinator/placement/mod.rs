@@ -9,6 +9,7 @@ pub(crate) mod load;
 pub(crate) mod overwork;
 pub(crate) mod pairs;
 pub(crate) mod returning;
+mod shedding;
 pub(crate) mod standbys;
 pub(crate) mod task_load;
 #[cfg(test)]
