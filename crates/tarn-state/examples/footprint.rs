@@ -4,8 +4,7 @@
 
 use clap::Parser;
 use futures::FutureExt;
-use std::collections::{HashMap, VecDeque};
-use std::os::unix::fs::MetadataExt;
+use std::collections::VecDeque;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use tarn_state::{Pool, Result, Snapshot, State};
@@ -65,23 +64,15 @@ fn snapshot(state: &mut State) -> Result<Snapshot> {
     }
 }
 
-/// The size of each file under `dir`, by inode, and whether a snapshot has it.
-fn files(dir: &Path, found: &mut HashMap<u64, (u64, bool)>) {
-    for entry in std::fs::read_dir(dir).into_iter().flatten().flatten() {
-        match entry.metadata() {
-            Ok(it) if it.is_dir() => files(&entry.path(), found),
-            Ok(it) => {
-                found.entry(it.ino()).or_insert((it.len(), false)).1 |= dir.to_string_lossy().contains("snapshot")
-            }
-            Err(_) => {}
-        }
-    }
+/// The length of the files in `dir`.
+fn disk_bytes(dir: &Path) -> u64 {
+    std::fs::read_dir(dir).into_iter().flatten().flatten().filter_map(|entry| Some(entry.metadata().ok()?.len())).sum()
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (load, disk) = (Load::parse(), tempfile::tempdir()?);
     let size_bytes = load.keys as usize * load.row_bytes;
-    let mut state = State::create(&Pool::new(size_bytes / load.times_memory)?, disk.path().join("state"));
+    let mut state = State::create(&Pool::new(size_bytes / load.times_memory)?, disk.path().into());
     let began = Instant::now();
     for first in (1..=load.keys).step_by(STEP_ROWS as usize) {
         write(&mut state, first..first + STEP_ROWS, load.row_bytes)?;
@@ -94,12 +85,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         random = random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
         ((random >> 11) as f64 / (1u64 << 53) as f64 * ((load.keys as f64).powf(0.2) - 1.0) + 1.0).powi(5) as u64
     });
-    let (mut held, mut known) = (VecDeque::from([snapshot(&mut state)?]), HashMap::new());
-    files(disk.path(), &mut known);
+    let mut held = VecDeque::from([snapshot(&mut state)?]);
     let (mut used, mut uploaded, mut times) = (Vec::new(), Vec::new(), Vec::new());
     let steps = load.keys * load.interval_permille / 1000 / STEP_ROWS;
     for _ in 0..load.checkpoints {
-        let (began, mut found) = (Instant::now(), HashMap::new());
+        let began = Instant::now();
         for step in 0..steps {
             write(&mut state, ranks.by_ref().take(STEP_ROWS as usize), load.row_bytes)?;
             let due = Duration::from_millis(load.interval_ms * (step + 1) / steps);
@@ -107,12 +97,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
         held.push_back(snapshot(&mut state)?);
         times.push(began.elapsed().as_secs_f64());
-        files(disk.path(), &mut found);
-        used.push(found.values().map(|(size_bytes, _)| size_bytes).sum::<u64>() as f64 / size_bytes as f64);
-        found.retain(|_, (_, is_held)| *is_held);
-        let new = found.iter().filter(|(inode, file)| known.get(inode) != Some(file));
-        uploaded.push(new.map(|(_, (size_bytes, _))| size_bytes).sum::<u64>() as f64 / size_bytes as f64);
-        known = found;
+        used.push(disk_bytes(disk.path()) as f64 / size_bytes as f64);
+        let [before, now] = [2, 1].map(|age| held[held.len() - age].list());
+        let new = now.files().into_iter().filter(|file| !before.files().contains(file));
+        uploaded.push(new.map(|file| file.size_bytes).sum::<u64>() as f64 / size_bytes as f64);
         held.drain(..=held.len() - SNAPSHOTS_HELD);
     }
     let updates = (steps * STEP_ROWS) as f64;
@@ -124,10 +112,5 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         updates / time,
         updates / longest
     );
-    // RocksDB closes in the background, and must not be doing so as the process ends.
-    drop((state, held));
-    while disk.path().read_dir()?.next().is_some() {
-        std::thread::sleep(Duration::from_millis(10));
-    }
     Ok(())
 }

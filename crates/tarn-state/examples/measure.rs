@@ -142,16 +142,22 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let memory_bytes = load.memory_mib << 20;
         move || Pool::new(memory_bytes)
     };
-    let primary = State::create(&new_pool()?, disk.path().join("primary"));
-    let standby = State::create(&new_pool()?, disk.path().join("standby"));
+    let primary = State::create(&new_pool()?, disk.path().into());
+    let standby = State::create(&new_pool()?, disk.path().into());
     let mut run = Run { load, primary, standby, timings: Timings::default(), random: 1 };
 
     let cuts = run.load.updates / run.load.updates_in_step / run.load.steps_in_cut;
+    let mut checkpoint = None;
     for cut in 1..=cuts {
         (0..run.load.steps_in_cut).try_for_each(|_| run.step())?;
         run.cut()?;
         if cut % run.load.cuts_in_snapshot == 0 && cut < cuts {
-            run.timings.time("snapshot", || run.primary.snapshot());
+            // The standby follows one snapshot behind, so that the primary has had time to write it.
+            let next = (run.timings.time("snapshot", || run.primary.snapshot()), run.standby.mark());
+            if let Some((pending, mark)) = checkpoint.replace(next) {
+                let snapshot = run.finish(pending)?;
+                run.standby.follow(mark, snapshot);
+            }
         }
     }
     let pending = run.primary.snapshot();
@@ -166,10 +172,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         run.standby.stats()
     );
 
-    let (dir, (mut from, mut to)) = (disk.path().join("copy"), std::io::pipe()?);
     let size_mib = snapshot.size_bytes() >> 20;
-    std::thread::spawn(move || snapshot.send(&mut to));
-    let (started, opened) = (Instant::now(), State::receive(&new_pool()?, dir, &mut from, &Default::default())?);
-    println!("copied {size_mib} MiB with {} rows cached in {:.2?}", opened.stats().cached_rows, started.elapsed());
+    let (started, opened) = (Instant::now(), State::open(&new_pool()?, &snapshot)?);
+    println!("opened {size_mib} MiB with {} rows cached in {:.2?}", opened.stats().cached_rows, started.elapsed());
     Ok(())
 }
