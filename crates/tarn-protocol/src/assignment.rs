@@ -250,6 +250,11 @@ impl Placement {
         self.standbys.iter().map(|seat| seat.worker).chain([self.primary])
     }
 
+    /// The workers of the standbys that its primary waits for.
+    pub(crate) fn listed(&self) -> impl Iterator<Item = WorkerId> {
+        self.standbys.iter().filter(|seat| seat.listed.is_some()).map(|seat| seat.worker)
+    }
+
     /// The standbys that could take over, given the last complete cut.
     pub fn promotable(&self, cut: Tick) -> impl Iterator<Item = &StandbySlot> {
         self.standbys.iter().filter(move |seat| seat.is_promotable(cut))
@@ -340,6 +345,11 @@ impl Record {
     pub fn is_protected(&self, tolerate: usize) -> bool {
         let tasks = &self.assignment.tasks;
         !tasks.is_empty() && tasks.iter().all(|task| task.promotable(self.progress.cut).count() >= tolerate)
+    }
+
+    /// Whether some standby has been seated and cannot be promoted yet.
+    pub(crate) fn is_rebuilding(&self) -> bool {
+        self.assignment.tasks.iter().any(|task| task.promotable(self.progress.cut).count() < task.standbys.len())
     }
 
     /// Whether the last rollback still waits for some task to restore its state and replay its log. Meanwhile no task has

@@ -8,12 +8,6 @@ pub enum TraceEvent {
     Promoted,
     /// A primary became a standby, by a trade.
     Demoted,
-    /// A stale copy has been brought up to date, and is a standby.
-    Returned,
-    /// A new standby began with its worker's local copy of a checkpoint.
-    BeganAtCheckpoint,
-    /// A stale copy shared no cut with its primary, and was of no use.
-    TooStale,
     /// A part of a checkpoint was uploaded after its primary had been replaced.
     UploadedByFormer,
     /// A new primary has settled the log that it inherits, and starts to replay it.
@@ -46,6 +40,10 @@ pub enum TraceEvent {
     AskedAgain,
     /// Frames left with decisions on board.
     Carried,
+    /// Frames went to a task of the same worker before their decisions were safe.
+    LeftEarly,
+    /// A standby turned away steps that had come ahead of their producer's.
+    StepsOutOfOrder,
     /// A receiver saw a gap, and the sender went back.
     Resent,
     /// Frames for a consumer's replay were asked of the archive.

@@ -6,7 +6,7 @@ use crate::amendment::Amendment;
 use crate::clock::Reading;
 use crate::job::{Job, outline};
 use crate::release::Release;
-use crate::status::{Delays, Excerpt, Load, Progress, TaskPosition};
+use crate::status::{Delays, Excerpt, Load, Progress, Queue, TaskPosition};
 use anyhow::{Context, Result, anyhow, bail};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
@@ -50,8 +50,8 @@ pub(crate) enum Purpose {
     Control { to: CoordinatorId, from: Member, identity: Identity },
     /// Two workers exchange messages.
     Link { to: WorkerId, from: WorkerId },
-    /// A new standby copies its primary's state, or if it `has_leftover`, only what differs from that.
-    Snapshot { to: WorkerId, task: TaskId, cut: Tick, has_leftover: bool },
+    /// A standby fetches the files that it lacks of a snapshot: its first if it `is_new`, and otherwise a checkpoint.
+    Snapshot { to: WorkerId, id: tarn_state::SnapshotId, is_new: bool },
     /// A new process asks whether the worker or coordinator with this id is still up. The welcome is the answer.
     Ping { to: u64 },
     /// A process that does not find the job in a store asks whether a coordinator does.
@@ -182,6 +182,7 @@ pub(crate) struct Readings {
     /// Those of its live primaries that read input or go by event time.
     pub positions: BTreeMap<TaskId, TaskPosition>,
     pub progress: Vec<(TaskId, Progress)>,
+    pub queues: Vec<(TaskId, Queue)>,
     pub commit_delays: Delays,
     /// The whole wait of the oldest input of each of those commits.
     pub latencies: Delays,

@@ -53,7 +53,7 @@ impl Error {
     }
 
     pub(crate) fn corrupt(path: &Path) -> Error {
-        Error::disk(path, "its contents do not match their checksum")
+        Error::disk(path, format!("{DAMAGE}it does not match its checksum"))
     }
 
     /// Of a failure to open files: what is wrong with their contents, if it is those and not the disk that failed. For

@@ -8,6 +8,7 @@
 mod departure;
 mod gate;
 mod ledger;
+mod local_copies;
 mod roles;
 mod store_watch;
 mod tally;
@@ -23,12 +24,13 @@ pub use crate::replica::{Activity, Backlog, Backpressure};
 pub use store_watch::StoreWatch;
 pub use tally::Tally;
 
-use crate::message::{Beat, Body, LocalCopies, Message, Order, ProgressReport, Report, RollCall, Tallies, TaskMessage};
+use crate::background::{Chore, Policy};
+use crate::message::{Beat, Body, Message, Order, ProgressReport, Report, RollCall, Tallies, TaskMessage, ToStandby};
 use crate::replica::primary::{Primary, Survey};
-use crate::replica::{Cx, Outgoing, Shared, StaleCopies};
+use crate::replica::{Cx, Outgoing, Shared};
 use crate::{
-    Config, CoordinatorId, JobPhase, Lag, Placement, Record, Role, Safeguard, TaskId, Tick, Time, Topology, TraceEvent,
-    Watermarks, WorkerId,
+    Config, CoordinatorId, Lag, Record, Role, Safeguard, Stamp, TaskId, Tick, Time, Topology, TraceEvent, Watermarks,
+    WorkerId,
 };
 use departure::Departure;
 use gate::Gate;
@@ -44,12 +46,11 @@ pub struct Worker {
     shared: Shared,
     post: Outgoing,
     roles: Roles,
-    stale_copies: StaleCopies,
     gate: Gate,
     tree: Tree,
     turns: Turns,
+    background: Policy,
     ledger: LedgerWriter,
-    leftovers: Vec<TaskId>,
     /// When the leader last spoke. `None` if it never has, or its connection has been reset since.
     led_at: Option<Time>,
     roll_call: Option<RollCall>,
@@ -60,6 +61,7 @@ pub struct Worker {
     leavers: BTreeSet<WorkerId>,
     /// What the driver said at the last poll.
     archive_needs_cut: bool,
+    lacks_files: bool,
     /// How late its primaries are, and the tick that it reported and the time when it measured that.
     lag: Lag,
     lag_measured: (Tick, Time),
@@ -87,12 +89,11 @@ impl Worker {
             },
             post: Outgoing::default(),
             roles: Roles::default(),
-            stale_copies: StaleCopies::default(),
             gate: Gate::default(),
             tree: Tree::default(),
             turns: Turns::default(),
+            background: Policy::default(),
             ledger: LedgerWriter::default(),
-            leftovers: Vec::new(),
             led_at: None,
             roll_call: None,
             troubles: Troubles::default(),
@@ -100,6 +101,7 @@ impl Worker {
             departure: None,
             leavers: BTreeSet::new(),
             archive_needs_cut: false,
+            lacks_files: false,
             lag: Lag::default(),
             lag_measured: Default::default(),
         }
@@ -113,6 +115,17 @@ impl Worker {
     /// Steps at or below this tick are final.
     pub fn frontier(&self) -> Tick {
         self.shared.frontier
+    }
+
+    /// What the clock that dates inputs reads.
+    pub fn stamp(&self, now: Time) -> Stamp {
+        self.shared.clock.read(now)
+    }
+
+    /// How many cores a kind of background work may now take, on all the worker's threads together.
+    pub fn share_for(&self, now: Time, chore: Chore) -> f64 {
+        let has_primaries = self.roles.0.values().any(|role_state| !matches!(role_state, RoleState::Standby(_)));
+        self.background.share(now, &self.shared.config, chore, has_primaries)
     }
 
     /// What each running primary and each standby holds. It takes time in proportion to that.
@@ -153,27 +166,6 @@ impl Worker {
     pub fn uncut_steps(&self, primary: Role) -> Option<std::ops::Range<u64>> {
         let RoleState::Primary(held) = self.roles.0.get(&primary.task)? else { return None };
         held.uncut_steps().filter(|_| held.role == primary)
-    }
-
-    /// Rule 9: whether the local copy of a task's state at `checkpoint` could yet be restored. It could if that is the last
-    /// complete one or may become so, or if a new standby has offered it to its primary, or may yet.
-    pub fn needs_local_copy(&self, instance: u64, checkpoint: Tick, task: TaskId) -> bool {
-        let Record { version, assignment, progress } = self.record();
-        let may_complete = checkpoint > progress.cut && checkpoint.epoch >= assignment.epoch;
-        let is_offered = matches!(self.roles.0.get(&task), Some(RoleState::Standby(it)) if it.may_begin_at(checkpoint));
-        // Rule 11: it is seated for its copies as it joins.
-        let awaits_seats = checkpoint < progress.checkpoint
-            && assignment.member(self.shared.me).is_none()
-            && progress.phase == JobPhase::Running;
-        let is_current = [progress.checkpoint, progress.uploading].contains(&checkpoint);
-        let lacks_standby =
-            |placement: &Placement| placement.promotable(progress.cut).count() < self.shared.config.tolerate;
-        let may_offer = checkpoint == assignment.stopping_point
-            && !matches!(self.roles.0.get(&task), Some(RoleState::Primary(_)))
-            && assignment.tasks.get(task.index()).is_some_and(lacks_standby);
-        *version == 0
-            || instance == assignment.instance
-                && (is_current || may_complete || is_offered || may_offer || awaits_seats)
     }
 
     /// Whether the last [`poll`](Worker::poll) left frames waiting for a standby's word (rule 2).
@@ -245,16 +237,10 @@ impl Worker {
         let (roles, cx) = (&mut self.roles, &mut Cx { now, shared: &self.shared, post: &mut self.post, driver });
         match event {
             Event::InLedger(write) => self.ledger.confirm(write, roles),
-            Event::Leftovers(tasks) => self.leftovers = tasks,
             Event::LocalCopies(local) => self.shared.local = local,
             Event::CaughtUp(role) => {
                 if let Some(RoleState::Standby(standby)) = roles.0.get_mut(&role.task) {
                     standby.caught_up |= standby.role == role;
-                }
-            }
-            Event::CopyUnusable(role) => {
-                if let Some(RoleState::Standby(standby)) = roles.0.get_mut(&role.task) {
-                    standby.is_stuck |= standby.role == role;
                 }
             }
             Event::Restored { primary, part, pages } => {
@@ -263,9 +249,9 @@ impl Worker {
                 *role_state = RoleState::after(cx, primary, survey);
             }
             Event::LedgerRead(primary, entries) => roles.take_ledger_page(cx, primary, entries),
-            Event::Inherited { primary, memo, is_unchanged } => {
+            Event::Inherited { primary, memo } => {
                 let Some(role_state) = roles.restoring(primary) else { return };
-                *role_state = RoleState::Primary(Box::new(Primary::inherit(cx, primary, memo, is_unchanged)));
+                *role_state = RoleState::Primary(Box::new(Primary::inherit(cx, primary, memo)));
             }
             Event::Uploaded(role, checkpoint) => {
                 cx.post.uploads.on_uploaded(role.task, checkpoint);
@@ -292,6 +278,7 @@ impl Worker {
         }
         self.shared.has_full_logs = self.has_full_logs();
         self.archive_needs_cut = driver.archive_needs_cut();
+        self.lacks_files = driver.lacks_files();
         let mut busy = false;
         for task in self.turns.start_round(self.roles.0.keys().copied()) {
             if let Some(RoleState::Primary(primary)) = self.roles.0.get_mut(&task) {
@@ -302,7 +289,7 @@ impl Worker {
                 }
             }
             if let Some(RoleState::Standby(standby)) = self.roles.0.get_mut(&task) {
-                standby.poll(&mut Cx { now, shared: &self.shared, post: &mut self.post, driver }, &self.stale_copies);
+                standby.poll(&mut Cx { now, shared: &self.shared, post: &mut self.post, driver });
             }
             while let Some(task_message) = self.post.local.pop_front() {
                 self.open(now, driver, self.shared.me, task_message);
@@ -332,8 +319,6 @@ impl Worker {
     /// What the coordinators should know now.
     pub fn report(&self, now: Time) -> Report {
         let Shared { config, record, local, .. } = &self.shared;
-        let reusable = LocalCopies::reusable(local, record).map(|(task, _)| task);
-        let unused = reusable.filter(|task| !self.roles.0.contains_key(task));
         let mut report = Report {
             epoch: record.assignment.epoch,
             leader: record.assignment.leader,
@@ -343,7 +328,8 @@ impl Worker {
             unreachable: self.post.links.unreachable(now, config),
             lacks_links: self.post.links.has_strangers(),
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
-            leftovers: self.stale_copies.tasks().chain(self.leftovers.iter().copied()).chain(unused).collect(),
+            spare_copies: self.spare_copies(),
+            lacks_files: self.lacks_files,
             local: local.clone(),
             misses_leader: self.led_at.is_none_or(|at| now >= at + config.least_silence()),
             leaving: self.departure.is_some(),
@@ -365,7 +351,6 @@ impl Worker {
                     let joining = placement.seat(self.shared.me).is_some_and(|seat| seat.listed.is_none());
                     let is_ready =
                         || standby.has_caught_up() && !self.post.links.lacks_fellow(&record.assignment, placement);
-                    report.stuck.extend(standby.is_stuck.then_some(standby.role));
                     report.caught_up.extend((joining && is_ready()).then_some(standby.role));
                 }
                 RoleState::Appointed(_) | RoleState::Restoring(_) | RoleState::Surveying(_) => {}
@@ -425,6 +410,7 @@ impl Worker {
         clock.follow(now, beat.leader, beat.sent);
         if beat.tick > *heard {
             (*heard, *watermarks, *as_of, *lag) = (beat.tick, beat.watermarks, beat.as_of, beat.lag);
+            self.background.on_tick(now, beat.tick, beat.lag.queued());
         }
         *frontier = beat.frontier.max(*frontier);
         let record = Record { version: beat.version, assignment: record.assignment.clone(), progress: beat.progress };
@@ -435,6 +421,7 @@ impl Worker {
         if record.version <= self.shared.record.version {
             return;
         }
+        self.background.on_record(now, &self.shared.config, &record);
         let old = std::mem::replace(&mut self.shared.record, record).assignment;
         let Shared { record: Record { assignment, progress, .. }, frontier, watermarks, .. } = &mut self.shared;
         if assignment.rollback != old.rollback {
@@ -453,16 +440,13 @@ impl Worker {
         if has_ended || was_reshaped {
             self.roles.retire_all(cx);
         }
-        if has_ended || was_reshaped || cx.assignment().rollback != old.rollback {
-            self.stale_copies.discard_all(cx);
-        }
         if has_ended {
             return;
         }
         if new_epoch {
             cx.post.links.follow_assignment(cx.assignment(), cx.shared.me);
             self.tree = Tree::new(cx.assignment(), cx.shared.me);
-            self.roles.follow_assignment(cx, &mut self.stale_copies);
+            self.roles.follow_assignment(cx);
             self.ledger.follow_assignment(&mut self.roles);
             self.turns.forget_tasks();
         }
@@ -494,10 +478,13 @@ impl Worker {
             let (writer, links) = (primary_of(task_message.from), &mut self.post.links);
             links.heard_from(now, writer, links.hop(writer) != writer, task_message.body.is_answer());
         }
+        let is_premature = config.keeps(Safeguard::StepsInOrder)
+            && matches!(&task_message.body, Body::ToStandby(ToStandby::Steps { after, .. }) if !self.roles.hold_logs(after));
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         match (self.roles.0.get_mut(&task_message.to), task_message.body) {
+            (Some(RoleState::Standby(standby)), _) if is_premature => standby.refuse_steps(cx),
             (Some(RoleState::Standby(standby)), Body::ToStandby(message)) => {
-                if let Err(reason) = standby.handle(cx, message, &mut self.stale_copies) {
+                if let Err(reason) = standby.handle(cx, message) {
                     let role = standby.role;
                     self.roles.0.insert(role.task, RoleState::Halted(role, reason));
                 }
@@ -517,7 +504,6 @@ impl Worker {
         self.tell_of_departure(now, driver);
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         self.roles.primaries_mut().for_each(|primary| primary.sweep(cx));
-        self.stale_copies.sweep(cx);
         self.post.links.ping(now, driver, &self.shared.record.assignment, self.shared.me);
     }
 }

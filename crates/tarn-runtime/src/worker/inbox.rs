@@ -27,6 +27,8 @@ pub(crate) enum Note {
     },
     /// A role's state has been restored or copied.
     Loaded(Role, Box<State>),
+    /// A standby has its primary's files of the cut that it marked.
+    Followed(Role, tarn_state::Mark, tarn_state::Snapshot),
     /// A rollback has read a primary's ledger.
     LedgerScanned(Role, Box<LedgerPages>),
     /// A query wants to read a task's state.
@@ -34,7 +36,7 @@ pub(crate) enum Note {
     Done(Event),
     /// This primary cannot go on, and no other could.
     Halt(Role, String),
-    /// The next version needs its folder, as soon as its standbys' copies of the stopping point are in there.
+    /// The next version needs its folder.
     Dismissed,
     /// Its roles are to go to other workers.
     Leave {

@@ -15,23 +15,6 @@ fn a_hang_of_a_worker_that_a_backlog_has_left_short_of_time_costs_under_two_seco
     assert!(stall <= 2000, "output stood still for {stall} ms");
 }
 
-/// audit-53. A worker that was paused offers a copy of the cut at which it was replaced. A task's second new primary knows
-/// only the checkpoints before its own takeover, and the cuts since. The worker could offer its local copy instead.
-#[test]
-#[should_panic(expected = "too stale")]
-fn a_paused_worker_whose_task_has_moved_again_is_sent_no_snapshot_of_it() {
-    let mut sim = settled(Setup { leaves_files: true, ..packed(&[4, 4, 4], 1, 4) });
-    let sleeper = sim.primary(MIDDLE);
-    sim.pause(sleeper);
-    sim.run_for_millis(5000);
-    sim.crash(sim.primary(MIDDLE));
-    sim.run_for_millis(5000);
-    sim.resume(sleeper);
-    sim.run_for_millis(20_000);
-    let copies = sim.count(tarn_protocol::TraceEvent::TooStale);
-    assert!(copies == 0, "{copies} of its copies were too stale");
-}
-
 /// waits-43. Coordinators take the lead from each other for as long as most members hear none of them, and each counts
 /// afresh. No tally is kept meanwhile, since the fault may be the network's. The control store could keep the count.
 #[test]
@@ -136,24 +119,4 @@ fn a_worker_that_is_far_too_slow_during_a_backlog_is_evicted_within_two_seconds(
     };
     assert!(is_evicted(false), "slowness is never noticed");
     assert!(is_evicted(true), "it is still a member");
-}
-
-/// wide-36, of which this is one cause. The simulator has no processor to be short of, so it shows the decision and not the
-/// waits: a checkpoint begins by the clock alone, though the job has just lost a worker, is still copying its standbys,
-/// and is falling behind. It could be put off for a bounded time.
-#[test]
-#[should_panic(expected = "a checkpoint began")]
-fn a_checkpoint_is_put_off_while_standbys_are_copied_and_input_piles_up() {
-    let mut setup = packed(&[2, 2], 1, 4);
-    setup.config.checkpoint_interval = Duration::from_secs(30);
-    let mut sim = Sim::protected(setup);
-    sim.run_until_next(Moment::Checkpoint);
-    assert_eq!(count_within(&mut sim, Moment::Checkpoint, 27_000), 0, "it is not due yet");
-    sim.hold(|packet| packet.fetches_snapshot());
-    sim.crash(sim.primary(SOURCE));
-    sim.overload();
-    let checkpoints = count_within(&mut sim, Moment::Checkpoint, 5000);
-    assert!(!sim.is_protected());
-    sim.finish();
-    assert!(checkpoints == 0, "a checkpoint began all the same");
 }

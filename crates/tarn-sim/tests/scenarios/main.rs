@@ -1,10 +1,12 @@
 //! Scripted scenarios. [`Sim::finish`] ends each by checking that all input is committed exactly once.
 
+mod background;
 mod brokers;
 mod checkpoints;
 mod corners;
 mod departures;
 mod disks;
+mod early_frames;
 mod elections;
 mod evictions;
 mod fencing;

@@ -7,7 +7,7 @@ use super::{Checkpoints, LOOKS_MAX, unavailable};
 use crate::error::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path as ObjectPath;
-use object_store::{ObjectMeta, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use std::collections::HashMap;
 use tarn_protocol::{TaskId, Tick};
 
@@ -22,15 +22,45 @@ pub struct Flaw {
     pub error: Error,
 }
 
+/// A store lists this many objects in one answer.
+const PAGE_OBJECTS: usize = 1000;
+
+/// Objects by the names that parts have for them.
+pub(super) type Listing = HashMap<String, ObjectMeta>;
+
 impl Checkpoints {
+    /// At most `limit` of the objects under `prefix`, which are all of one `kind`.
+    pub(super) async fn list(&self, kind: &str, prefix: ObjectPath, limit: usize) -> Result<Listing> {
+        let root = format!("{}/{kind}/", self.root);
+        let by_name =
+            |meta: ObjectMeta| (meta.location.as_ref().strip_prefix(&root).unwrap_or_default().to_owned(), meta);
+        self.store.list(Some(&prefix)).take(limit).map_ok(by_name).try_collect().await.map_err(unavailable)
+    }
+
+    pub(super) async fn list_folder(&self, folder: &str) -> Result<Listing> {
+        self.list(FILES, self.file_path(folder), usize::MAX).await
+    }
+
+    /// All the files. The pages of one listing come one after another, so a larger store is listed by folders, side by side.
+    pub(super) async fn list_files(&self) -> Result<Listing> {
+        let (files, store) = (self.root.clone().join(FILES), self.patiently());
+        let mut listing = self.list(FILES, files.clone(), PAGE_OBJECTS).await?;
+        if listing.len() == PAGE_OBJECTS {
+            let top = store.store.list_with_delimiter(Some(&files)).await.map_err(unavailable)?;
+            let folders = Vec::from_iter(top.common_prefixes.into_iter().map(|it| store.list(FILES, it, usize::MAX)));
+            listing = stream::iter(folders).buffer_unordered(LOOKS_MAX).try_concat().await?;
+            listing.extend(top.objects.into_iter().filter_map(|it| Some((it.location.filename()?.to_owned(), it))));
+        }
+        Ok(listing)
+    }
+
     /// The first flaw in the part of each of these `tasks` that has one.
     pub(super) async fn flaws(&self, checkpoint: Tick, tasks: Vec<TaskId>) -> Result<Vec<Flaw>> {
-        let files = self.store.list(Some(&self.root.clone().join(FILES))).map_ok(|it| (it.location, it.size));
-        let sizes: &HashMap<ObjectPath, u64> = &files.try_collect().await.map_err(unavailable)?;
+        let listing = &self.list_files().await?;
         let store = &self.patiently();
         let look = |task| async move {
             let (is_in_part, outcome) = match store.read_part(task, checkpoint).await {
-                Ok(part) => (false, store.find_files_of(&part, sizes).await),
+                Ok(part) => (false, store.find_files_of(&part, listing).await),
                 Err(error) => (true, Err(error)),
             };
             match outcome {
@@ -42,11 +72,12 @@ impl Checkpoints {
         Ok(found.into_iter().flatten().collect())
     }
 
-    /// A listing may be out of date, so what `listed_sizes` lacks is asked for by name.
-    async fn find_files_of(&self, part: &Part, listed_sizes: &HashMap<ObjectPath, u64>) -> Result<()> {
-        let objects = part.stored_files().map(|(listed, name)| (self.file_path(name), listed.size_bytes));
-        let unlisted = objects.filter(|(object, size_bytes)| listed_sizes.get(object) != Some(size_bytes));
-        let looks = Vec::from_iter(unlisted.map(|(object, size)| async move { self.find(&object, size).await }));
+    /// A listing may be out of date, so what it lacks is asked for by name.
+    async fn find_files_of(&self, part: &Part, listing: &Listing) -> Result<()> {
+        let objects = part.stored_files().map(|(listed, name)| (name, listed.size_bytes));
+        let unlisted = objects.filter(|(name, size_bytes)| listing.get(*name).is_none_or(|it| it.size != *size_bytes));
+        let looks =
+            Vec::from_iter(unlisted.map(|(name, size)| async move { self.find(&self.file_path(name), size).await }));
         stream::iter(looks).buffer_unordered(LOOKS_MAX).map_ok(drop).try_collect().await
     }
 

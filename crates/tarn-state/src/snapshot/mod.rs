@@ -1,5 +1,11 @@
 //! A task's whole state at one moment, as a list of immutable files.
 
+mod local;
+mod transfer;
+
+pub use local::{LocalCopy, SnapshotId};
+pub use transfer::Fetch;
+
 use crate::error::{Error, Result};
 use tarn_segments::{Folder, List, View};
 use tokio::sync::oneshot;

@@ -6,6 +6,7 @@
 mod arrivals;
 mod carry;
 mod cuts;
+mod debts;
 mod inputs;
 mod ledger_reader;
 mod origins;
@@ -25,12 +26,12 @@ pub use ledger_reader::first_offset_in;
 use crate::cut::Cut;
 use crate::driver::Event;
 use crate::log::{Fragments, Log, Steps};
-use crate::message::{Ack, Body, FromStandby};
-use crate::replica::stale::ChangedKeys;
+use crate::message::{Ack, Body, Frames, FromStandby};
 use crate::replica::{Backlog, Cx};
 use crate::{Epoch, LEDGER_LOSS, Role, Safeguard, TaskId, Tick, Time, TraceEvent, WorkerId};
 use bytes::Bytes;
 use cuts::Cuts;
+use debts::{Debt, Debts};
 use inputs::Inputs;
 use ledger_reader::Rereading;
 use origins::Origins;
@@ -59,12 +60,12 @@ pub(crate) struct Primary {
     /// No later step has a lower tick.
     clock: Tick,
     inputs: Inputs,
+    debts: Debts,
     outputs: Outputs,
     sink: Option<Sink>,
     origins: Origins,
     standbys: Standbys,
     cuts: Cuts,
-    changed_keys: ChangedKeys,
     standstill: Standstill,
     /// If a later task goes by event time.
     promises: Option<Promises>,
@@ -94,19 +95,13 @@ impl Primary {
     pub fn take_over(cx: &mut Cx, role: Role, cut: Cut, log: Fragments) -> Primary {
         let mut primary = Primary::new(cx, role, cut);
         primary.phase = Phase::Gathering(Gathering::new(log, primary.outputs.len()));
-        primary.cuts.follow_takeover = true;
         primary
     }
 
     /// Starts from another job's stopping point, with no log and every count at zero. The ledger may still have that
     /// job's steps under this task's number, and the seal hides them as it would a zombie's (rule 10).
-    pub fn inherit(cx: &mut Cx, role: Role, memo: Bytes, is_unchanged: bool) -> Primary {
-        let mut primary = Primary::without_log(cx, role, Cut { memo, ..Cut::default() });
-        // Rule 11: a standby can then begin with its local copy of the stopping point.
-        if is_unchanged || !cx.config().keeps(Safeguard::UnchangedHeir) {
-            primary.changed_keys = ChangedKeys::starting_at(cx.progress().checkpoint);
-        }
-        primary
+    pub fn inherit(cx: &mut Cx, role: Role, memo: Bytes) -> Primary {
+        Primary::without_log(cx, role, Cut { memo, ..Cut::default() })
     }
 
     fn without_log(cx: &mut Cx, role: Role, cut: Cut) -> Primary {
@@ -117,7 +112,7 @@ impl Primary {
     }
 
     fn new(cx: &mut Cx, role: Role, cut: Cut) -> Primary {
-        let Cut { tick, offset, by, taken, tails, promised, memo } = cut;
+        let Cut { offset, by, taken, tails, promised, memo, .. } = cut;
         cx.driver.start(role, memo);
         // The empty cut in which a job starts lists no inputs and no channels.
         let mut tails = tails.into_iter().chain(std::iter::repeat_with(Default::default));
@@ -135,12 +130,12 @@ impl Primary {
             in_ledger: offset,
             clock: Tick::start_of(role.since),
             inputs: Inputs::new(cx, role.task, &taken),
+            debts: Debts::default(),
             outputs,
             sink: tails.next().filter(|_| is_sink).map(|tail| Sink::open(cx, role, tail)),
             origins: Origins::new(cx),
             standbys: Standbys::new(role.task),
             cuts: Cuts::default(),
-            changed_keys: ChangedKeys::starting_at(tick),
             standstill: Standstill::default(),
             promises: cx.driver.has_watermarks(role.task).then(|| Promises::new(promised)),
         }
@@ -156,11 +151,11 @@ impl Primary {
 
     pub fn handle(&mut self, cx: &mut Cx, sender: WorkerId, from: TaskId, body: Body) {
         match body {
-            Body::Frames(frames) => self.inputs.on_frames(cx, from, frames),
+            Body::Frames(frames) => self.on_frames(cx, from, frames),
             Body::Ack(ack) => self.on_ack(cx, from, ack),
             Body::Ask => self.on_ask(cx, from),
             Body::Answer { carried, needs } => self.on_consumer_answer(cx, from, carried, needs),
-            Body::FromStandby(FromStandby::Joins(copy)) => self.standbys.on_joins(sender, copy),
+            Body::FromStandby(FromStandby::Joins) => self.standbys.on_joins(sender),
             Body::FromStandby(FromStandby::Answer { steps, is_all }) => {
                 self.on_fellow_answer(cx, sender, steps, is_all)
             }
@@ -170,6 +165,14 @@ impl Primary {
             }
             Body::ToStandby(_) => {}
         }
+    }
+
+    fn on_frames(&mut self, cx: &mut Cx, producer: TaskId, frames: Frames) {
+        if let Some(log_end) = frames.unsafe_end {
+            let producer = Role { task: producer, since: cx.placement(producer).incarnation };
+            self.debts.add(Debt { producer, log_end, tick: frames.tick, first_step: self.offset });
+        }
+        self.inputs.on_frames(cx, producer, frames);
     }
 
     /// Rule 12: a rollback asks nobody what they need, so a consumer's wait is the only sign of a log that is too short.
@@ -225,8 +228,11 @@ impl Primary {
                 false => promises.settle(self.offset, || self.offset),
             }
         }
-        self.standbys.send_steps(cx, &self.log);
-        self.outputs.send(cx, &carry::Rule::new(cx, self.role.task, &self.log, &self.standbys));
+        self.debts.settle(cx);
+        self.standbys.send_steps(cx, &self.log, &self.debts);
+        let rule = carry::Rule::new(cx, self.role.task, &self.log, &self.standbys, self.debts.free_end());
+        cx.post.safe_ends.insert(self.role.task, (self.role, rule.stable().min(self.log.end())));
+        self.outputs.send(cx, &rule);
         self.inputs.send_acks(cx);
         if cx.driver.is_step_time() {
             self.feed_early_changes(cx);
@@ -260,6 +266,8 @@ impl Primary {
     pub fn backlog(&self) -> Backlog {
         Backlog {
             input_bytes: self.inputs.arrivals.size_bytes(),
+            first_arrival: self.inputs.arrivals.first_arrival(),
+            unsent_bytes: self.outputs.sizes.unsent,
             output_bytes: self.outputs.sizes.unconsumed + self.outputs.sizes.kept + self.uncommitted_bytes(),
             steps: (self.log.end() - self.log.first()) as usize + self.inputs.carried_steps(),
             log_bytes: self.log_bytes(),
@@ -269,7 +277,8 @@ impl Primary {
 
     /// The next of the steps that the ledger has not been given, about `limit_bytes` of them.
     pub fn take_for_ledger(&mut self, limit_bytes: usize) -> Option<Steps> {
-        let run = (self.to_ledger < self.log.end()).then(|| self.log.copy_bytes(self.to_ledger, limit_bytes))?;
+        let end = self.log.end();
+        let run = (self.to_ledger < end).then(|| self.log.copy_bytes(self.to_ledger, end, limit_bytes))?;
         self.to_ledger = run.end();
         Some(run)
     }

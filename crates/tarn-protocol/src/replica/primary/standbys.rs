@@ -2,14 +2,13 @@
 //!
 //! They are apart so that a large cut never stands between a decision and its acknowledgement for long.
 
+use super::debts::Debts;
 use crate::cut::Piece;
 use crate::flow::{Outflow, Receipt, take_bytes};
 use crate::log::{Log, Steps};
-use crate::message::{Body, Seed, StaleCopy, ToStandby};
+use crate::message::{Body, ToStandby};
 use crate::replica::Cx;
-use crate::replica::stale::ChangedKeys;
-use crate::{Epoch, Role, Safeguard, TaskId, Tick, TraceEvent, WorkerId};
-use bytes::Bytes;
+use crate::{Epoch, TaskId, Tick, WorkerId};
 use std::collections::VecDeque;
 
 /// How many messages' worth of pieces may be in flight to one standby.
@@ -30,6 +29,8 @@ struct Flows {
     since: Epoch,
     /// `None` until it is listed. From then on it is waited for.
     steps: Option<Outflow>,
+    /// How many steps it had been sent when it last asked for some again. It may have refused them for their debts.
+    refused_end: u64,
     /// `None` until a cut gives it somewhere to start.
     pieces: Option<Outflow>,
     joining: Joining,
@@ -39,25 +40,14 @@ struct Flows {
 
 /// How far a standby is in coming by its state.
 enum Joining {
-    /// It has yet to say what it has.
+    /// It has yet to ask to be fed.
     Unheard,
-    /// It has said so, and waits for the next cut.
-    Offers(Option<StaleCopy>),
+    /// It has asked, and waits for the next cut.
+    AwaitsCut,
     /// It copies the snapshot of this cut.
     Copies(Tick),
-    /// It is being sent the rows in which its stale copy may differ, or has been by this cut.
-    Returns(Option<Tick>),
     /// It is listed.
     Done,
-}
-
-impl Joining {
-    fn seed(&self) -> Seed {
-        match self {
-            Joining::Returns(until) => until.map_or(Seed::StaleCopy, Seed::StaleCopyUntil),
-            _ => Seed::Snapshot,
-        }
-    }
 }
 
 impl Standbys {
@@ -78,6 +68,7 @@ impl Standbys {
                     worker: seat.worker,
                     since: seat.since,
                     steps: None,
+                    refused_end: 0,
                     pieces,
                     joining: Joining::Unheard,
                     lacks_room: false,
@@ -113,43 +104,23 @@ impl Standbys {
         self.standbys.iter().any(|standby| standby.pieces.is_some())
     }
 
-    pub fn on_joins(&mut self, worker: WorkerId, copy: Option<StaleCopy>) {
+    pub fn on_joins(&mut self, worker: WorkerId) {
         let is_new = |standby: &&mut Flows| standby.worker == worker && matches!(standby.joining, Joining::Unheard);
         if let Some(standby) = self.standbys.iter_mut().find(is_new) {
-            standby.joining = Joining::Offers(copy);
+            standby.joining = Joining::AwaitsCut;
         }
     }
 
     /// Whether a standby needs a cut, even one with no changes, in order to join.
     pub fn await_cut(&self) -> bool {
-        self.standbys.iter().any(|standby| matches!(standby.joining, Joining::Offers(_) | Joining::Returns(None)))
+        self.standbys.iter().any(|standby| matches!(standby.joining, Joining::AwaitsCut))
     }
 
-    /// Whether one needs it before it can be sent anything.
-    pub fn await_first_cut(&self) -> bool {
-        self.standbys.iter().any(|standby| matches!(standby.joining, Joining::Offers(_)))
-    }
-
-    /// Notes that the returning standbys have had all their rows before `cut`. Returns whether there were any.
-    pub fn finish_returns(&mut self, cut: Tick) -> bool {
-        let returning = self.standbys.iter_mut().filter(|standby| matches!(standby.joining, Joining::Returns(None)));
-        returning.map(|standby| standby.joining = Joining::Returns(Some(cut))).count() > 0
-    }
-
-    /// Starts feeding the standbys that are new, from the next piece on. One whose stale copy is of no use gets the
-    /// snapshot of `cut`, which is the last that `changed` has.
-    pub fn start_feeding(&mut self, cx: &mut Cx, primary: Role, cut: Tick, changed: &ChangedKeys) {
+    /// Starts feeding the standbys that are new, from the next piece on. They begin with the snapshot of `cut`.
+    pub fn start_feeding(&mut self, cut: Tick) {
         let first = self.pieces_end();
-        for standby in &mut self.standbys {
-            let Joining::Offers(copy) = &mut standby.joining else { continue };
-            standby.pieces = Some(Outflow::starting_at(first));
-            standby.joining = match copy.take().and_then(|copy| keys_to_resend(cx, self.task, copy, changed)) {
-                Some(keys) => {
-                    cx.driver.resend_rows(primary, keys);
-                    Joining::Returns(None)
-                }
-                None => Joining::Copies(cut),
-            };
+        for standby in self.standbys.iter_mut().filter(|standby| matches!(standby.joining, Joining::AwaitsCut)) {
+            (standby.pieces, standby.joining) = (Some(Outflow::starting_at(first)), Joining::Copies(cut));
         }
     }
 
@@ -167,8 +138,14 @@ impl Standbys {
     }
 
     pub fn on_steps_receipt(&mut self, worker: WorkerId, receipt: Receipt) {
-        let standby = self.standbys.iter_mut().find(|standby| standby.worker == worker);
-        standby.and_then(|standby| standby.steps.as_mut()).into_iter().for_each(|flow| flow.on_receipt(receipt));
+        if let Some(standby) = self.standbys.iter_mut().find(|standby| standby.worker == worker)
+            && let Some(flow) = &mut standby.steps
+        {
+            if receipt.resend {
+                standby.refused_end = standby.refused_end.max(flow.sent);
+            }
+            flow.on_receipt(receipt);
+        }
     }
 
     pub fn on_pieces_receipt(&mut self, worker: WorkerId, receipt: Receipt, lacks_room: bool) {
@@ -181,19 +158,24 @@ impl Standbys {
         self.drop_held_pieces();
     }
 
-    pub fn send_steps(&mut self, cx: &mut Cx, log: &Log) {
+    pub fn send_steps(&mut self, cx: &mut Cx, log: &Log, debts: &Debts) {
+        let is_sole = self.steps_acked().count() == 1;
         for standby in &mut self.standbys {
             let Some(flow) = &mut standby.steps else { continue };
             // A cut that completed before it was listed has let the log go without its word.
             flow.on_floor(log.first());
-            if flow.sent >= log.end() {
+            // Rule 2: steps with debts go only to a sole standby, and not again once it may have refused them.
+            let takes_debts = is_sole && debts.free_end() >= standby.refused_end;
+            let end = if takes_debts { log.end() } else { debts.free_end().min(log.end()) };
+            if flow.sent >= end {
                 continue;
             }
             let mut flying: usize = log.range(flow.acked, flow.sent).map(|step| step.size_bytes()).sum();
-            while flow.sent < log.end() && flying < cx.config().limits.log_window_bytes() {
-                let steps = log.copy_bytes(flow.sent, cx.config().limits.message_bytes);
+            while flow.sent < end && flying < cx.config().limits.log_window_bytes() {
+                let steps = log.copy_bytes(flow.sent, end, cx.config().limits.message_bytes);
                 (flow.sent, flying) = (steps.end(), flying + steps.size_bytes());
-                tell(cx, self.task, standby.worker, ToStandby::Steps { floor: flow.acked, steps });
+                let after = debts.before(steps.end());
+                tell(cx, self.task, standby.worker, ToStandby::Steps { floor: flow.acked, steps, after });
             }
         }
     }
@@ -210,8 +192,7 @@ impl Standbys {
                 let first = flow.sent;
                 flow.sent += pieces.len() as u64;
                 flying += pieces.iter().map(Piece::size_bytes).sum::<usize>();
-                let seed = standby.joining.seed();
-                tell(cx, self.task, standby.worker, ToStandby::Pieces { floor: flow.acked, first, pieces, seed });
+                tell(cx, self.task, standby.worker, ToStandby::Pieces { floor: flow.acked, first, pieces });
             }
         }
     }
@@ -223,14 +204,16 @@ impl Standbys {
             flow.probe_is_due(now, flow.acked < flow.sent || awaits_word, patience).then_some((flow.acked, flow.sent))
         };
         for standby in &mut self.standbys {
-            let steps = overdue(&mut standby.steps, false)
-                .map(|(floor, first)| ToStandby::Steps { floor, steps: Steps { first, steps: Vec::new() } });
+            let steps = overdue(&mut standby.steps, false).map(|(floor, first)| ToStandby::Steps {
+                floor,
+                steps: Steps { first, steps: Vec::new() },
+                after: Vec::new(),
+            });
             // The word that it has room again may have been lost.
             let pieces = overdue(&mut standby.pieces, standby.lacks_room).map(|(floor, first)| ToStandby::Pieces {
                 floor,
                 first,
                 pieces: Vec::new(),
-                seed: standby.joining.seed(),
             });
             for probe in steps.into_iter().chain(pieces) {
                 tell(cx, self.task, standby.worker, probe);
@@ -248,16 +231,6 @@ impl Standbys {
             self.first_piece += 1;
         }
     }
-}
-
-/// Rule 11: the keys in which a stale copy may differ from the primary's last cut, if that can be told.
-fn keys_to_resend(cx: &mut Cx, task: TaskId, copy: StaleCopy, changed: &ChangedKeys) -> Option<Vec<Bytes>> {
-    let Some(mut keys) = changed.since_any(&copy.cuts) else {
-        cx.driver.mark(task, TraceEvent::TooStale);
-        return (!cx.config().keeps(Safeguard::SharedCut)).then_some(copy.keys);
-    };
-    keys.extend(copy.keys.into_iter().filter(|_| cx.config().keeps(Safeguard::OwnKeys)));
-    Some(keys)
 }
 
 pub(super) fn tell(cx: &mut Cx, task: TaskId, standby: WorkerId, message: ToStandby) {

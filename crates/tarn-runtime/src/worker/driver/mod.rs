@@ -9,7 +9,6 @@ mod stepping;
 
 use super::Process;
 use super::checkpoint::uploads::Uploads;
-use super::checkpoint::{local_copies, store_io};
 use super::intake::Intake;
 use super::metrics::gauges::Gauges;
 use super::net::coordinator_client::CoordinatorClient;
@@ -25,14 +24,13 @@ use crate::net::{FromWorker, Phase};
 use crate::threads::BackgroundTask;
 use crate::worker::schedule::{Scheduler, Work};
 use bytes::Bytes;
-use futures::FutureExt;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::message::{Body, Message, Piece, TaskMessage, ToStandby};
 use tarn_protocol::worker::{Backpressure, Driver};
-use tarn_protocol::{Assignment, Role, TaskId, TraceEvent, WorkerId};
-use tarn_state::State;
+use tarn_protocol::{Assignment, Role, TaskId, Tick, TraceEvent, WorkerId};
+use tarn_state::{SnapshotId, State};
 
 pub(crate) struct WorkerDriver {
     pub process: Arc<Process>,
@@ -40,7 +38,7 @@ pub(crate) struct WorkerDriver {
     pub instance: Option<Instance>,
     /// The latest that it has been shown.
     pub assignment: Arc<Assignment>,
-    /// Those of its roles, and the states that were set aside when others ended.
+    /// Those of its roles.
     pub replicas: BTreeMap<Role, Replica>,
     pub mirrors: Mirrors,
     pub pacing: Pacing,
@@ -60,6 +58,8 @@ pub(crate) struct WorkerDriver {
     pub lacks_room: bool,
     /// Whether an operator has asked that the stopping point be read back from the store.
     pub is_verifying_stop: bool,
+    /// The last complete one.
+    pub checkpoint: Tick,
 }
 
 const NOT_STARTED: &str = "the task's stages could not be started";
@@ -81,25 +81,18 @@ impl WorkerDriver {
         self.replicas.keys().rfind(|role| role.task == task).copied()
     }
 
-    fn begin_standby(&mut self, standby: Role, replica: Replica) {
-        let job = &self.process.job;
-        let mirror = job.program.mirror(job.topology.locate(standby.task).0);
-        self.replicas.insert(standby, Replica { mirror, ..replica });
+    fn snapshot_id(&self, role: Role, cut: Tick) -> SnapshotId {
+        SnapshotId { instance: self.assignment.instance, tick: cut, task: role.task }
     }
 
     /// Ends all that a role does, and gives what is left: its state, with the complete changes that are yet to be applied,
     /// and the rows that it had decoded.
     fn end(&mut self, role: Role) -> Option<Replica> {
-        if let Some(replica) = self.replicas.get_mut(&role) {
-            replica.end_loan();
-            // A stop ends the role a moment after the stopping point's cut is complete.
-            replica.apply_to_checkpoint(self.scheduler.deadline(Work::Recover));
-            self.take_standbys_snapshots();
-        }
-        let replica = self.replicas.remove(&role)?;
-        self.process.snapshots.release(role.task, None);
+        let mut replica = self.replicas.remove(&role)?;
+        replica.end_loan();
+        self.process.snapshots.release_all(role.task);
         self.archive.request(Request::Retire(role));
-        let Replica { mut state, mut pending_changes, stale_bytes, startup, mirror, .. } = replica;
+        let Replica { mut state, mut pending_changes, startup, mirror, .. } = replica;
         if let Some(state) = state.as_mut().filter(|_| startup.is_running()) {
             // The frames that it has read ahead for are now its successor's, and nobody wants its changes.
             state.pass(usize::MAX);
@@ -107,19 +100,7 @@ impl WorkerDriver {
         }
         pending_changes.forget_incomplete();
         let mirror = mirror.or_else(|| startup.into_runner()?.into_mirror());
-        Some(Replica { state, stale_bytes, mirror, ..Replica::with(pending_changes) })
-    }
-
-    /// Takes the snapshots that standbys have begun on reaching a checkpoint's cut.
-    pub fn take_standbys_snapshots(&mut self) {
-        for (role, replica) in &mut self.replicas {
-            if let Some((tick, snapshot)) = replica.reached_checkpoint.take() {
-                let id = local_copies::id_in(&self.assignment, tick, role.task);
-                let keeping =
-                    store_io::keep_locally(self.process.clone(), id, false, snapshot.ready().boxed().shared());
-                self.uploads.start_keeping(role.task, BackgroundTask::start(&self.process.bulk, keeping));
-            }
-        }
+        Some(Replica { state, mirror, ..Replica::with(pending_changes) })
     }
 
     /// Whether the disks are keeping up with this task.
@@ -219,10 +200,6 @@ impl Driver for WorkerDriver {
             TraceEvent::OverruledInLedger => return self.process.counters.refused_ledger_logs.add(1),
             TraceEvent::Resent => return self.process.counters.resends.add(1),
             TraceEvent::CheckFailed => return tracing::warn!("task {task} lost decisions that a consumer relies on"),
-            TraceEvent::Returned => return self.process.counters.returned_standbys.add(1),
-            TraceEvent::TooStale => {
-                return tracing::info!("task {task}'s new standby is too stale, and copies the state");
-            }
             TraceEvent::Settled => Phase::Gathered,
             TraceEvent::WentLive => Phase::Replayed,
             TraceEvent::FirstCommit => Phase::FirstCommit,
