@@ -152,7 +152,7 @@ impl<'a> Reading<'a> {
     fn fetch(&mut self, candidates: Vec<Candidate<'a>>, buffer: &mut Buffer) -> Result<Vec<Lookup>> {
         let (mut here, mut local_ranges, mut away, mut remote_ranges) = (vec![], vec![], vec![], vec![]);
         for candidate @ Candidate { lookup, segment, block } in &candidates {
-            if let Some(file) = segment.local() {
+            if let Some(file) = segment.open_for_rows()? {
                 here.push(candidate);
                 // The rest of a family is likely to be read next, and lies in the same pages.
                 let wants_page_cache = self.view.fits_page_cache || family_of(self.keys[lookup.place]).is_some();
