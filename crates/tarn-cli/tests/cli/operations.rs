@@ -229,12 +229,18 @@ fn a_new_project_builds_passes_its_test_and_runs() {
     let parent = TempDir::new().unwrap();
     outcome(tarn("new clicks").current_dir(&parent), "").unwrap();
     let project = parent.path().join("clicks");
+    let cargo = |words: &str| outcome(Command::new("cargo").args(words.split(' ')).current_dir(&project), "").unwrap();
+    assert!(!cargo("tree --offline").contains("rocksdb"));
+    cargo("add --offline clap@4 --features derive");
+    fs::create_dir(project.join("src/bin")).unwrap();
+    fs::write(project.join("src/bin/saved_lean.rs"), include_str!("../jobs/saved.rs")).unwrap();
     // In the same folder, the project finds many crates compiled already. This is the only build without connectors.
     let built = Path::new(env!("CARGO_BIN_EXE_tarn")).parent().unwrap();
-    for step in ["build", "test"] {
+    for step in [&["build"][..], &["test", "--bin", "clicks"]] {
         let mut cargo = Command::new("cargo");
-        cargo.args([step, "--release", "--offline", "--target-dir"]).arg(built.parent().unwrap());
+        cargo.args(step).args(["--release", "--offline", "--target-dir"]).arg(built.parent().unwrap());
         assert!(cargo.current_dir(&project).status().unwrap().success());
     }
     assert_counts_visits(&built.join("clicks"));
+    crate::saved::assert_only_old_tables_need_rocksdb(built.join("saved_lean"));
 }

@@ -126,6 +126,19 @@ fn a_job_that_was_killed_goes_on_in_its_own_format_and_is_otherwise_refused_unch
     });
 }
 
+/// `job` is the example `saved`, built without the feature `rocksdb`.
+pub fn assert_only_old_tables_need_rocksdb(job: PathBuf) {
+    let (lean, folder) = (Build { job, ..Build::this() }, Path::new(FIXTURES).join("20"));
+    let site = restore(&folder, "memory", Layout::Memory);
+    site.finish(&lean, site.start(&lean, ""));
+
+    let site = restore(&folder, "disk", Layout::Disk);
+    let (_, record) = contents_of(&site);
+    assert_refused(&mut site.command(&lean, ""), "Add \"rocksdb\" to the features of `tarn`");
+    assert_eq!(contents_of(&site).1, record);
+    assert_goes_on(&site, "");
+}
+
 #[test]
 fn a_job_goes_on_though_every_process_is_killed_again_and_again_as_it_opens() {
     for_each_format(|_, folder| {
