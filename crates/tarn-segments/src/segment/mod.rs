@@ -1,12 +1,10 @@
 //! One immutable file, wherever its bytes are.
 //!
-//! ```text
-//! segment:  block*  tail
-//! block:    whole records and deletions, in order of hash and then of key  checksum:u32
-//! ```
+//! A segment is [blocks](block) of whole rows and deletions, in order of hash and then of key, and then a [tail].
 //!
-//! No byte is used before it has been checked. A block has its own checksum, and the list has that of the [tail](tail).
+//! No byte is used before it has been checked. A block has its own checksum, and the list has that of the tail.
 
+mod block;
 mod filter;
 #[cfg(test)]
 mod fuzz;
@@ -15,13 +13,14 @@ mod golden;
 mod tail;
 mod writer;
 
-pub(crate) use tail::{Tail, find};
+pub(crate) use block::Records;
+pub(crate) use tail::{ROW_BLOCK_BYTES, Tail, find};
 pub(crate) use writer::Writer;
 
 use crate::disk::{Buffer, Kept, LocalFile, Output, PIECE_BYTES};
 use crate::error::{At, Error, Result};
 use crate::folder::Folder;
-use crate::list::{FileInfo, Name};
+use crate::list::FileInfo;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use parking_lot::Mutex;
@@ -30,14 +29,6 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-
-const CHECKSUM_BYTES: usize = size_of::<u32>();
-
-/// It depends on the file and the offset too, so that a sound block in the wrong place is refused.
-#[inline]
-fn block_checksum(name: Name, offset: u64, records: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    (crc_fast::crc32_iscsi(records) ^ name.salt() ^ offset as u32).to_le_bytes()
-}
 
 /// One file of a store. While anyone holds it, its [`Folder`] does not remove the file.
 pub struct Segment {
@@ -180,11 +171,13 @@ impl Segment {
         Ok(0..bytes.len())
     }
 
-    /// The records of the block that was read at `offset`, once its checksum has been checked.
+    /// Checks the block that was read at `offset`, and says whether its records are in place or in `expanded`.
     #[inline]
-    pub(crate) fn records_of<'a>(&self, offset: u64, block: &'a [u8]) -> Result<&'a [u8]> {
+    pub(crate) fn decode(&self, offset: u64, block: &[u8], expanded: &mut Vec<u8>) -> Result<Records> {
         match block.split_last_chunk() {
-            Some((records, checksum)) if block_checksum(self.info.name, offset, records) == *checksum => Ok(records),
+            Some((contents, checksum)) if block::checksum(self.info.name, offset, contents) == *checksum => {
+                block::decode(contents, expanded).ok_or_else(|| self.malformed())
+            }
             _ => Err(self.damaged(&format!("the block at byte {offset} does not match its checksum"))),
         }
     }
